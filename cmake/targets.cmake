@@ -1,0 +1,23 @@
+# chunkwise_library(NAME DEPENDENCY...) builds the current folder as cw_NAME, and the C++ files in
+# tests/NAME as the test program NAME_test. TEST_LIBRARIES are linked to the tests alone.
+function(chunkwise_library name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" TEST_LIBRARIES)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(cw_${name} STATIC ${sources})
+  target_include_directories(cw_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(cw_${name} PUBLIC ${arg_UNPARSED_ARGUMENTS})
+  chunkwise_test(${name} cw_${name} ${arg_TEST_LIBRARIES})
+endfunction()
+
+# chunkwise_test(NAME DEPENDENCY...) builds the C++ files in tests/NAME as NAME_test.
+function(chunkwise_test name)
+  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE CHUNKWISE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()

@@ -1,0 +1,1 @@
+chunkwise_library(base fmt::fmt spdlog::spdlog xxhash)

@@ -1,0 +1,41 @@
+#include "base/error.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace chunkwise {
+
+std::string_view name_of(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kRefused:
+      return "Refused";
+    case ErrorCode::kInvalidInput:
+      return "InvalidInput";
+    case ErrorCode::kOutcomeUnknown:
+      return "OutcomeUnknown";
+    case ErrorCode::kSnapshotExpired:
+      return "SnapshotExpired";
+    case ErrorCode::kLimitExceeded:
+      return "LimitExceeded";
+    case ErrorCode::kDenied:
+      return "Denied";
+    case ErrorCode::kUnavailable:
+    case ErrorCode::kTimeout:
+    case ErrorCode::kUnreachable:
+    case ErrorCode::kStale:
+    case ErrorCode::kCorrupt:
+    case ErrorCode::kDiskFailure:
+    case ErrorCode::kOverloaded:
+      return "Unavailable";
+    case ErrorCode::kInternal:
+      break;
+  }
+  return "Internal";
+}
+
+void check_failed(const char* condition, const char* file, int line) {
+  fmt::print(stderr, "{}:{}: check failed: {}\n", file, line, condition);
+  std::abort();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,88 @@
+// A job as a client sends it, and what comes back.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/fields.h"
+#include "base/round.h"
+
+namespace chunkwise {
+
+// Source text whose line numbers are the analyst's. Units run in order, each in the namespace of
+// its module, and a later one can import an earlier one's module.
+struct SourceUnit {
+  std::string module;
+  std::string filename;
+  std::string text;
+
+  CW_FIELDS(module, filename, text)
+};
+
+enum class ParameterFormat : uint8_t {
+  kJson,    // A JSON object.
+  kPython,  // A Python expression for a dict, evaluated in the function's module.
+  kWords,   // A JSON object of strings: each is a Python literal if it parses as one, else text.
+};
+
+enum class ResultFormat : uint8_t { kPickle, kJson, kRepr };
+
+struct JobRequest {
+  std::vector<SourceUnit> sources;
+  std::string function;  // A name in the last unit's module.
+  std::string parameters = "{}";
+  ParameterFormat parameter_format = ParameterFormat::kJson;
+  ResultFormat result_format = ResultFormat::kJson;
+  // Return the annotated source, as text, in place of the value.
+  bool explain = false;
+  // The client's Python is 3.`python_minor`, which decides how `sum` adds floats. 0: the cluster's.
+  uint32_t python_minor = 0;
+
+  CW_FIELDS(sources, function, parameters, parameter_format, result_format, explain, python_minor)
+};
+
+struct PassReceipt {
+  std::string filename;
+  uint32_t line = 0;
+  std::string mode;    // "parallel", "partly" or "sequential".
+  std::string engine;  // "native" or "python".
+  std::string reason;
+  uint64_t records = 0;
+  uint64_t rounds = 0;
+  double seconds = 0;
+  RoundStatistics statistics;  // Of all its rounds.
+
+  CW_FIELDS(filename, line, mode, engine, reason, records, rounds, seconds, statistics)
+};
+
+// The job's own exception.
+struct JobException {
+  std::string type;  // "module.qualified_name".
+  std::string message;
+  std::string traceback;  // The analyst's lines only.
+  Bytes pickle;           // Empty unless the result format is kPickle and it can be pickled.
+
+  CW_FIELDS(type, message, traceback, pickle)
+};
+
+struct JobFailure {
+  ErrorCode code = ErrorCode::kInternal;
+  std::string message;
+
+  CW_FIELDS(code, message)
+};
+
+struct JobOutcome {
+  Bytes value;  // In the request's result format, unless one of the next two is set.
+  std::optional<JobException> exception;
+  std::optional<JobFailure> failure;
+  std::string printed;
+  std::string python_version;
+  std::vector<PassReceipt> passes;
+
+  CW_FIELDS(value, exception, failure, printed, python_version, passes)
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,32 @@
+// Records of one table at one snapshot, as a piece program reads them. Not thread-safe.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/column_batch.h"
+#include "base/key.h"
+
+namespace chunkwise {
+
+class BatchCursor {
+ public:
+  virtual ~BatchCursor() = default;
+
+  // The next non-empty batch, valid until the next call, or null at the end. Throws kCorrupt.
+  virtual const ColumnBatch* next() = 0;
+
+  // The key of a record in the current batch, whichever columns were asked for.
+  virtual Key key_at(size_t row) = 0;
+};
+
+class RecordSource {
+ public:
+  virtual ~RecordSource() = default;
+
+  // The live records in `keys`, in key order. The cursor must not outlive this source.
+  virtual std::unique_ptr<BatchCursor> scan(const KeySet& keys,
+                                            std::span<const ColumnIndex> columns) = 0;
+};
+
+}  // namespace chunkwise
