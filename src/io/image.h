@@ -1,0 +1,58 @@
+// Immutable bytes that can be read here and handed to a sandboxed process. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <utility>
+
+namespace chunkwise {
+
+// Owns a file descriptor.
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
+  Descriptor& operator=(Descriptor other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return number_; }
+  int release() { return std::exchange(number_, -1); }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_ = -1;
+};
+
+class Image {
+ public:
+  Image();
+  Image(const Image&) = delete;
+  virtual ~Image() = default;
+
+  // Aligned to at least 64 bytes.
+  virtual std::string_view bytes() const = 0;
+  // A new read-only descriptor of the same bytes, to mmap. Descriptors are scarce: close it once
+  // it has been sent. Throws kDiskFailure.
+  virtual Descriptor open_descriptor() const = 0;
+  // Never repeats in this process, so a worker may cache its mapping under it.
+  uint64_t id() const { return id_; }
+
+ private:
+  uint64_t id_;
+};
+
+using ImagePtr = std::shared_ptr<const Image>;
+
+// Copies `bytes` into memory. From its first open_descriptor on, the image holds a descriptor.
+ImagePtr make_image(std::string_view bytes);
+
+// Maps all of a descriptor that another process sent. The image keeps the descriptor only if asked
+// to, and open_descriptor needs that.
+ImagePtr map_image(Descriptor descriptor, bool keep_descriptor = false);
+
+}  // namespace chunkwise

@@ -1,0 +1,128 @@
+// Typed calls between nodes. For the node's thread only.
+//
+//   struct Fetch {
+//     static constexpr std::string_view kMethod = "ingest.fetch";  // Stable: it is on the wire.
+//     static constexpr bool kCancellable = true;                   // Optional; see Service.
+//     using Reply = Slice;                                         // Or Empty.
+//     Epoch epoch;
+//     CW_FIELDS(epoch)
+//   };
+//   service_.serve<Fetch>([this](Fetch request) { return fetch(request); });
+//   Slice slice = co_await env.rpc().call(address, Fetch{epoch}, 2s);
+//
+// A request may run twice, late, or after its caller gave up, and calls are not ordered.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/codec.h"
+#include "io/clock.h"
+#include "io/network.h"
+#include "io/task.h"
+
+namespace chunkwise {
+
+class Scheduler;
+
+struct Empty {
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+struct RpcStatistics {
+  uint64_t messages_sent = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t messages_received = 0;
+  uint64_t bytes_received = 0;
+};
+
+class Rpc {
+ public:
+  Rpc(Scheduler& scheduler, Network& network);
+  ~Rpc();
+
+  // Throws the handler's Error with its code, kTimeout, kUnreachable (also when the peer does not
+  // serve the method yet), kOverloaded (it did not run) or kLimitExceeded (too large). The
+  // arguments are copied before this returns. A call to oneself skips the network.
+  template <class Request>
+  Task<typename Request::Reply> call(const Address& to, const Request& request, Duration timeout) {
+    return decode_reply<typename Request::Reply>(
+        call_bytes(to, Request::kMethod, encode(request), timeout, is_cancellable<Request>()));
+  }
+
+  // Sends at once, and wants no reply. It may be lost.
+  template <class Request>
+  void notify(const Address& to, const Request& request) {
+    notify_bytes(to, Request::kMethod, encode(request));
+  }
+
+  const RpcStatistics& statistics() const;
+
+ private:
+  friend class Service;
+  class Impl;
+  using Handler = std::function<Task<Bytes>(Bytes request, Address from)>;
+
+  template <class Request>
+  static constexpr bool is_cancellable() {
+    return requires { requires Request::kCancellable; };
+  }
+  template <class Reply>
+  static Task<Reply> decode_reply(Task<Bytes> call) {
+    co_return decode<Reply>(co_await call);
+  }
+  Task<Bytes> call_bytes(Address to, std::string_view method, Bytes request, Duration timeout,
+                         bool cancellable);
+  void notify_bytes(const Address& to, std::string_view method, Bytes request);
+  void add_method(std::string_view method, Handler handler, bool cancellable);
+  void remove_method(std::string_view method);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+// The methods that one object serves. Destroying it cancels their running handlers, so declare it
+// among the last members. A handler otherwise runs to its end, unless its request is kCancellable:
+// then it is cancelled when the caller drops the call, times out or is disconnected.
+class Service {
+ public:
+  explicit Service(Rpc& rpc) : rpc_(rpc) {}
+  Service(const Service&) = delete;
+  ~Service();
+
+  // `handler` takes (Request) or (Request, Address from), and returns a Reply or a Task<Reply>. It
+  // may be a coroutine lambda. Its arguments live until it has finished.
+  template <class Request, class Handler>
+  void serve(Handler handler) {
+    methods_.push_back(Request::kMethod);
+    rpc_.add_method(
+        Request::kMethod,
+        [handler = std::move(handler)](Bytes bytes, Address from) mutable -> Task<Bytes> {
+          using Reply = typename Request::Reply;
+          auto request = decode<Request>(std::exchange(bytes, {}));
+          auto reply = invoke(handler, std::move(request), from);
+          if constexpr (std::is_same_v<decltype(reply), Reply>) {
+            co_return encode(reply);
+          } else {
+            co_return encode<Reply>(co_await reply);
+          }
+        },
+        Rpc::is_cancellable<Request>());
+  }
+
+ private:
+  template <class Handler, class Request>
+  static auto invoke(Handler& handler, Request&& request, const Address& from) {
+    if constexpr (std::is_invocable_v<Handler&, Request, const Address&>) {
+      return handler(std::forward<Request>(request), from);
+    } else {
+      return handler(std::forward<Request>(request));
+    }
+  }
+
+  Rpc& rpc_;
+  std::vector<std::string_view> methods_;
+};
+
+}  // namespace chunkwise
