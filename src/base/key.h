@@ -24,8 +24,19 @@ struct Key {
   CW_FIELDS(bytes)
 };
 
+inline constexpr size_t kMaxKeyBytes = 4096;
+
+// Appends one field's encoding. Throws kInvalidInput for None, NaN or a field of another type.
+void append_key_field(Bytes& out, const Column& column, const Field& field);
+
+// Appends the key of one record. `batch` has the key columns.
+void append_key(Bytes& out, const Schema& schema, const ColumnBatch& batch, size_t row);
+
 // Encodes the first fields.size() key columns. Throws kInvalidInput for None or NaN.
 Key make_key(const Schema& schema, std::span<const Field> fields);
+
+// The encoding of the leading key's value alone, or all of `key` if it stops short of that.
+std::string_view leading_prefix(const Schema& schema, std::string_view key);
 
 // False when no value of the leading key can have records on both sides of `cut`.
 bool may_straddle(const Schema& schema, const Key& cut);
@@ -43,13 +54,16 @@ struct KeyInterval {
 
   bool empty() const { return end && *end <= begin; }
   bool contains(const Key& key) const { return begin <= key && (!end || key < *end); }
-  bool contains(const KeyInterval& other) const;
+  bool contains(const KeyInterval& other) const;  // An empty interval is in every other.
   bool overlaps(const KeyInterval& other) const;
   KeyInterval intersect(const KeyInterval& other) const;
 
   bool operator==(const KeyInterval&) const = default;
   CW_FIELDS(begin, end)
 };
+
+// For people: "[(17), end)".
+std::string describe(const Schema& schema, const KeyInterval& interval);
 
 // Sorted intervals that are non-empty and neither overlap nor touch. The default is no keys.
 class KeySet {

@@ -9,7 +9,7 @@
 
 namespace chunkwise {
 
-// The buffers behind one ColumnView.
+// The buffers behind one ColumnView. `offsets` may be empty while the dictionary is.
 struct ColumnData {
   ColumnIndex index = 0;
   ColumnType type = ColumnType::kInt;
@@ -19,7 +19,13 @@ struct ColumnData {
   std::vector<uint32_t> offsets;
   Bytes text;
 
+  // Throws kInvalidInput if `field` is not of this column's type.
   void append(const Field& field);
+  // Appends the value that stands where a field means nothing: None, zero or no text.
+  void append_blank();
+  void append(const ColumnView& from, size_t begin, size_t end);
+  void append(const ColumnView& from, std::span<const uint32_t> rows);
+
   ColumnView view() const;
 
   CW_FIELDS(index, type, nullable, values, nulls, offsets, text)
@@ -34,6 +40,12 @@ struct RecordBatch {
 
   // Appends rows [begin, end) of `from`, which has at least this batch's columns.
   void append(const ColumnBatch& from, size_t begin, size_t end);
+
+  // The given rows, in the order given.
+  RecordBatch select(std::span<const uint32_t> rows) const;
+
+  // The bytes in its buffers.
+  size_t byte_size() const;
 
   // Valid until this batch changes or moves.
   ColumnBatch view(const Schema& schema) const;

@@ -14,12 +14,34 @@ namespace chunkwise {
 // In a job a timestamp is a datetime in UTC, and a decimal is a Decimal with its digits as written.
 enum class ColumnType : uint8_t { kInt, kFloat, kStr, kBool, kBytes, kTimestamp, kDecimal };
 
+// Whether the type's fields are bytes in a dictionary.
+constexpr bool is_text(ColumnType type) {
+  return type == ColumnType::kStr || type == ColumnType::kBytes || type == ColumnType::kDecimal;
+}
+
+// The size of one element of a ColumnView's `values`.
+constexpr size_t value_width(ColumnType type) {
+  if (type == ColumnType::kBool) return 1;
+  return is_text(type) ? 4 : 8;
+}
+
+// As users write it: "int", "timestamp".
+std::string_view name_of(ColumnType type);
+
+inline constexpr size_t kMaxColumns = 1024;
+inline constexpr size_t kMaxKeyColumns = 16;
+inline constexpr size_t kMaxNameBytes = 128;
+
 using ColumnIndex = uint32_t;
 
 struct Column {
   std::string name;
   ColumnType type = ColumnType::kInt;
   bool nullable = false;
+
+  // Reads a type such as "int" or "str?". Throws kInvalidInput.
+  static Column parse(std::string name, std::string_view type);
+  std::string type_name() const;  // The inverse of parse.
 
   bool operator==(const Column&) const = default;
   CW_FIELDS(name, type, nullable)
@@ -37,8 +59,23 @@ struct Schema {
     return std::nullopt;
   }
 
+  // Throws kInvalidInput, listing the columns that exist.
+  ColumnIndex index_of(std::string_view name) const;
+
+  std::vector<ColumnIndex> all_columns() const;
+
+  // A validated schema whose key is the named columns.
+  static Schema make(std::vector<Column> columns, const std::vector<std::string>& key);
+
+  // Throws kInvalidInput unless the names are distinct Python attribute names, the limits hold and
+  // the key is one or more distinct columns that are never None.
+  void validate() const;
+
   bool operator==(const Schema&) const = default;
   CW_FIELDS(version, columns, key)
 };
+
+// Throws kInvalidInput unless `name` is letters, digits, '_', '-' and '.', and starts with no mark.
+void validate_table_name(std::string_view name);
 
 }  // namespace chunkwise

@@ -1,0 +1,241 @@
+#include "base/record_batch.h"
+
+#include <algorithm>
+#include <cstring>
+#include <ranges>
+
+#include "base/error.h"
+#include "base/text.h"
+
+namespace chunkwise {
+namespace {
+
+// The first and last microsecond of Python's datetime: the years 1 to 9999.
+constexpr int64_t kLeastTimestamp = -62'135'596'800'000'000;
+constexpr int64_t kGreatestTimestamp = 253'402'300'799'999'999;
+
+template <class T>
+void append_value(Bytes& out, T value) {
+  out.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+template <class T>
+void gather(Bytes& out, const void* from, std::span<const uint32_t> rows) {
+  const size_t start = out.size();
+  out.resize(start + rows.size() * sizeof(T));
+  T* to = reinterpret_cast<T*>(out.data() + start);
+  for (const uint32_t row : rows) {
+    *to++ = static_cast<const T*>(from)[row];
+  }
+}
+
+uint32_t append_entry(ColumnData& column, std::string_view entry) {
+  if (column.text.size() + entry.size() > UINT32_MAX) {
+    throw Error(ErrorCode::kLimitExceeded, "one column of a batch holds over 4 GiB of text");
+  }
+  if (column.offsets.empty()) column.offsets.push_back(0);
+  column.text += entry;
+  column.offsets.push_back(static_cast<uint32_t>(column.text.size()));
+  return static_cast<uint32_t>(column.offsets.size() - 2);
+}
+
+// Copies each entry that `rows` use once if the dictionary is small, and otherwise once a row.
+template <class Rows>
+void append_text(ColumnData& column, const ColumnView& from, const Rows& rows) {
+  constexpr uint32_t kNotCopied = UINT32_MAX;
+  const bool share = from.dictionary_size <= rows.size();
+  std::vector<uint32_t> copied(share ? from.dictionary_size : 0, kNotCopied);
+  for (const size_t row : rows) {
+    const uint32_t code = static_cast<const uint32_t*>(from.values)[row];
+    uint32_t new_code = share ? copied[code] : kNotCopied;
+    if (new_code == kNotCopied) new_code = append_entry(column, from.entry(code));
+    if (share) copied[code] = new_code;
+    append_value(column.values, new_code);
+  }
+}
+
+bool holds_type(const Field& field, ColumnType type) {
+  if (is_text(type)) return std::holds_alternative<std::string_view>(field);
+  if (type == ColumnType::kFloat) return std::holds_alternative<double>(field);
+  if (type == ColumnType::kBool) return std::holds_alternative<bool>(field);
+  return std::holds_alternative<int64_t>(field);
+}
+
+bool are_flags(std::string_view bytes) {
+  return std::ranges::all_of(bytes, [](char byte) { return byte == 0 || byte == 1; });
+}
+
+bool has_sound_dictionary(const ColumnData& data, size_t size) {
+  if (!std::ranges::is_sorted(data.offsets)) return false;
+  if (!data.offsets.empty() && data.offsets.back() > data.text.size()) return false;
+  const ColumnView view = data.view();
+  return std::ranges::all_of(std::span(static_cast<const uint32_t*>(view.values), size),
+                             [&](uint32_t code) { return code < view.dictionary_size; });
+}
+
+bool has_sound_buffers(const ColumnData& data, uint64_t size) {
+  if (size > UINT32_MAX || data.values.size() != size * value_width(data.type)) return false;
+  if (data.nulls.size() != (data.nullable ? size : 0) || !are_flags(data.nulls)) return false;
+  if (data.type == ColumnType::kBool) return are_flags(data.values);
+  return !is_text(data.type) || has_sound_dictionary(data, size);
+}
+
+// What is wrong with a field that is not None, if anything.
+std::optional<std::string_view> fault_of(ColumnType type, const Field& field) {
+  if (type == ColumnType::kTimestamp) {
+    const int64_t time = std::get<int64_t>(field);
+    if (time < kLeastTimestamp || time > kGreatestTimestamp)
+      return "is outside the years 1 to 9999";
+  } else if (type == ColumnType::kStr) {
+    if (!is_utf8(std::get<std::string_view>(field))) return "is not valid UTF-8";
+  } else if (type == ColumnType::kDecimal) {
+    if (!parse_decimal(std::get<std::string_view>(field))) return "is not a decimal number";
+  }
+  return std::nullopt;
+}
+
+void validate_fields(const Column& column, const ColumnView& view, size_t size) {
+  if (column.type != ColumnType::kTimestamp && !is_text(column.type)) return;
+  std::vector<bool> checked(view.dictionary_size);
+  for (size_t row = 0; row < size; ++row) {
+    if (view.nulls != nullptr && view.nulls[row] != 0) continue;
+    if (is_text(column.type)) {
+      const uint32_t code = static_cast<const uint32_t*>(view.values)[row];
+      if (checked[code]) continue;
+      checked[code] = true;
+    }
+    if (const auto fault = fault_of(column.type, view.field(column.type, row))) {
+      throw Error(ErrorCode::kInvalidInput, "column '{}' of record {} {}", column.name, row + 1,
+                  *fault);
+    }
+  }
+}
+
+}  // namespace
+
+void ColumnData::append(const Field& field) {
+  if (nullable && std::holds_alternative<std::monostate>(field)) return append_blank();
+  if (!holds_type(field, type)) {
+    throw Error(ErrorCode::kInvalidInput, "column number {} takes values of type {}", index + 1,
+                name_of(type));
+  }
+  if (nullable) nulls += '\0';
+  if (const auto* entry = std::get_if<std::string_view>(&field)) {
+    append_value(values, append_entry(*this, *entry));
+  } else if (const auto* integer = std::get_if<int64_t>(&field)) {
+    append_value(values, *integer);
+  } else if (const auto* real = std::get_if<double>(&field)) {
+    append_value(values, *real);
+  } else {
+    append_value(values, std::get<bool>(field));
+  }
+}
+
+void ColumnData::append_blank() {
+  if (nullable) nulls += '\1';
+  if (is_text(type)) {
+    append_value(values, append_entry(*this, type == ColumnType::kDecimal ? "0" : ""));
+  } else {
+    values.append(value_width(type), '\0');
+  }
+}
+
+void ColumnData::append(const ColumnView& from, size_t begin, size_t end) {
+  if (begin == end) return;
+  if (nullable) nulls.append(reinterpret_cast<const char*>(from.nulls) + begin, end - begin);
+  if (is_text(type)) return append_text(*this, from, std::views::iota(begin, end));
+  const size_t width = value_width(type);
+  values.append(static_cast<const char*>(from.values) + begin * width, (end - begin) * width);
+}
+
+void ColumnData::append(const ColumnView& from, std::span<const uint32_t> rows) {
+  if (nullable) gather<uint8_t>(nulls, from.nulls, rows);
+  if (is_text(type)) {
+    append_text(*this, from, rows);
+  } else if (type == ColumnType::kBool) {
+    gather<uint8_t>(values, from.values, rows);
+  } else {
+    gather<uint64_t>(values, from.values, rows);
+  }
+}
+
+ColumnView ColumnData::view() const {
+  return {.values = values.data(),
+          .nulls = nullable ? reinterpret_cast<const uint8_t*>(nulls.data()) : nullptr,
+          .offsets = offsets.data(),
+          .text = text.data(),
+          .dictionary_size = offsets.empty() ? 0 : static_cast<uint32_t>(offsets.size() - 1)};
+}
+
+RecordBatch RecordBatch::with_columns(const Schema& schema, std::span<const ColumnIndex> columns) {
+  RecordBatch batch;
+  for (const ColumnIndex index : columns) {
+    const Column& column = schema.columns.at(index);
+    batch.columns.push_back({.index = index, .type = column.type, .nullable = column.nullable});
+  }
+  return batch;
+}
+
+RecordBatch RecordBatch::with_all_columns(const Schema& schema) {
+  return with_columns(schema, schema.all_columns());
+}
+
+void RecordBatch::append(const ColumnBatch& from, size_t begin, size_t end) {
+  CW_CHECK(begin <= end && end <= from.size);
+  for (ColumnData& column : columns) {
+    column.append(from.columns[column.index], begin, end);
+  }
+  size += end - begin;
+}
+
+RecordBatch RecordBatch::select(std::span<const uint32_t> rows) const {
+  RecordBatch out{.size = rows.size()};
+  out.columns.reserve(columns.size());
+  for (const ColumnData& column : columns) {
+    out.columns.push_back({column.index, column.type, column.nullable});
+    out.columns.back().append(column.view(), rows);
+  }
+  return out;
+}
+
+size_t RecordBatch::byte_size() const {
+  size_t bytes = 0;
+  for (const ColumnData& column : columns) {
+    bytes += column.values.size() + column.nulls.size() + column.text.size() +
+             column.offsets.size() * sizeof(uint32_t);
+  }
+  return bytes;
+}
+
+ColumnBatch RecordBatch::view(const Schema& schema) const {
+  ColumnBatch batch{.size = size, .columns = std::vector<ColumnView>(schema.columns.size())};
+  for (const ColumnData& column : columns) {
+    batch.columns.at(column.index) = column.view();
+  }
+  return batch;
+}
+
+void RecordBatch::validate(const Schema& schema) const {
+  std::vector<bool> seen(schema.columns.size());
+  for (const ColumnData& data : columns) {
+    if (data.index >= schema.columns.size()) {
+      throw Error(ErrorCode::kInvalidInput, "the batch has a column that the table lacks");
+    }
+    const Column& column = schema.columns[data.index];
+    if (seen[data.index]) {
+      throw Error(ErrorCode::kInvalidInput, "the batch has column '{}' twice", column.name);
+    }
+    seen[data.index] = true;
+    if (data.type != column.type || data.nullable != column.nullable) {
+      throw Error(ErrorCode::kInvalidInput, "column '{}' takes values of type {}", column.name,
+                  column.type_name());
+    }
+    if (!has_sound_buffers(data, size)) {
+      throw Error(ErrorCode::kInvalidInput, "the buffers of column '{}' do not hold {} records",
+                  column.name, size);
+    }
+    validate_fields(column, data.view(), size);
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,91 @@
+#include "base/text.h"
+
+#include <algorithm>
+#include <array>
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMaxExponentDigits = 6;
+
+// The length of the character that starts `text`, or 0 if it is malformed.
+size_t character_length(std::string_view text) {
+  constexpr std::array<uint32_t, 5> kLeastCodePoint = {0, 0, 0x80, 0x800, 0x10000};
+  const auto lead = static_cast<uint8_t>(text.front());
+  if (lead < 0x80) return 1;
+  if (lead < 0xc0 || lead >= 0xf8) return 0;
+  const size_t length = 2 + size_t{lead >= 0xe0} + size_t{lead >= 0xf0};
+  if (length > text.size()) return 0;
+  uint32_t point = lead & (0x7fU >> length);
+  for (const char c : text.substr(1, length - 1)) {
+    if ((c & 0xc0) != 0x80) return 0;
+    point = point << 6 | (c & 0x3f);
+  }
+  const bool surrogate = point >= 0xd800 && point <= 0xdfff;
+  return point < kLeastCodePoint[length] || point > 0x10ffff || surrogate ? 0 : length;
+}
+
+// Removes a leading sign and says whether it was a minus.
+bool take_sign(std::string_view& text) {
+  const bool negative = text.starts_with('-');
+  if (negative || text.starts_with('+')) text.remove_prefix(1);
+  return negative;
+}
+
+std::string_view take_digits(std::string_view& text) {
+  const std::string_view digits(text.begin(), std::ranges::find_if_not(text, is_digit));
+  text.remove_prefix(digits.size());
+  return digits;
+}
+
+std::optional<int32_t> parse_exponent(std::string_view text) {
+  if (text.empty()) return 0;
+  if (text.front() != 'e' && text.front() != 'E') return std::nullopt;
+  text.remove_prefix(1);
+  const bool negative = take_sign(text);
+  const std::string_view digits = take_digits(text);
+  if (digits.empty() || digits.size() > kMaxExponentDigits || !text.empty()) return std::nullopt;
+  const int32_t magnitude = std::stoi(std::string(digits));
+  return negative ? -magnitude : magnitude;
+}
+
+}  // namespace
+
+bool is_utf8(std::string_view text) {
+  char all_bits = 0;
+  for (const char c : text) {
+    all_bits = static_cast<char>(all_bits | c);
+  }
+  if ((all_bits & 0x80) == 0) return true;
+  while (!text.empty()) {
+    const size_t length = character_length(text);
+    if (length == 0) return false;
+    text.remove_prefix(length);
+  }
+  return true;
+}
+
+std::optional<DecimalValue> parse_decimal(std::string_view text) {
+  using Kind = DecimalValue::Kind;
+  if (text.size() > kMaxDecimalBytes) return std::nullopt;
+  const bool negative = take_sign(text);
+  if (text == "Infinity") return DecimalValue{Kind::kInfinity, negative};
+  if (text == "NaN") return DecimalValue{Kind::kNan, negative};
+
+  std::string digits(take_digits(text));
+  const auto whole_digits = static_cast<int32_t>(digits.size());
+  if (text.starts_with('.')) {
+    text.remove_prefix(1);
+    digits += take_digits(text);
+  }
+  const auto exponent = parse_exponent(text);
+  if (digits.empty() || !exponent) return std::nullopt;
+
+  const size_t first = digits.find_first_not_of('0');
+  if (first == std::string::npos) return DecimalValue{Kind::kZero, negative};
+  return DecimalValue{Kind::kFinite, negative,
+                      digits.substr(first, digits.find_last_not_of('0') + 1 - first),
+                      *exponent + whole_digits - static_cast<int32_t>(first)};
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,171 @@
+#include "base/write_batch.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+#include "base/error.h"
+
+namespace chunkwise {
+namespace {
+
+void check_record_count(uint64_t records) {
+  if (records > kMaxWriteRecords) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the batch has {} records and the limit is {}; split it, or use load", records,
+                kMaxWriteRecords);
+  }
+}
+
+size_t written_out_bytes(const Column& column, const ColumnData& data, size_t size) {
+  size_t bytes = data.values.size();
+  if (!is_text(data.type)) return bytes;
+  const ColumnView view = data.view();
+  for (size_t row = 0; row < size; ++row) {
+    const size_t length = view.entry(static_cast<const uint32_t*>(view.values)[row]).size();
+    if (length > kMaxFieldBytes) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "column '{}' of record {} has {} bytes and the limit is {}", column.name, row + 1,
+                  length, kMaxFieldBytes);
+    }
+    bytes += length;
+  }
+  return bytes;
+}
+
+void check_byte_count(const Schema& schema, const RecordBatch& records) {
+  size_t bytes = 0;
+  std::vector<bool> given(schema.columns.size());
+  for (const ColumnData& data : records.columns) {
+    bytes += written_out_bytes(schema.columns[data.index], data, records.size);
+    given[data.index] = true;
+  }
+  for (const ColumnIndex index : schema.all_columns()) {
+    if (!given[index]) bytes += records.size * value_width(schema.columns[index].type);
+  }
+  if (bytes > kMaxWriteBytes) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the batch has {} bytes and the limit is {}; split it, or use load", bytes,
+                kMaxWriteBytes);
+  }
+}
+
+// Puts the columns in the schema's order and fills in those that may be left out.
+RecordBatch complete_columns(const Schema& schema, RecordBatch given, bool has_puts) {
+  RecordBatch all = RecordBatch::with_all_columns(schema);
+  all.size = given.size;
+  for (ColumnData& data : given.columns) {
+    all.columns[data.index] = std::move(data);
+  }
+  for (ColumnData& data : all.columns) {
+    if (!data.values.empty() || all.size == 0) continue;
+    const bool in_key = std::ranges::find(schema.key, data.index) != schema.key.end();
+    if (in_key || (has_puts && !data.nullable)) {
+      throw Error(ErrorCode::kInvalidInput, "{}column '{}' is missing", in_key ? "key " : "",
+                  schema.columns[data.index].name);
+    }
+    for (size_t row = 0; row < all.size; ++row) {
+      data.append_blank();
+    }
+  }
+  return all;
+}
+
+}  // namespace
+
+WriteBatch WriteBatch::make(const Schema& schema, RecordBatch records, std::string_view deletes) {
+  check_record_count(records.size);
+  if (!deletes.empty() && deletes.size() != records.size) {
+    throw Error(ErrorCode::kInvalidInput, "the batch has {} records but {} delete marks",
+                records.size, deletes.size());
+  }
+  records.validate(schema);
+  check_byte_count(schema, records);
+
+  WriteBatch batch;
+  batch.deletes_ = deletes.empty() ? Bytes(records.size, '\0') : Bytes(deletes);
+  const bool has_puts = batch.deletes_.find('\0') != Bytes::npos;
+  batch.records_ = complete_columns(schema, std::move(records), has_puts);
+  batch.encode_keys(schema);
+
+  // Later operations go first, so that the one that `unique` keeps is the last.
+  std::vector<uint32_t> rows(batch.size());
+  std::iota(rows.rbegin(), rows.rend(), 0);
+  const auto key_of = [&](uint32_t row) { return batch.key(row); };
+  std::ranges::stable_sort(rows, {}, key_of);
+  rows.erase(std::ranges::unique(rows, {}, key_of).begin(), rows.end());
+  return batch.select(rows);
+}
+
+WriteBatch WriteBatch::make_deletes(const Schema& schema, RecordBatch keys) {
+  check_record_count(keys.size);
+  const Bytes deletes(keys.size, '\1');
+  return make(schema, std::move(keys), deletes);
+}
+
+void WriteBatch::encode_keys(const Schema& schema) {
+  const ColumnBatch view = records_.view(schema);
+  key_ends_.reserve(size());
+  for (size_t row = 0; row < size(); ++row) {
+    const size_t start = keys_.size();
+    try {
+      append_key(keys_, schema, view, row);
+    } catch (const Error& error) {
+      throw Error(error.code(), "record {}: {}", row + 1, error.what());
+    }
+    if (keys_.size() - start > kMaxKeyBytes) {
+      throw Error(ErrorCode::kInvalidInput, "the key of record {} has {} bytes and the limit is {}",
+                  row + 1, keys_.size() - start, kMaxKeyBytes);
+    }
+    key_ends_.push_back(static_cast<uint32_t>(keys_.size()));
+  }
+}
+
+size_t WriteBatch::byte_size() const {
+  return records_.byte_size() + deletes_.size() + keys_.size() + size() * sizeof(uint32_t);
+}
+
+std::string_view WriteBatch::key(size_t row) const {
+  const uint32_t begin = row == 0 ? 0 : key_ends_[row - 1];
+  return {keys_.data() + begin, key_ends_[row] - begin};
+}
+
+size_t WriteBatch::lower_bound(const Key& key) const {
+  const auto rows = std::views::iota(size_t{0}, size());
+  const auto is_below = [&](size_t row) { return this->key(row) < key.bytes; };
+  return std::ranges::partition_point(rows, is_below) - rows.begin();
+}
+
+bool WriteBatch::overlaps(const KeyInterval& keys) const {
+  const size_t first = lower_bound(keys.begin);
+  return first < size() && (!keys.end || key(first) < keys.end->bytes);
+}
+
+WriteBatch WriteBatch::slice(const KeyInterval& keys) const {
+  return slice(KeySet(keys));
+}
+
+WriteBatch WriteBatch::slice(const KeySet& keys) const {
+  std::vector<uint32_t> rows;
+  for (const KeyInterval& interval : keys.intervals()) {
+    const size_t end = interval.end ? lower_bound(*interval.end) : size();
+    for (size_t row = lower_bound(interval.begin); row < end; ++row) {
+      rows.push_back(static_cast<uint32_t>(row));
+    }
+  }
+  return select(rows);
+}
+
+WriteBatch WriteBatch::select(std::span<const uint32_t> rows) const {
+  WriteBatch out;
+  out.records_ = records_.select(rows);
+  out.key_ends_.reserve(rows.size());
+  for (const uint32_t row : rows) {
+    out.deletes_ += deletes_[row];
+    out.keys_ += key(row);
+    out.key_ends_.push_back(static_cast<uint32_t>(out.keys_.size()));
+  }
+  return out;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,57 @@
+// One atomic write: puts and deletes, checked against a schema. Nobody can see a batch half
+// applied, so only the last operation on each key is kept, and they are held in key order. That
+// makes the slice for a key interval two binary searches. A value type.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/key.h"
+#include "base/record_batch.h"
+
+namespace chunkwise {
+
+inline constexpr size_t kMaxWriteRecords = 1'000'000;
+inline constexpr size_t kMaxWriteBytes = size_t{128} << 20;  // With dictionaries written out.
+inline constexpr size_t kMaxFieldBytes = size_t{16} << 20;
+
+class WriteBatch {
+ public:
+  WriteBatch() = default;
+
+  // Operations in the client's order. `deletes` has a byte for each record, 1 where it is a delete
+  // (whose other columns are ignored), or is empty if all are puts. Columns may come in any order.
+  // One may be left out if it allows None, or if it is not in the key and nothing is put.
+  // Throws kInvalidInput, naming the column and record, or the limit that is passed.
+  static WriteBatch make(const Schema& schema, RecordBatch records, std::string_view deletes = {});
+  static WriteBatch make_deletes(const Schema& schema, RecordBatch keys);
+
+  size_t size() const { return records_.size; }
+  bool empty() const { return size() == 0; }
+  size_t byte_size() const;
+
+  // The encoded key of an operation. They ascend strictly.
+  std::string_view key(size_t row) const;
+  bool is_delete(size_t row) const { return deletes_[row] != 0; }
+  // Every column of the schema that it was made with, in the schema's order.
+  const RecordBatch& records() const { return records_; }
+
+  // The first row whose key is at least `key`.
+  size_t lower_bound(const Key& key) const;
+  bool overlaps(const KeyInterval& keys) const;
+  WriteBatch slice(const KeyInterval& keys) const;
+  WriteBatch slice(const KeySet& keys) const;
+
+  CW_FIELDS(records_, deletes_, keys_, key_ends_)
+
+ private:
+  void encode_keys(const Schema& schema);
+  WriteBatch select(std::span<const uint32_t> rows) const;
+
+  RecordBatch records_;
+  Bytes deletes_;
+  Bytes keys_;
+  std::vector<uint32_t> key_ends_;
+};
+
+}  // namespace chunkwise
