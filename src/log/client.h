@@ -1,0 +1,64 @@
+// How any node uses the commit log. It finds the leader, follows it through elections and changes
+// of membership, and keeps trying until the deadline. When the log has no leader, the error says
+// why. For the node's thread only.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/env.h"
+#include "log/settings.h"
+#include "log/state_machine.h"
+#include "log/status.h"
+
+namespace chunkwise {
+
+// The state machine's reply, and the epoch at which it gave it.
+struct LogReply {
+  Stamp stamp;
+  Bytes bytes;
+  CW_FIELDS(stamp, bytes)
+};
+
+class LogClient {
+ public:
+  // `seeds` are any nodes of the cluster, at least one of which knows a member.
+  LogClient(Env& env, std::vector<Address> seeds, LogSettings settings = {});
+  ~LogClient();
+
+  // Commits `command`, perhaps more than once and perhaps again later, so it must be idempotent or
+  // conditional; the reply may be that of a repeat. Throws kUnavailable if it was not committed and
+  // never will be, kOutcomeUnknown if it may be, and kLimitExceeded past kMaxCommandBytes.
+  Task<LogReply> propose(Bytes command, Time deadline);
+
+  // A committed epoch at or after every one that was committed before the call. Concurrent calls
+  // share their round trips. This and the next two throw kUnavailable at the deadline.
+  Task<Stamp> read_index(Time deadline);
+
+  // Asks the state machine, in a state at or after every epoch committed before the call.
+  Task<LogReply> query(Bytes question, Time deadline);
+
+  // Throws kInternal, saying that history was lost, if the log lacks an epoch that somebody has
+  // seen, or has a different one. The calls above check the newest stamp that this client has seen
+  // in the same way, and halt the node if it fails.
+  Task<> verify(Stamp seen, Time deadline);
+
+  // Hints, as of the last answer from the log. The leader is empty when none is known, and the
+  // members are the seeds until one has answered.
+  const Address& leader() const;
+  const std::vector<Address>& members() const;
+  // Tells it of members that the node has learnt of elsewhere.
+  void suggest(const std::vector<Address>& members);
+
+  // What each member that answers says about itself. It needs no leader.
+  Task<std::vector<LogStatus>> survey();
+  // The operator's word that the disks of the members that answer are the best that is left: they
+  // may then elect by plain majority, which can lose acknowledged writes. Returns their states.
+  Task<std::vector<LogStatus>> trust_disks();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace chunkwise

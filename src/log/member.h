@@ -1,0 +1,54 @@
+// A node's part in the commit log. Every node runs one: it does nothing, and writes nothing, until
+// it is bootstrapped or a leader adds it. Members know each other by address. Commands and reads
+// go through a LogClient, on members too. For the node's thread only.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/env.h"
+#include "log/settings.h"
+#include "log/state_machine.h"
+#include "log/status.h"
+
+namespace chunkwise {
+
+class LogMember {
+ public:
+  // Starts at once, from the file and the mark named "commit-log". `machine` must be in its initial
+  // state. `seeds` are a few other nodes, which may know more of the log than this node's disk.
+  LogMember(Env& env, StateMachine& machine, std::vector<Address> seeds, LogSettings settings = {});
+  ~LogMember();
+
+  // Creates a log whose only member is this node, and whose epoch 1 holds `commands`. Call it on
+  // one node, on an operator's word, and add the others with set_voters. Returns false and does
+  // nothing if this node or a seed has a log or a mark of one.
+  Task<bool> bootstrap(std::vector<Bytes> commands);
+
+  // True from when it has applied all that earlier leaders committed. It may have been replaced
+  // without knowing, so a leader's commands must still be conditional.
+  bool is_leader() const;
+  // Empty if it knows of none.
+  Address leader() const;
+  // The machine's state is that of this epoch.
+  Stamp applied() const;
+  // Waits until applied().epoch is at least `epoch`. Bound it with `until`.
+  Task<> reach(Epoch epoch);
+  // The voters of the newest membership that it has; none on a node outside the log.
+  std::vector<Address> voters() const;
+  LogStatus status() const;
+
+  // On the leader: adds, promotes and removes members one at a time until `voters` are the only
+  // ones. If it is not among them itself, it hands over to one that is and throws kStale, as it
+  // does whenever it is not the leader. Throws kTimeout at the deadline. Calling again is safe.
+  Task<> set_voters(std::vector<Address> voters, Time deadline);
+  // Lets the most up-to-date other voter lead, as before a planned stop. Returns once this member
+  // is not the leader, or after an election timeout.
+  Task<> hand_over();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,39 @@
+// What the commit log replicates. Every member applies the same commands at the same epochs, so an
+// implementation must be deterministic. Called on the node's thread only.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/ids.h"
+
+namespace chunkwise {
+
+// A committed epoch, with a hash of the log up to it. The default is the start of every log.
+struct Stamp {
+  Epoch epoch;
+  uint64_t hash = 0;
+
+  bool operator==(const Stamp&) const = default;
+  CW_FIELDS(epoch, hash)
+};
+
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Called once for each epoch, in order; the log's own entries have no commands. Returns one
+  // reply for each command. It must not throw: a command that is refused gets a reply saying so.
+  virtual std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) = 0;
+
+  // Changes nothing. An Error that it throws reaches the caller of LogClient::query.
+  virtual Bytes query(std::string_view question) const = 0;
+
+  virtual Bytes save() const = 0;
+  // Replaces the whole state with one saved at `stamp`, here or on another member.
+  virtual void restore(Stamp stamp, std::string_view saved) = 0;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,44 @@
+// What one member of the commit log says about itself. Plain values.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "io/network.h"
+#include "log/state_machine.h"
+
+namespace chunkwise {
+
+// How far a member can vouch for its disk. Below kSound it is recovering.
+enum class Standing : uint8_t {
+  kBlank,     // Its disk was empty or damaged, and no mark says what it held.
+  kDoubtful,  // Its disk has no mark, or is behind a mark that says what it lost.
+  kTrusted,   // Blank or doubtful, but an operator has vouched for it.
+  kSound,
+};
+
+std::string_view name_of(Standing standing);
+
+struct LogSeatStatus {
+  Address address;
+  bool voter = false;  // Otherwise it is a learner, on its way to being one.
+  // Only a leader knows these.
+  bool in_touch = false;
+  Standing standing = Standing::kBlank;
+  Epoch synced;
+  CW_FIELDS(address, voter, in_touch, standing, synced)
+};
+
+struct LogStatus {
+  Address address;
+  Address leader;  // Empty if it knows of none.
+  uint64_t term = 0;
+  Standing standing = Standing::kBlank;
+  Stamp applied;
+  std::vector<LogSeatStatus> seats;  // Empty on a node that holds no log.
+  std::string waiting;               // Why it cannot commit, and what to do; empty if it can.
+  CW_FIELDS(address, leader, term, standing, applied, seats, waiting)
+};
+
+}  // namespace chunkwise
