@@ -1,0 +1,53 @@
+// Python objects to Values and back.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <functional>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "cpython/records.h"
+#include "program/program.h"
+
+namespace chunkwise {
+
+// The object, or one inside it, is not plain data. what() says which: "a generator".
+struct NotPlainData : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// The name under which the standard library offers `object` ("heapq.heappush",
+// "builtins.str.lower", "datetime.timezone.utc"), if it is one of its modules, classes, functions
+// or singletons.
+std::optional<std::string> library_name(py::handle object);
+py::object library_object(const std::string& name);
+
+// The live objects behind a program's classes, functions and records.
+struct Definitions {
+  const RecordClass* records = nullptr;
+  std::vector<py::object> classes;    // By index in the program.
+  std::vector<py::object> functions;  // Likewise; null or missing where there is no live one.
+
+  // Asked about a job's class or function that is not listed yet. Each lists it and returns its
+  // index, or throws NotPlainData.
+  std::function<uint32_t(py::handle type)> add_class;
+  std::function<FunctionIndex(py::handle function)> add_function;
+  // Makes a callable of a kFunction that has no live object. The interpreter sets it.
+  std::function<py::object(const Value& function)> make_function;
+};
+
+// A class as a value (for isinstance, or as a factory) is the kBuilt named this, of its index.
+inline constexpr std::string_view kClassValue = "class";
+
+// `mutables`, if given, gains every mutable object met, once for each path to it. A cycle, or a
+// subclass of a built-in type that Kind lacks, throws NotPlainData.
+Value to_value(py::handle object, Definitions& definitions,
+               std::vector<const void*>* mutables = nullptr);
+
+// Fresh objects throughout. Null for kUnbound.
+py::object to_python(const Value& value, Definitions& definitions);
+
+}  // namespace chunkwise

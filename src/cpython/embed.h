@@ -1,0 +1,15 @@
+// The embedded CPython: one interpreter a process, used from one thread, never shut down.
+#pragma once
+
+namespace chunkwise {
+
+// Starts CPython apart from the environment, with hash seed 0, and imports the standard modules
+// that jobs commonly use. Later calls do nothing.
+void start_python();
+
+// A process that forks with CPython started calls these around fork().
+void before_fork();
+void after_fork_in_parent();
+void after_fork_in_child();
+
+}  // namespace chunkwise

@@ -1,0 +1,44 @@
+// Runs a program's functions on real Python objects: the Python engine's core in a worker, and the
+// replay of handlers in the driver.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "cpython/convert.h"
+#include "program/program.h"
+
+namespace chunkwise {
+
+// Thrown by kStop.
+struct StopRequested {};
+
+class Interpreter {
+ public:
+  using Emit = std::function<void(SinkIndex, std::span<PyObject* const> arguments)>;
+
+  // `variables` are by index, and null where unbound. All three must outlive the interpreter.
+  Interpreter(const Program& program, Definitions& definitions, std::vector<py::object>& variables,
+              Emit emit = {});
+  ~Interpreter();
+
+  // What kField and kRecord read.
+  void set_record(const ColumnBatch& batch, size_t row);
+
+  // A null argument is an unset register. Throws py::error_already_set and StopRequested.
+  py::object call(FunctionIndex function, std::span<const py::object> arguments = {});
+
+  // Runs one instruction that has no blocks, on these arguments in place of its registers.
+  py::object evaluate(const Instruction& instruction, std::span<const py::object> arguments);
+
+  class Machine;
+
+ private:
+  std::shared_ptr<Machine> machine_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,12 @@
+// Runs one job in this process's CPython, turning its loops over the table into passes.
+#pragma once
+
+#include "base/job.h"
+#include "base/round.h"
+
+namespace chunkwise {
+
+// start_python() must have been called. Every failure, the link's included, is in the outcome.
+JobOutcome run_job(const JobRequest& request, TableLink& table);
+
+}  // namespace chunkwise

@@ -1,0 +1,27 @@
+// Runs pieces in a worker process, keeping programs and their machine code loaded between them.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/record_source.h"
+#include "base/round.h"
+
+namespace chunkwise {
+
+class PieceWorker {
+ public:
+  PieceWorker();  // start_python() must have been called.
+  ~PieceWorker();
+
+  // `object` is the program's machine code, or empty if it has none. Throws what `source` throws,
+  // and kLimitExceeded when memory runs out.
+  PartialResult run(const PieceCode& code, std::string_view object, const Piece& piece,
+                    RecordSource& source);
+
+ private:
+  class Cache;
+  std::unique_ptr<Cache> cache_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,30 @@
+// The table's records one by one, for code that runs in the driver.
+#pragma once
+
+#include <memory>
+
+#include "base/round.h"
+#include "cpython/records.h"
+
+namespace chunkwise {
+
+// The class of `table`'s records, whose other columns are fetched through it when they are read.
+RecordClass make_record_class(TableLink& table, std::vector<ColumnIndex> eager);
+
+class TableReader {
+ public:
+  TableReader(TableLink& table, const RecordClass& records, KeySet keys);
+  ~TableReader();
+
+  // Null at the end. Pages start small and grow. Throws the link's errors.
+  py::object next();
+
+  // The keys after the last record returned.
+  KeySet remaining() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace chunkwise

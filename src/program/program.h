@@ -1,0 +1,130 @@
+// A piece program: the body of one loop over the table, and the state that it uses.
+//
+// A pass means the ordered log of its effects. Pieces log calls of *sinks*; the driver replays the
+// log in order, by running each sink's *handler* on the job's real objects. A sink's *fold* says
+// how its part of the log may be compressed without changing what the replay leaves behind.
+//
+// State that pieces must read as well as write is the *carry*. A piece that is not told its carry
+// guesses it; a guess is checked against the neighbour's true carry, and repaired where it differs.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/schema.h"
+#include "program/ir.h"
+#include "program/type.h"
+
+namespace chunkwise {
+
+// Handlers and the other functions that run in the driver see every variable's real object.
+enum class Role : uint8_t {
+  kDriver,    // Pieces do not touch it.
+  kConstant,  // Pieces get its value, and change neither it nor anything inside it.
+  kCarried,   // Part of the carry, with all that is inside it.
+  kPerKey,    // Part of the carry, but set afresh by the body whenever the leading key changes.
+};
+
+struct Variable {
+  std::string name;
+  Role role = Role::kDriver;
+  Type type;
+
+  CW_FIELDS(name, role, type)
+};
+
+// A *group* is the calls of one sink whose keys are equal as dict keys. Whatever a fold keeps of a
+// group, the earliest call kept is replayed at the position, and with the keys, of its first call.
+enum class Fold : uint8_t {
+  kAll,    // Every call is kept.
+  kFirst,  // The first `limit` calls of each group.
+  kLast,   // The last call of each group.
+  // One call a group. Its first operand stands for all the group's first operands, and is for
+  // kAddAll alone. Its other operands are those of the first call.
+  kSum,
+  // One call a group. Its first operand is a tuple of floats whose exact sum is that of the
+  // group's first operands, as math.fsum reads them.
+  kExactSum,
+  // The `limit` calls of each group with the best first operands, in their order in the log.
+  kBest,
+};
+
+struct Sink {
+  std::string name;  // The analyst's, for messages.
+  Fold fold = Fold::kAll;
+  uint32_t keys = 0;
+  uint32_t operands = 0;
+  FunctionIndex handler = 0;  // Takes the keys, then the operands.
+
+  // kFirst and kBest: run in the driver at loop entry; returns an int. Without it the limit is 1.
+  std::optional<FunctionIndex> limit;
+
+  bool greatest = true;     // kBest: the greatest are best, or else the least.
+  bool later_wins = false;  // kBest: of two equal calls.
+  // kBest: keep every call that was among the best when it was made, so that a replay rebuilds a
+  // heap's very layout.
+  bool keep_displaced = false;
+
+  // kSum: takes a group's keys and returns its sum at loop entry, or None, changing nothing. It
+  // only steers the guesses of a float sum. Without it, sums are expected to start from zero.
+  std::optional<FunctionIndex> peek;
+  bool subtracts = false;  // kSum: some addends are the negated operands of a subtraction.
+
+  CW_FIELDS(name, fold, keys, operands, handler, limit, greatest, later_wins, keep_displaced, peek,
+            subtracts)
+};
+
+enum class ClassKind : uint8_t { kPlain, kDataclass, kNamedTuple, kEnum, kException };
+
+// A class that the job defines. An enum's instances have the attributes "name" and "value".
+struct Class {
+  std::string name;
+  ClassKind kind = ClassKind::kPlain;
+  std::vector<Value> bases;         // Library names, or classes of the program as kInt.
+  std::vector<std::string> fields;  // Of a dataclass or named tuple, in order.
+  bool equality = false;            // A dataclass's eq,
+  bool order = false;               // order
+  bool frozen = false;              // and frozen.
+  std::map<std::string, FunctionIndex> methods;     // Those that calls were not inlined for.
+  std::map<std::string, FunctionIndex> properties;  // Likewise.
+  std::map<std::string, Value> constants;           // Class attributes, or an enum's members.
+
+  CW_FIELDS(name, kind, bases, fields, equality, order, frozen, methods, properties, constants)
+};
+
+struct Program {
+  Schema schema;
+  std::vector<std::string> files;
+  std::vector<Variable> variables;
+  std::vector<Class> classes;
+  std::vector<Function> functions;
+  std::vector<Sink> sinks;
+  std::vector<ColumnIndex> record_columns;  // What kRecord fills in; the key's columns among them.
+
+  FunctionIndex body = 0;  // Runs once for each record.
+  // Runs wherever a stretch of records ends, to log what the carry still holds back. More records
+  // may follow, so it leaves the carry as it is. It reads no record.
+  std::optional<FunctionIndex> finish;
+  // The kPerKey variable in which the body keeps the leading key of the previous record.
+  std::optional<VariableIndex> current_key;
+
+  // The kCarried and kPerKey variables, in order.
+  std::vector<VariableIndex> carry() const;
+  // The columns that pieces must be handed; sorted.
+  std::vector<ColumnIndex> columns() const;
+
+  CW_FIELDS(schema, files, variables, classes, functions, sinks, record_columns, body, finish,
+            current_key)
+};
+
+// Throws kCorrupt unless every index, arity and label is in order. Engines rely on it.
+void verify(const Program& program);
+
+// Decodes and verifies.
+Program load_program(std::string_view bytes);
+
+std::string to_string(const Program& program);
+
+}  // namespace chunkwise

@@ -1,0 +1,65 @@
+// The part of an effect log that belongs to one sink, by column, after its fold.
+#pragma once
+
+#include <cstdint>
+#include <stdexcept>
+#include <variant>
+#include <vector>
+
+#include "base/fields.h"
+#include "program/value.h"
+
+namespace chunkwise {
+
+// Values, packed while they are all ints or all floats.
+class ValueColumn {
+ public:
+  using Storage = std::variant<std::vector<int64_t>, std::vector<double>, std::vector<Value>>;
+
+  ValueColumn() = default;
+  explicit ValueColumn(Storage storage) : storage_(std::move(storage)) {}
+
+  size_t size() const;
+  Value at(size_t row) const;
+  void push_back(const Value& value);
+  void set(size_t row, const Value& value);
+  void append(const ValueColumn& other);
+
+  const std::vector<int64_t>* integers() const { return std::get_if<0>(&storage_); }
+  const std::vector<double>* floats() const { return std::get_if<1>(&storage_); }
+
+  CW_FIELDS(storage_)
+
+ private:
+  std::vector<Value>& boxed();
+
+  Storage storage_;
+};
+
+// One row for each call that the fold keeps; for kSum and kExactSum, one for each group.
+struct CallTable {
+  // Positions, rising, from one counter that all sinks of a stretch share. Only their order counts.
+  std::vector<uint64_t> ticks;
+  std::vector<ValueColumn> keys;
+  std::vector<ValueColumn> operands;
+
+  // A sum comes in one of two forms. If every addend is an int (a bool is not) and the sink need
+  // not keep their order, operands[0] holds each group's total, and `magnitude` is at least the sum
+  // of the addends' absolute values. Otherwise operands[0] holds zeros, and all the addends are
+  // listed in order with the rows of their groups.
+  double magnitude = 0;
+  std::vector<uint32_t> addend_rows;
+  ValueColumn addends;
+
+  size_t size() const { return ticks.size(); }
+
+  CW_FIELDS(ticks, keys, operands, magnitude, addend_rows, addends)
+};
+
+// A fold met values that it cannot compress, such as a NaN key. The pass is run again without it.
+struct FoldFailed : std::runtime_error {
+  FoldFailed(uint32_t failed_sink, const char* why) : std::runtime_error(why), sink(failed_sink) {}
+  uint32_t sink;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,45 @@
+// Applies one sink's fold to calls as they come: the one definition of what each fold keeps. The
+// Python engine and the merges use it; native code has faster tables for the simple folds.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "program/program.h"
+#include "runtime/calls.h"
+
+namespace chunkwise {
+
+// What a round decides about a sink.
+struct SinkOptions {
+  uint64_t limit = 1;    // For kFirst and kBest; at least 1.
+  bool ordered = false;  // kSum: list the addends even if they are all ints.
+
+  CW_FIELDS(limit, ordered)
+};
+
+class Collector {
+ public:
+  Collector(const Sink& sink, SinkIndex index, SinkOptions options);
+  Collector(Collector&&) noexcept;
+  ~Collector();
+
+  // `arguments` are the keys, then the operands. Ticks must rise. Throws FoldFailed.
+  void emit(uint64_t tick, std::span<const Value> arguments);
+
+  // kBest without keys: the first operand of the worst call kept, once `limit` are kept; else null.
+  // A caller may leave out calls that are strictly worse. Valid until the next change.
+  const Value* threshold() const;
+
+  // Adds a later stretch's table, with `tick_offset` added to its ticks. Throws FoldFailed.
+  void absorb(const CallTable& table, uint64_t tick_offset);
+
+  // Leaves the collector empty.
+  CallTable take();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,60 @@
+// What runs a piece program over records: native code, or the Python engine. One thread each.
+//
+// An engine never undoes anything. When it meets a record that it cannot finish it says so, and
+// its caller starts it again and stops short of that record.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/column_batch.h"
+#include "runtime/calls.h"
+#include "runtime/collector.h"
+
+namespace chunkwise {
+
+// The live values and options of one round.
+struct EngineInputs {
+  std::vector<Value> values;  // By variable: kConstant ones, and the carry at loop entry.
+  std::vector<SinkOptions> sinks;
+
+  CW_FIELDS(values, sinks)
+};
+
+// What a stretch of records came to.
+struct Stretch {
+  std::vector<CallTable> calls;  // By sink.
+  std::vector<Value> carry;      // As Program::carry() lists it.
+};
+
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  // Forgets all calls and sets the carry. False if this engine cannot hold that carry. The batches
+  // that follow come from a new cursor.
+  virtual bool start(std::span<const Value> carry) = 0;
+
+  // Runs the body on rows [begin, end). Returns `end`, or the first row that it could not finish
+  // exactly, for whatever reason; then only start() may follow. Throws FoldFailed.
+  virtual size_t run(const ColumnBatch& batch, size_t begin, size_t end) = 0;
+
+  // Runs the program's `finish` and hands over the calls made since the last start() or take().
+  // run() may follow, and goes on from the same carry. None if it could not do so exactly.
+  virtual std::optional<Stretch> take() = 0;
+};
+
+// CPython, for native code that needs a pure library function. None if the call raised, or its
+// result is not plain data.
+class Library {
+ public:
+  virtual ~Library() = default;
+
+  // `call` is a kCallLibrary, kCallMethod, kGetAttribute, kFormat, kUnary, kBinary, kCompare or
+  // kGetItem of the program.
+  virtual std::optional<Value> evaluate(const Instruction& call,
+                                        std::span<const Value> arguments) = 0;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,14 @@
+// Merging partial results on their way back to the driver. Pure, and safe on any bytes.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "base/round.h"
+
+namespace chunkwise {
+
+// Joins the bodies of neighbouring results, given in key order, into one. Throws kCorrupt.
+Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies);
+
+}  // namespace chunkwise
