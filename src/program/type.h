@@ -1,4 +1,5 @@
-// The shape of a variable's value at loop entry: what native code is specialised on.
+// The shape of a variable's value at loop entry: what native code is specialised on. It does not
+// vary with scalar values, nor with the lengths of containers other than short tuples.
 #pragma once
 
 #include <string>
@@ -10,20 +11,37 @@ namespace chunkwise {
 
 struct Type;
 
+// A longer tuple is described like a list.
+inline constexpr size_t kMaxTuplePositions = 12;
+inline constexpr int64_t kAnyLength = -1;
+
 struct Shape {
   Kind kind = Kind::kUnbound;
+  // kTuple: its length, or kAnyLength. kObject: its class. kFunction: its function.
+  int64_t number = 0;
+  // kObject: its attributes. kLibrary and kBuilt: the one name.
+  std::vector<std::string> names;
+  // A tuple's positions, an object's attributes or a function's captures; the items of a sequence
+  // or set; the keys and the values of a dict, and then a defaultdict's factory.
   std::vector<Type> parts;
+
+  bool operator==(const Shape&) const = default;
 };
 
 // Any one of `shapes`. With none, no value has been seen: the items of an empty list, say.
 struct Type {
-  std::vector<Shape> shapes;
+  std::vector<Shape> shapes;  // Sorted; no two differ only in the types of their parts.
+
+  bool operator==(const Type&) const = default;
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
 };
 
 Type type_of(const Value& value);
+
+// Makes `type` cover `value` too.
+void widen(Type& type, const Value& value);
 
 std::string to_string(const Type& type);
 

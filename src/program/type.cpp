@@ -1,0 +1,139 @@
+#include "program/type.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/codec.h"
+
+namespace chunkwise {
+namespace {
+
+size_t part_count(const Value& value) {
+  switch (value.kind()) {
+    case Kind::kTuple:
+      return value.items().size() > kMaxTuplePositions ? 1 : value.items().size();
+    case Kind::kList:
+    case Kind::kSet:
+    case Kind::kFrozenSet:
+    case Kind::kDeque:
+      return 1;
+    case Kind::kDict:
+    case Kind::kCounter:
+    case Kind::kOrderedDict:
+      return 2;
+    case Kind::kDefaultDict:
+      return 3;
+    case Kind::kObject:
+      return value.items().size() / 2;
+    case Kind::kFunction:
+      return value.items().size();
+    default:
+      return 0;
+  }
+}
+
+// The shape of `value`, with nothing yet seen in its parts.
+Shape outline(const Value& value) {
+  Shape shape{.kind = value.kind()};
+  const auto items = value.items();
+  if (shape.kind == Kind::kTuple) {
+    shape.number = items.size() > kMaxTuplePositions ? kAnyLength : std::ssize(items);
+  } else if (shape.kind == Kind::kObject || shape.kind == Kind::kFunction) {
+    shape.number = value.number();
+  } else if (shape.kind == Kind::kLibrary || shape.kind == Kind::kBuilt) {
+    shape.names.emplace_back(value.text());
+  }
+  if (shape.kind == Kind::kObject) {
+    for (size_t i = 0; i + 1 < items.size(); i += 2)
+      shape.names.emplace_back(items[i].text());
+  }
+  shape.parts.resize(part_count(value));
+  return shape;
+}
+
+bool outline_less(const Shape& left, const Shape& right) {
+  const auto rank = [](const Shape& shape) {
+    return std::tuple<Kind, int64_t, const std::vector<std::string>&, size_t>(
+        shape.kind, shape.number, shape.names, shape.parts.size());
+  };
+  return rank(left) < rank(right);
+}
+
+void widen_parts(Shape& shape, const Value& value) {
+  auto items = value.items();
+  if (shape.parts.empty() || items.empty()) return;
+  if (shape.kind == Kind::kObject) {
+    for (size_t i = 0; i < shape.parts.size(); ++i)
+      widen(shape.parts[i], items[2 * i + 1]);
+    return;
+  }
+  size_t period = shape.parts.size();
+  if (shape.kind == Kind::kDefaultDict) {
+    widen(shape.parts[--period], items.back());
+    items = items.first(items.size() - 1);
+  }
+  for (size_t i = 0; i < items.size(); ++i)
+    widen(shape.parts[i % period], items[i]);
+}
+
+std::string describe(const Shape& shape) {
+  if (shape.kind == Kind::kLibrary && !shape.names.empty()) return shape.names[0];
+  std::string text(name_of(shape.kind));
+  if (shape.kind == Kind::kObject || shape.kind == Kind::kFunction) {
+    text += fmt::format("#{}", shape.number);
+  }
+  for (size_t i = 0; i < shape.parts.size(); ++i) {
+    text += i == 0 ? "[" : ", ";
+    if (i < shape.names.size()) text += shape.names[i] + ": ";
+    text += to_string(shape.parts[i]);
+  }
+  if (shape.kind == Kind::kTuple && shape.number == kAnyLength) text += ", ...";
+  return shape.parts.empty() ? text : text + "]";
+}
+
+}  // namespace
+
+void Type::save(Encoder& encoder) const {
+  encoder(static_cast<uint32_t>(shapes.size()));
+  for (const Shape& shape : shapes)
+    encoder(shape.kind, shape.number, shape.names, shape.parts);
+}
+
+void Type::load(Decoder& decoder) {
+  const Decoder::Nesting nesting(decoder);
+  uint32_t count = 0;
+  decoder(count);
+  shapes.clear();
+  for (uint32_t i = 0; i < count; ++i) {
+    Shape& shape = shapes.emplace_back();
+    decoder(shape.kind, shape.number, shape.names, shape.parts);
+    if (shape.kind > Kind::kBuilt) throw Error(ErrorCode::kCorrupt, "a type has an unknown kind");
+  }
+}
+
+void widen(Type& type, const Value& value) {
+  Shape shape = outline(value);
+  auto place = std::ranges::lower_bound(type.shapes, shape, outline_less);
+  if (place == type.shapes.end() || outline_less(shape, *place)) {
+    place = type.shapes.insert(place, std::move(shape));
+  }
+  widen_parts(*place, value);
+}
+
+Type type_of(const Value& value) {
+  Type type;
+  widen(type, value);
+  return type;
+}
+
+std::string to_string(const Type& type) {
+  if (type.shapes.empty()) return "?";
+  std::string text;
+  for (const Shape& shape : type.shapes)
+    text += (text.empty() ? "" : " | ") + describe(shape);
+  return text;
+}
+
+}  // namespace chunkwise
