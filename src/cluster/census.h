@@ -1,0 +1,61 @@
+// What the log's leader has heard from the cells: who is alive, how big ranges are and what has
+// been synced. None of it is in the log, and a new leader starts afresh. For the node's thread
+// only.
+#pragma once
+
+#include <optional>
+
+#include "cluster/layout.h"
+#include "io/clock.h"
+
+namespace chunkwise {
+
+// Only for a replica that is whole and following the log.
+struct ReplicaReport {
+  RangeId range;
+  uint64_t bytes = 0;
+
+  CW_FIELDS(range, bytes)
+};
+
+struct NodeReport {
+  NodeId node;
+  Incarnation incarnation;
+  Epoch epoch;   // Of the node's view.
+  Epoch synced;  // All that the view gives it, and all that it is copying, is durable this far.
+  bool disk_failing = false;            // Its disk is full or failing: give it nothing new.
+  std::vector<ReplicaReport> replicas;  // By rising range.
+
+  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas)
+};
+
+class Census {
+ public:
+  // Forgets everything. Every node counts as heard from now.
+  void restart(Time now);
+  void record(NodeReport report, Time heard);
+  // Starts the clock for nodes that joined and have not reported, and forgets removed ones.
+  void follow(const Layout& layout, Time now);
+
+  // Since any monitor last heard from the node.
+  Duration silence(NodeId node, Time now) const;
+  // Null unless this incarnation of the node has reported.
+  const NodeReport* report(const NodeInfo& node) const;
+  // Whether the node has reported a whole copy of the range.
+  bool holds(const NodeInfo& node, RangeId range) const;
+  // The largest size that a holder has reported since the table's last load. None if none has.
+  std::optional<uint64_t> bytes(const Layout& layout, const Range& range) const;
+
+ private:
+  struct Entry {
+    Time heard;
+    std::optional<NodeReport> report;
+  };
+
+  const ReplicaReport* find(const NodeInfo& node, RangeId range) const;
+
+  Time started_;
+  std::map<NodeId, Entry> entries_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,53 @@
+// What the log knows of an intake chunk: a few batches, synced on some holders before it commits.
+// It names its keys and not their ranges, so no change of layout can misroute it.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/key.h"
+
+namespace chunkwise {
+
+using ChunkId = Id<struct ChunkTag>;    // Drawn at random.
+using WriterId = Id<struct WriterTag>;  // Drawn at random by a client.
+
+// However often a batch is sent under one id, it is applied once.
+struct BatchId {
+  WriterId writer;
+  uint64_t sequence = 0;  // Rises with each new batch of the writer, from 1.
+  // On a retry: any epoch that the client had seen before its first attempt. It tells a writer that
+  // the log has forgotten from a new one.
+  std::optional<Epoch> first_tried_after;
+
+  CW_FIELDS(writer, sequence, first_tried_after)
+};
+
+enum class ChunkKind : uint8_t {
+  kBatches,   // Writes, which relays cut up and deliver.
+  kLoadPart,  // A segment of a bulk load, which replicas adopt whole.
+};
+
+struct ChunkInfo {
+  ChunkId id;
+  ChunkKind kind = ChunkKind::kBatches;
+  uint64_t checksum = 0;
+  uint64_t bytes = 0;
+  Epoch expiry;  // The last epoch in which it may commit.
+  std::vector<NodeId> holders;
+  std::map<TableId, KeyInterval> bounds;  // Of its keys.
+
+  CW_FIELDS(id, kind, checksum, bytes, expiry, holders, bounds)
+};
+
+struct CommittedChunk {
+  ChunkInfo info;
+  Epoch epoch;
+  std::vector<uint32_t> skipped;  // Batches that are not part of it, by rising index.
+
+  CW_FIELDS(info, epoch, skipped)
+};
+
+}  // namespace chunkwise

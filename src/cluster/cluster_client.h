@@ -1,0 +1,40 @@
+// How any node changes the cluster: commands to the log, and the tables that users see. For the
+// node's thread only.
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "cluster/commands.h"
+#include "log/client.h"
+
+namespace chunkwise {
+
+class ClusterClient {
+ public:
+  ClusterClient(Env& env, LogClient& log, ClusterView& view) : env_(env), log_(log), view_(view) {}
+
+  // Throws the command's refusal (kStale when its condition failed, which a repeat of a command
+  // that succeeded may also get), or what LogClient::propose throws.
+  Task<CommandResult> submit(Command command, Time deadline);
+
+  // Brings the view up to every epoch committed before the call. Throws kUnavailable.
+  Task<Epoch> refresh(Time deadline);
+
+  // These return once this node's view shows the change. Bad names and schemas get kInvalidInput.
+  Task<TableInfo> create_table(std::string name, Schema schema, Time deadline,
+                               std::vector<Key> cuts = {});
+  Task<> drop_table(TableId table, Time deadline);
+  // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
+  Task<> presplit(TableId table, std::vector<Key> cuts, Time deadline);
+  // From the view if it is there, otherwise after a refresh. Throws kInvalidInput if there is none.
+  Task<TableInfo> find_table(std::string name, Time deadline);
+
+ private:
+  Task<> reach(Epoch epoch, Time deadline);
+  std::vector<NodeId> suspects() const;
+
+  Env& env_;
+  LogClient& log_;
+  ClusterView& view_;
+};
+
+}  // namespace chunkwise

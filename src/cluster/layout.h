@@ -1,0 +1,134 @@
+// Who is in the cluster, and where every range lives. The layout changes rarely, only through the
+// log, and every node follows it by deltas. A copy may be behind, but never wrong for its version.
+// Not thread-safe; pointers into it last until the next change, so never across a co_await.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/key.h"
+#include "base/schema.h"
+#include "io/network.h"
+
+namespace chunkwise {
+
+// Of a range or an intake chunk. A cluster with fewer nodes keeps one copy on each.
+inline constexpr size_t kCopies = 3;
+
+constexpr size_t majority_of(size_t copies) {
+  return copies / 2 + 1;
+}
+
+struct NodeInfo {
+  NodeId id;
+  Address address;
+  CellId cell;
+  std::string domain;  // Its failure domain. A node that names none is its own.
+  // New at every start, since a node cannot tell an old disk from a current one.
+  Incarnation incarnation;
+  bool draining = false;  // It gets no new data.
+
+  CW_FIELDS(id, address, cell, domain, incarnation, draining)
+};
+
+struct Holder {
+  NodeId node;
+  Epoch joined;  // When it was given these keys,
+  Epoch synced;  // and what its copy durably held then.
+
+  CW_FIELDS(node, joined, synced)
+};
+
+struct Range {
+  RangeId id;  // Splits and merges make new ids; a move keeps it.
+  TableId table;
+  KeyInterval keys;
+  Epoch version;  // Of its last change.
+  std::vector<Holder> holders;
+
+  const Holder* holder(NodeId node) const;
+  std::vector<NodeId> nodes() const;
+
+  CW_FIELDS(id, table, keys, version, holders)
+};
+
+struct TableInfo {
+  TableId id;
+  std::string name;
+  Schema schema;
+  Epoch first_write;  // None while it has never been written to.
+  Epoch last_load;    // Of its newest bulk load, if any.
+
+  CW_FIELDS(id, name, schema, first_write, last_load)
+};
+
+// What one epoch did to the layout. Its parts apply in this order.
+struct LayoutChange {
+  Epoch epoch;
+  std::vector<NodeInfo> nodes;    // New or changed.
+  std::vector<TableInfo> tables;  // New or changed.
+  std::vector<RangeId> removed_ranges;
+  std::vector<Range> ranges;  // New. A moved range is removed and added.
+  std::vector<TableId> removed_tables;
+  std::vector<NodeId> removed_nodes;
+
+  CW_FIELDS(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes)
+};
+
+// Keys of several tables.
+using TableKeys = std::map<TableId, KeySet>;
+
+class Layout {
+ public:
+  // The epoch of the last change.
+  Epoch version() const { return version_; }
+
+  const std::map<NodeId, NodeInfo>& nodes() const { return nodes_; }
+  const NodeInfo* node(NodeId id) const;
+  const NodeInfo* node_at(const Address& address) const;
+  // Each cell's nodes, by rising id.
+  const std::map<CellId, std::vector<NodeId>>& cells() const { return cells_; }
+  // How many copies new data gets.
+  size_t copies() const { return std::min(kCopies, nodes_.size()); }
+
+  const std::map<TableId, TableInfo>& tables() const { return tables_; }
+  const TableInfo* table(TableId id) const;
+  const TableInfo* table_named(std::string_view name) const;
+
+  const std::map<RangeId, Range>& ranges() const { return ranges_; }
+  const Range* range(RangeId id) const;
+  // The table must exist. Its ranges tile all keys.
+  const Range& range_at(TableId table, const Key& key) const;
+  // Those that overlap `keys`, in key order. None if there is no such table.
+  std::vector<const Range*> ranges_in(TableId table, const KeyInterval& keys = {}) const;
+  std::vector<const Range*> ranges_on(NodeId node) const;
+  // That of its first holder. Its holders are normally all in one cell.
+  CellId cell_of(const Range& range) const;
+  // For people: "range 7 of txns, from (17) to (52)".
+  std::string describe(const Range& range) const;
+
+  void apply(const LayoutChange& change);
+  // The one change that builds this layout from an empty one.
+  LayoutChange as_change() const;
+
+ private:
+  void put_node(const NodeInfo& node);
+  void remove_node(NodeId id);
+  void add_range(const Range& range);
+  void remove_range(RangeId id);
+
+  Epoch version_;
+  std::map<NodeId, NodeInfo> nodes_;
+  std::map<TableId, TableInfo> tables_;
+  std::map<RangeId, Range> ranges_;
+  // Indexes of the above.
+  std::map<Address, NodeId> addresses_;
+  std::map<CellId, std::vector<NodeId>> cells_;
+  std::map<TableId, std::map<Key, RangeId>> starts_;
+  std::map<NodeId, std::set<RangeId>> held_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,49 @@
+// The snapshots that this node's jobs read. The retention epoch trails the log by a setting, so a
+// short job costs no write; the oldest snapshot of a longer one is kept by the node's lease, which
+// outlives the node. For the node's thread only.
+#pragma once
+
+#include "cluster/cluster_client.h"
+#include "cluster/settings.h"
+
+namespace chunkwise {
+
+// Keeps a snapshot readable for as long as any copy of it lives.
+struct Snapshot {
+  Stamp stamp;  // The log's state when it was taken, for the client to show next time.
+  Epoch epoch;
+  std::shared_ptr<void> pin;
+};
+
+class Snapshots {
+ public:
+  Snapshots(Env& env, LogClient& log, ClusterClient& client, ClusterView& view,
+            const ClusterSettings& settings);
+
+  // Holds every write acknowledged before the call. The view may not have reached it yet. Throws
+  // kUnavailable at the deadline.
+  Task<Snapshot> latest(Time deadline);
+  // Throws kSnapshotExpired, or kInvalidInput for an epoch that the log has not reached.
+  Task<Snapshot> at(Epoch epoch, Time deadline);
+
+ private:
+  struct Pin {
+    Epoch epoch;
+  };
+
+  Snapshot pin(Stamp stamp, Epoch epoch);
+  Task<> renew_forever();
+  Task<CommandResult> renew(Time deadline);
+
+  Env& env_;
+  LogClient& log_;
+  ClusterClient& client_;
+  ClusterView& view_;
+  const ClusterSettings& settings_;
+  std::map<Epoch, std::weak_ptr<Pin>> pins_;
+  TaskGroup tasks_;
+};
+
+Error snapshot_expired_error(Epoch snapshot, Epoch retention);
+
+}  // namespace chunkwise

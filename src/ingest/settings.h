@@ -1,0 +1,30 @@
+// Settings and limits of writes. Plain values.
+#pragma once
+
+#include <cstdint>
+
+#include "io/clock.h"
+
+namespace chunkwise {
+
+class Settings;
+
+inline constexpr uint64_t kMaxBatchBytes = uint64_t{64} << 20;
+
+struct IngestSettings {
+  Duration seal_interval = 10ms;
+  uint64_t chunk_bytes = uint64_t{8} << 20;
+  uint64_t intake_bytes = uint64_t{256} << 20;
+  uint64_t chunk_file_bytes = uint64_t{64} << 20;
+  uint64_t chunk_cache_bytes = uint64_t{64} << 20;
+  uint64_t delivery_bytes = uint64_t{32} << 20;
+  uint64_t relay_cache_bytes = uint64_t{64} << 20;
+  uint64_t max_untrimmed_bytes = uint64_t{8} << 30;
+  uint64_t chunk_expiry_epochs = 10'000;
+  uint64_t load_expiry_epochs = 2'000'000;
+  uint32_t max_writers = 20'000;
+
+  void declare(Settings& settings);
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,83 @@
+// The whole store on one node: its part in the log, its replicas, and the paths that writes take.
+// The server and the simulator both run this. For the node's thread only.
+#pragma once
+
+#include <memory>
+
+#include "cluster/census.h"
+#include "cluster/cluster_client.h"
+#include "cluster/snapshots.h"
+#include "ingest/settings.h"
+#include "log/member.h"
+#include "storage/replica.h"
+#include "storage/write_batch.h"
+
+namespace chunkwise {
+
+struct StoreSettings {
+  LogSettings log;
+  ClusterSettings cluster;
+  IngestSettings ingest;
+
+  void declare(Settings& settings);
+};
+
+struct WriteRequest {
+  TableId table;
+  BatchId id;
+  WriteBatch batch;
+};
+
+// What one page of a bulk load became. Plain data: the client keeps it for commit_load.
+using LoadParts = std::vector<ChunkInfo>;
+
+struct LocalRead {
+  std::shared_ptr<const ReplicaView> view;
+  bool completed_from_intake = false;  // The replica lagged, and read intake chunks itself.
+};
+
+class StoreNode {
+ public:
+  // Starts at once. `seeds` are a few nodes of the cluster. With `found`, it creates the cluster
+  // unless it or a seed has a log already.
+  StoreNode(Env& env, std::vector<Address> seeds, StoreSettings settings, bool found = false);
+  ~StoreNode();
+
+  // Waits until the node has joined and opened its replicas. Everything may be called earlier.
+  Task<> ready();
+
+  // One atomic batch; returns its epoch. Throws kInvalidInput, kLimitExceeded, kUnavailable (this
+  // attempt wrote nothing) or kOutcomeUnknown. Retry with the same id, on any node.
+  Task<Epoch> write(WriteRequest request, Time deadline);
+
+  // Bulk load: stage pages on any nodes, in parallel, then commit them all in one epoch. A page is
+  // best large (tens of megabytes) and sorted. Of two records with one key, the later part's wins.
+  // Parts that are not committed within the load_expiry_epochs setting are dropped.
+  Task<LoadParts> stage_load(TableId table, RecordBatch page, Time deadline);
+  Task<Epoch> commit_load(BatchId id, LoadParts parts, Time deadline);
+
+  // All of `keys` at `snapshot`, from this node's replica, once that is complete through it. The
+  // keys must lie within one range. Throws kStale if this node cannot serve them (ask another
+  // holder), kSnapshotExpired, or kTimeout at the deadline.
+  Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline);
+  // A cursor over such a view threw kCorrupt: check the replica, and repair it from a peer.
+  void report_corrupt(TableId table, const KeyInterval& keys);
+
+  ClusterView& view();
+  ClusterClient& client();
+  Snapshots& snapshots();
+  LogClient& log();
+  LogMember& member();
+
+  // For the balancer. These are current only while member().is_leader().
+  const Layout& leader_layout() const;
+  const Census& census() const;
+  // Whether the node holds an intake chunk. Those of draining and silent nodes are moved by itself.
+  bool holds_chunks(NodeId node) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace chunkwise
