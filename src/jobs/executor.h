@@ -1,0 +1,75 @@
+// Where job code runs: sandboxed processes in a real node (worker/process_executor.h), and a fake
+// in the simulator. Dropping one of these tasks stops its work. For the node's thread only, except
+// where it says otherwise.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/job.h"
+#include "io/task.h"
+
+namespace chunkwise {
+
+class ReplicaView;
+
+// One table at one snapshot, as a node offers it to a driver.
+class JobLink {
+ public:
+  virtual ~JobLink() = default;
+
+  virtual const Schema& schema() const = 0;
+  virtual Task<RoundResult> run_round(RoundRequest request) = 0;
+  virtual Task<Page> read_page(PageRequest request) = 0;
+};
+
+struct MachineCode {
+  std::string cpu_level;
+  Bytes object;        // Empty if the program does not compile.
+  std::string reason;  // Then why not.
+
+  CW_FIELDS(cpu_level, object, reason)
+};
+
+// What the pieces of one round share on one node.
+struct RoundCode {
+  uint64_t id = 0;  // Never repeats on this node, so a worker may cache the rest under it.
+  std::string user;
+  PieceCode code;
+  Bytes object;
+};
+
+// A local replica at the job's snapshot.
+struct ViewPart {
+  KeyInterval keys;
+  std::shared_ptr<const ReplicaView> view;
+};
+
+struct PieceTask {
+  std::shared_ptr<const RoundCode> round;
+  Piece piece;
+  std::vector<ViewPart> views;  // In key order and disjoint; they hold all of the piece's keys.
+};
+
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // How many pieces are worth running at once.
+  virtual size_t slots() const = 0;
+
+  // Runs a job's own code, and serves its requests from `link`.
+  virtual Task<JobOutcome> drive(const JobRequest& request, JobLink& link) = 0;
+
+  // Throws kCorrupt for a damaged replica, kUnreachable if the worker was lost through no fault of
+  // the job, and otherwise an error that ends the job.
+  virtual Task<PartialResult> run_piece(PieceTask task) = 0;
+
+  virtual const std::string& cpu_level() const = 0;
+
+  // These two take a while, and any thread may call them. Both throw kCorrupt for bad bytes.
+  virtual MachineCode compile(std::string_view program) const = 0;
+  virtual Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies) const = 0;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,62 @@
+// Everything that reads a table, on one node: it takes jobs, gets and scans from clients, and
+// serves other nodes as a head and as a holder. Dropping a task cancels its work all over the
+// cluster. For the node's thread only.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "ingest/store_node.h"
+#include "jobs/executor.h"
+#include "jobs/settings.h"
+
+namespace chunkwise {
+
+struct ReadOptions {
+  std::optional<Epoch> snapshot;  // None: the latest.
+  Stamp seen;                     // The newest that the client has seen.
+  Duration timeout = 10min;
+};
+
+// A table at a snapshot, which stays readable while this lives.
+struct ReadPoint {
+  TableInfo table;
+  Snapshot snapshot;
+  Time started;
+  Time deadline;
+};
+
+// A job's outcome, with the parts of its receipt that only the node knows.
+struct JobReport {
+  JobOutcome outcome;
+  double queue_seconds = 0;
+  double plan_seconds = 0;
+  double compile_seconds = 0;
+  double total_seconds = 0;
+};
+
+class JobService {
+ public:
+  JobService(Env& env, StoreNode& store, Executor& executor, JobSettings settings);
+  ~JobService();
+
+  // Fixes what will be read. A client that is told the snapshot now can resubmit at it elsewhere.
+  // Throws kInvalidInput, kSnapshotExpired or kUnavailable.
+  Task<ReadPoint> open(std::string table, ReadOptions options);
+
+  // Every failure is in the outcome. A job past its deadline fails with kLimitExceeded, or with
+  // kUnavailable if it was waiting for a range.
+  Task<JobReport> run(ReadPoint point, std::string user, JobRequest request);
+
+  // One step of a scan. Throws kUnavailable, naming the range, or kSnapshotExpired.
+  Task<Page> read_page(ReadPoint point, PageRequest request);
+
+  // The record with this whole key, in all columns; the batch is empty if there is none.
+  Task<RecordBatch> get(ReadPoint point, Key key);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,24 @@
+// Settings of jobs and their rounds. Plain values.
+#pragma once
+
+#include <cstdint>
+
+#include "io/clock.h"
+
+namespace chunkwise {
+
+class Settings;
+
+struct JobSettings {
+  uint32_t running_jobs = 64;
+  uint32_t waiting_jobs = 1024;
+  uint32_t waiting_pieces = 65'536;
+  Duration least_piece_time = 500us;
+  Duration longest_piece_time = 50ms;
+  Duration silence_limit = 400ms;
+  bool cut_ranges = true;
+
+  void declare(Settings& settings);
+};
+
+}  // namespace chunkwise

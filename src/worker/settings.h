@@ -1,0 +1,20 @@
+// Settings of the processes that run job code. Plain values.
+#pragma once
+
+#include <cstdint>
+
+#include "io/clock.h"
+
+namespace chunkwise {
+
+class Settings;
+
+struct WorkerSettings {
+  uint32_t workers = 0;  // 0: one for each core that the node may use.
+  uint64_t job_memory_bytes = uint64_t{4} << 30;
+  Duration worker_idle_time = 5min;
+
+  void declare(Settings& settings);
+};
+
+}  // namespace chunkwise
