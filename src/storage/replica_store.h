@@ -1,0 +1,99 @@
+// All the replicas on one node, and their files. It flushes and compacts them in the background.
+// For the node's thread only; it must outlive the tasks that call it.
+//
+// One manifest lists every replica, so a crash leaves the node as it was at some `save`: a split or
+// merge is there whole or not at all. Changes to the set of replicas take effect at once in memory,
+// and are durable after the next `save` or `sync`. A file is removed only when neither the saved
+// manifest nor any replica or view uses it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "io/env.h"
+#include "io/settings.h"
+#include "storage/replica.h"
+
+namespace chunkwise {
+
+struct StorageSettings {
+  uint32_t block_records = 4096;
+  uint64_t flush_bytes = uint64_t{16} << 20;
+  uint64_t memory_bytes = uint64_t{256} << 20;
+  uint32_t compaction_percent = 12;
+  uint32_t compaction_threads = 2;
+
+  void declare(Settings& settings);
+};
+
+// Names a segment file. Draw it at random; zero is not one.
+using FileId = uint64_t;
+
+class ReplicaStore {
+ public:
+  // Gives `size` bytes at `offset` of the image of a peer's layer, or fewer at its end.
+  using Fetch = std::function<Task<Bytes>(size_t layer, uint64_t offset, uint64_t size)>;
+
+  ReplicaStore(Env& env, StorageSettings settings);
+  ~ReplicaStore();
+
+  // Call this first. It recovers the saved replicas, complete through their synced epochs. One
+  // with a missing or unreadable file is left out, as are all if the manifest is damaged.
+  Task<> open();
+
+  // In the order in which they were made. The store does not mind if they overlap.
+  const std::vector<ReplicaPtr>& replicas() const { return replicas_; }
+
+  // A replica of keys that have no records through `complete`.
+  ReplicaPtr create(ReplicaLabel label, Epoch complete);
+  // These three retire the replicas given, and copy no data. The parts of a merge must be
+  // neighbours, complete through the same epoch.
+  std::pair<ReplicaPtr, ReplicaPtr> split(ReplicaPtr whole, const Key& cut, RangeId left,
+                                          RangeId right);
+  ReplicaPtr merge(ReplicaPtr left, ReplicaPtr right, RangeId range);
+  void drop(const ReplicaPtr& replica);
+
+  // Copies a peer's Replica::export_state, checks every byte and saves it. To copy only part of
+  // the peer's keys, narrow `state.label.keys` first. Throws what `fetch` throws, and kCorrupt.
+  Task<ReplicaPtr> install(ReplicaState state, Fetch fetch);
+
+  // Keeps a segment of a bulk load (encode_bulk_segment) durably, across restarts, until `unstage`.
+  // Any number of replicas can then take it as a Change, and use the same file for as long as they
+  // need it. Staging an id again does nothing. Throws kCorrupt.
+  Task<SegmentPtr> stage(FileId id, Bytes segment);
+  void unstage(FileId id);
+  const std::map<FileId, SegmentPtr>& staged() const { return staged_; }
+
+  // Compaction may drop what only snapshots below `epoch` would see.
+  void set_retention(Epoch epoch);
+
+  // Writes the manifest: one small write for all replicas. A replica with nothing in memory is then
+  // synced through the epoch that it was complete through. Throws kDiskFailure.
+  Task<> save();
+  // Flushes and saves, so that every sound replica is synced through the epoch that it is complete
+  // through now. Throws kDiskFailure.
+  Task<> sync();
+
+  // Checks every byte of the replica's segments on another thread; false, and the replica is
+  // damaged, if any is wrong. Call it now and then, and when a scan reports kCorrupt.
+  Task<bool> scrub(ReplicaPtr replica);
+
+  // Writes that are in no file yet. Hold deliveries back while this is well above the setting.
+  uint64_t memory_bytes() const;
+  // Segment bytes written by flushes, and by compactions, since it was opened.
+  uint64_t flushed_bytes() const { return flushed_bytes_; }
+  uint64_t compacted_bytes() const { return compacted_bytes_; }
+
+ private:
+  friend class Replica;
+  struct Private;
+
+  Env& env_;
+  StorageSettings settings_;
+  std::vector<ReplicaPtr> replicas_;
+  std::map<FileId, SegmentPtr> staged_;
+  uint64_t flushed_bytes_ = 0;
+  uint64_t compacted_bytes_ = 0;
+};
+
+}  // namespace chunkwise

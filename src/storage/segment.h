@@ -1,0 +1,55 @@
+// An open segment (segment_format.h), read in place from its image. Thread-safe.
+//
+// It remembers which column blocks have passed their checksum and where newer records fall among
+// its own, so keep it open between scans: a worker caches it under the sender's image id.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "io/image.h"
+#include "storage/segment_format.h"
+
+namespace chunkwise {
+
+class SpliceCache;
+
+class Segment {
+ public:
+  // Reads the footer. Throws kCorrupt, or kInvalidInput for a format that this build cannot read.
+  explicit Segment(ImagePtr image);
+  ~Segment();
+
+  const ImagePtr& image() const { return image_; }
+  const SegmentLabel& label() const { return footer_.label; }
+  const std::vector<Block>& blocks() const { return footer_.blocks; }
+  uint64_t records() const { return records_; }
+
+  // The block that holds `key` if any does: the last that starts at or below it, or else the first.
+  size_t find_block(std::string_view key) const;
+
+  // The bytes of a column block, checked on first use. Throws kCorrupt.
+  std::string_view column_bytes(size_t block, size_t column) const;
+
+  // Checks every byte again, whatever was checked before. Throws kCorrupt.
+  void verify() const;
+
+  SpliceCache& splices() const { return *splices_; }
+
+ private:
+  void verify_column(size_t block, size_t column) const;
+
+  ImagePtr image_;
+  SegmentFooter footer_;
+  uint64_t records_ = 0;
+  mutable std::vector<std::atomic<bool>> verified_;
+  std::unique_ptr<SpliceCache> splices_;
+};
+
+using SegmentPtr = std::shared_ptr<const Segment>;
+
+inline SegmentPtr open_segment(ImagePtr image) {
+  return std::make_shared<const Segment>(std::move(image));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,95 @@
+// The layout of a segment: immutable versions of records, by key and then newest first.
+//
+//   column 0: block 0, block 1, ... | column 1: ... | epochs | marks | footer | trailer
+//
+// Each column's blocks lie together, so a scan touches only the pages of the columns that it reads.
+// The footer describes every column block and holds its checksum; the trailer does that for the
+// footer. All versions of one key are in one block.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/key.h"
+#include "base/round.h"
+
+namespace chunkwise {
+
+inline constexpr uint32_t kSegmentFormat = 1;
+inline constexpr uint32_t kSegmentMagic = 0x47535743;  // "CWSG"
+
+// Numbers stored as their distance from `base`, in `width` bytes each: 0, 1, 2, 4 or 8.
+struct Packing {
+  int64_t base = 0;
+  uint8_t width = 0;
+
+  CW_FIELDS(base, width)
+};
+
+// One column of one block: values (or dictionary codes), then None flags, then the dictionary's
+// offsets and text. Each part is padded to eight bytes.
+struct ColumnBlock {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+  Packing values;
+  Packing nulls;
+  uint32_t dictionary_size = 0;
+  uint32_t text_bytes = 0;
+  uint32_t compressed_bytes = 0;  // Of the text; 0 if it is stored plain.
+  bool sorted_dictionary = false;
+  // Bounds on the fields that are not None, encoded as keys. None where there is no short bound.
+  std::optional<Key> low;
+  std::optional<Key> high;
+  bool all_none = false;
+
+  CW_FIELDS(offset, size, checksum, values, nulls, dictionary_size, text_bytes, compressed_bytes,
+            sorted_dictionary, low, high, all_none)
+};
+
+// The bits of a version's mark.
+inline constexpr uint8_t kDeleteMark = 1;
+inline constexpr uint8_t kOlderMark = 2;  // The row before it is a newer version of the same key.
+
+struct Block {
+  Key first_key;
+  uint32_t records = 0;      // Versions, that is.
+  uint32_t marked = 0;       // Deletes and older versions.
+  uint64_t plain_bytes = 0;  // Before encoding.
+  Epoch newest;
+  std::vector<ColumnBlock> columns;  // The schema's, then the epochs, then the marks.
+
+  // False if the statistics show that no record here is inside all of `bounds`.
+  bool may_match(std::span<const ColumnBounds> bounds) const;
+
+  CW_FIELDS(first_key, records, marked, plain_bytes, newest, columns)
+};
+
+// What a segment holds: this table's writes to these keys in the epochs (after, through].
+// A segment for a bulk load is written before its epoch is known, and says (0, 0].
+struct SegmentLabel {
+  TableId table;
+  Schema schema;
+  KeyInterval keys;
+  Epoch after;
+  Epoch through;
+
+  CW_FIELDS(table, schema, keys, after, through)
+};
+
+struct SegmentFooter {
+  SegmentLabel label;
+  std::vector<Block> blocks;
+
+  CW_FIELDS(label, blocks)
+};
+
+struct SegmentTrailer {
+  uint64_t footer_size = 0;
+  uint64_t footer_checksum = 0;
+  uint32_t format = kSegmentFormat;
+  uint32_t magic = kSegmentMagic;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,49 @@
+// Encodes versions of records as a segment, in memory. It does no I/O, so it runs on any thread;
+// one writer is not thread-safe.
+#pragma once
+
+#include "base/write_batch.h"
+#include "storage/segment_format.h"
+
+namespace chunkwise {
+
+struct SegmentOptions {
+  uint32_t block_records = 4096;
+  bool compress = true;  // Wide text. Off for segments that stay in memory and are soon replaced.
+};
+
+class SegmentWriter {
+ public:
+  explicit SegmentWriter(SegmentLabel label, SegmentOptions options = {});
+
+  // Adds a version. Keys ascend, and a key's epochs descend. The record is copied later, along
+  // with its neighbours: call `release` before `batch` changes. Columns that it lacks are None.
+  void add(const ColumnBatch& batch, size_t row, std::string_view key, Epoch epoch, bool is_delete);
+  void release();
+
+  Bytes finish();
+
+ private:
+  void finish_block();
+
+  SegmentFooter footer_;
+  SegmentOptions options_;
+  std::vector<Bytes> columns_;  // Finished blocks, by column.
+
+  Block block_;
+  RecordBatch records_;
+  std::vector<int64_t> epochs_;
+  std::vector<uint8_t> marks_;
+  Bytes last_key_;
+
+  // Rows that were added and are not yet in `records_`.
+  const ColumnBatch* source_ = nullptr;
+  size_t source_begin_ = 0;
+  size_t source_end_ = 0;
+};
+
+// A segment for a bulk load. Its label's keys run from the batch's first key to just past its last.
+Bytes encode_bulk_segment(TableId table, const Schema& schema, const WriteBatch& batch,
+                          SegmentOptions options = {});
+
+}  // namespace chunkwise

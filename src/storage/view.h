@@ -1,0 +1,61 @@
+// A view is one table's keys [a, b) at one snapshot, as a stack of segments. It never changes and
+// keeps its segments alive, whatever happens to the replica that made it. Thread-safe.
+//
+// To hand one to another process, send the encoded view (which leaves out the segments) and each
+// layer's `segment->image()`; there, set each `segment` again with open_segment.
+#pragma once
+
+#include <variant>
+
+#include "base/write_batch.h"
+#include "storage/segment.h"
+
+namespace chunkwise {
+
+// The part of a segment that counts: its versions in `keys` with epochs (after, through].
+struct Layer {
+  SegmentPtr segment;
+  KeyInterval keys;
+  Epoch after;
+  Epoch through;
+  bool bulk = false;  // Every version has the epoch `through`, whatever the segment says.
+
+  CW_FIELDS(keys, after, through, bulk)
+};
+
+// One committed write: a batch, or a segment of a bulk load (see ReplicaStore::stage).
+struct Change {
+  Epoch epoch;
+  std::variant<std::shared_ptr<const WriteBatch>, SegmentPtr> content;
+};
+
+// The records of some block that lie in a view, as the planner weighs them.
+struct BlockSummary {
+  Key begin;
+  uint64_t records = 0;  // Of all its versions, so an estimate.
+  uint64_t bytes = 0;    // Stored, of the columns asked for.
+  bool skippable = false;
+};
+
+struct View {
+  TableId table;
+  Schema schema;
+  KeyInterval keys;
+  Epoch snapshot;
+  std::vector<Layer> layers;  // Where two have a version of one key, the later layer's is newer.
+
+  // The same view of fewer keys, without the layers that do not reach them.
+  View narrow(const KeyInterval& part) const;
+
+  // Completes a replica that lags: `changes` are all those to `keys` in (snapshot, through].
+  View extend(Epoch through, std::span<const Change> changes) const;
+
+  // The blocks of all layers, by `begin`; any `begin` is a cheap place to cut. A hint: it reads
+  // only footers. Blocks of newer layers overlap those of older ones.
+  std::vector<BlockSummary> summarize(std::span<const ColumnIndex> columns,
+                                      std::span<const ColumnBounds> bounds = {}) const;
+
+  CW_FIELDS(table, schema, keys, snapshot, layers)
+};
+
+}  // namespace chunkwise
