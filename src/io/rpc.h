@@ -40,7 +40,8 @@ struct RpcStatistics {
 
 class Rpc {
  public:
-  Rpc(Scheduler& scheduler, Network& network);
+  // `first_call` is random, so that a reply to an earlier process matches no call of this one.
+  Rpc(Scheduler& scheduler, Network& network, uint64_t first_call);
   ~Rpc();
 
   // Throws the handler's Error with its code, kTimeout, kUnreachable (also when the peer does not

@@ -95,6 +95,9 @@ class Scheduler {
     void await_suspend(std::coroutine_handle<> handle);
     void await_resume() const {}
 
+    // Ends the sleep now, if a task is in it.
+    void interrupt();
+
    private:
     friend class Scheduler;
     Scheduler& scheduler_;
@@ -114,13 +117,14 @@ class Scheduler {
     Scheduler* outer_;
   };
 
-  virtual ~Scheduler() = default;
+  virtual ~Scheduler();
 
   static Scheduler& current();
   virtual Time now() const = 0;
 
  protected:
-  // Wakes the sleepers that are due, and runs a bounded number of ready coroutines.
+  // Wakes the sleepers that are due, and runs a bounded number of ready coroutines. Throws what
+  // escapes from a spawned task.
   void run_turn();
   // When run_turn next has something to do.
   std::optional<Time> next_turn() const;

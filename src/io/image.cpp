@@ -1,0 +1,95 @@
+#include "io/image.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "io/posix.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr const char* kName = "an image in memory";
+
+Descriptor make_sealed_file(std::string_view bytes) {
+  Descriptor file(memfd_create("chunkwise-image", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file) posix::fail("create", kName);
+  posix::write_at(file, 0, bytes, kName);
+  if (fcntl(file.get(), F_ADD_SEALS, F_SEAL_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) !=
+      0) {
+    posix::fail("seal", kName);
+  }
+  return file;
+}
+
+class MemoryImage : public Image {
+ public:
+  explicit MemoryImage(std::string_view bytes)
+      : lines_(bytes.size() / sizeof(Line) + 1), size_(bytes.size()) {
+    bytes.copy(reinterpret_cast<char*>(lines_.data()), size_);
+  }
+
+  std::string_view bytes() const override {
+    return {reinterpret_cast<const char*>(lines_.data()), size_};
+  }
+
+  Descriptor open_descriptor() const override {
+    const std::lock_guard lock(mutex_);
+    if (!file_) file_ = make_sealed_file(bytes());
+    return file_.duplicate();
+  }
+
+ private:
+  struct alignas(64) Line {
+    char bytes[64];
+  };
+
+  std::vector<Line> lines_;
+  size_t size_;
+  mutable std::mutex mutex_;
+  mutable Descriptor file_;
+};
+
+class ReceivedImage : public Image {
+ public:
+  ReceivedImage(Descriptor file, bool keep) : mapping_(file, kName) {
+    if (keep) file_ = std::move(file);
+  }
+
+  std::string_view bytes() const override { return mapping_.bytes(); }
+  Descriptor open_descriptor() const override { return file_.duplicate(); }
+
+ private:
+  posix::Mapping mapping_;
+  Descriptor file_;
+};
+
+std::atomic<uint64_t> last_image_id = 0;
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (number_ >= 0) close(number_);
+}
+
+Descriptor Descriptor::duplicate() const {
+  Descriptor copy(fcntl(number_, F_DUPFD_CLOEXEC, 0));
+  if (!copy) posix::fail("duplicate", "a descriptor");
+  return copy;
+}
+
+Image::Image() : id_(++last_image_id) {}
+
+ImagePtr make_image(std::string_view bytes) {
+  return std::make_shared<MemoryImage>(bytes);
+}
+
+ImagePtr map_image(Descriptor descriptor, bool keep_descriptor) {
+  return std::make_shared<ReceivedImage>(std::move(descriptor), keep_descriptor);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,261 @@
+#include "io/rpc.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "base/probe.h"
+#include "io/task_group.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMaxRunningHandlers = 100'000;
+constexpr size_t kMaxBodyBytes = kMaxMessageBytes - 1024;
+
+enum class Kind : uint8_t { kCall, kNotice, kCancel, kReply, kFailure };
+
+// It follows the body and is followed by its own length, so that a large body is never moved.
+struct Trailer {
+  Kind kind = Kind::kCall;
+  uint64_t call = 0;
+  std::string method;
+  ErrorCode code = ErrorCode::kInternal;  // Of a failure, whose body is the error's message.
+
+  CW_FIELDS(kind, call, method, code)
+};
+
+void attach(const Trailer& trailer, Bytes& body) {
+  const Bytes encoded = encode(trailer);
+  CW_CHECK(encoded.size() <= UINT8_MAX);
+  body += encoded;
+  body += static_cast<char>(encoded.size());
+}
+
+Trailer detach(Bytes& message) {
+  const size_t size = message.empty() ? 0 : static_cast<uint8_t>(message.back());
+  if (size >= message.size()) throw Error(ErrorCode::kCorrupt, "a message has no trailer");
+  const size_t body_size = message.size() - 1 - size;
+  auto trailer = decode<Trailer>(std::string_view(message).substr(body_size, size));
+  message.resize(body_size);
+  return trailer;
+}
+
+void require_fit(const Bytes& body, std::string_view method) {
+  if (body.size() <= kMaxBodyBytes) return;
+  throw Error(ErrorCode::kLimitExceeded, "a message of {} bytes for {} is over the limit of {}",
+              body.size(), method, kMaxBodyBytes);
+}
+
+}  // namespace
+
+class Rpc::Impl final : public Network::Receiver {
+ public:
+  Impl(Scheduler& scheduler, Network& network, uint64_t first_call)
+      : scheduler_(scheduler), network_(network), next_call_(first_call) {
+    network_.set_receiver(this);
+  }
+  ~Impl() { network_.set_receiver(nullptr); }
+
+  Task<Bytes> call(Address to, std::string_view method, Bytes request, Duration timeout,
+                   bool cancellable) {
+    require_fit(request, method);
+    const uint64_t id = next_call_++;
+    Outgoing call{to, {scheduler_, scheduler_.now() + timeout}};
+    outgoing_.emplace(id, &call);
+    const absl::Cleanup forget = [&] {
+      outgoing_.erase(id);
+      if (cancellable && !call.result) send(to, {Kind::kCancel, id}, {});
+    };
+
+    if (!send(to, {Kind::kCall, id, std::string(method)}, std::move(request))) {
+      throw Error(ErrorCode::kOverloaded, "too much is waiting to be sent to {}", to);
+    }
+    if (!call.result) co_await call.timeout;
+    if (!call.result) {
+      throw Error(ErrorCode::kTimeout, "{} did not answer {} within {:.3g} s", to, method,
+                  to_seconds(timeout));
+    }
+    co_return call.result->take();
+  }
+
+  void notify(const Address& to, std::string_view method, Bytes request) {
+    require_fit(request, method);
+    send(to, {Kind::kNotice, next_call_++, std::string(method)}, std::move(request));
+  }
+
+  void add_method(std::string_view name, Handler handler, bool cancellable) {
+    CW_CHECK(
+        methods_.emplace(name, std::make_shared<Method>(std::move(handler), cancellable)).second);
+  }
+
+  void remove_method(std::string_view name) {
+    const std::shared_ptr<Method> method = methods_.extract(name).mapped();
+    for (const auto& [from, id] :
+         select([&](const Incoming& call) { return call.method == method; })) {
+      stop_handler(from, id);
+      fail(from, id,
+           Error(ErrorCode::kUnreachable, "{} stopped serving {}", network_.address(), name));
+    }
+  }
+
+  void on_message(const Address& from, Bytes message) override {
+    ++statistics.messages_received;
+    statistics.bytes_received += message.size();
+    Result<Trailer> trailer = capture([&] { return detach(message); });
+    if (!trailer) {
+      spdlog::warn("dropped a message from {}: {}", from, trailer.error().what());
+      return;
+    }
+    dispatch(from, *trailer, std::move(message));
+  }
+
+  void on_disconnect(const Address& peer, const std::string& reason) override {
+    for (const auto& [id, call] : outgoing_) {
+      if (call->to != peer) continue;
+      call->fail(Error(ErrorCode::kUnreachable, "cannot reach {}: {}", peer, reason));
+    }
+    for (const auto& [from, id] : select([](const Incoming& call) { return call.cancellable; })) {
+      if (from == peer) stop_handler(from, id);
+    }
+  }
+
+  RpcStatistics statistics;
+
+ private:
+  struct Method {
+    Handler handler;
+    bool cancellable;
+  };
+
+  struct Outgoing {
+    const Address& to;
+    Scheduler::Sleep timeout;
+    std::optional<Result<Bytes>> result;
+
+    void finish(Result<Bytes> outcome) {
+      if (!result) result = std::move(outcome);
+      timeout.interrupt();
+    }
+    void fail(const Error& error) { finish(Result<Bytes>(std::make_exception_ptr(error))); }
+  };
+
+  using CallName = std::pair<Address, uint64_t>;
+
+  struct Incoming {
+    std::shared_ptr<Method> method;
+    bool cancellable = false;
+    TaskGroup handler;
+  };
+
+  bool send(const Address& to, const Trailer& trailer, Bytes body) {
+    if (to == network_.address()) {
+      dispatch(to, trailer, std::move(body));
+      return true;
+    }
+    attach(trailer, body);
+    ++statistics.messages_sent;
+    statistics.bytes_sent += body.size();
+    return network_.send(to, std::move(body));
+  }
+
+  void fail(const Address& to, uint64_t call, const Error& error) {
+    send(to, {Kind::kFailure, call, "", error.code()}, error.what());
+  }
+
+  void dispatch(const Address& from, const Trailer& trailer, Bytes body) {
+    if (trailer.kind == Kind::kCall || trailer.kind == Kind::kNotice) {
+      Result<> started = capture([&] { start_handler(from, trailer, std::move(body)); });
+      if (!started && trailer.kind == Kind::kCall) fail(from, trailer.call, started.error());
+    } else if (trailer.kind == Kind::kCancel) {
+      stop_handler(from, trailer.call);
+    } else if (const auto call = outgoing_.find(trailer.call); call == outgoing_.end()) {
+      CW_PROBE("rpc.late_reply");
+    } else if (trailer.kind == Kind::kReply) {
+      call->second->finish(Result<Bytes>(std::move(body)));
+    } else {
+      call->second->fail(Error(trailer.code, "{}", body));
+    }
+  }
+
+  void start_handler(const Address& from, const Trailer& trailer, Bytes request) {
+    const auto method = methods_.find(trailer.method);
+    if (method == methods_.end()) {
+      throw Error(ErrorCode::kUnreachable, "{} does not serve {} yet", network_.address(),
+                  trailer.method);
+    }
+    if (incoming_.size() >= kMaxRunningHandlers) {
+      throw Error(ErrorCode::kOverloaded, "{} has too many requests to answer", network_.address());
+    }
+    const auto [entry, fresh] = incoming_.try_emplace({from, trailer.call});
+    if (!fresh) return;
+    entry->second.method = method->second;
+    entry->second.cancellable = method->second->cancellable;
+    entry->second.handler.spawn(answer(method->second, from, trailer, std::move(request)));
+  }
+
+  Task<> answer(std::shared_ptr<Method> method, Address from, Trailer trailer, Bytes request) {
+    const bool wants_reply = trailer.kind == Kind::kCall;
+    try {
+      Bytes reply = co_await method->handler(std::move(request), from);
+      require_fit(reply, trailer.method);
+      if (wants_reply) send(from, {Kind::kReply, trailer.call}, std::move(reply));
+    } catch (const Error& error) {
+      if (wants_reply) fail(from, trailer.call, error);
+    }
+    stop_handler(from, trailer.call);
+  }
+
+  // A handler's destructors may come back here, so it leaves the map before it is destroyed.
+  void stop_handler(const Address& from, uint64_t call) { incoming_.extract({from, call}); }
+
+  std::vector<CallName> select(const std::function<bool(const Incoming&)>& wanted) const {
+    std::vector<CallName> names;
+    for (const auto& [name, call] : incoming_) {
+      if (wanted(call)) names.push_back(name);
+    }
+    return names;
+  }
+
+  Scheduler& scheduler_;
+  Network& network_;
+  uint64_t next_call_;
+  std::map<std::string_view, std::shared_ptr<Method>> methods_;
+  std::map<uint64_t, Outgoing*> outgoing_;
+  std::map<CallName, Incoming> incoming_;
+};
+
+Rpc::Rpc(Scheduler& scheduler, Network& network, uint64_t first_call)
+    : impl_(std::make_unique<Impl>(scheduler, network, first_call)) {}
+
+Rpc::~Rpc() = default;
+
+const RpcStatistics& Rpc::statistics() const {
+  return impl_->statistics;
+}
+
+Task<Bytes> Rpc::call_bytes(Address to, std::string_view method, Bytes request, Duration timeout,
+                            bool cancellable) {
+  return impl_->call(std::move(to), method, std::move(request), timeout, cancellable);
+}
+
+void Rpc::notify_bytes(const Address& to, std::string_view method, Bytes request) {
+  impl_->notify(to, method, std::move(request));
+}
+
+void Rpc::add_method(std::string_view method, Handler handler, bool cancellable) {
+  impl_->add_method(method, std::move(handler), cancellable);
+}
+
+void Rpc::remove_method(std::string_view method) {
+  impl_->remove_method(method);
+}
+
+Service::~Service() {
+  for (const std::string_view method : methods_) {
+    rpc_.remove_method(method);
+  }
+}
+
+}  // namespace chunkwise
