@@ -1,0 +1,1 @@
+chunkwise_library(catalog cw_base)

@@ -1,0 +1,58 @@
+// The ledger of one round's partial results. It keeps only results that are disjoint, and is
+// complete only when they tile the needed keys, however retries and hedges were cut.
+// Not thread-safe.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/key.h"
+#include "base/round.h"
+
+namespace chunkwise::catalog {
+
+// A partial result, with the account of how it was made.
+struct Tile {
+  PartialResult partial;
+  uint64_t pieces = 0;
+  std::vector<uint32_t> nodes;
+  std::map<std::string, uint64_t> chunks;
+
+  // Adds the account of a neighbour whose body is being merged into this one.
+  void absorb(const Tile& next);
+
+  CW_FIELDS(partial, pieces, nodes, chunks)
+};
+
+class Ledger {
+ public:
+  explicit Ledger(KeySet needed) : needed_(std::move(needed)) {}
+
+  // Keeps `tile` if it overlaps nothing, or if it encloses and exceeds everything that it overlaps,
+  // which is then dropped. Otherwise drops it and returns false.
+  bool offer(Tile tile);
+
+  // The needed keys outside both the kept tiles and `expected`: in order, trimmed to needed keys,
+  // and never reaching across a tile or an expected interval.
+  std::vector<KeyInterval> gaps(std::span<const KeyInterval> expected = {}) const;
+
+  // Whether some needed key in `interval` is still uncovered.
+  bool lacks(const KeyInterval& interval) const;
+  bool complete() const { return !lacks(KeyInterval{}); }
+  uint64_t dropped() const { return dropped_; }
+
+  // The tiles in key order. The ledger must be complete.
+  std::vector<Tile> finish() &&;
+
+ private:
+  using Tiles = std::map<Key, Tile>;  // By the start of their interval.
+
+  Tiles::const_iterator first_reaching(const Key& key) const;
+
+  KeySet needed_;
+  Tiles tiles_;
+  uint64_t dropped_ = 0;
+};
+
+}  // namespace chunkwise::catalog
