@@ -2,6 +2,7 @@
 // It names its keys and not their ranges, so no change of layout can misroute it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
@@ -13,13 +14,14 @@ namespace chunkwise {
 
 using ChunkId = Id<struct ChunkTag>;    // Drawn at random.
 using WriterId = Id<struct WriterTag>;  // Drawn at random by a client.
+using LoadId = Id<struct LoadTag>;      // Likewise.
 
 // However often a batch is sent under one id, it is applied once.
 struct BatchId {
   WriterId writer;
   uint64_t sequence = 0;  // Rises with each new batch of the writer, from 1.
-  // On a retry: any epoch that the client had seen before its first attempt. It tells a writer that
-  // the log has forgotten from a new one.
+  // Any epoch that the client had seen before its first attempt. It tells a writer that
+  // the log has forgotten from a new one. It may be left out of the first attempt.
   std::optional<Epoch> first_tried_after;
 
   CW_FIELDS(writer, sequence, first_tried_after)
@@ -39,7 +41,16 @@ struct ChunkInfo {
   std::vector<NodeId> holders;
   std::map<TableId, KeyInterval> bounds;  // Of its keys.
 
+  bool held_by(NodeId node) const { return std::ranges::count(holders, node) > 0; }
   CW_FIELDS(id, kind, checksum, bytes, expiry, holders, bounds)
+};
+
+struct ChunkRef {
+  ChunkId id;
+  Epoch epoch;  // In which it committed.
+
+  auto operator<=>(const ChunkRef&) const = default;
+  CW_FIELDS(id, epoch)
 };
 
 struct CommittedChunk {
@@ -47,6 +58,7 @@ struct CommittedChunk {
   Epoch epoch;
   std::vector<uint32_t> skipped;  // Batches that are not part of it, by rising index.
 
+  ChunkRef ref() const { return {info.id, epoch}; }
   CW_FIELDS(info, epoch, skipped)
 };
 

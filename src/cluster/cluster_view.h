@@ -5,19 +5,10 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/layout.h"
+#include "cluster/feed.h"
 #include "io/env.h"
 
 namespace chunkwise {
-
-// How far the log had got, and what it had let go of.
-struct Horizon {
-  Epoch epoch;
-  Epoch trim;       // Intake chunks through this epoch are gone.
-  Epoch retention;  // Older snapshots have expired.
-
-  CW_FIELDS(epoch, trim, retention)
-};
 
 class ClusterView {
  public:
@@ -36,6 +27,7 @@ class ClusterView {
   Epoch epoch() const { return epoch_.get(); }
   Epoch trim() const { return trim_; }
   Epoch retention() const { return retention_; }
+  uint64_t untrimmed_bytes() const { return untrimmed_bytes_; }
   Task<> reach(Epoch epoch) { return epoch_.reach(epoch); }
   // The listener is called for as long as the result is kept.
   [[nodiscard]] std::shared_ptr<void> listen(Listener listener);
@@ -70,6 +62,7 @@ class ClusterView {
   Watch<Epoch> epoch_;
   Epoch trim_;
   Epoch retention_;
+  uint64_t untrimmed_bytes_ = 0;
   std::set<NodeId> suspects_;
   std::vector<std::weak_ptr<Listener>> listeners_;
 };

@@ -93,7 +93,8 @@ struct ReplicaTicket {
 };
 
 // A move, a repair or a change in the number of copies. Refused if a ticket's node has restarted,
-// or its copy is below the trim epoch. The range may not end up with fewer holders than it had.
+// or its copy is below the trim epoch. A dead holder stops trimming, so when there is no spare node
+// it may be removed without a replacement, as long as a majority of the usual copies is left.
 struct MoveRange {
   RangeId range;
   Epoch version;
@@ -103,19 +104,49 @@ struct MoveRange {
   CW_FIELDS(range, version, removed, added)
 };
 
-// Commits an intake chunk, or all the parts of a bulk load.
-struct CommitChunks {
-  std::vector<ChunkInfo> chunks;
-  std::vector<BatchId> batches;  // In the intake chunk's order. A load is one batch.
-  uint64_t max_untrimmed_bytes = 0;
+struct BatchInfo {
+  TableId table;
+  BatchId id;
+
+  CW_FIELDS(table, id)
+};
+
+struct CommitChunk {
+  ChunkInfo chunk;
+  std::vector<BatchInfo> batches;  // In the chunk's order.
   uint32_t max_writers = 0;
 
-  CW_FIELDS(chunks, batches, max_untrimmed_bytes, max_writers)
+  CW_FIELDS(chunk, batches, max_writers)
+};
+
+// The parts of one page of a bulk load are synced on their holders. A page's first staging counts.
+struct StagePage {
+  LoadId load;
+  TableId table;
+  uint64_t page = 0;
+  std::vector<ChunkInfo> parts;
+
+  CW_FIELDS(load, table, page, parts)
+};
+
+// Commits the load's pages in the order of their numbers, if it has exactly `pages` of them.
+struct CommitLoad {
+  LoadId load;
+  uint64_t pages = 0;
+
+  CW_FIELDS(load, pages)
+};
+
+// Does nothing to a load that has committed.
+struct AbandonLoad {
+  LoadId load;
+
+  CW_FIELDS(load)
 };
 
 // `to` has synced these chunks, and takes the place of `from` as their holder.
 struct RehomeChunks {
-  std::vector<ChunkId> chunks;
+  std::vector<ChunkRef> chunks;
   NodeId from;
   NodeId to;
   Incarnation incarnation;  // Of `to`.
@@ -149,21 +180,34 @@ struct AdvanceRetention {
 };
 
 using Command = std::variant<JoinNode, DrainNode, RemoveNode, CreateTable, PresplitTable, DropTable,
-                             SplitRange, MergeRanges, MoveRange, CommitChunks, RehomeChunks, Trim,
+                             SplitRange, MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad, RehomeChunks, Trim,
                              RenewLease, AdvanceRetention>;
+
+enum class BatchFate : uint8_t {
+  kCommitted,  // Now or earlier.
+  kExpired,    // Its chunk will never commit.
+  kNoTable,
+  kForgotten,  // The log can no longer tell whether it has the batch.
+};
+
+struct BatchOutcome {
+  BatchFate fate = BatchFate::kCommitted;
+  Epoch epoch;  // Its first.
+
+  CW_FIELDS(fate, epoch)
+};
 
 struct CommandResult {
   Epoch epoch;  // In which it was applied or refused.
   std::optional<ErrorCode> refusal;
   std::string reason;
-  // For CommitChunks: each batch's first epoch, or none if it is too old to be remembered.
-  std::vector<Epoch> batch_epochs;
+  std::vector<BatchOutcome> batches;  // For CommitChunk and CommitLoad.
 
   void throw_if_refused() const {
     if (refusal) throw Error(*refusal, "{}", reason);
   }
 
-  CW_FIELDS(epoch, refusal, reason, batch_epochs)
+  CW_FIELDS(epoch, refusal, reason, batches)
 };
 
 }  // namespace chunkwise

@@ -19,6 +19,7 @@ struct ClusterSettings {
   Duration snapshot_retention = 2min;
   Duration scrub_interval = 24h;
   Duration rehome_after = 10s;
+  Duration load_timeout = 30min;
 
   Duration suspect_after() const { return 4 * heartbeat_interval; }
   void declare(Settings& settings);

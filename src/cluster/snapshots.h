@@ -44,6 +44,4 @@ class Snapshots {
   TaskGroup tasks_;
 };
 
-Error snapshot_expired_error(Epoch snapshot, Epoch retention);
-
 }  // namespace chunkwise

@@ -21,7 +21,6 @@ struct IngestSettings {
   uint64_t relay_cache_bytes = uint64_t{64} << 20;
   uint64_t max_untrimmed_bytes = uint64_t{8} << 30;
   uint64_t chunk_expiry_epochs = 10'000;
-  uint64_t load_expiry_epochs = 2'000'000;
   uint32_t max_writers = 20'000;
 
   void declare(Settings& settings);

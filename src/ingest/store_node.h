@@ -28,9 +28,6 @@ struct WriteRequest {
   WriteBatch batch;
 };
 
-// What one page of a bulk load became. Plain data: the client keeps it for commit_load.
-using LoadParts = std::vector<ChunkInfo>;
-
 struct LocalRead {
   std::shared_ptr<const ReplicaView> view;
   bool completed_from_intake = false;  // The replica lagged, and read intake chunks itself.
@@ -50,11 +47,13 @@ class StoreNode {
   // attempt wrote nothing) or kOutcomeUnknown. Retry with the same id, on any node.
   Task<Epoch> write(WriteRequest request, Time deadline);
 
-  // Bulk load: stage pages on any nodes, in parallel, then commit them all in one epoch. A page is
-  // best large (tens of megabytes) and sorted. Of two records with one key, the later part's wins.
-  // Parts that are not committed within the load_expiry_epochs setting are dropped.
-  Task<LoadParts> stage_load(TableId table, RecordBatch page, Time deadline);
-  Task<Epoch> commit_load(BatchId id, LoadParts parts, Time deadline);
+  // Bulk load: draw an id, stage numbered pages on any nodes, in parallel, then commit them all in
+  // one epoch. A page is best large (tens of megabytes) and sorted. Of two records with one key,
+  // the later page's wins. All three calls may be repeated. A load that stages nothing for the
+  // load_timeout setting is abandoned.
+  Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline);
+  Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline);
+  Task<> abandon_load(LoadId load, Time deadline);
 
   // All of `keys` at `snapshot`, from this node's replica, once that is complete through it. The
   // keys must lie within one range. Throws kStale if this node cannot serve them (ask another

@@ -1,0 +1,65 @@
+// The log's history since the trim epoch, as the rest of the cluster reads it. Any member serves
+// it, since even one that is behind knows only committed epochs. Plain values.
+#pragma once
+
+#include <string_view>
+
+#include "cluster/chunk.h"
+#include "cluster/layout.h"
+
+namespace chunkwise {
+
+// How far the log had got, and what it had let go of.
+struct Horizon {
+  Epoch epoch;
+  Epoch trim;       // Intake chunks through this epoch are gone.
+  Epoch retention;  // Older snapshots have expired.
+  uint64_t untrimmed_bytes = 0;
+
+  CW_FIELDS(epoch, trim, retention, untrimmed_bytes)
+};
+
+// All that happened after some epoch, through horizon.epoch, in order.
+struct Feed {
+  Horizon horizon;
+  std::vector<LayoutChange> changes;
+  std::vector<CommittedChunk> chunks;
+
+  CW_FIELDS(horizon, changes, chunks)
+};
+
+// Waits up to `wait_ms` for an epoch after `after`. Throws kStale if `after` has been trimmed, and
+// kUnreachable if the member is not that far.
+struct ReadFeed {
+  static constexpr std::string_view kMethod = "cluster.read_feed";
+  static constexpr bool kCancellable = true;
+  using Reply = Feed;
+
+  Epoch after;
+  Epoch through;           // At most.
+  uint64_t max_bytes = 0;  // Of intake chunks; it ends with the epoch that passes this.
+  uint32_t wait_ms = 0;
+
+  CW_FIELDS(after, through, max_bytes, wait_ms)
+};
+
+inline constexpr Epoch kLastEpoch{UINT64_MAX};
+
+struct WholeLayout {
+  Horizon horizon;
+  LayoutChange layout;
+
+  CW_FIELDS(horizon, layout)
+};
+
+struct ReadLayout {
+  static constexpr std::string_view kMethod = "cluster.read_layout";
+  static constexpr bool kCancellable = true;
+  using Reply = WholeLayout;
+
+  Epoch at_least;
+
+  CW_FIELDS(at_least)
+};
+
+}  // namespace chunkwise

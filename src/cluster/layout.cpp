@@ -1,0 +1,164 @@
+#include "cluster/layout.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace chunkwise {
+namespace {
+
+template <class Map>
+const typename Map::mapped_type* find_in(const Map& map, const typename Map::key_type& key) {
+  auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+template <class Map>
+std::vector<typename Map::mapped_type> values_of(const Map& map) {
+  std::vector<typename Map::mapped_type> values;
+  values.reserve(map.size());
+  for (const auto& [key, value] : map) {
+    values.push_back(value);
+  }
+  return values;
+}
+
+}  // namespace
+
+const Holder* Range::holder(NodeId node) const {
+  auto found = std::ranges::find(holders, node, &Holder::node);
+  return found == holders.end() ? nullptr : &*found;
+}
+
+std::vector<NodeId> Range::nodes() const {
+  std::vector<NodeId> nodes(holders.size());
+  std::ranges::transform(holders, nodes.begin(), &Holder::node);
+  return nodes;
+}
+
+const NodeInfo* Layout::node(NodeId id) const {
+  return find_in(nodes_, id);
+}
+
+const NodeInfo* Layout::node_at(const Address& address) const {
+  const NodeId* id = find_in(addresses_, address);
+  return id == nullptr ? nullptr : node(*id);
+}
+
+const TableInfo* Layout::table(TableId id) const {
+  return find_in(tables_, id);
+}
+
+const TableInfo* Layout::table_named(std::string_view name) const {
+  for (const auto& [id, table] : tables_) {
+    if (table.name == name) return &table;
+  }
+  return nullptr;
+}
+
+const Range* Layout::range(RangeId id) const {
+  return find_in(ranges_, id);
+}
+
+const Range& Layout::range_at(TableId table, const Key& key) const {
+  return ranges_.at(std::prev(starts_.at(table).upper_bound(key))->second);
+}
+
+std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& keys) const {
+  std::vector<const Range*> found;
+  const auto* starts = find_in(starts_, table);
+  if (starts == nullptr || keys.empty()) return found;
+  auto end = keys.end ? starts->lower_bound(*keys.end) : starts->end();
+  for (auto at = std::prev(starts->upper_bound(keys.begin)); at != end; ++at) {
+    found.push_back(&ranges_.at(at->second));
+  }
+  return found;
+}
+
+std::vector<const Range*> Layout::ranges_on(NodeId node) const {
+  std::vector<const Range*> found;
+  if (const auto* held = find_in(held_, node)) {
+    for (RangeId id : *held) {
+      found.push_back(&ranges_.at(id));
+    }
+  }
+  return found;
+}
+
+CellId Layout::cell_of(const Range& range) const {
+  return nodes_.at(range.holders.front().node).cell;
+}
+
+std::string Layout::describe(const Range& range) const {
+  const TableInfo& owner = tables_.at(range.table);
+  const KeyInterval& keys = range.keys;
+  return fmt::format(
+      "range {} of {}, from {} to {}", range.id, owner.name,
+      keys.begin.bytes.empty() ? "the start" : chunkwise::describe(owner.schema, keys.begin),
+      keys.end ? chunkwise::describe(owner.schema, *keys.end) : "the end");
+}
+
+void Layout::apply(const LayoutChange& change) {
+  version_ = change.epoch;
+  for (const NodeInfo& node : change.nodes) {
+    put_node(node);
+  }
+  for (const TableInfo& table : change.tables) {
+    tables_[table.id] = table;
+  }
+  for (RangeId id : change.removed_ranges) {
+    remove_range(id);
+  }
+  for (const Range& range : change.ranges) {
+    add_range(range);
+  }
+  for (TableId id : change.removed_tables) {
+    tables_.erase(id);
+    starts_.erase(id);
+  }
+  for (NodeId id : change.removed_nodes) {
+    remove_node(id);
+  }
+}
+
+LayoutChange Layout::as_change() const {
+  return {.epoch = version_,
+          .nodes = values_of(nodes_),
+          .tables = values_of(tables_),
+          .ranges = values_of(ranges_)};
+}
+
+void Layout::put_node(const NodeInfo& node) {
+  if (!nodes_.insert_or_assign(node.id, node).second) return;
+  addresses_[node.address] = node.id;
+  std::vector<NodeId>& cell = cells_[node.cell];
+  cell.insert(std::ranges::upper_bound(cell, node.id), node.id);
+}
+
+void Layout::remove_node(NodeId id) {
+  const NodeInfo& node = nodes_.at(id);
+  addresses_.erase(node.address);
+  std::erase(cells_.at(node.cell), id);
+  if (cells_.at(node.cell).empty()) cells_.erase(node.cell);
+  held_.erase(id);
+  nodes_.erase(id);
+}
+
+void Layout::add_range(const Range& range) {
+  CW_CHECK(ranges_.emplace(range.id, range).second);
+  CW_CHECK(starts_[range.table].emplace(range.keys.begin, range.id).second);
+  for (const Holder& holder : range.holders) {
+    held_[holder.node].insert(range.id);
+  }
+}
+
+void Layout::remove_range(RangeId id) {
+  const Range& range = ranges_.at(id);
+  starts_.at(range.table).erase(range.keys.begin);
+  for (const Holder& holder : range.holders) {
+    held_.at(holder.node).erase(id);
+  }
+  ranges_.erase(id);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,187 @@
+#include "cluster/layout_rules.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "cluster/placement.h"
+
+namespace chunkwise {
+namespace {
+
+const Range& require_version(const Layout& layout, RangeId id, Epoch version) {
+  const Range* range = layout.range(id);
+  if (range == nullptr || range->version != version) {
+    CW_PROBE("cluster.stale_range_command");
+    throw Error(ErrorCode::kStale, "range {} has changed since epoch {}", id, version);
+  }
+  return *range;
+}
+
+std::vector<KeyInterval> cut_up(const KeyInterval& whole, const std::vector<Key>& cuts) {
+  std::vector<KeyInterval> parts{whole};
+  for (const Key& cut : cuts) {
+    if (cut == parts.back().begin || !parts.back().contains(cut)) {
+      throw Error(ErrorCode::kInvalidInput, "cuts must rise, and lie inside what they cut");
+    }
+    parts.back().end = cut;
+    parts.push_back({cut, whole.end});
+  }
+  return parts;
+}
+
+std::vector<RangeId> range_ids(const Layout& layout, TableId table) {
+  std::vector<RangeId> ids;
+  for (const Range* range : layout.ranges_in(table)) {
+    ids.push_back(range->id);
+  }
+  return ids;
+}
+
+// Ranges with no records yet, so that a holder with nothing has them through the last epoch.
+std::vector<Range> empty_ranges(const LayoutRules& rules, TableId table,
+                                const std::vector<Key>& cuts, std::span<const NodeId> avoid) {
+  if (rules.layout.nodes().empty()) throw Error(ErrorCode::kUnavailable, "no node has joined yet");
+  std::vector<KeyInterval> parts = cut_up({}, cuts);
+  auto holders = spread_ranges(rules.layout, parts.size(), avoid, rules.layout.ranges().size());
+  std::vector<Range> ranges;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    rules.ids.range = rules.ids.range.next();
+    Range& range = ranges.emplace_back(rules.ids.range, table, parts[index], rules.epoch);
+    for (NodeId node : holders[index]) {
+      range.holders.push_back({node, rules.epoch, Epoch{rules.epoch.value - 1}});
+    }
+  }
+  return ranges;
+}
+
+size_t fewest_holders(const Layout& layout) {
+  size_t staying = 0;
+  for (const auto& [id, node] : layout.nodes()) {
+    if (!node.draining && ++staying == kCopies) break;
+  }
+  return majority_of(staying);
+}
+
+}  // namespace
+
+const NodeInfo& require_incarnation(const Layout& layout, NodeId node, Incarnation incarnation) {
+  const NodeInfo* info = layout.node(node);
+  if (info == nullptr || info->incarnation != incarnation) {
+    CW_PROBE("cluster.stale_incarnation");
+    throw Error(ErrorCode::kStale, "node {} has restarted or left", node);
+  }
+  return *info;
+}
+
+LayoutChange LayoutRules::operator()(const JoinNode& join) const {
+  const NodeInfo* known = layout.node_at(join.address);
+  if (known != nullptr && known->incarnation == join.incarnation) return {};
+  if ((known != nullptr ? known->incarnation : Incarnation{}) != join.replaces) {
+    throw Error(ErrorCode::kStale, "another process has joined as {}", join.address);
+  }
+  NodeInfo node = known != nullptr ? *known : NodeInfo{.address = join.address};
+  node.domain = join.domain.empty() ? join.address : join.domain;
+  node.incarnation = join.incarnation;
+  if (known == nullptr) {
+    node.id = ids.node = ids.node.next();
+    node.cell = choose_cell(layout, node.domain, join.cell_size);
+  }
+  return {.nodes = {node}};
+}
+
+LayoutChange LayoutRules::operator()(const DrainNode& drain) const {
+  const NodeInfo* known = layout.node(drain.node);
+  if (known == nullptr) throw Error(ErrorCode::kInvalidInput, "there is no node {}", drain.node);
+  NodeInfo node = *known;
+  node.draining = drain.draining;
+  return {.nodes = {node}};
+}
+
+LayoutChange LayoutRules::operator()(const RemoveNode& remove) const {
+  const NodeInfo& node = require_incarnation(layout, remove.node, remove.incarnation);
+  if (!layout.ranges_on(node.id).empty()) {
+    throw Error(ErrorCode::kStale, "{} still holds ranges; drain it first", node.address);
+  }
+  return {.removed_nodes = {node.id}};
+}
+
+LayoutChange LayoutRules::operator()(const CreateTable& create) const {
+  if (layout.table(create.id) != nullptr) return {};
+  if (layout.table_named(create.name) != nullptr) {
+    throw Error(ErrorCode::kInvalidInput, "there is already a table named '{}'", create.name);
+  }
+  if (layout.tables().size() >= kMaxTables) {
+    throw Error(ErrorCode::kLimitExceeded, "a cluster can have at most {} tables; drop one first",
+                kMaxTables);
+  }
+  return {.tables = {{create.id, create.name, create.schema}},
+          .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid)};
+}
+
+LayoutChange LayoutRules::operator()(const PresplitTable& presplit) const {
+  const TableInfo* table = layout.table(presplit.table);
+  if (table == nullptr) throw Error(ErrorCode::kInvalidInput, "the table has been dropped");
+  if (table->first_write) return {};
+  return {.removed_ranges = range_ids(layout, table->id),
+          .ranges = empty_ranges(*this, table->id, presplit.cuts, presplit.avoid)};
+}
+
+LayoutChange LayoutRules::operator()(const DropTable& drop) const {
+  if (layout.table(drop.table) == nullptr) return {};
+  return {.removed_ranges = range_ids(layout, drop.table), .removed_tables = {drop.table}};
+}
+
+LayoutChange LayoutRules::operator()(const SplitRange& split) const {
+  const Range& parent = require_version(layout, split.range, split.version);
+  LayoutChange change{.removed_ranges = {parent.id}};
+  for (KeyInterval& keys : cut_up(parent.keys, split.cuts)) {
+    ids.range = ids.range.next();
+    change.ranges.push_back({ids.range, parent.table, std::move(keys), epoch, parent.holders});
+  }
+  return change;
+}
+
+LayoutChange LayoutRules::operator()(const MergeRanges& merge) const {
+  const Range& left = require_version(layout, merge.left, merge.left_version);
+  const Range& right = require_version(layout, merge.right, merge.right_version);
+  if (left.table != right.table || left.keys.end != right.keys.begin ||
+      !std::ranges::is_permutation(left.nodes(), right.nodes())) {
+    throw Error(ErrorCode::kStale, "ranges {} and {} are not neighbours on the same nodes", left.id,
+                right.id);
+  }
+  ids.range = ids.range.next();
+  Range merged{ids.range, left.table, {left.keys.begin, right.keys.end}, epoch, left.holders};
+  for (Holder& holder : merged.holders) {
+    const Holder& other = *right.holder(holder.node);
+    holder.joined = std::max(holder.joined, other.joined);
+    holder.synced = std::min(holder.synced, other.synced);
+  }
+  return {.removed_ranges = {left.id, right.id}, .ranges = {merged}};
+}
+
+LayoutChange LayoutRules::operator()(const MoveRange& move) const {
+  Range range = require_version(layout, move.range, move.version);
+  const size_t before = range.holders.size();
+  range.version = epoch;
+  for (const ReplicaTicket& ticket : move.added) {
+    require_incarnation(layout, ticket.node, ticket.incarnation);
+    if (ticket.synced < trim) {
+      CW_PROBE("cluster.move_below_trim");
+      throw Error(ErrorCode::kStale, "node {}'s copy of range {} is below the trim epoch",
+                  ticket.node, range.id);
+    }
+    if (range.holder(ticket.node) != nullptr) {
+      throw Error(ErrorCode::kStale, "node {} already holds range {}", ticket.node, range.id);
+    }
+    range.holders.push_back({ticket.node, epoch, ticket.synced});
+  }
+  std::erase_if(range.holders, [&](const Holder& holder) {
+    return std::ranges::count(move.removed, holder.node) > 0;
+  });
+  if (range.holders.size() < std::min(before, fewest_holders(layout))) {
+    throw Error(ErrorCode::kStale, "range {} would be left with too few copies", range.id);
+  }
+  return {.removed_ranges = {range.id}, .ranges = {range}};
+}
+
+}  // namespace chunkwise

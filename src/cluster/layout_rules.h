@@ -1,0 +1,39 @@
+// What each command about nodes, tables and ranges does to a layout, and when it is refused. Every
+// function returns the change to apply, which may be empty, or throws the refusal.
+#pragma once
+
+#include "cluster/commands.h"
+
+namespace chunkwise {
+
+inline constexpr size_t kMaxTables = 10'000;
+
+// The last ids given out. None is ever used again.
+struct IdCounters {
+  NodeId node;
+  RangeId range;
+
+  CW_FIELDS(node, range)
+};
+
+struct LayoutRules {
+  const Layout& layout;
+  IdCounters& ids;
+  Epoch epoch;
+  Epoch trim;
+
+  LayoutChange operator()(const JoinNode& join) const;
+  LayoutChange operator()(const DrainNode& drain) const;
+  LayoutChange operator()(const RemoveNode& remove) const;
+  LayoutChange operator()(const CreateTable& create) const;
+  LayoutChange operator()(const PresplitTable& presplit) const;
+  LayoutChange operator()(const DropTable& drop) const;
+  LayoutChange operator()(const SplitRange& split) const;
+  LayoutChange operator()(const MergeRanges& merge) const;
+  LayoutChange operator()(const MoveRange& move) const;
+};
+
+// Throws kStale unless the layout has the node in this incarnation.
+const NodeInfo& require_incarnation(const Layout& layout, NodeId node, Incarnation incarnation);
+
+}  // namespace chunkwise

@@ -1,0 +1,40 @@
+// Bulk loads that the log knows of. A closed one is remembered for a while, so that a late repeat
+// cannot stage parts that their holders have dropped. Not thread-safe.
+#pragma once
+
+#include <map>
+
+#include "cluster/commands.h"
+
+namespace chunkwise {
+
+struct Load {
+  TableId table;
+  Epoch touched;
+  Epoch expiry;  // Of its last part.
+  bool closed = false;
+  Epoch committed;  // None if it was abandoned.
+  std::map<uint64_t, std::vector<ChunkInfo>> pages;
+
+  CW_FIELDS(table, touched, expiry, closed, committed, pages)
+};
+
+class Loads {
+ public:
+  // These throw their refusal.
+  void stage(const StagePage& stage, Epoch epoch);
+  // Returns the parts in order; none if it had committed already.
+  std::vector<ChunkInfo> commit(const CommitLoad& commit, Epoch epoch);
+  void abandon(LoadId id, Epoch epoch);
+  // Forgets the closed loads whose parts could no longer be staged.
+  void forget(Epoch epoch);
+
+  const std::map<LoadId, Load>& all() const { return loads_; }
+
+  CW_FIELDS(loads_)
+
+ private:
+  std::map<LoadId, Load> loads_;
+};
+
+}  // namespace chunkwise

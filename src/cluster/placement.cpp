@@ -1,0 +1,91 @@
+#include "cluster/placement.h"
+
+#include <algorithm>
+
+namespace chunkwise {
+namespace {
+
+using Nodes = std::vector<NodeId>;
+
+// The nodes of each cell that can hold a whole range. If no cell can, all nodes count as one cell,
+// and if there are still too few, so do those that were to be avoided.
+std::vector<Nodes> usable_cells(const Layout& layout, std::span<const NodeId> avoid) {
+  std::vector<Nodes> cells;
+  Nodes usable;
+  Nodes unusable;
+  for (const auto& [cell, members] : layout.cells()) {
+    Nodes nodes;
+    for (NodeId id : members) {
+      bool shunned = layout.node(id)->draining || std::ranges::count(avoid, id) > 0;
+      (shunned ? unusable : nodes).push_back(id);
+    }
+    usable.insert(usable.end(), nodes.begin(), nodes.end());
+    if (nodes.size() >= layout.copies()) cells.push_back(std::move(nodes));
+  }
+  if (!cells.empty()) return cells;
+  for (size_t i = 0; usable.size() < layout.copies(); ++i) {
+    usable.push_back(unusable[i]);
+  }
+  return {usable};
+}
+
+}  // namespace
+
+CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_size) {
+  const size_t domain_limit = (cell_size + kCopies - 1) / kCopies;
+  for (const auto& [cell, members] : layout.cells()) {
+    if (members.size() >= cell_size) continue;
+    size_t alike = std::ranges::count_if(
+        members, [&](NodeId member) { return layout.node(member)->domain == domain; });
+    if (alike < domain_limit) return cell;
+  }
+  return layout.cells().empty() ? CellId{1} : layout.cells().rbegin()->first.next();
+}
+
+std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nodes, size_t copies) {
+  std::vector<Nodes> sets;
+  if (copies == 0 || nodes.size() < copies) return sets;
+  // As many sets as nodes, so that each node is in `copies` of them when the domains allow it.
+  std::vector<size_t> uses(nodes.size());
+  while (sets.size() < nodes.size()) {
+    Nodes set;
+    auto cost = [&](size_t index) {
+      const std::string& domain = layout.node(nodes[index])->domain;
+      auto alike = std::ranges::count_if(
+          set, [&](NodeId member) { return layout.node(member)->domain == domain; });
+      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index]);
+    };
+    while (set.size() < copies) {
+      size_t best = 0;
+      for (size_t index = 1; index < nodes.size(); ++index) {
+        if (cost(index) < cost(best)) best = index;
+      }
+      ++uses[best];
+      set.push_back(nodes[best]);
+    }
+    sets.push_back(std::move(set));
+  }
+  return sets;
+}
+
+std::vector<Nodes> spread_ranges(const Layout& layout, size_t count, std::span<const NodeId> avoid,
+                                 uint64_t turn) {
+  std::vector<Nodes> sets;
+  std::vector<size_t> cell_starts;
+  for (const Nodes& cell : usable_cells(layout, avoid)) {
+    cell_starts.push_back(sets.size());
+    std::ranges::move(holder_sets(layout, cell, layout.copies()), std::back_inserter(sets));
+  }
+  cell_starts.push_back(sets.size());
+
+  // Ranges are dealt to cells by position, and inside a cell in turn, so that neighbours differ.
+  std::vector<Nodes> spread;
+  const size_t shift = count < sets.size() ? turn % (sets.size() / count) : 0;
+  for (size_t index = 0; index < count; ++index) {
+    auto cell = std::ranges::upper_bound(cell_starts, index * sets.size() / count + shift) - 1;
+    spread.push_back(sets[cell[0] + (index + turn) % (cell[1] - cell[0])]);
+  }
+  return spread;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,272 @@
+#include "cluster/state.h"
+
+#include "base/codec.h"
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint32_t kStateFormat = 1;
+
+uint64_t intake_bytes(const CommittedChunk& chunk) {
+  return chunk.info.kind == ChunkKind::kBatches ? chunk.info.bytes : 0;
+}
+
+template <class History>
+auto first_after(History& history, Epoch epoch) {
+  return std::ranges::upper_bound(history, epoch, {}, [](const auto& item) { return item.epoch; });
+}
+
+}  // namespace
+
+Error snapshot_expired_error(Epoch snapshot, Epoch retention) {
+  return {ErrorCode::kSnapshotExpired,
+          "snapshot {} has expired; the oldest one left is {}. Use a newer snapshot, or raise the "
+          "snapshot_retention setting",
+          snapshot, retention};
+}
+
+std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> commands) {
+  writes_.horizon.epoch = stamp.epoch;
+  std::vector<Bytes> replies;
+  for (const Bytes& bytes : commands) {
+    CommandResult result{epoch()};
+    try {
+      std::visit([&](const auto& command) { run(command, result); }, decode<Command>(bytes));
+    } catch (const Error& error) {
+      result = {epoch(), error.code(), error.what()};
+    }
+    replies.push_back(encode(result));
+  }
+  return replies;
+}
+
+Bytes ClusterState::query(std::string_view question) const {
+  return std::visit([&](const auto& ask) { return encode(answer(ask)); },
+                    decode<Question>(question));
+}
+
+Bytes ClusterState::save() const {
+  Bytes saved;
+  Encoder encoder(saved);
+  encoder(kStateFormat, layout_.as_change(), writes_);
+  return saved;
+}
+
+void ClusterState::restore(Stamp stamp, std::string_view saved) {
+  Decoder decoder(saved);
+  uint32_t format = 0;
+  decoder(format);
+  if (format != kStateFormat) {
+    throw Error(ErrorCode::kInternal, "the log's state has format {}, and this version reads {}",
+                format, kStateFormat);
+  }
+  LayoutChange whole;
+  writes_ = {};
+  decoder(whole, writes_);
+  layout_ = {};
+  layout_.apply(whole);
+  CW_CHECK(epoch() == stamp.epoch);
+}
+
+bool ClusterState::holds_chunks(NodeId node) const {
+  auto held = [&](const ChunkInfo& chunk) { return chunk.held_by(node); };
+  for (const auto& [id, load] : writes_.loads.all()) {
+    for (const auto& [number, parts] : load.pages) {
+      if (std::ranges::any_of(parts, held)) return true;
+    }
+  }
+  return std::ranges::any_of(writes_.chunks, held, &CommittedChunk::info);
+}
+
+bool ClusterState::could_expire(Epoch floor) const {
+  Epoch reachable = floor;
+  for (const auto& [owner, lease] : writes_.leases) {
+    if (lease.renewed <= floor) return true;
+    reachable = std::min(reachable, lease.snapshot);
+  }
+  return horizon().retention < std::min(reachable, writes_.last_write);
+}
+
+Feed ClusterState::read_feed(const ReadFeed& request) const {
+  if (request.after < horizon().trim) {
+    throw Error(ErrorCode::kStale, "epochs through {} have been trimmed", horizon().trim);
+  }
+  Feed feed{horizon()};
+  Epoch& through = feed.horizon.epoch;
+  through = std::min(through, request.through);
+  uint64_t bytes = 0;
+  for (auto chunk = first_after(writes_.chunks, request.after);
+       chunk != writes_.chunks.end() && chunk->epoch <= through; ++chunk) {
+    feed.chunks.push_back(*chunk);
+    bytes += intake_bytes(*chunk);
+    if (bytes >= request.max_bytes) through = chunk->epoch;
+  }
+  for (auto change = first_after(writes_.changes, request.after);
+       change != writes_.changes.end() && change->epoch <= through; ++change) {
+    feed.changes.push_back(*change);
+  }
+  return feed;
+}
+
+template <class LayoutCommand>
+void ClusterState::run(const LayoutCommand& command, CommandResult& /*result*/) {
+  change_layout(rules()(command));
+}
+
+void ClusterState::run(const CreateTable& create, CommandResult& /*result*/) {
+  // A late repeat must not bring a dropped table back.
+  if (!writes_.dropped_tables.contains(create.id)) change_layout(rules()(create));
+}
+
+void ClusterState::run(const RemoveNode& remove, CommandResult& /*result*/) {
+  if (holds_chunks(remove.node)) {
+    throw Error(ErrorCode::kStale, "node {} still holds intake chunks", remove.node);
+  }
+  change_layout(rules()(remove));
+}
+
+void ClusterState::run(const CommitChunk& commit, CommandResult& result) {
+  CommittedChunk chunk{commit.chunk, epoch()};
+  for (uint32_t index = 0; index < commit.batches.size(); ++index) {
+    bool is_new = false;
+    result.batches.push_back(commit_batch(commit.batches[index], commit, is_new));
+    if (!is_new) chunk.skipped.push_back(index);
+  }
+  if (chunk.skipped.size() == commit.batches.size()) return;
+  writes_.horizon.untrimmed_bytes += intake_bytes(chunk);
+  writes_.chunks.push_back(std::move(chunk));
+}
+
+BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChunk& commit,
+                                        bool& is_new) {
+  if (auto outcome = writes_.writers.recall(batch.id)) return *outcome;
+  if (layout_.table(batch.table) == nullptr) return {BatchFate::kNoTable};
+  if (commit.chunk.expiry < epoch()) {
+    CW_PROBE("cluster.chunk_expired");
+    return {BatchFate::kExpired};
+  }
+  is_new = true;
+  writes_.writers.remember(batch.id, epoch(), commit.max_writers);
+  note_write(batch.table, /*is_load=*/false);
+  return {BatchFate::kCommitted, epoch()};
+}
+
+void ClusterState::run(const StagePage& stage, CommandResult& /*result*/) {
+  if (layout_.table(stage.table) == nullptr) {
+    throw Error(ErrorCode::kInvalidInput, "the table has been dropped");
+  }
+  writes_.loads.stage(stage, epoch());
+}
+
+void ClusterState::run(const CommitLoad& commit, CommandResult& result) {
+  std::vector<ChunkInfo> parts = writes_.loads.commit(commit, epoch());
+  const Load& load = writes_.loads.all().at(commit.load);
+  result.batches.push_back({BatchFate::kCommitted, load.committed});
+  if (parts.empty()) return;
+  note_write(load.table, /*is_load=*/true);
+  for (ChunkInfo& part : parts) {
+    writes_.chunks.push_back({std::move(part), epoch()});
+  }
+}
+
+void ClusterState::run(const AbandonLoad& abandon, CommandResult& /*result*/) {
+  writes_.loads.abandon(abandon.load, epoch());
+}
+
+void ClusterState::run(const RehomeChunks& rehome, CommandResult& /*result*/) {
+  require_incarnation(layout_, rehome.to, rehome.incarnation);
+  for (const ChunkRef& ref : rehome.chunks) {
+    for (CommittedChunk& chunk :
+         std::ranges::equal_range(writes_.chunks, ref.epoch, {}, &CommittedChunk::epoch)) {
+      if (chunk.info.id != ref.id || chunk.info.held_by(rehome.to)) continue;
+      CW_PROBE("cluster.chunk_rehomed");
+      std::ranges::replace(chunk.info.holders, rehome.from, rehome.to);
+    }
+  }
+}
+
+void ClusterState::run(const Trim& trim, CommandResult& /*result*/) {
+  Epoch through = trim.through;
+  if (layout_.version() > trim.layout_version) {
+    for (const auto& [id, range] : layout_.ranges()) {
+      for (const Holder& holder : range.holders) {
+        if (holder.joined <= trim.layout_version || holder.synced >= through) continue;
+        CW_PROBE("cluster.trim_held_by_new_holder");
+        through = holder.synced;
+      }
+    }
+  }
+  Horizon& horizon = writes_.horizon;
+  horizon.trim = std::max(horizon.trim, through);
+  while (!writes_.chunks.empty() && writes_.chunks.front().epoch <= horizon.trim) {
+    horizon.untrimmed_bytes -= intake_bytes(writes_.chunks.front());
+    writes_.chunks.pop_front();
+  }
+  writes_.changes.erase(writes_.changes.begin(), first_after(writes_.changes, horizon.trim));
+  writes_.loads.forget(epoch());
+}
+
+void ClusterState::run(const RenewLease& renew, CommandResult& /*result*/) {
+  if (renew.snapshot < horizon().retention) {
+    throw snapshot_expired_error(renew.snapshot, horizon().retention);
+  }
+  writes_.leases[renew.owner] = {renew.snapshot, epoch()};
+}
+
+void ClusterState::run(const AdvanceRetention& advance, CommandResult& /*result*/) {
+  std::erase_if(writes_.leases,
+                [&](const auto& entry) { return entry.second.renewed <= advance.floor; });
+  Epoch retention = advance.floor;
+  for (const auto& [owner, lease] : writes_.leases) {
+    retention = std::min(retention, lease.snapshot);
+  }
+  writes_.horizon.retention = std::max(writes_.horizon.retention, retention);
+}
+
+void ClusterState::change_layout(LayoutChange change) {
+  if (change.nodes.empty() && change.tables.empty() && change.removed_ranges.empty() &&
+      change.removed_nodes.empty()) {
+    return;
+  }
+  for (TableId table : change.removed_tables) {
+    writes_.dropped_tables.insert(table);
+    for (const auto& [id, load] : writes_.loads.all()) {
+      if (load.table == table) writes_.loads.abandon(id, epoch());
+    }
+  }
+  change.epoch = epoch();
+  layout_.apply(change);
+  writes_.changes.push_back(std::move(change));
+}
+
+void ClusterState::note_write(TableId table, bool is_load) {
+  writes_.last_write = epoch();
+  const TableInfo& known = *layout_.table(table);
+  if (known.first_write && !is_load) return;
+  TableInfo info = known;
+  if (!info.first_write) info.first_write = epoch();
+  if (is_load) info.last_load = epoch();
+  change_layout({.tables = {std::move(info)}});
+}
+
+Incarnation ClusterState::answer(const AskIncarnation& ask) const {
+  const NodeInfo* node = layout_.node_at(ask.address);
+  return node == nullptr ? Incarnation{} : node->incarnation;
+}
+
+std::set<ChunkId> ClusterState::answer(const AskNeededParts& ask) const {
+  std::set<ChunkId> needed;
+  auto note = [&](const ChunkInfo& part) {
+    if (ask.parts.contains(part.id)) needed.insert(part.id);
+  };
+  std::ranges::for_each(writes_.chunks, note, &CommittedChunk::info);
+  for (const auto& [id, load] : writes_.loads.all()) {
+    for (const auto& [number, parts] : load.pages) {
+      std::ranges::for_each(parts, note);
+    }
+  }
+  return needed;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,101 @@
+// The commit log's state machine. It has two parts: the layout, which every node follows, and the
+// write state (writers, live intake chunks, loads, leases), which only members hold.
+//
+// Invariants: the history holds every chunk and layout change after the trim epoch; the trim and
+// retention epochs never go back; no lease is below the retention epoch.
+// For the node's thread only.
+#pragma once
+
+#include <deque>
+
+#include "cluster/feed.h"
+#include "cluster/layout_rules.h"
+#include "cluster/loads.h"
+#include "cluster/writers.h"
+#include "log/state_machine.h"
+
+namespace chunkwise {
+
+// Questions for LogClient::query.
+struct AskIncarnation {
+  using Answer = Incarnation;
+  Address address;
+  CW_FIELDS(address)
+};
+
+// Which of these load parts are staged or live.
+struct AskNeededParts {
+  using Answer = std::set<ChunkId>;
+  std::set<ChunkId> parts;
+  CW_FIELDS(parts)
+};
+
+using Question = std::variant<AskIncarnation, AskNeededParts>;
+
+class ClusterState final : public StateMachine {
+ public:
+  std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) override;
+  Bytes query(std::string_view question) const override;
+  Bytes save() const override;
+  void restore(Stamp stamp, std::string_view saved) override;
+
+  const Layout& layout() const { return layout_; }
+  const Horizon& horizon() const { return writes_.horizon; }
+  const std::deque<CommittedChunk>& chunks() const { return writes_.chunks; }
+  const std::deque<LayoutChange>& changes() const { return writes_.changes; }
+  const Loads& loads() const { return writes_.loads; }
+  bool holds_chunks(NodeId node) const;
+  // Whether AdvanceRetention with this floor would free anything.
+  bool could_expire(Epoch floor) const;
+
+  // Throws kStale if `after` has been trimmed.
+  Feed read_feed(const ReadFeed& request) const;
+
+ private:
+  struct Lease {
+    Epoch snapshot;
+    Epoch renewed;
+    CW_FIELDS(snapshot, renewed)
+  };
+
+  struct WriteState {
+    Horizon horizon;
+    Epoch last_write;
+    IdCounters ids;
+    std::set<TableId> dropped_tables;
+    std::deque<CommittedChunk> chunks;
+    std::deque<LayoutChange> changes;
+    Writers writers;
+    Loads loads;
+    std::map<Incarnation, Lease> leases;
+    CW_FIELDS(horizon, last_write, ids, dropped_tables, chunks, changes, writers, loads, leases)
+  };
+
+  template <class LayoutCommand>
+  void run(const LayoutCommand& command, CommandResult& result);
+  void run(const CreateTable& create, CommandResult& result);
+  void run(const RemoveNode& remove, CommandResult& result);
+  void run(const CommitChunk& commit, CommandResult& result);
+  void run(const StagePage& stage, CommandResult& result);
+  void run(const CommitLoad& commit, CommandResult& result);
+  void run(const AbandonLoad& abandon, CommandResult& result);
+  void run(const RehomeChunks& rehome, CommandResult& result);
+  void run(const Trim& trim, CommandResult& result);
+  void run(const RenewLease& renew, CommandResult& result);
+  void run(const AdvanceRetention& advance, CommandResult& result);
+
+  Epoch epoch() const { return writes_.horizon.epoch; }
+  LayoutRules rules() { return {layout_, writes_.ids, epoch(), writes_.horizon.trim}; }
+  void change_layout(LayoutChange change);
+  BatchOutcome commit_batch(const BatchInfo& batch, const CommitChunk& commit, bool& is_new);
+  void note_write(TableId table, bool is_load);
+  Incarnation answer(const AskIncarnation& ask) const;
+  std::set<ChunkId> answer(const AskNeededParts& ask) const;
+
+  Layout layout_;
+  WriteState writes_;
+};
+
+Error snapshot_expired_error(Epoch snapshot, Epoch retention);
+
+}  // namespace chunkwise

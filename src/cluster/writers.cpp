@@ -1,0 +1,44 @@
+#include "cluster/writers.h"
+
+#include "base/probe.h"
+
+namespace chunkwise {
+
+std::optional<BatchOutcome> Writers::recall(const BatchId& id) const {
+  Epoch forgotten_through = forgotten_through_;
+  bool forgotten = false;
+  if (auto found = writers_.find(id.writer); found != writers_.end()) {
+    const Writer& writer = found->second;
+    if (auto seen = writer.epochs.find(id.sequence); seen != writer.epochs.end()) {
+      CW_PROBE("cluster.duplicate_batch");
+      return BatchOutcome{BatchFate::kCommitted, seen->second};
+    }
+    forgotten_through = writer.forgotten_through;
+    forgotten = id.sequence <= writer.forgotten_sequence;
+  }
+  if (!forgotten && id.first_tried_after.value_or(Epoch{}) >= forgotten_through) {
+    return std::nullopt;
+  }
+  CW_PROBE("cluster.forgotten_writer");
+  return BatchOutcome{BatchFate::kForgotten};
+}
+
+void Writers::remember(const BatchId& id, Epoch epoch, size_t max_writers) {
+  Writer& writer =
+      writers_.try_emplace(id.writer, Writer{.forgotten_through = forgotten_through_}).first->second;
+  by_age_.erase({writer.last_write, id.writer});
+  by_age_.emplace(epoch, id.writer);
+  writer.last_write = epoch;
+  writer.epochs.emplace(id.sequence, epoch);
+  if (writer.epochs.size() > kRemembered) {
+    writer.forgotten_sequence = writer.epochs.begin()->first;
+    writer.epochs.erase(writer.epochs.begin());
+  }
+  while (writers_.size() > max_writers) {
+    auto [last_write, oldest] = by_age_.extract(by_age_.begin()).value();
+    forgotten_through_ = last_write;
+    writers_.erase(oldest);
+  }
+}
+
+}  // namespace chunkwise
