@@ -1,0 +1,1 @@
+chunkwise_library(program cw_base Boost::headers)

@@ -1,0 +1,251 @@
+#include "program/compare.h"
+
+#include <algorithm>
+#include <boost/multiprecision/cpp_int.hpp>
+#include <cmath>
+
+#include "base/checksum.h"
+#include "program/decimal.h"
+
+namespace chunkwise {
+namespace {
+
+using boost::multiprecision::cpp_int;
+using boost::multiprecision::cpp_rational;
+using Classes = std::span<const Class>;
+constexpr auto kUnordered = std::partial_ordering::unordered;
+
+bool is_small_integer(const Value& value) {
+  return value.kind() == Kind::kInt || value.kind() == Kind::kBool;
+}
+
+bool is_number(const Value& value) {
+  return (value.kind() >= Kind::kBool && value.kind() <= Kind::kFloat) ||
+         value.kind() == Kind::kDecimal;
+}
+
+// None unless the number is finite.
+std::optional<cpp_rational> exact(const Value& number) {
+  if (is_small_integer(number)) return cpp_rational(number.number());
+  if (number.kind() == Kind::kFloat) {
+    if (!std::isfinite(number.as_float())) return std::nullopt;
+    return cpp_rational(number.as_float());
+  }
+  const auto parts = parse_decimal(number.text());
+  if (!parts) return std::nullopt;
+  cpp_rational value(parts->digits.empty() ? cpp_int(0) : cpp_int(parts->digits));
+  const cpp_rational scale(cpp_int(pow(cpp_int(10), std::abs(parts->exponent))));
+  if (parts->exponent < 0) {
+    value /= scale;
+  } else {
+    value *= scale;
+  }
+  if (parts->negative) value *= -1;
+  return value;
+}
+
+// A long double holds every int64 and every double.
+std::optional<long double> as_long_double(const Value& number) {
+  if (is_small_integer(number)) return number.number();
+  if (number.kind() == Kind::kFloat) return number.as_float();
+  return std::nullopt;
+}
+
+std::partial_ordering compare_numbers(const Value& left, const Value& right) {
+  const auto near_left = as_long_double(left);
+  const auto near_right = as_long_double(right);
+  if (near_left && near_right) return *near_left <=> *near_right;
+  const auto exact_left = exact(left);
+  const auto exact_right = exact(right);
+  if (exact_left && exact_right) return exact_left->compare(*exact_right) <=> 0;
+  if (exact_left && near_right) return 0.0L <=> *near_right;
+  if (near_left && exact_right) return *near_left <=> 0.0L;
+  return kUnordered;
+}
+
+// The class of an object whose comparisons are the ones that Python generates.
+const Class* standard_class(const Value& value, Classes classes) {
+  if (value.kind() != Kind::kObject || static_cast<size_t>(value.number()) >= classes.size()) {
+    return nullptr;
+  }
+  const Class& type = classes[value.number()];
+  for (const char* method :
+       {"__eq__", "__ne__", "__hash__", "__lt__", "__le__", "__gt__", "__ge__"}) {
+    if (type.methods.contains(method)) return nullptr;
+  }
+  return &type;
+}
+
+Value attribute(const Value& object, std::string_view name) {
+  const auto items = object.items();
+  for (size_t i = 0; i + 1 < items.size(); i += 2) {
+    if (items[i].text() == name) return items[i + 1];
+  }
+  return {};
+}
+
+Value fields_of(const Value& object, const Class& type) {
+  std::vector<Value> fields;
+  fields.reserve(type.fields.size());
+  for (const std::string& name : type.fields) {
+    fields.push_back(attribute(object, name));
+  }
+  return Value::tuple(std::move(fields));
+}
+
+// A named tuple is a tuple, and an IntEnum or StrEnum member is its value.
+std::optional<Value> built_in_form(const Value& value, Classes classes) {
+  const Class* type = standard_class(value, classes);
+  if (type == nullptr) return std::nullopt;
+  if (type->kind == ClassKind::kNamedTuple) return fields_of(value, *type);
+  const auto mixes_in = [](const Value& base) {
+    return base.text() != "enum.Enum" && base.text() != "enum.Flag";
+  };
+  if (type->kind == ClassKind::kEnum && std::ranges::any_of(type->bases, mixes_in)) {
+    return attribute(value, "value");
+  }
+  return std::nullopt;
+}
+
+std::partial_ordering compare_items(std::span<const Value> left, std::span<const Value> right,
+                                    Classes classes) {
+  for (size_t i = 0; i < std::min(left.size(), right.size()); ++i) {
+    const auto order = compare(left[i], right[i], classes);
+    const bool both_none = left[i].kind() == Kind::kNone && right[i].kind() == Kind::kNone;
+    if (order != 0 && !both_none) return order;
+  }
+  return left.size() <=> right.size();
+}
+
+uint64_t mix(uint64_t state, uint64_t bits) {
+  const auto product = static_cast<unsigned __int128>(state ^ bits) * 0x9e3779b97f4a7c15;
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+}
+
+uint64_t hash_integer(int64_t value) {
+  return mix(0x2545f4914f6cdd1d, value);
+}
+
+std::optional<uint64_t> hash_number(const Value& number) {
+  double rounded = number.as_float();
+  if (number.kind() != Kind::kFloat) {
+    const auto value = exact(number);
+    if (!value) return std::nullopt;
+    if (denominator(*value) == 1 && *value >= INT64_MIN && *value <= INT64_MAX) {
+      return hash_integer(numerator(*value).convert_to<int64_t>());
+    }
+    rounded = value->convert_to<double>();
+  }
+  if (std::isnan(rounded)) return std::nullopt;
+  if (rounded >= -0x1p63 && rounded < 0x1p63 && rounded == std::trunc(rounded)) {
+    return hash_integer(static_cast<int64_t>(rounded));
+  }
+  return mix(1, std::bit_cast<uint64_t>(rounded));
+}
+
+std::optional<uint64_t> hash_object(const Value& object, Classes classes) {
+  if (const auto plain = built_in_form(object, classes)) return hash_key(*plain, classes);
+  const Class* type = standard_class(object, classes);
+  if (type == nullptr) return std::nullopt;
+  if (type->kind == ClassKind::kEnum) return hash_key(attribute(object, "value"), classes);
+  if (type->kind == ClassKind::kDataclass && type->equality && type->frozen) {
+    return hash_key(fields_of(object, *type), classes);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::partial_ordering compare(const Value& left, const Value& right, Classes classes) {
+  if (left.kind() == Kind::kInt && right.kind() == Kind::kInt) {
+    return left.number() <=> right.number();
+  }
+  if (left.kind() == Kind::kFloat && right.kind() == Kind::kFloat) {
+    return left.as_float() <=> right.as_float();
+  }
+  if (is_number(left) && is_number(right)) return compare_numbers(left, right);
+  if (const auto plain = built_in_form(left, classes)) return compare(*plain, right, classes);
+  if (const auto plain = built_in_form(right, classes)) return compare(left, *plain, classes);
+  if (left.kind() != right.kind()) return kUnordered;
+  switch (left.kind()) {
+    case Kind::kStr:
+    case Kind::kBytes:
+      return left.text() <=> right.text();
+    case Kind::kTimestamp:
+    case Kind::kDatetime:
+    case Kind::kDate:
+    case Kind::kTimedelta:
+      return left.number() <=> right.number();
+    case Kind::kTuple:
+    case Kind::kList:
+      return compare_items(left.items(), right.items(), classes);
+    case Kind::kObject: {
+      const Class* type = standard_class(left, classes);
+      if (type == nullptr || !type->order || left.number() != right.number()) return kUnordered;
+      return compare(fields_of(left, *type), fields_of(right, *type), classes);
+    }
+    default:
+      return kUnordered;
+  }
+}
+
+std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
+  const auto kind = static_cast<uint64_t>(key.kind());
+  switch (key.kind()) {
+    case Kind::kBool:
+    case Kind::kInt:
+      return hash_integer(key.number());
+    case Kind::kBigInt:
+    case Kind::kFloat:
+    case Kind::kDecimal:
+      return hash_number(key);
+    case Kind::kStr:
+    case Kind::kBytes:
+    case Kind::kLibrary:
+      return checksum(key.text(), kind);
+    case Kind::kNone:
+    case Kind::kTimestamp:
+    case Kind::kDatetime:
+    case Kind::kDate:
+    case Kind::kTimedelta:
+      return mix(mix(0, kind), key.number());
+    case Kind::kTuple:
+    case Kind::kFrozenSet: {
+      uint64_t hash = kind;
+      for (const Value& item : key.items()) {
+        const auto part = hash_key(item, classes);
+        if (!part) return std::nullopt;
+        hash = key.kind() == Kind::kTuple ? mix(hash, *part) : hash + *part;
+      }
+      return hash;
+    }
+    case Kind::kObject:
+      return hash_object(key, classes);
+    default:
+      return std::nullopt;
+  }
+}
+
+bool same_key(const Value& left, const Value& right, Classes classes) {
+  if (left == right) return true;
+  if (is_number(left) && is_number(right)) return compare_numbers(left, right) == 0;
+  if (const auto plain = built_in_form(left, classes)) return same_key(*plain, right, classes);
+  if (const auto plain = built_in_form(right, classes)) return same_key(left, *plain, classes);
+  if (left.kind() != right.kind() || left.number() != right.number()) return false;
+  const auto same = [&](const Value& a, const Value& b) { return same_key(a, b, classes); };
+  switch (left.kind()) {
+    case Kind::kTuple:
+      return std::ranges::equal(left.items(), right.items(), same);
+    case Kind::kFrozenSet:
+      return std::ranges::is_permutation(left.items(), right.items(), same);
+    case Kind::kObject: {
+      const Class& type = classes[left.number()];
+      return type.kind == ClassKind::kDataclass &&
+             same(fields_of(left, type), fields_of(right, type));
+    }
+    default:
+      return false;
+  }
+}
+
+}  // namespace chunkwise

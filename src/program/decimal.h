@@ -1,0 +1,20 @@
+// Finite Decimals as a coefficient and a power of ten, for exact comparisons and sums.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace chunkwise {
+
+struct DecimalParts {
+  bool negative = false;
+  std::string digits;  // No leading zeros; empty for zero.
+  int exponent = 0;
+};
+
+// None for NaN, the infinities, and exponents too large to work with.
+std::optional<DecimalParts> parse_decimal(std::string_view text);
+
+}  // namespace chunkwise

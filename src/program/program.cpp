@@ -1,0 +1,36 @@
+#include "program/program.h"
+
+#include <set>
+
+#include "base/codec.h"
+
+namespace chunkwise {
+
+std::vector<VariableIndex> Program::carry() const {
+  std::vector<VariableIndex> carried;
+  for (VariableIndex i = 0; i < variables.size(); ++i) {
+    const Role role = variables[i].role;
+    if (role == Role::kCarried || role == Role::kPerKey) carried.push_back(i);
+  }
+  return carried;
+}
+
+std::vector<ColumnIndex> Program::columns() const {
+  std::set<ColumnIndex> read;
+  if (current_key) read.insert(schema.key.front());
+  for (const Function& function : functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      if (instruction.op == Op::kField) read.insert(instruction.index);
+      if (instruction.op == Op::kRecord) read.insert(record_columns.begin(), record_columns.end());
+    });
+  }
+  return {read.begin(), read.end()};
+}
+
+Program load_program(std::string_view bytes) {
+  auto program = decode<Program>(bytes);
+  verify(program);
+  return program;
+}
+
+}  // namespace chunkwise
