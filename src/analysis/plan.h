@@ -9,6 +9,13 @@
 
 namespace chunkwise {
 
+// Of the pairs appended to a list, only the `limit` with the best first parts matter, in their
+// order. The earlier of two equal ones is better.
+struct BestOnly {
+  VariableIndex limit = 0;
+  bool greatest = true;
+};
+
 // What is known of a variable at loop entry. The defaults of the uses are the safe ones.
 struct VariableFacts {
   Value value;  // Unbound too where the value is not plain data; `opaque` then says what it is.
@@ -17,9 +24,15 @@ struct VariableFacts {
   // reaches one object along two paths.
   std::vector<VariableIndex> shares_with;
 
-  bool used_after = true;   // Its value, or an object that it reaches, may be read after the loop.
-  bool layout_seen = true;  // If it is a heap: later code may see more than which items it holds.
-  bool elements_escape = true;  // Objects that it reaches at entry may be reached from elsewhere.
+  bool used_after = true;  // Its value, or an object that it reaches, may be read after the loop.
+  // Later code may see more of a heap or a set in it than which items that holds.
+  bool layout_seen = true;
+  // Its object at entry, or one inside that, may be reached from elsewhere.
+  bool elements_escape = true;
+
+  // For a list that the loop only appends to.
+  std::optional<BestOnly> best_only;
+  bool exact_sum_only = false;  // Only math.fsum reads it.
 };
 
 // The analyst's loop, meaning exactly what its source means. It has no sinks, and every role is
