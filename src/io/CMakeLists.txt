@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp real/*.cpp)
 add_library(cw_io STATIC ${sources})
 target_link_libraries(cw_io PUBLIC cw_base absl::cleanup Threads::Threads
-                      PRIVATE Boost::headers OpenSSL::SSL)
+                      PRIVATE absl::strings Boost::headers OpenSSL::SSL)
 
 # Only tests link the simulator.
 file(GLOB sources CONFIGURE_DEPENDS sim/*.cpp)

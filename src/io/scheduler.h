@@ -132,6 +132,7 @@ class Scheduler {
   virtual void on_new_work() = 0;
 
  private:
+  friend class Reactor;
   friend class Waiter;
   void notify();
 

@@ -1,0 +1,120 @@
+// Credentials::certify: a private authority, and one certificate that all nodes share.
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include "io/posix.h"
+#include "io/real/credentials.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kValidDays = 3650;
+
+template <class T, auto kFree>
+using Owned = std::unique_ptr<T, decltype([](T* pointer) { kFree(pointer); })>;
+using Certificate = Owned<X509, X509_free>;
+using PrivateKey = Owned<EVP_PKEY, EVP_PKEY_free>;
+using Buffer = Owned<BIO, BIO_free>;
+
+struct Identity {
+  Certificate certificate;
+  PrivateKey key;
+};
+
+void require(bool success) {
+  if (success) return;
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  throw Error(ErrorCode::kInvalidInput, "cannot make a certificate: {}",
+              reason != nullptr ? reason : "OpenSSL gave no reason");
+}
+
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+// Signs it with its own key if there is no `issuer`.
+Identity issue(const char* name, Extensions extensions, const Identity* issuer) {
+  Identity identity{Certificate(X509_new()), PrivateKey(EVP_EC_gen("P-256"))};
+  require(identity.certificate && identity.key);
+  X509* certificate = identity.certificate.get();
+  const Identity& signer = issuer != nullptr ? *issuer : identity;
+
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), secure_random_number() | 1);
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr);
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                             reinterpret_cast<const unsigned char*>(name), -1, -1, 0);
+  X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get()));
+  X509_set_pubkey(certificate, identity.key.get());
+
+  X509V3_CTX context;
+  X509V3_set_ctx(&context, signer.certificate.get(), certificate, nullptr, nullptr, 0);
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+  for (const auto& [id, value] : extensions) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
+    require(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+  }
+  require(X509_sign(certificate, signer.key.get(), EVP_sha256()) > 0);
+  return identity;
+}
+
+// Either may be null.
+void write_pem(const posix::Path& path, const X509* certificate, const EVP_PKEY* key) {
+  const Buffer buffer(BIO_new(BIO_s_mem()));
+  require(certificate == nullptr || PEM_write_bio_X509(buffer.get(), certificate) == 1);
+  require(key == nullptr ||
+          PEM_write_bio_PrivateKey(buffer.get(), key, nullptr, nullptr, 0, nullptr, nullptr) == 1);
+  char* text = nullptr;
+  const auto size = static_cast<size_t>(BIO_get_mem_data(buffer.get(), &text));
+  posix::replace_file(path, {text, size});
+}
+
+Buffer open_pem(const posix::Path& path) {
+  Buffer file(BIO_new_file(path.c_str(), "r"));
+  if (!file) posix::fail("open", path);
+  return file;
+}
+
+Identity authority_in(const posix::Path& folder) {
+  if (!exists(folder / "ca.pem")) {
+    const Identity authority = issue("Chunkwise cluster authority",
+                                     {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                                      {NID_key_usage, "critical,keyCertSign"}},
+                                     nullptr);
+    write_pem(folder / "ca.key", nullptr, authority.key.get());
+    write_pem(folder / "ca.pem", authority.certificate.get(), nullptr);
+  }
+  Identity authority{
+      Certificate(PEM_read_bio_X509(open_pem(folder / "ca.pem").get(), nullptr, nullptr, nullptr)),
+      PrivateKey(
+          PEM_read_bio_PrivateKey(open_pem(folder / "ca.key").get(), nullptr, nullptr, nullptr))};
+  require(authority.certificate && authority.key);
+  return authority;
+}
+
+std::string alternative_names(const std::vector<std::string>& hosts) {
+  std::string names = "DNS:localhost,IP:127.0.0.1";
+  for (const std::string& host : hosts) {
+    const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> number(a2i_IPADDRESS(host.c_str()));
+    names += fmt::format(",{}:{}", number ? "IP" : "DNS", host);
+  }
+  return names;
+}
+
+}  // namespace
+
+void Credentials::certify(const Path& folder, const std::vector<std::string>& hosts) {
+  const Identity authority = authority_in(folder);
+  const Identity node = issue("Chunkwise node",
+                              {{NID_basic_constraints, "critical,CA:FALSE"},
+                               {NID_key_usage, "critical,digitalSignature"},
+                               {NID_ext_key_usage, "serverAuth,clientAuth"},
+                               {NID_subject_alt_name, alternative_names(hosts)}},
+                              &authority);
+  write_pem(folder / "node.pem", node.certificate.get(), node.key.get());
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,78 @@
+#include "io/real/credentials.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/hmac.h>
+#include <sys/random.h>
+
+#include "base/codec.h"
+#include "io/posix.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kSecretBytes = 32;
+
+std::string read_secret_line(const posix::Path& path) {
+  std::optional<Bytes> line = posix::read_file(path);
+  if (line) absl::StripAsciiWhitespace(&*line);
+  if (!line || line->size() < kSecretBytes) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{} is missing or too short; copy it from the folder that `chunkwise init` or "
+                "`chunkwise up` made",
+                path.string());
+  }
+  return *line;
+}
+
+}  // namespace
+
+void Credentials::create(const Path& folder) {
+  std::filesystem::create_directories(folder);
+  if (!exists(folder / "secret")) {
+    posix::replace_file(folder / "secret",
+                        absl::BytesToHexString(secure_random_bytes(kSecretBytes)) + '\n');
+  }
+  if (!exists(folder / "token")) {
+    posix::replace_file(folder / "token", Credentials(folder).token() + '\n');
+  }
+}
+
+Credentials::Credentials(const Path& folder) : secret_(read_secret_line(folder / "secret")) {
+  if (exists(folder / "ca.pem")) tls_.emplace(folder / "ca.pem", folder / "node.pem");
+}
+
+ClusterId Credentials::cluster_id() const {
+  return {std::stoull(sign("cluster id", "").substr(0, 16), nullptr, 16) | 1};
+}
+
+std::string Credentials::sign(std::string_view purpose, std::string_view message) const {
+  const std::string text = fmt::format("{}\n{}", purpose, message);
+  unsigned char digest[EVP_MAX_MD_SIZE];
+  unsigned size = 0;
+  CW_CHECK(HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()),
+                reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest, &size));
+  return absl::BytesToHexString({reinterpret_cast<const char*>(digest), size});
+}
+
+ClientCredentials ClientCredentials::read(const std::filesystem::path& folder) {
+  ClientCredentials credentials{read_secret_line(folder / "token")};
+  if (exists(folder / "ca.pem")) credentials.tls.emplace(folder / "ca.pem");
+  return credentials;
+}
+
+bool secrets_match(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+Bytes secure_random_bytes(size_t size) {
+  Bytes bytes(size, '\0');
+  CW_CHECK(getrandom(bytes.data(), size, 0) == static_cast<ssize_t>(size));
+  return bytes;
+}
+
+uint64_t secure_random_number() {
+  return decode<uint64_t>(secure_random_bytes(sizeof(uint64_t)));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,57 @@
+// What a cluster's members and clients prove themselves with. It is kept in one folder:
+//
+//   secret    for nodes. The cluster's id and the token come from it.
+//   token     for clients.
+//   ca.pem    for both, if the cluster uses TLS.
+//   node.pem  for nodes, if it does: a certificate and its key.
+//   ca.key    only for making another node.pem.
+//
+// A plain value. Failures throw kInvalidInput or kDiskFailure.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/ids.h"
+#include "io/real/stream.h"
+
+namespace chunkwise {
+
+class Credentials {
+ public:
+  using Path = std::filesystem::path;
+
+  // Makes the secret and the token, unless the folder has them.
+  static void create(const Path& folder);
+  // Makes a node.pem that is good for `hosts`, and first an authority if there is none.
+  static void certify(const Path& folder, const std::vector<std::string>& hosts);
+
+  explicit Credentials(const Path& folder);
+
+  ClusterId cluster_id() const;
+  std::string token() const { return sign("token", ""); }
+  const std::optional<Tls>& tls() const { return tls_; }
+
+  // An HMAC under the secret, in hexadecimal. Each use has its own `purpose`.
+  std::string sign(std::string_view purpose, std::string_view message) const;
+
+ private:
+  std::string secret_;
+  std::optional<Tls> tls_;
+};
+
+struct ClientCredentials {
+  // Reads `token`, and `ca.pem` if it is there.
+  static ClientCredentials read(const std::filesystem::path& folder);
+
+  std::string token;
+  std::optional<Tls> tls;
+};
+
+// Takes the same time wherever the two differ.
+bool secrets_match(std::string_view a, std::string_view b);
+
+Bytes secure_random_bytes(size_t size);
+uint64_t secure_random_number();
+
+}  // namespace chunkwise

@@ -1,0 +1,163 @@
+#include "io/real/folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace chunkwise {
+
+namespace fs = std::filesystem;
+
+// It holds no descriptor while its path still leads to it.
+class Folder::FileImage : public Image {
+ public:
+  explicit FileImage(fs::path path)
+      : path_(std::move(path)), mapping_(posix::open(path_, O_RDONLY), path_) {}
+
+  std::string_view bytes() const override { return mapping_.bytes(); }
+
+  Descriptor open_descriptor() const override {
+    const std::lock_guard lock(mutex_);
+    return detached_ ? detached_->duplicate() : posix::open(path_, O_RDONLY);
+  }
+
+  // If the file has already vanished, open_descriptor fails from now on.
+  void detach() {
+    const std::lock_guard lock(mutex_);
+    detached_.emplace(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  }
+
+ private:
+  fs::path path_;
+  posix::Mapping mapping_;
+  mutable std::mutex mutex_;
+  std::optional<Descriptor> detached_;
+};
+
+Folder::Folder(const fs::path& root) : root_(fs::absolute(root)) {
+  if (fs::create_directories(root_)) posix::sync_folder(root_ / "..");
+  lock_ = posix::open(root_, O_RDONLY | O_DIRECTORY);
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw Error(ErrorCode::kInvalidInput, "another node is running in {}", root_.string());
+  }
+  for (const auto& entry :
+       fs::recursive_directory_iterator(root_, fs::directory_options::skip_permission_denied)) {
+    if (entry.path().native().ends_with(posix::kPartialSuffix)) unlink(entry.path().c_str());
+  }
+}
+
+void Folder::write(const std::string& name, uint64_t offset, std::string_view bytes) {
+  const fs::path path = prepare(name);
+  const Descriptor file = posix::open(path, O_WRONLY | O_CREAT);
+  posix::write_at(file, offset == Disk::kToEnd ? posix::size_of(file, path) : offset, bytes, path);
+}
+
+void Folder::truncate(const std::string& name, uint64_t size) {
+  const fs::path path = prepare(name);
+  const Descriptor file = posix::open(path, O_WRONLY | O_CREAT);
+  if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) posix::fail("truncate", path);
+}
+
+void Folder::sync(const std::string& name) {
+  const fs::path path = prepare(name);
+  const Descriptor file = posix::open(path, O_WRONLY);
+  if (fdatasync(file.get()) != 0) {
+    // Linux now treats the unwritten pages as clean. Later reads should see what the disk has.
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    posix::fail("sync", path);
+  }
+  if (!is_durable(name)) make_durable(name);
+}
+
+void Folder::replace(const std::string& name, std::string_view contents) {
+  detach(name);
+  posix::replace_file(prepare(name), contents);
+}
+
+void Folder::rename(const std::string& from, const std::string& to) {
+  detach(from);
+  detach(to);
+  const fs::path source = root_ / from;
+  const fs::path target = prepare(to);
+  if (::rename(source.c_str(), target.c_str()) != 0) posix::fail("rename", source);
+  posix::sync_folder(target.parent_path());
+  if (source.parent_path() != target.parent_path()) posix::sync_folder(source.parent_path());
+}
+
+void Folder::remove(const std::string& name) {
+  detach(name);
+  const fs::path path = root_ / name;
+  if (unlink(path.c_str()) == 0) return posix::sync_folder(path.parent_path());
+  if (errno != ENOENT) posix::fail("remove", path);
+}
+
+std::optional<Bytes> Folder::read(const std::string& name, uint64_t offset, uint64_t size) const {
+  return posix::read_file(root_ / name, offset, size);
+}
+
+ImagePtr Folder::map(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<FileImage> image = images_[name].lock();
+  if (!image) images_[name] = image = std::make_shared<FileImage>(root_ / name);
+  return image;
+}
+
+std::vector<FileInfo> Folder::list(const std::string& folder) const {
+  std::vector<FileInfo> files;
+  std::error_code failure;
+  fs::recursive_directory_iterator entry(root_ / folder, failure);
+  if (failure == std::errc::no_such_file_or_directory) return files;
+  for (; !failure && entry != fs::recursive_directory_iterator(); entry.increment(failure)) {
+    std::error_code not_a_file;
+    const uint64_t size = entry->file_size(not_a_file);
+    if (not_a_file || entry->path().native().ends_with(posix::kPartialSuffix)) continue;
+    files.push_back({entry->path().lexically_relative(root_), size});
+  }
+  errno = failure.value();
+  if (failure) posix::fail("list", root_ / folder);
+  std::ranges::sort(files, {}, &FileInfo::name);
+  return files;
+}
+
+DiskSpace Folder::space() const {
+  struct statvfs status{};
+  if (fstatvfs(lock_.get(), &status) != 0) posix::fail("inspect", root_);
+  return {status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
+}
+
+// The root is never made again: a node whose folder has vanished must fail, not start afresh.
+fs::path Folder::prepare(const std::string& name) {
+  for (size_t end = name.find('/'); end != std::string::npos; end = name.find('/', end + 1)) {
+    const std::string folder = name.substr(0, end);
+    if (is_durable(folder)) continue;
+    const fs::path path = root_ / folder;
+    if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) posix::fail("create", path);
+    make_durable(folder);
+  }
+  return root_ / name;
+}
+
+bool Folder::is_durable(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  return durable_names_.contains(name);
+}
+
+void Folder::make_durable(const std::string& name) {
+  posix::sync_folder((root_ / name).parent_path());
+  const std::lock_guard lock(mutex_);
+  durable_names_.insert(name);
+}
+
+void Folder::detach(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  durable_names_.erase(name);
+  const auto entry = images_.extract(name);
+  if (!entry) return;
+  if (const auto image = entry.mapped().lock()) image->detach();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,49 @@
+// The operations of Disk on a real folder, as blocking calls. Thread-safe, if calls on one name do
+// not overlap.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "io/disk.h"
+#include "io/posix.h"
+
+namespace chunkwise {
+
+class Folder {
+ public:
+  // Creates it if need be, and locks it against other nodes.
+  explicit Folder(const posix::Path& root);
+
+  // A write at Disk::kToEnd appends.
+  void write(const std::string& name, uint64_t offset, std::string_view bytes);
+  void truncate(const std::string& name, uint64_t size);
+  void sync(const std::string& name);
+  void replace(const std::string& name, std::string_view contents);
+  void rename(const std::string& from, const std::string& to);
+  void remove(const std::string& name);
+  std::optional<Bytes> read(const std::string& name, uint64_t offset, uint64_t size) const;
+  ImagePtr map(const std::string& name);
+  std::vector<FileInfo> list(const std::string& folder) const;
+  DiskSpace space() const;
+
+ private:
+  class FileImage;
+
+  // Also makes the folders above it.
+  posix::Path prepare(const std::string& name);
+  // Of a name's entry in its folder.
+  bool is_durable(const std::string& name);
+  void make_durable(const std::string& name);
+  // To be called before a name stops meaning the file that it means now.
+  void detach(const std::string& name);
+
+  posix::Path root_;
+  Descriptor lock_;
+  std::mutex mutex_;
+  std::set<std::string> durable_names_;
+  std::map<std::string, std::weak_ptr<FileImage>> images_;
+};
+
+}  // namespace chunkwise

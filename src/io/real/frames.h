@@ -1,0 +1,60 @@
+// How messages share one connection. Each size of message has a lane, and the lanes take turns a
+// frame at a time, so a heartbeat never waits for more than a few frames of a large message. Not
+// thread-safe.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "base/fields.h"
+#include "base/ids.h"
+
+namespace chunkwise {
+
+inline constexpr size_t kLanes = 3;
+
+struct FrameHeader {
+  uint32_t size = 0;          // Of the payload that follows.
+  uint32_t message_size = 0;  // It also decides the lane.
+  uint64_t checksum = 0;      // Of the payload, both sizes and the cluster's id.
+};
+
+class FrameWriter {
+ public:
+  explicit FrameWriter(ClusterId cluster) : cluster_(cluster) {}
+
+  // False if the message's lane is full.
+  bool add(Bytes message);
+  // The next frames to send, from every lane; empty if there are none.
+  Bytes take();
+
+ private:
+  struct Lane {
+    std::deque<Bytes> messages;
+    size_t bytes = 0;
+    size_t sent_of_first = 0;
+  };
+
+  ClusterId cluster_;
+  std::array<Lane, kLanes> lanes_;
+};
+
+class FrameReader {
+ public:
+  explicit FrameReader(ClusterId cluster) : cluster_(cluster) {}
+
+  // Consumes `input` up to the end of the next message, or all of it. Throws kCorrupt.
+  std::optional<Bytes> read(std::string_view& input);
+
+ private:
+  void begin_frame();
+
+  ClusterId cluster_;
+  FrameHeader header_;
+  size_t header_bytes_read_ = 0;
+  size_t payload_bytes_read_ = 0;
+  std::array<Bytes, kLanes> partial_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,46 @@
+// Waits for the operating system on behalf of one scheduler. For one thread, except `post`.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "io/scheduler.h"
+#include "io/task.h"
+
+namespace chunkwise {
+
+class Reactor {
+ public:
+  struct Impl;
+
+  Reactor();
+  ~Reactor();
+
+  // Runs the scheduler's tasks until `main` ends. Throws what escapes from any of them.
+  void run(Scheduler& scheduler, Task<> main);
+
+  // Calls `action` on the reactor's thread. Any thread may post.
+  void post(std::function<void()> action);
+
+  enum class Readiness : uint8_t { kRead, kWrite };
+  Task<> wait(int descriptor, Readiness readiness);
+
+  // Takes over SIGTERM and SIGINT, and waits for one.
+  Task<> wait_for_stop_signal();
+
+  Impl& impl() { return *impl_; }
+
+ private:
+  std::unique_ptr<Impl> impl_;
+};
+
+// For programs that are not nodes.
+class SteadyScheduler final : public Scheduler {
+ public:
+  Time now() const override { return std::chrono::steady_clock::now(); }
+
+ private:
+  void on_new_work() override {}
+};
+
+}  // namespace chunkwise

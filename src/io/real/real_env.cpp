@@ -1,0 +1,106 @@
+#include "io/real/real_env.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+namespace chunkwise {
+namespace {
+
+constexpr Duration kGreetingTimeout = 60s;
+constexpr Duration kAcceptRetryDelay = 50ms;
+
+}  // namespace
+
+void IoSettings::declare(Settings& settings) {
+  settings.add(
+      "cpu_threads", cpu_threads,
+      "The most threads that encode, compact and merge. 0: one for each core, and at least two.");
+  settings.add("disk_threads", disk_threads, "The most disk operations at once.", 1);
+  settings.add("max_client_connections", max_client_connections,
+               "The most clients that a node serves at once.", 1);
+}
+
+uint32_t usable_cores() {
+  cpu_set_t cores;
+  CW_CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return CPU_COUNT(&cores);
+}
+
+RealEnv::RealEnv(Address address, Descriptor socket, const posix::Path& folder,
+                 Credentials credentials, const IoSettings& settings)
+    : settings_(settings),
+      credentials_(std::move(credentials)),
+      cluster_id_(credentials_.cluster_id()),
+      random_(secure_random_number()),
+      listener_(reactor_, std::move(socket)),
+      disk_(reactor_, folder, settings.disk_threads),
+      marks_(cluster_id_, address),
+      cpu_pool_(reactor_,
+                settings.cpu_threads != 0 ? settings.cpu_threads : std::max(2U, usable_cores())),
+      network_(reactor_, std::move(address), credentials_),
+      rpc_(*this, network_, random_.next() >> 1),
+      new_clients_(settings.max_client_connections) {
+  CW_CHECK(listener_.is_loopback() || credentials_.tls());
+}
+
+void RealEnv::run(Task<> main) {
+  const Scope scope(*this);
+  TaskGroup background;
+  background.spawn(accept_forever());
+  reactor_.run(*this, std::move(main));
+}
+
+Task<> RealEnv::serve_clients(std::function<Task<>(Stream)> handler) {
+  TaskGroup clients;
+  while (true) {
+    Stream stream = co_await new_clients_.pop();
+    if (clients.size() < settings_.max_client_connections)
+      clients.spawn(handler(std::move(stream)));
+  }
+}
+
+Task<> RealEnv::readable(int descriptor) {
+  return reactor_.wait(descriptor, Reactor::Readiness::kRead);
+}
+
+Task<> RealEnv::writable(int descriptor) {
+  return reactor_.wait(descriptor, Reactor::Readiness::kWrite);
+}
+
+void RealEnv::halt(const std::string& reason) {
+  spdlog::critical("the node stops: {}", reason);
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
+Future<> RealEnv::run_in_pool(std::function<void()> work) {
+  auto done = std::make_shared<Promise<>>();
+  cpu_pool_.submit(std::move(work), [done] { done->set(); });
+  return done->future();
+}
+
+Task<> RealEnv::accept_forever() {
+  TaskGroup greetings;
+  while (true) {
+    Result<Stream> stream = co_await attempt(listener_.accept());
+    if (!stream) {
+      spdlog::warn("cannot accept a connection: {}", stream.error().what());
+      co_await sleep(kAcceptRetryDelay);
+    } else if (greetings.size() < settings_.max_client_connections) {
+      greetings.spawn([this, stream = stream.take()]() mutable -> Task<> {
+        co_await attempt(with_timeout(kGreetingTimeout, greet(std::move(stream))));
+      });
+    }
+  }
+}
+
+Task<> RealEnv::greet(Stream stream) {
+  if (credentials_.tls()) co_await stream.accept_tls(*credentials_.tls());
+  if ((co_await stream.peek()).front() == TcpNetwork::kFirstByte) {
+    network_.adopt(std::move(stream));
+  } else {
+    co_await new_clients_.push(std::move(stream));
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,289 @@
+#include "io/real/stream.h"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
+#include <charconv>
+#include <sstream>
+
+#include "io/future.h"
+#include "io/real/reactor_impl.h"
+
+namespace chunkwise {
+namespace {
+
+using asio::ip::tcp;
+using Code = boost::system::error_code;
+
+constexpr size_t kReadBytes = size_t{128} << 10;
+constexpr int kSilenceBeforeProbeSeconds = 20;
+constexpr int kProbeIntervalSeconds = 5;
+// Without it, TCP would go on backing off for minutes after a long cut has healed.
+constexpr int kUnacknowledgedLimitMs = 8000;
+
+Error broken(const Code& code) {
+  const bool closed = code == asio::error::eof || code == asio::ssl::error::stream_truncated;
+  return {ErrorCode::kUnreachable, "{}", closed ? "the connection was closed" : code.message()};
+}
+
+// Starts an Asio operation. Its handler keeps `owner`, which holds the socket and the buffers.
+template <class Start>
+Future<> complete(std::shared_ptr<void> owner, Start start) {
+  Promise<> promise;
+  Future<> future = promise.future();
+  start([owner = std::move(owner), promise = std::move(promise)](Code code, auto&&...) mutable {
+    code ? promise.fail(broken(code)) : promise.set();
+  });
+  return future;
+}
+
+// Asio's own sockets would leak into child processes.
+Descriptor open_socket(const tcp& protocol) {
+  Descriptor socket(::socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (!socket) throw broken({errno, boost::system::system_category()});
+  return socket;
+}
+
+void set_option(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof value);
+}
+
+tcp::endpoint local_endpoint(const Descriptor& socket) {
+  tcp::endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  if (getsockname(socket.get(), endpoint.data(), &size) != 0) {
+    throw broken({errno, boost::system::system_category()});
+  }
+  return endpoint;
+}
+
+Task<tcp::endpoint> resolve(Reactor& reactor, HostAndPort where) {
+  Code not_numeric;
+  const auto number = asio::ip::make_address(where.host, not_numeric);
+  if (!not_numeric) co_return tcp::endpoint(number, where.port);
+
+  tcp::resolver resolver(reactor.impl().context);
+  Promise<tcp::endpoint> promise;
+  const Future<tcp::endpoint> future = promise.future();
+  resolver.async_resolve(where.host, std::to_string(where.port),
+                         [promise = std::move(promise)](Code code, const auto& found) mutable {
+                           code ? promise.fail(broken(code)) : promise.set(*found.begin());
+                         });
+  co_return co_await future;
+}
+
+}  // namespace
+
+HostAndPort HostAndPort::parse(const Address& address) {
+  const size_t colon = address.rfind(':');
+  HostAndPort parts{address.substr(0, colon)};
+  const char* end = address.data() + address.size();
+  const auto [rest, error] = std::from_chars(address.data() + (colon + 1), end, parts.port);
+  if (colon == Address::npos || colon == 0 || error != std::errc() || rest != end) {
+    throw Error(ErrorCode::kInvalidInput, "'{}' is not an address; write HOST:PORT", address);
+  }
+  if (parts.host.starts_with('[') && parts.host.ends_with(']')) {
+    parts.host = parts.host.substr(1, parts.host.size() - 2);
+  }
+  return parts;
+}
+
+struct Tls::Impl {
+  asio::ssl::context context{asio::ssl::context::tlsv13};
+};
+
+Tls::Tls(const std::filesystem::path& authority, const std::filesystem::path& identity)
+    : impl_(std::make_shared<Impl>()) {
+  asio::ssl::context& context = impl_->context;
+  try {
+    context.set_verify_mode(asio::ssl::verify_peer);
+    context.load_verify_file(authority);
+    if (identity.empty()) return;
+    context.use_certificate_chain_file(identity);
+    context.use_private_key_file(identity, asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    throw Error(ErrorCode::kInvalidInput, "cannot use the certificates in {}: {}",
+                authority.parent_path().string(), error.what());
+  }
+  SSL_CTX_set_num_tickets(context.native_handle(), 0);
+  SSL_CTX_set_mode(context.native_handle(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
+}
+
+struct Stream::Impl : std::enable_shared_from_this<Impl> {
+  Impl(asio::io_context& context, const tcp& protocol, Descriptor descriptor)
+      : socket(context, protocol, descriptor.release()) {
+    const int number = socket.native_handle();
+    set_option(number, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(number, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(number, IPPROTO_TCP, TCP_KEEPIDLE, kSilenceBeforeProbeSeconds);
+    set_option(number, IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalSeconds);
+  }
+
+  template <class Operation>
+  void on_top_layer(Operation operation) {
+    secure ? operation(*secure) : operation(socket);
+  }
+
+  Future<> handshake(const Tls& tls, asio::ssl::stream_base::handshake_type side) {
+    secure.emplace(socket, tls.impl_->context);
+    return complete(shared_from_this(),
+                    [&](auto handler) { secure->async_handshake(side, std::move(handler)); });
+  }
+
+  void start_read() {
+    reading = true;
+    on_top_layer([&](auto& layer) {
+      layer.async_read_some(asio::buffer(buffer.get(), kReadBytes),
+                            [self = shared_from_this()](Code code, size_t size) {
+                              self->reading = false;
+                              self->unread = {self->buffer.get(), size};
+                              self->finish(code);
+                            });
+    });
+  }
+
+  void start_write(Bytes bytes) {
+    writing = std::move(bytes);
+    on_top_layer([&](auto& layer) {
+      asio::async_write(
+          layer, asio::buffer(*writing), [](Code code, size_t) { return code ? 0 : SIZE_MAX; },
+          [self = shared_from_this()](Code code, size_t) {
+            self->writing.reset();
+            self->finish(code);
+          });
+    });
+  }
+
+  void finish(Code code) {
+    if (!failure) failure = code;
+    changed.wake_all();
+  }
+
+  tcp::socket socket;
+  std::optional<asio::ssl::stream<tcp::socket&>> secure;
+  // Left untouched, so that a quiet connection costs one page of it.
+  std::unique_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(kReadBytes);
+  std::string_view unread;
+  bool reading = false;
+  std::optional<Bytes> writing;
+  Code failure;
+  WaitList changed;
+};
+
+Task<Stream> Stream::connect(Reactor& reactor, Address address, std::optional<Tls> tls) {
+  const tcp::endpoint endpoint = co_await resolve(reactor, HostAndPort::parse(address));
+  const auto impl = std::make_shared<Impl>(reactor.impl().context, endpoint.protocol(),
+                                           open_socket(endpoint.protocol()));
+  Stream stream(impl);
+  co_await complete(
+      impl, [&](auto handler) { impl->socket.async_connect(endpoint, std::move(handler)); });
+  if (tls) co_await impl->handshake(*tls, asio::ssl::stream_base::client);
+  co_return stream;
+}
+
+Stream::~Stream() {
+  Code ignored;
+  if (impl_) impl_->socket.close(ignored);
+}
+
+Task<> Stream::accept_tls(Tls tls) {
+  co_await impl_->handshake(tls, asio::ssl::stream_base::server);
+}
+
+bool Stream::peer_is_certified() const {
+  return impl_->secure && SSL_get0_peer_certificate(impl_->secure->native_handle()) != nullptr &&
+         SSL_get_verify_result(impl_->secure->native_handle()) == X509_V_OK;
+}
+
+void Stream::give_up_when_unacknowledged() {
+  set_option(impl_->socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+}
+
+Task<std::string_view> Stream::peek() {
+  while (impl_->unread.empty()) {
+    if (impl_->failure) throw broken(impl_->failure);
+    if (!impl_->reading) impl_->start_read();
+    co_await impl_->changed.wait();
+  }
+  co_return impl_->unread;
+}
+
+void Stream::consume(size_t size) {
+  impl_->unread.remove_prefix(size);
+}
+
+Task<> Stream::read(Bytes& out, size_t size) {
+  while (size > 0) {
+    const std::string_view part = (co_await peek()).substr(0, size);
+    out += part;
+    consume(part.size());
+    size -= part.size();
+  }
+}
+
+Task<> Stream::write(Bytes bytes) {
+  while (impl_->writing) {
+    co_await impl_->changed.wait();
+  }
+  impl_->start_write(std::move(bytes));
+  while (impl_->writing) {
+    co_await impl_->changed.wait();
+  }
+  if (impl_->failure) throw broken(impl_->failure);
+}
+
+Descriptor listen_on(const Address& address, Reach reach) {
+  const HostAndPort where = HostAndPort::parse(address);
+  asio::io_context context;
+  Code code;
+  const auto found = tcp::resolver(context).resolve(where.host, std::to_string(where.port),
+                                                    tcp::resolver::passive, code);
+  if (!code) {
+    const tcp::endpoint endpoint = *found.begin();
+    if (reach == Reach::kLoopback && !endpoint.address().is_loopback()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "a node listens on {} only with certificates, since nodes accept machine code "
+                  "from each other; make them with `chunkwise init --host {}`",
+                  address, where.host);
+    }
+    Descriptor socket = open_socket(endpoint.protocol());
+    set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    if (bind(socket.get(), endpoint.data(), endpoint.size()) == 0 &&
+        listen(socket.get(), SOMAXCONN) == 0) {
+      return socket;
+    }
+    code.assign(errno, boost::system::system_category());
+  }
+  throw Error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, code.message());
+}
+
+Listener::Listener(Reactor& reactor, Descriptor socket)
+    : reactor_(reactor), socket_(std::move(socket)) {
+  fcntl(socket_.get(), F_SETFD, FD_CLOEXEC);
+}
+
+Address Listener::address() const {
+  return (std::ostringstream() << local_endpoint(socket_)).str();
+}
+
+bool Listener::is_loopback() const {
+  return local_endpoint(socket_).address().is_loopback();
+}
+
+Task<Stream> Listener::accept() {
+  while (true) {
+    Descriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+    if (socket) {
+      co_return Stream(std::make_shared<Stream::Impl>(
+          reactor_.impl().context, local_endpoint(socket_).protocol(), std::move(socket)));
+    }
+    if (errno != EAGAIN) throw broken({errno, boost::system::system_category()});
+    co_await reactor_.wait(socket_.get(), Reactor::Readiness::kRead);
+  }
+}
+
+}  // namespace chunkwise

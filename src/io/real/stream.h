@@ -1,0 +1,84 @@
+// TCP connections, with or without TLS. Failures, and the end of a stream, throw kUnreachable. For
+// the reactor's thread only.
+#pragma once
+
+#include <filesystem>
+
+#include "io/image.h"
+#include "io/network.h"
+#include "io/real/reactor.h"
+
+namespace chunkwise {
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+
+  // Reads "host:port" or "[v6]:port". Throws kInvalidInput.
+  static HostAndPort parse(const Address& address);
+};
+
+// Trusts one certificate authority, the cluster's own, which signs nothing but its nodes.
+class Tls {
+ public:
+  // Throws kInvalidInput. A client that is not a node has no `identity`, a certificate and its key.
+  explicit Tls(const std::filesystem::path& authority, const std::filesystem::path& identity = {});
+
+ private:
+  friend class Stream;
+  struct Impl;
+  std::shared_ptr<Impl> impl_;
+};
+
+// One task may read while another writes. Destroying the stream closes it.
+class Stream {
+ public:
+  static Task<Stream> connect(Reactor& reactor, Address address, std::optional<Tls> tls);
+
+  Stream(Stream&&) noexcept = default;
+  ~Stream();
+
+  // The server's side of the TLS handshake.
+  Task<> accept_tls(Tls tls);
+  // Whether the other side has shown a certificate of the authority.
+  bool peer_is_certified() const;
+  // Fails the connection when the other side has taken nothing of what was sent for some seconds.
+  void give_up_when_unacknowledged();
+
+  // What has arrived and is not consumed, after waiting for at least a byte. Cancelling it loses
+  // nothing.
+  Task<std::string_view> peek();
+  void consume(size_t size);
+  // Appends exactly `size` bytes to `out`.
+  Task<> read(Bytes& out, size_t size);
+  // A write goes on if it is cancelled, and a later one waits for it.
+  Task<> write(Bytes bytes);
+
+ private:
+  friend class Listener;
+  struct Impl;
+  explicit Stream(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+  std::shared_ptr<Impl> impl_;
+};
+
+enum class Reach : uint8_t { kLoopback, kAnywhere };
+
+// A socket that listens on `address`. Throws kInvalidInput if that is beyond `reach`, and
+// kUnavailable if it fails, as when the port is taken.
+Descriptor listen_on(const Address& address, Reach reach = Reach::kLoopback);
+
+class Listener {
+ public:
+  Listener(Reactor& reactor, Descriptor socket);
+
+  Address address() const;
+  bool is_loopback() const;
+  Task<Stream> accept();
+
+ private:
+  Reactor& reactor_;
+  Descriptor socket_;
+};
+
+}  // namespace chunkwise

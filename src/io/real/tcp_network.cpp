@@ -1,0 +1,145 @@
+#include "io/real/tcp_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "io/combine.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint32_t kWireVersion = 1;
+constexpr Duration kOpenTimeout = 5s;
+constexpr size_t kNonceBytes = 16;
+
+struct Greeting {
+  uint32_t version = kWireVersion;
+  ClusterId cluster;
+  Address address;
+  Bytes nonce;
+
+  CW_FIELDS(version, cluster, address, nonce)
+};
+
+// The messages of the handshake are short, and come before any frame.
+Task<> write_short(Stream& stream, const Bytes& message) {
+  return stream.write(TcpNetwork::kFirstByte + encode(static_cast<uint16_t>(message.size())) +
+                      message);
+}
+
+Task<Bytes> read_short(Stream& stream) {
+  Bytes prefix;
+  co_await stream.read(prefix, 1 + sizeof(uint16_t));
+  if (prefix[0] != TcpNetwork::kFirstByte) {
+    throw Error(ErrorCode::kDenied, "it is not a Chunkwise node, or only one side uses TLS");
+  }
+  Bytes message;
+  co_await stream.read(message, decode<uint16_t>(prefix.substr(1)));
+  co_return message;
+}
+
+}  // namespace
+
+TcpNetwork::TcpNetwork(Reactor& reactor, Address address, const Credentials& credentials)
+    : reactor_(reactor),
+      address_(std::move(address)),
+      credentials_(credentials),
+      cluster_(credentials.cluster_id()) {}
+
+void TcpNetwork::adopt(Stream stream) {
+  add_connection("")->stream.emplace(std::move(stream));
+}
+
+bool TcpNetwork::send(const Address& to, Bytes message) {
+  Connection*& route = routes_[to];
+  if (route == nullptr) route = &*add_connection(to);
+  route->has_output.notify();
+  return route->outgoing.add(std::move(message));
+}
+
+TcpNetwork::Handle TcpNetwork::add_connection(const Address& peer) {
+  const auto connection = connections_.emplace(connections_.end(), peer, FrameWriter(cluster_));
+  connection->tasks.spawn(close_on_failure(connection, receive_forever(connection)));
+  return connection;
+}
+
+Task<> TcpNetwork::close_on_failure(Handle connection, Task<> work) {
+  const Error error = (co_await work.outcome()).error();
+  const Address peer = connection->peer;
+  if (error.code() == ErrorCode::kDenied || error.code() == ErrorCode::kCorrupt) {
+    spdlog::warn("closed a connection with {}: {}", peer.empty() ? "a stranger" : peer,
+                 error.what());
+  }
+  const auto route = routes_.find(peer);
+  if (route != routes_.end() && route->second == &*connection) routes_.erase(route);
+  connections_.erase(connection);
+  if (receiver_ != nullptr) receiver_->on_disconnect(peer, error.what());
+}
+
+Task<> TcpNetwork::open(Connection& connection) {
+  const bool dialled = !connection.stream;
+  if (dialled) {
+    connection.stream.emplace(
+        co_await Stream::connect(reactor_, connection.peer, credentials_.tls()));
+  }
+  connection.stream->give_up_when_unacknowledged();
+  Address peer = co_await shake_hands(*connection.stream, dialled);
+  if (dialled) co_return;
+  // The newest connection is the one to use: an older one may lead to a machine that lost power.
+  routes_[peer] = &connection;
+  connection.peer = std::move(peer);
+}
+
+Task<Address> TcpNetwork::shake_hands(Stream& stream, bool dialled) {
+  if (credentials_.tls() && !stream.peer_is_certified()) {
+    throw Error(ErrorCode::kDenied, "it showed no certificate");
+  }
+  const Bytes ours =
+      encode(Greeting{kWireVersion, cluster_, address_, secure_random_bytes(kNonceBytes)});
+  co_await write_short(stream, ours);
+  const Bytes theirs = co_await read_short(stream);
+  auto greeting = decode<Greeting>(theirs);
+  if (greeting.version != kWireVersion) {
+    throw Error(ErrorCode::kDenied,
+                "it speaks version {} of the protocol, and this node version {}", greeting.version,
+                kWireVersion);
+  }
+  if (greeting.cluster != cluster_) throw Error(ErrorCode::kDenied, "it is in another cluster");
+
+  const Bytes both = dialled ? ours + theirs : theirs + ours;
+  const auto proof = [&](bool of_dialler) {
+    return credentials_.sign(of_dialler ? "dialler" : "listener", both);
+  };
+  co_await write_short(stream, proof(dialled));
+  if (!secrets_match(co_await read_short(stream), proof(!dialled))) {
+    throw Error(ErrorCode::kDenied, "it does not know the cluster's secret");
+  }
+  co_return std::move(greeting.address);
+}
+
+Task<> TcpNetwork::receive_forever(Handle connection) {
+  co_await with_timeout(kOpenTimeout, open(*connection));
+  connection->tasks.spawn(close_on_failure(connection, send_forever(*connection)));
+  FrameReader frames(cluster_);
+  while (true) {
+    std::string_view input = co_await connection->stream->peek();
+    const size_t size = input.size();
+    while (std::optional<Bytes> message = frames.read(input)) {
+      if (receiver_ != nullptr) receiver_->on_message(connection->peer, std::move(*message));
+    }
+    connection->stream->consume(size);
+  }
+}
+
+Task<> TcpNetwork::send_forever(Connection& connection) {
+  while (true) {
+    Bytes frames = connection.outgoing.take();
+    if (frames.empty()) {
+      co_await connection.has_output.wait();
+    } else {
+      co_await connection.stream->write(std::move(frames));
+    }
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,56 @@
+// The real network. A node dials a peer at its first message, and either side then uses that
+// connection. Both prove that they know the cluster's secret, inside TLS if the cluster has it.
+// For the node's thread only.
+#pragma once
+
+#include <list>
+
+#include "io/real/credentials.h"
+#include "io/real/frames.h"
+#include "io/sync.h"
+#include "io/task_group.h"
+
+namespace chunkwise {
+
+class TcpNetwork final : public Network {
+ public:
+  // No HTTP request starts with this byte, so nodes and clients can share a port.
+  static constexpr char kFirstByte = '\x01';
+
+  TcpNetwork(Reactor& reactor, Address address, const Credentials& credentials);
+
+  // Takes a connection that another node has opened.
+  void adopt(Stream stream);
+  size_t connections() const { return connections_.size(); }
+
+  const Address& address() const override { return address_; }
+  bool send(const Address& to, Bytes message) override;
+  void set_receiver(Receiver* receiver) override { receiver_ = receiver; }
+
+ private:
+  struct Connection {
+    Address peer;  // Of an adopted one, empty until the peer has proved itself.
+    FrameWriter outgoing;
+    std::optional<Stream> stream;
+    Signal has_output;
+    TaskGroup tasks;
+  };
+  using Handle = std::list<Connection>::iterator;
+
+  Handle add_connection(const Address& peer);
+  Task<> close_on_failure(Handle connection, Task<> work);
+  Task<> open(Connection& connection);
+  Task<Address> shake_hands(Stream& stream, bool dialled);
+  Task<> receive_forever(Handle connection);
+  static Task<> send_forever(Connection& connection);
+
+  Reactor& reactor_;
+  Address address_;
+  const Credentials& credentials_;
+  ClusterId cluster_;
+  Receiver* receiver_ = nullptr;
+  std::map<Address, Connection*> routes_;
+  std::list<Connection> connections_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,194 @@
+#include "io/real/real_env.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "io/echo.h"
+#include "io/error_code.h"
+
+namespace chunkwise {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::unique_ptr<RealEnv> make_env(const fs::path& folder, const fs::path& credentials) {
+  Descriptor socket = listen_on("127.0.0.1:0");
+  Reactor reactor;
+  const Address address = Listener(reactor, socket.duplicate()).address();
+  return std::make_unique<RealEnv>(address, std::move(socket), folder, Credentials(credentials));
+}
+
+// An EchoServer on a thread of its own.
+class Peer {
+ public:
+  Peer(const fs::path& folder, const fs::path& credentials) : env_(make_env(folder, credentials)) {
+    thread_ = std::jthread([this] {
+      env_->run(as_task([this]() -> Task<> {
+        const EchoServer server(*env_);
+        co_await stop_.wait();
+      }));
+    });
+  }
+  ~Peer() {
+    env_->reactor().post([this] { stop_.notify(); });
+  }
+
+  Address address() const { return env_->address(); }
+
+ private:
+  std::unique_ptr<RealEnv> env_;
+  Signal stop_;
+  std::jthread thread_;
+};
+
+class RealEnvTest : public testing::Test {
+ protected:
+  RealEnvTest() {
+    Credentials::create(root / "keys");
+    env = make_env(root / "a", root / "keys");
+  }
+  ~RealEnvTest() override {
+    fs::remove_all(RealMarks::folder_of(env->cluster_id()));
+    fs::remove_all(root);
+  }
+
+  template <class Work>
+  ValueOf<Work> run(Work work) {
+    std::optional<Result<ValueOf<Work>>> result;
+    env->run(as_task([&]() -> Task<> { result.emplace(co_await attempt(std::move(work))); }));
+    return result->take();
+  }
+  Task<std::string> echo(const Address& to, std::string text) {
+    return env->rpc().call(to, Echo{std::move(text)}, 60s);
+  }
+  void use_tls() {
+    Credentials::certify(root / "keys", {"node0", "10.0.0.1"});
+    env.reset();
+    env = make_env(root / "a", root / "keys");
+  }
+
+  fs::path root = fs::temp_directory_path() / fmt::format("chunkwise-{}", secure_random_number());
+  std::unique_ptr<RealEnv> env;
+};
+
+TEST_F(RealEnvTest, SmallMessageOvertakesALargeOne) {
+  const Peer peer(root / "b", root / "keys");
+  const std::string large(20 << 20, 'x');
+  run([&]() -> Task<> {
+    Completions<std::string> calls;
+    calls.add(echo(peer.address(), large));
+    calls.add(echo(peer.address(), "small"));
+    EXPECT_EQ((co_await calls.next()).index, 1);
+    EXPECT_TRUE(*(co_await calls.next()).result == large);
+  });
+}
+
+TEST_F(RealEnvTest, StoppedPeerIsUnreachable) {
+  std::optional<Peer> peer(std::in_place, root / "b", root / "keys");
+  const Address address = peer->address();
+  EXPECT_EQ(error_code_of([&] { run(echo(address, "fail")); }), ErrorCode::kDenied);
+  peer.reset();
+  EXPECT_EQ(error_code_of([&] { run(echo(address, "a")); }), ErrorCode::kUnreachable);
+}
+
+TEST_F(RealEnvTest, NodeOfAnotherClusterIsTurnedAway) {
+  Credentials::create(root / "other");
+  const Peer peer(root / "b", root / "other");
+  EXPECT_EQ(error_code_of([&] { run(echo(peer.address(), "a")); }), ErrorCode::kUnreachable);
+}
+
+TEST_F(RealEnvTest, TlsNeedsTheClustersAuthority) {
+  fs::copy(root / "keys", root / "other");
+  Credentials::certify(root / "other", {});
+  use_tls();
+  const Peer peer(root / "b", root / "keys");
+  const Peer stranger(root / "c", root / "other");
+  const std::string text(1 << 20, 'x');
+  EXPECT_TRUE(run(echo(peer.address(), text)) == text);
+  EXPECT_EQ(error_code_of([&] { run(echo(stranger.address(), "a")); }), ErrorCode::kUnreachable);
+}
+
+TEST_F(RealEnvTest, OperationsOnOneFileKeepTheirOrder) {
+  Disk& disk = env->disk();
+  Bytes expected;
+  for (int i = 0; i < 200; ++i) {
+    expected += std::to_string(i);
+    (void)disk.append("deep/down/f", std::to_string(i));
+  }
+  (void)disk.sync("deep/down/f");
+  (void)disk.rename("deep/down/f", "g");
+  EXPECT_EQ(run(disk.read("g")), expected);
+  EXPECT_EQ(run(disk.read("g", 10, 4)), "1011");
+  EXPECT_EQ(run(disk.read("deep/down/f")), std::nullopt);
+  EXPECT_THAT(run(disk.list("")), testing::ElementsAre(testing::Field(&FileInfo::name, "g")));
+  EXPECT_THAT(run(disk.list("absent")), testing::IsEmpty());
+  EXPECT_EQ(error_code_of([&] { run(disk.map("absent")); }), ErrorCode::kDiskFailure);
+}
+
+TEST_F(RealEnvTest, ImageOutlivesItsFile) {
+  run(env->disk().replace("f", "old"));
+  const ImagePtr image = run(env->disk().map("f"));
+  run(env->disk().replace("f", "new"));
+  EXPECT_EQ(image->bytes(), "old");
+  EXPECT_EQ(map_image(image->open_descriptor())->bytes(), "old");
+  EXPECT_EQ(run(env->disk().map("f"))->bytes(), "new");
+}
+
+TEST_F(RealEnvTest, ImageInMemoryCannotBeWritten) {
+  const Descriptor descriptor = make_image("sealed")->open_descriptor();
+  EXPECT_EQ(pwrite(descriptor.get(), "x", 1, 0), -1);
+  EXPECT_EQ(map_image(descriptor.duplicate())->bytes(), "sealed");
+}
+
+TEST_F(RealEnvTest, FolderHasOneNode) {
+  EXPECT_EQ(error_code_of([&] { make_env(root / "a", root / "keys"); }), ErrorCode::kInvalidInput);
+}
+
+TEST_F(RealEnvTest, MarksAreOutsideTheFolder) {
+  env->marks().set("term", "3");
+  fs::remove_all(root / "a");
+  EXPECT_EQ(RealMarks(env->cluster_id(), env->address()).get("term"), "3");
+  env->marks().erase("term");
+  EXPECT_EQ(env->marks().get("term"), std::nullopt);
+}
+
+TEST_F(RealEnvTest, WaitsForADescriptor) {
+  int ends[2];
+  ASSERT_EQ(pipe2(ends, O_NONBLOCK), 0);
+  const Descriptor reader(ends[0]);
+  const Descriptor writer(ends[1]);
+  EXPECT_FALSE(run([&] { return within(1ms, env->readable(reader.get())); }));
+  EXPECT_EQ(run(env->offload([&] { return write(writer.get(), "x", 1); })), 1);
+  EXPECT_TRUE(run([&] { return within(60s, env->readable(reader.get())); }));
+}
+
+TEST(Frames, AnyCutGivesTheSameMessagesAndAnyFlipIsCaught) {
+  const ClusterId cluster{7};
+  FrameWriter writer(cluster);
+  ASSERT_TRUE(writer.add("first") && writer.add("second"));
+  const Bytes wire = writer.take();
+  const auto read_all = [&](std::string_view bytes, size_t step) {
+    FrameReader reader(cluster);
+    std::vector<Bytes> messages;
+    for (size_t start = 0; start < bytes.size(); start += step) {
+      std::string_view part = bytes.substr(start, step);
+      while (auto message = reader.read(part)) {
+        messages.push_back(*message);
+      }
+    }
+    return messages;
+  };
+  for (size_t i = 0; i < wire.size(); ++i) {
+    EXPECT_THAT(read_all(wire, i + 1), testing::ElementsAre("first", "second"));
+    Bytes damaged = wire;
+    damaged[i] ^= 1;
+    auto result = capture([&] { return read_all(damaged, wire.size()); });
+    EXPECT_TRUE(!result || result->size() < 2) << i;
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise
