@@ -13,6 +13,8 @@
 
 namespace chunkwise {
 
+class LogClient;
+
 class LogMember {
  public:
   // Starts at once, from the file and the mark named "commit-log". `machine` must be in its initial
@@ -24,6 +26,10 @@ class LogMember {
   // one node, on an operator's word, and add the others with set_voters. Returns false and does
   // nothing if this node or a seed has a log or a mark of one.
   Task<bool> bootstrap(std::vector<Bytes> commands);
+
+  // Lets a node outside the log tell others, for whom it is a seed, of the members that `client`
+  // knows. The client must live for as long as this member runs.
+  void refer_to(const LogClient& client);
 
   // True from when it has applied all that earlier leaders committed. It may have been replaced
   // without knowing, so a leader's commands must still be conditional.

@@ -1,0 +1,85 @@
+#include "log/ballot.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace chunkwise::raft {
+
+Ballot::Ballot(bool trial, std::vector<Address> voters, const std::vector<Address>& asked,
+               Duration now)
+    : trial_(trial), opened_(now), voters_(std::move(voters)) {
+  for (const Address& address : asked) {
+    answers_[address];
+  }
+}
+
+void Ballot::record(const Address& from, Verdict verdict, Standing standing) {
+  auto answer = answers_.find(from);
+  if (answer == answers_.end()) return;
+  // A repeated request is refused, and must not take back the vote.
+  if (answer->second && answer->second->verdict == Verdict::kGranted) return;
+  answer->second = {verdict, standing};
+}
+
+Tally Ballot::tally() const {
+  Tally tally(voters_.size());
+  for (const Address& voter : voters_) {
+    const std::optional<Answer>& answer = answers_.at(voter);
+    if (answer && answer->verdict == Verdict::kGranted) tally.add(answer->standing);
+  }
+  return tally;
+}
+
+bool Ballot::heard(Verdict verdict) const {
+  return std::ranges::any_of(
+      answers_, [&](const auto& each) { return each.second && each.second->verdict == verdict; });
+}
+
+bool Ballot::won(bool overdue) const {
+  const Tally votes = tally();
+  if (votes.has_sound_majority()) return true;
+  if (!votes.has_quorum()) return false;
+  if (!trial_) return true;
+  const bool complete =
+      std::ranges::all_of(answers_, [](const auto& each) { return each.second.has_value(); });
+  return (complete || overdue) && !heard(Verdict::kLogIsAhead) && !heard(Verdict::kMarkIsAhead);
+}
+
+std::string Ballot::describe(const Address& address) const {
+  const std::optional<Answer>& answer = answers_.at(address);
+  if (!answer) return address + " does not answer";
+  if (answer->verdict == Verdict::kMarkIsAhead) {
+    return address + " has lost entries that it once held";
+  }
+  switch (answer->standing) {
+    case Standing::kBlank:
+      return address + " came back with an empty or damaged disk";
+    case Standing::kDoubtful:
+      return address + " was rebooted and cannot vouch for its disk";
+    default:
+      return address + " is sound";
+  }
+}
+
+std::string Ballot::explain() const {
+  std::vector<std::string> members;
+  Tally answered(voters_.size());
+  for (const auto& [address, answer] : answers_) {
+    const bool voter = std::ranges::count(voters_, address) > 0;
+    if (voter && answer) answered.add(Standing::kSound);
+    if (voter || (answer && answer->verdict == Verdict::kMarkIsAhead)) {
+      members.push_back(describe(address));
+    }
+  }
+  return fmt::format(
+      "an election needs {} sound members of {}, or {} with their disks, and {}. Start the members "
+      "that are down, or restore the network{}",
+      answered.majority(), voters_.size(), answered.wide_quorum(), fmt::join(members, "; "),
+      answered.has_sound_majority()
+          ? ". If no better disk can be had, `chunkwise trust-disks` goes on with these, and may "
+            "lose acknowledged writes"
+          : "");
+}
+
+}  // namespace chunkwise::raft

@@ -1,0 +1,44 @@
+// The replies to one trial or election. Not thread-safe.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "log/messages.h"
+#include "log/quorum.h"
+
+namespace chunkwise::raft {
+
+class Ballot {
+ public:
+  // `asked` holds the voters, and any other nodes that may know of a newer membership.
+  Ballot(bool trial, std::vector<Address> voters, const std::vector<Address>& asked, Duration now);
+
+  bool trial() const { return trial_; }
+  Duration opened() const { return opened_; }
+
+  void record(const Address& from, Verdict verdict, Standing standing);
+
+  // A trial that needs recovering members also waits for everybody else, until it is `overdue`,
+  // and gives way to any better log or mark that it hears of.
+  bool won(bool overdue) const;
+  // Why it is not won, and what an operator can do.
+  std::string explain() const;
+
+ private:
+  struct Answer {
+    Verdict verdict;
+    Standing standing;
+  };
+
+  Tally tally() const;
+  bool heard(Verdict verdict) const;
+  std::string describe(const Address& address) const;
+
+  bool trial_;
+  Duration opened_;
+  std::vector<Address> voters_;
+  std::map<Address, std::optional<Answer>> answers_;
+};
+
+}  // namespace chunkwise::raft

@@ -1,0 +1,210 @@
+#include "log/client.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "log/leader_finder.h"
+
+namespace chunkwise {
+
+using raft::Answer;
+
+namespace {
+
+Error lost_history(const Answer& answer) {
+  return {ErrorCode::kInternal,
+          "the commit log has lost history: epoch {} was seen before, and the log, now at epoch "
+          "{}, {}. Its disks went back, so acknowledged writes may be gone. Put the newer disks "
+          "back, or accept the loss and start again with fresh clients and empty folders on the "
+          "nodes that report this",
+          answer.missing->epoch, answer.reply.stamp.epoch,
+          answer.missing->epoch > answer.reply.stamp.epoch ? "lacks it" : "has a different one"};
+}
+
+}  // namespace
+
+class LogClient::Impl {
+ public:
+  Impl(Env& env, std::vector<Address> seeds, LogSettings settings)
+      : env_(env), settings_(settings), finder_(env, std::move(seeds), settings) {
+    tasks_.spawn(run_reads());
+  }
+
+  raft::LeaderFinder& finder() { return finder_; }
+
+  Task<LogReply> propose(Bytes command, Time deadline) {
+    if (command.size() > kMaxCommandBytes) {
+      throw Error(ErrorCode::kLimitExceeded,
+                  "a change of {} bytes is over the commit log's limit of {}; make it in parts",
+                  command.size(), kMaxCommandBytes);
+    }
+    // Once a command has been sent its outcome is in doubt, so it is not sent on an old hint.
+    if (!answered_ || env_.now() - *answered_ > settings_.election_timeout) {
+      co_await read_index(deadline);
+    }
+    bool sent = false;
+    auto answer = co_await until(deadline, ask(raft::Propose{seen_, std::move(command)}, &sent));
+    if (answer) co_return accept(std::move(*answer));
+    if (!sent) throw unavailable();
+    CW_PROBE("log.outcome_unknown");
+    throw Error(ErrorCode::kOutcomeUnknown,
+                "the commit log did not answer in time, so the change may or may not have been "
+                "made: {}",
+                finder_.trouble());
+  }
+
+  Task<Stamp> read_index(Time deadline) {
+    const uint64_t batch = reads_begun_ + 1;
+    read_deadline_ = std::max(read_deadline_, deadline);
+    read_wanted_.notify();
+    if (!co_await until(deadline, reads_done_.reach(batch))) throw unavailable();
+    co_return seen_;
+  }
+
+  Task<LogReply> query(Bytes question, Time deadline) {
+    auto answer = co_await until(deadline, ask(raft::Read{seen_, std::move(question)}));
+    if (!answer) throw unavailable();
+    if (answer->refusal) throw Error(*answer->refusal, "{}", answer->reply.bytes);
+    co_return accept(std::move(*answer));
+  }
+
+  Task<> verify(Stamp seen, Time deadline) {
+    if (!seen.epoch || seen == seen_) co_return;
+    auto answer = co_await until(deadline, ask(raft::Read{seen}));
+    if (!answer) throw unavailable();
+    if (answer->missing) throw lost_history(*answer);
+  }
+
+  Task<std::vector<LogStatus>> survey() {
+    // The first round may only find out who the members are.
+    for (const auto& reply : co_await ask_contacts()) {
+      finder_.learn(reply);
+    }
+    std::vector<LogStatus> statuses;
+    std::set<Address> seated;
+    for (auto& reply : co_await ask_contacts()) {
+      for (const LogSeatStatus& seat : reply.status.seats) {
+        seated.insert(seat.address);
+      }
+      if (!reply.status.waiting.empty()) seated.insert(reply.status.address);
+      statuses.push_back(std::move(reply.status));
+    }
+    std::erase_if(statuses, [&](const LogStatus& each) { return !seated.contains(each.address); });
+    std::ranges::sort(statuses, {}, &LogStatus::address);
+    co_return statuses;
+  }
+
+  Task<std::vector<LogStatus>> trust_disks() {
+    std::vector<LogStatus> statuses = co_await survey();
+    const bool led = std::ranges::any_of(
+        statuses, [](const LogStatus& status) { return status.leader == status.address; });
+    if (led) co_return statuses;
+    for (LogStatus& status : statuses) {
+      auto trusted = co_await attempt(
+          env_.rpc().call(status.address, raft::TrustDisk{}, 2 * settings_.election_timeout));
+      if (trusted) status = trusted.take();
+    }
+    co_return statuses;
+  }
+
+ private:
+  Task<std::vector<raft::Locate::Reply>> ask_contacts() {
+    return raft::ask_all(env_, finder_.contacts(), settings_.election_timeout);
+  }
+
+  Error unavailable() const {
+    return {ErrorCode::kUnavailable, "the commit log is not available: {}", finder_.trouble()};
+  }
+
+  LogReply accept(Answer answer) {
+    if (answer.missing) env_.halt(lost_history(answer).what());
+    if (answer.reply.stamp.epoch > seen_.epoch) seen_ = answer.reply.stamp;
+    answered_ = env_.now();
+    finder_.confirm(std::move(answer.members));
+    return std::move(answer.reply);
+  }
+
+  // Tries leader after leader, until one answers.
+  template <class Request>
+  Task<Answer> ask(Request request, bool* sent = nullptr) {
+    while (true) {
+      co_await finder_.wait_for_leader();
+      if (sent != nullptr) *sent = true;
+      const uint64_t term = finder_.term();
+      Completions<std::optional<Answer>> race;
+      race.add(call_leader(finder_.leader(), request));
+      race.add([&]() -> Task<std::optional<Answer>> {
+        co_await finder_.wait_for_successor(term);
+        CW_PROBE("log.call_abandoned");
+        co_return std::nullopt;
+      });
+      std::optional<Answer> answer = (co_await race.next()).result.take();
+      if (answer) co_return std::move(*answer);
+      finder_.forget(term);
+    }
+  }
+
+  // None if it fails. A message may be lost, so the call is repeated, ever more slowly.
+  template <class Request>
+  Task<std::optional<Answer>> call_leader(Address leader, const Request& request) {
+    constexpr int kRepeats = 5;
+    const Duration longest = settings_.election_timeout * (1 << kRepeats);
+    Completions<Answer> calls;
+    for (int repeat = 0; repeat < kRepeats; ++repeat) {
+      calls.add(env_.rpc().call(leader, request, longest));
+      auto done = co_await calls.next_within(settings_.election_timeout * (1 << repeat));
+      if (!done) continue;
+      if (done->result) co_return done->result.take();
+      break;
+    }
+    answered_.reset();
+    co_return std::nullopt;
+  }
+
+  // A read serves the callers that came before it was sent.
+  Task<> run_reads() {
+    while (true) {
+      co_await read_wanted_.wait();
+      const uint64_t batch = ++reads_begun_;
+      auto answer = co_await until(read_deadline_, ask(raft::Read{seen_}));
+      if (!answer) continue;
+      accept(std::move(*answer));
+      reads_done_.advance(batch);
+    }
+  }
+
+  Env& env_;
+  LogSettings settings_;
+  raft::LeaderFinder finder_;
+  Stamp seen_;
+  std::optional<Time> answered_;
+
+  Signal read_wanted_;
+  Time read_deadline_;
+  uint64_t reads_begun_ = 0;
+  Watch<uint64_t> reads_done_;
+  TaskGroup tasks_;
+};
+
+LogClient::LogClient(Env& env, std::vector<Address> seeds, LogSettings settings)
+    : impl_(std::make_unique<Impl>(env, std::move(seeds), settings)) {}
+
+LogClient::~LogClient() = default;
+
+Task<LogReply> LogClient::propose(Bytes command, Time deadline) {
+  return impl_->propose(std::move(command), deadline);
+}
+
+Task<LogReply> LogClient::query(Bytes question, Time deadline) {
+  return impl_->query(std::move(question), deadline);
+}
+
+Task<Stamp> LogClient::read_index(Time deadline) { return impl_->read_index(deadline); }
+Task<> LogClient::verify(Stamp seen, Time deadline) { return impl_->verify(seen, deadline); }
+const Address& LogClient::leader() const { return impl_->finder().leader(); }
+const std::vector<Address>& LogClient::members() const { return impl_->finder().members(); }
+void LogClient::suggest(const std::vector<Address>& members) { impl_->finder().suggest(members); }
+Task<std::vector<LogStatus>> LogClient::survey() { return impl_->survey(); }
+Task<std::vector<LogStatus>> LogClient::trust_disks() { return impl_->trust_disks(); }
+
+}  // namespace chunkwise

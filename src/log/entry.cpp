@@ -1,0 +1,42 @@
+#include "log/entry.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+
+namespace chunkwise::raft {
+
+const Seat* Membership::find(const Address& address) const {
+  auto seat = std::ranges::find(seats, address, &Seat::address);
+  return seat == seats.end() ? nullptr : &*seat;
+}
+
+bool Membership::is_voter(const Address& address) const {
+  const Seat* seat = find(address);
+  return seat != nullptr && seat->voter;
+}
+
+std::vector<Address> Membership::voters() const {
+  std::vector<Address> addresses;
+  for (const Seat& seat : seats) {
+    if (seat.voter) addresses.push_back(seat.address);
+  }
+  return addresses;
+}
+
+size_t Entry::bytes() const {
+  size_t total = sizeof(Entry);
+  for (const Bytes& command : commands) {
+    total += sizeof(Bytes) + command.size();
+  }
+  return total;
+}
+
+void chain(Entry& entry, Stamp previous, uint32_t tag) {
+  entry.stamp = {previous.epoch.next(), 0};
+  const auto contents = static_cast<uint32_t>(checksum(encode(entry), previous.hash));
+  entry.stamp.hash = uint64_t{tag} << 32 | contents;
+}
+
+}  // namespace chunkwise::raft

@@ -1,0 +1,300 @@
+#include "log/member.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "log/log_store.h"
+#include "log/proposals.h"
+#include "log/requests.h"
+
+namespace chunkwise {
+
+using raft::Answer;
+using raft::Term;
+
+class LogMember::Impl {
+ public:
+  Impl(Env& env, StateMachine& machine, std::vector<Address> seeds, LogSettings settings)
+      : env_(env), machine_(machine), seeds_(std::move(seeds)), settings_(settings) {
+    tasks_.spawn(start());
+  }
+
+  bool is_leader() const { return leading_ && leads(leading_); }
+  Address leader() const { return raft_ ? raft_->leader() : Address(); }
+  Stamp applied() const { return applied_; }
+  Task<> reach(Epoch epoch) { return applied_epoch_.reach(epoch); }
+  void refer_to(const LogClient& client) { referrer_ = &client; }
+
+  std::vector<Address> voters() const {
+    return raft_ ? raft_->log().membership().voters() : std::vector<Address>();
+  }
+
+  LogStatus status() const {
+    if (!raft_) return {.address = env_.address()};
+    LogStatus status = raft_->status();
+    status.applied = applied_;
+    if (status.leader.empty() && !disk_trouble_.empty()) status.waiting = disk_trouble_;
+    return status;
+  }
+
+  Task<bool> bootstrap(std::vector<Bytes> commands) {
+    while (!raft_) {
+      co_await changed_.wait();
+    }
+    if (raft_->has_history()) co_return false;
+    for (const auto& reply : co_await raft::ask_all(env_, seeds_, settings_.election_timeout)) {
+      if (reply.status.term > 0) co_return false;
+    }
+    if (raft_->has_history()) co_return false;
+    raft_->found(std::move(commands));
+    work_.notify();
+    co_await reach({1});
+    co_return true;
+  }
+
+  Task<> set_voters(std::vector<Address> voters) {
+    const Term term = leading_;
+    for (require_leader(term); !raft_->steer(voters); require_leader(term)) {
+      work_.notify();
+      co_await env_.sleep(settings_.heartbeat() / 10);
+    }
+  }
+
+  Task<> hand_over() {
+    if (!is_leader()) co_return;
+    raft_->hand_over(voters());
+    work_.notify();
+    while (is_leader() && raft_->handing_over()) {
+      co_await changed_.wait();
+    }
+  }
+
+ private:
+  Task<> start() {
+    Result<raft::Start> start = co_await attempt(raft::load(env_));
+    if (!start) env_.halt(start.error().what());
+    if (start->has_history && start->state.standing != Standing::kSound) {
+      spdlog::info("{} cannot vouch for its commit log, and is recovering", env_.address());
+    }
+    raft_.emplace(start.take(), seeds_, settings_, env_.random().next());
+    serve();
+    tasks_.spawn(run());
+    tasks_.spawn(keep_time());
+  }
+
+  void serve() {
+    service_.serve<raft::Message>([this](raft::Message message, const Address& from) {
+      const Result<> received = capture([&] { raft_->receive(from, std::move(message)); });
+      if (!received) env_.halt(received.error().what());
+      work_.notify();
+      return Empty{};
+    });
+    service_.serve<raft::Propose>([this](raft::Propose call) { return propose(std::move(call)); });
+    service_.serve<raft::Read>([this](raft::Read call) { return read(std::move(call)); });
+    service_.serve<raft::Locate>([this](raft::Locate call) { return locate(call); });
+    service_.serve<raft::TrustDisk>([this](raft::TrustDisk /*call*/) {
+      raft_->trust_disk();
+      work_.notify();
+      return status();
+    });
+  }
+
+  Task<> keep_time() {
+    while (!raft_->has_history()) {
+      co_await changed_.wait();
+    }
+    for (Time last = env_.now();; last = env_.now()) {
+      co_await env_.sleep(settings_.heartbeat() / 2);
+      raft_->tick(env_.now() - last);
+      work_.notify();
+    }
+  }
+
+  // It runs after all the handlers that are ready, so their effects share entries and messages.
+  Task<> run() {
+    while (true) {
+      apply_committed();
+      note_leader();
+      if (is_leader()) proposals_.seal(*raft_, settings_.message_bytes);
+      for (const raft::Envelope& envelope : raft_->take_messages()) {
+        env_.rpc().notify(envelope.to, envelope.message);
+      }
+      if (auto write = raft_->take_write()) {
+        tasks_.spawn(store(std::move(write->first), std::move(write->second)));
+      }
+      changed_.wake_all();
+      co_await work_.wait();
+    }
+  }
+
+  Task<> store(raft::Write write, raft::Mark mark) {
+    const Result<> stored = co_await attempt(raft::store(env_, std::move(write), std::move(mark)));
+    if (stored) {
+      disk_trouble_.clear();
+      raft_->write_succeeded();
+    } else {
+      CW_PROBE("log.write_failed");
+      const bool is_new = disk_trouble_.empty();
+      disk_trouble_ = fmt::format("{} cannot write its commit log: {}. Free or replace its disk",
+                                  env_.address(), stored.error().what());
+      if (is_new) spdlog::warn(disk_trouble_);
+      co_await env_.sleep(settings_.heartbeat());
+      raft_->write_failed();
+    }
+    work_.notify();
+  }
+
+  void apply_committed() {
+    const raft::EntryLog& log = raft_->log();
+    if (log.snapshot().stamp.epoch > applied_.epoch) {
+      applied_ = log.snapshot().stamp;
+      machine_.restore(applied_, log.snapshot().state);
+    }
+    while (applied_.epoch < raft_->committed()) {
+      const raft::Entry& entry = log.at(applied_.epoch.next());
+      applied_ = entry.stamp;
+      std::vector<Bytes> replies = machine_.apply(entry.stamp, entry.commands);
+      CW_CHECK(replies.size() == entry.commands.size());
+      proposals_.answer(entry.stamp, std::move(replies));
+    }
+    applied_epoch_.advance(applied_.epoch);
+    if (is_snapshot_due()) raft_->compact(applied_.epoch, machine_.save());
+  }
+
+  bool is_snapshot_due() const {
+    const Epoch since = raft_->log().snapshot().stamp.epoch;
+    return applied_.epoch.value - since.value >= settings_.snapshot_epochs ||
+           raft_->log().bytes_between(since, applied_.epoch) >= settings_.snapshot_bytes;
+  }
+
+  void note_leader() {
+    const Term term = raft_->state().term;
+    const Term leading = raft_->established() ? term : Term{};
+    if (leading != leading_) {
+      proposals_.fail_all(not_leader());
+      if (leading) spdlog::info("{} leads the commit log in term {}", env_.address(), term);
+    }
+    leading_ = leading;
+    if (!raft_->leader().empty()) led_term_.advance(term);
+  }
+
+  bool leads(Term term) const { return raft_->leads() && raft_->state().term == term; }
+
+  Error not_leader() const {
+    return {ErrorCode::kStale, "{} does not lead the commit log", env_.address()};
+  }
+
+  void require_leader(Term term) const {
+    if (!term || !leads(term)) throw not_leader();
+  }
+
+  // Clients hear of a new leader a moment before it has committed its first entry.
+  Task<Term> established_term() {
+    while (!is_leader()) {
+      if (!raft_->leads()) throw not_leader();
+      co_await changed_.wait();
+    }
+    co_return leading_;
+  }
+
+  // Afterwards the state machine holds all that was committed before the call.
+  Task<> confirm_leadership(Term term) {
+    require_leader(term);
+    const uint64_t round = raft_->request_round();
+    work_.notify();
+    for (; raft_->confirmed_round() < round; require_leader(term)) {
+      co_await changed_.wait();
+    }
+  }
+
+  bool has_applied(Stamp stamp) const {
+    return stamp.epoch <= applied_.epoch && raft_->log().contains(stamp);
+  }
+
+  Task<Answer> propose(raft::Propose call) {
+    const Term term = co_await established_term();
+    if (!has_applied(call.seen)) {
+      // It may only be a leader that has been replaced.
+      co_await confirm_leadership(term);
+      if (!has_applied(call.seen)) co_return Answer{.reply = {applied_}, .missing = call.seen};
+    }
+    require_leader(term);
+    const Future<LogReply> reply = proposals_.add(std::move(call.command));
+    work_.notify();
+    co_return Answer{co_await reply.take(), voters()};
+  }
+
+  Task<Answer> read(raft::Read call) {
+    co_await confirm_leadership(co_await established_term());
+    Answer answer{{applied_}, voters()};
+    if (!has_applied(call.seen)) {
+      answer.missing = call.seen;
+    } else if (call.question) {
+      try {
+        answer.reply.bytes = machine_.query(*call.question);
+      } catch (const Error& error) {
+        answer.refusal = error.code();
+        answer.reply.bytes = error.what();
+      }
+    }
+    co_return answer;
+  }
+
+  Task<raft::Locate::Reply> locate(raft::Locate call) {
+    if (call.wait > 0 && raft_->log().membership().is_voter(env_.address())) {
+      const Term wanted = std::max(Term{call.after}.next(), raft_->state().term);
+      co_await within(std::min(Duration(call.wait), settings_.election_timeout),
+                      led_term_.reach(leader().empty() ? std::max(wanted, led_term_.get().next())
+                                                       : wanted));
+    }
+    co_return raft::Locate::Reply{status(),
+                                  referrer_ != nullptr ? referrer_->members() : voters()};
+  }
+
+  Env& env_;
+  StateMachine& machine_;
+  std::vector<Address> seeds_;
+  LogSettings settings_;
+  const LogClient* referrer_ = nullptr;
+
+  std::optional<raft::Raft> raft_;  // None until the disk has been read.
+  raft::Proposals proposals_;
+  Stamp applied_;
+  Term leading_;  // The term in which it is the established leader, if any.
+  std::string disk_trouble_;
+
+  Signal work_;
+  WaitList changed_;
+  Watch<Epoch> applied_epoch_;
+  Watch<Term> led_term_;  // The last term whose leader it has known.
+  Service service_{env_.rpc()};
+  TaskGroup tasks_;
+};
+
+LogMember::LogMember(Env& env, StateMachine& machine, std::vector<Address> seeds,
+                     LogSettings settings)
+    : impl_(std::make_unique<Impl>(env, machine, std::move(seeds), settings)) {}
+
+LogMember::~LogMember() = default;
+
+Task<bool> LogMember::bootstrap(std::vector<Bytes> commands) {
+  return impl_->bootstrap(std::move(commands));
+}
+
+void LogMember::refer_to(const LogClient& client) { impl_->refer_to(client); }
+bool LogMember::is_leader() const { return impl_->is_leader(); }
+Address LogMember::leader() const { return impl_->leader(); }
+Stamp LogMember::applied() const { return impl_->applied(); }
+Task<> LogMember::reach(Epoch epoch) { return impl_->reach(epoch); }
+std::vector<Address> LogMember::voters() const { return impl_->voters(); }
+LogStatus LogMember::status() const { return impl_->status(); }
+Task<> LogMember::hand_over() { return impl_->hand_over(); }
+
+Task<> LogMember::set_voters(std::vector<Address> voters, Time deadline) {
+  CW_CHECK(!voters.empty() && std::set(voters.begin(), voters.end()).size() == voters.size());
+  if (!co_await until(deadline, impl_->set_voters(std::move(voters)))) {
+    throw Error(ErrorCode::kTimeout, "the commit log's new members have not caught up yet");
+  }
+}
+
+}  // namespace chunkwise

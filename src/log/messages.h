@@ -1,0 +1,95 @@
+// What members send each other. All of it is one-way, and may be lost, late or repeated.
+#pragma once
+
+#include <string_view>
+#include <variant>
+
+#include "io/rpc.h"
+#include "log/entry.h"
+#include "log/status.h"
+
+namespace chunkwise::raft {
+
+struct VoteRequest {
+  // A trial (pre-vote) asks about the term after the sender's, and changes nothing.
+  bool trial = false;
+  Incarnation candidate;
+  Position last;
+  Epoch membership;
+  CW_FIELDS(trial, candidate, last, membership)
+};
+
+enum class Verdict : uint8_t {
+  kGranted,
+  kRefused,     // It has a leader, has voted, or is a learner that is ahead.
+  kLogIsAhead,  // It is a voter, and would make a better leader.
+  kMarkIsAhead,  // It has lost entries that the candidate lacks too.
+};
+
+struct VoteReply {
+  bool trial = false;
+  // Those of the request. A candidate whose disk went back may stand twice in one term.
+  Term asked_in;
+  Incarnation candidate;
+  Verdict verdict = Verdict::kRefused;
+  Standing standing = Standing::kBlank;
+  Epoch removed_at;  // A committed membership, newer than the candidate's, that leaves it out.
+  CW_FIELDS(trial, asked_in, candidate, verdict, standing, removed_at)
+};
+
+struct Append {
+  Stamp previous;
+  std::vector<Entry> entries;
+  Epoch committed;
+  uint64_t round = 0;        // Counts the leader's heartbeats.
+  bool wants_reply = false;  // At once, and not only after the next sync.
+  CW_FIELDS(previous, entries, committed, round, wants_reply)
+};
+
+struct SnapshotPart {
+  Stamp stamp;
+  uint64_t offset = 0;
+  uint64_t total = 0;
+  Bytes bytes;
+  CW_FIELDS(stamp, offset, total, bytes)
+};
+
+struct Mismatch {
+  Epoch at;         // The `previous` that the follower lacks.
+  Epoch try_after;  // Its guess of where the two logs agree.
+  CW_FIELDS(at, try_after)
+};
+
+// All that a leader needs to know of a follower, so that any one report can be lost.
+struct Report {
+  Incarnation incarnation;
+  Standing standing = Standing::kBlank;
+  uint64_t round = 0;
+  Epoch matched;  // Its log is the leader's through here,
+  Epoch synced;   // and is on disk through here.
+  std::optional<Mismatch> mismatch;
+  Stamp snapshot;  // The one that it is receiving.
+  uint64_t snapshot_bytes = 0;
+  CW_FIELDS(incarnation, standing, round, matched, synced, mismatch, snapshot, snapshot_bytes)
+};
+
+// From a leader to its heir: stand now, with no trial.
+struct TakeOver : Empty {};
+
+using Body = std::variant<VoteRequest, VoteReply, Append, SnapshotPart, Report, TakeOver>;
+
+struct Message {
+  static constexpr std::string_view kMethod = "log.message";
+  using Reply = Empty;
+
+  Term term;
+  Body body;
+  CW_FIELDS(term, body)
+};
+
+struct Envelope {
+  Address to;
+  Message message;
+};
+
+}  // namespace chunkwise::raft

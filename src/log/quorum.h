@@ -1,0 +1,53 @@
+// Who is enough to elect, to commit or to confirm a read. One rule serves all three: a majority of
+// sound voters, or one more than a majority of voters that have a disk or a mark to go by. The
+// larger set meets every other quorum in two members, so one of them may have lost writes without
+// knowing. tests/model checks this rule. Plain values.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "log/status.h"
+
+namespace chunkwise::raft {
+
+class Tally {
+ public:
+  explicit Tally(size_t voters) : voters_(voters) {}
+
+  size_t majority() const { return voters_ / 2 + 1; }
+  size_t wide_quorum() const { return std::min(voters_, majority() + 1); }
+
+  void add(Standing standing) {
+    sound_ += standing == Standing::kSound ? 1 : 0;
+    trusted_ += standing == Standing::kTrusted ? 1 : 0;
+    doubtful_ += standing == Standing::kDoubtful ? 1 : 0;
+  }
+
+  bool has_sound_majority() const { return sound_ >= majority(); }
+  bool has_quorum() const {
+    return sound_ + trusted_ >= majority() || sound_ + trusted_ + doubtful_ >= wide_quorum();
+  }
+
+ private:
+  size_t voters_;
+  size_t sound_ = 0;
+  size_t trusted_ = 0;
+  size_t doubtful_ = 0;
+};
+
+// Given one value for each voter, the greatest that a quorum has reached.
+template <class T>
+std::optional<T> quorum_value(std::vector<std::pair<T, Standing>> voters) {
+  std::ranges::sort(voters, std::greater());
+  Tally tally(voters.size());
+  for (const auto& [value, standing] : voters) {
+    tally.add(standing);
+    if (tally.has_quorum()) return value;
+  }
+  return std::nullopt;
+}
+
+}  // namespace chunkwise::raft

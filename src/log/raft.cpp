@@ -1,0 +1,190 @@
+#include "log/raft.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace chunkwise::raft {
+
+namespace {
+
+constexpr size_t kMaxHeldMessages = 256;
+
+// A trial must not disturb anybody.
+bool spreads_term(const Body& body) {
+  const auto* request = std::get_if<VoteRequest>(&body);
+  return request == nullptr || !request->trial;
+}
+
+}  // namespace
+
+Raft::Raft(Start start, std::vector<Address> seeds, LogSettings settings, uint64_t random_seed)
+    : settings_(settings),
+      seeds_(std::move(seeds)),
+      random_(random_seed),
+      state_(std::move(start.state)),
+      log_(std::move(start.log)),
+      committed_(log_.snapshot().stamp.epoch),
+      has_history_(start.has_history),
+      serial_{start.run, 0},
+      written_(log_.last()),
+      // What was read may never have been synced, so it is written again before it is relied on.
+      state_changed_(has_history_),
+      promise_made_(has_history_) {
+  if (log_.membership().voters().size() != 1) reset_election_timer(settings_.election_timeout);
+}
+
+void Raft::found(std::vector<Bytes> commands) {
+  CW_CHECK(!has_history_);
+  enter_term({1});
+  state_.standing = Standing::kSound;
+  state_.vote = self();
+  become_leader({.membership = Membership{.seats = {{self(), state_.incarnation, true}}},
+                 .commands = std::move(commands)});
+}
+
+void Raft::trust_disk() {
+  if (state_.standing == Standing::kSound || has_live_leader()) return;
+  CW_PROBE("log.disk_trusted");
+  state_.standing = Standing::kTrusted;
+  state_.floor = {};
+  promise();
+}
+
+void Raft::tick(Duration elapsed) {
+  // A member that was not running has not been listening, and must not blame the others.
+  now_ += std::min(elapsed, 2 * settings_.heartbeat());
+  if (leads()) {
+    tick_leader();
+  } else if (holds_messages()) {
+    election_deadline_ += std::min(elapsed, 2 * settings_.heartbeat());
+  } else if (now_ < election_deadline_) {
+    count_ballot();
+  } else {
+    leader_.clear();
+    if (may_stand()) open_ballot(true);
+  }
+}
+
+void Raft::receive(const Address& from, Message message) {
+  if (message.term > state_.term && spreads_term(message.body)) enter_term(message.term);
+  std::visit([&](auto& body) { on(from, message.term, std::move(body)); }, message.body);
+}
+
+void Raft::enter_term(Term term) {
+  if (leads()) step_down();
+  state_.term = term;
+  state_.vote.clear();
+  leader_.clear();
+  following_ = {};
+  ballot_.reset();
+  promise();
+}
+
+void Raft::promise() { has_history_ = state_changed_ = promise_made_ = true; }
+
+bool Raft::holds_messages() const {
+  return promise_made_ || (writing_ && writing_->holds_messages);
+}
+
+void Raft::compact(Epoch applied, Bytes state) {
+  CW_CHECK(applied <= committed_);
+  log_.compact(applied, std::move(state));
+  rewrite_ = state_changed_ = true;
+}
+
+std::optional<std::pair<Write, Mark>> Raft::take_write() {
+  if (writing_ || (!state_changed_ && written_ == log_.last())) return std::nullopt;
+  ++serial_.count;
+  Write write{serial_, state_};
+  if (rewrite_) {
+    write.snapshot = log_.snapshot();
+    written_ = write.snapshot->stamp.epoch;
+  }
+  write.entries = log_.copy_from(written_.next());
+  written_ = log_.last();
+  writing_ = {written_, promise_made_};
+  rewrite_ = state_changed_ = promise_made_ = false;
+  return std::pair(std::move(write), Mark{serial_, state_, log_.position(), serial_.run});
+}
+
+void Raft::write_succeeded() {
+  CW_CHECK(writing_.has_value());
+  synced_ = writing_->through;
+  writing_.reset();
+  if (leads()) commit_what_is_synced();
+  finish_recovery();
+  if (!leads() && std::min(synced_, following_.matched) > following_.reported) report();
+}
+
+// After a failed sync nothing in the file's tail can be relied on, so the next write replaces it.
+void Raft::write_failed() {
+  CW_CHECK(writing_.has_value());
+  promise_made_ = holds_messages();
+  rewrite_ = state_changed_ = true;
+  writing_.reset();
+}
+
+void Raft::send(const Address& to, Body body) {
+  if (holds_messages() && outbox_.size() >= kMaxHeldMessages) outbox_.pop_front();
+  outbox_.push_back({to, {state_.term, std::move(body)}});
+}
+
+std::vector<Envelope> Raft::take_messages() {
+  if (holds_messages()) return {};
+  if (leads()) replicate();
+  std::vector<Envelope> messages(std::move_iterator(outbox_.begin()),
+                                 std::move_iterator(outbox_.end()));
+  outbox_.clear();
+  return messages;
+}
+
+void Raft::advance_commit(Epoch epoch) {
+  if (epoch <= committed_) return;
+  committed_ = epoch;
+  finish_recovery();
+}
+
+void Raft::finish_recovery() {
+  if (state_.standing == Standing::kSound) return;
+  const Epoch held = std::min(committed_, synced_);
+  if (held < log_.snapshot().stamp.epoch) return;
+  const Seat* seat = log_.membership_at(held).find(self());
+  if (seat == nullptr || seat->incarnation != state_.incarnation) return;
+  CW_PROBE("log.recovered");
+  state_.standing = Standing::kSound;
+  state_.floor = {};
+  state_changed_ = true;
+  if (!leads()) report();
+}
+
+std::string Raft::waiting() const {
+  if (!leader_.empty()) return "";
+  if (log_.position() < state_.floor) {
+    return fmt::format(
+        "{} has lost entries: its disk ends at epoch {}, and it once held {}. Start a member that "
+        "has them, or put its newer disk back. If neither can be had, `chunkwise trust-disks` goes "
+        "on without them, and may lose acknowledged writes",
+        self(), log_.last(), state_.floor.epoch);
+  }
+  if (removed_at_ > log_.membership().epoch || !log_.membership().is_voter(self())) return "";
+  return last_ballot_.empty() ? "an election is under way" : last_ballot_;
+}
+
+LogStatus Raft::status() const {
+  LogStatus status{self(), leader_, state_.term.value, state_.standing, {}, {}, waiting()};
+  if (removed_at_ > log_.membership().epoch) return status;
+  for (const Seat& seat : log_.membership().seats) {
+    LogSeatStatus& shown = status.seats.emplace_back(seat.address, seat.voter);
+    if (seat.address == self()) {
+      shown = {self(), seat.voter, true, state_.standing, synced_};
+    } else if (leads()) {
+      const Progress& progress = leadership_->followers.at(seat.address);
+      shown = {seat.address, seat.voter, in_touch(seat.address), progress.standing(),
+               progress.synced()};
+    }
+  }
+  return status;
+}
+
+}  // namespace chunkwise::raft

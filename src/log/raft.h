@@ -1,0 +1,177 @@
+// The commit log's protocol: Raft with pre-vote, check-quorum, learners and leadership transfer,
+// and with the quorum rule of quorum.h for disks that go back. It does no I/O and has no clock: its
+// owner feeds it messages and ticks, and carries out the writes and sends that it asks for. Not
+// thread-safe.
+//
+// Invariants:
+// - No message leaves before the term and vote that it depends on are synced and marked.
+// - A member becomes sound only by syncing a committed entry that names its incarnation.
+// - Committed entries are never replaced. Being asked to means that history was lost.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "io/random.h"
+#include "log/ballot.h"
+#include "log/progress.h"
+#include "log/recovery.h"
+
+namespace chunkwise::raft {
+
+class Raft {
+ public:
+  Raft(Start start, std::vector<Address> seeds, LogSettings settings, uint64_t random_seed);
+
+  const EntryLog& log() const { return log_; }
+  const HardState& state() const { return state_; }
+  Epoch committed() const { return committed_; }
+  const Address& leader() const { return leader_; }
+  bool has_history() const { return has_history_; }
+  // All but `applied`.
+  LogStatus status() const;
+
+  // Makes a member without history the leader of a new log.
+  void found(std::vector<Bytes> commands);
+  void trust_disk();
+  void tick(Duration elapsed);
+  // Throws kInternal if the leader's log lacks an entry that is committed here.
+  void receive(const Address& from, Message message);
+  void compact(Epoch applied, Bytes state);
+
+  // One write at a time. Store its mark after the sync and before `write_succeeded`.
+  std::optional<std::pair<Write, Mark>> take_write();
+  void write_succeeded();
+  void write_failed();
+  std::vector<Envelope> take_messages();
+
+  // Only a leader may do the rest.
+  bool leads() const { return leadership_.has_value(); }
+  // It has committed an entry of its own, and so knows all that earlier leaders committed.
+  bool established() const { return leads() && committed_ >= leadership_->first; }
+  bool handing_over() const { return !leadership_->heir.empty(); }
+  Stamp append(std::vector<Bytes> commands);
+  // Once confirmed_round has reached the result, it was still the leader after this call.
+  uint64_t request_round();
+  uint64_t confirmed_round() const;
+  // Takes the next safe step towards these voters, if there is one now. True when they are reached.
+  bool steer(const std::vector<Address>& voters);
+  // Picks the most up-to-date of `candidates` that is in touch, if any.
+  void hand_over(const std::vector<Address>& candidates);
+
+ private:
+  struct Leadership {
+    Epoch first;
+    uint32_t tag = 0;
+    Duration grace_until{};
+    std::map<Address, Progress> followers;
+    uint64_t round = 1;
+    bool round_wanted = false;
+    Duration next_heartbeat{};
+    Address heir;
+    bool heir_told = false;
+    Duration heir_deadline{};
+  };
+
+  // What a follower knows of the leader of its term.
+  struct Following {
+    Epoch matched;
+    Epoch reported;
+    uint64_t round = 0;
+    Stamp snapshot;
+    Bytes snapshot_bytes;
+  };
+
+  struct Writing {
+    Epoch through;
+    bool holds_messages = false;
+  };
+
+  const Address& self() const { return state_.address; }
+
+  // raft.cpp
+  void enter_term(Term term);
+  void promise();
+  bool holds_messages() const;
+  void send(const Address& to, Body body);
+  void advance_commit(Epoch epoch);
+  void finish_recovery();
+  std::string waiting() const;
+
+  // raft_election.cpp
+  void reset_election_timer(Duration least);
+  bool may_stand() const;
+  bool has_live_leader() const;
+  void open_ballot(bool trial);
+  void count_ballot();
+  Verdict judge(const VoteRequest& request, Term term) const;
+  void on(const Address& from, Term term, const VoteRequest& request);
+  void on(const Address& from, Term term, const VoteReply& reply);
+  void on(const Address& from, Term term, const TakeOver& order);
+
+  // raft_follower.cpp
+  bool accept_leader(const Address& from, Term term);
+  void on(const Address& from, Term term, Append append);
+  void on(const Address& from, Term term, const SnapshotPart& part);
+  Mismatch find_mismatch(Epoch at) const;
+  void require_uncommitted(Epoch epoch) const;
+  void cut_back_to(Epoch epoch);
+  void install(Snapshot snapshot);
+  void report(std::optional<Mismatch> mismatch = std::nullopt);
+
+  // raft_leader.cpp
+  void become_leader(Entry first);
+  void step_down();
+  Stamp append_entry(Entry entry);
+  void append_membership(std::vector<Seat> seats);
+  LeaderView view() const;
+  template <class T, class Read>
+  std::optional<T> agreed(T own, Read read) const;
+  void on(const Address& from, Term term, const Report& report);
+  void tick_leader();
+  void commit_what_is_synced();
+  void name_incarnations();
+  void start_round();
+  void replicate();
+
+  // raft_membership.cpp
+  bool in_touch(const Address& address) const;
+  bool is_fit(const Address& address) const;
+  bool set_learners(const std::vector<Address>& voters);
+  bool remove_voter(const std::vector<Address>& voters);
+  bool promote_learner();
+  bool change_voters(std::vector<Seat> seats);
+
+  LogSettings settings_;
+  std::vector<Address> seeds_;
+  Random random_;
+  Duration now_{};  // The time for which it has really been running.
+
+  HardState state_;
+  EntryLog log_;
+  Epoch committed_;
+  bool has_history_;
+
+  Serial serial_;
+  Epoch synced_;
+  Epoch written_;  // Handed out in a write, which may not have finished.
+  bool state_changed_;
+  bool promise_made_;
+  bool rewrite_ = true;
+  std::optional<Writing> writing_;
+  std::deque<Envelope> outbox_;
+
+  Address leader_;
+  Duration leader_heard_{};
+  Following following_;
+  std::optional<Leadership> leadership_;
+
+  Duration election_deadline_{};
+  int lost_elections_ = 0;
+  std::optional<Ballot> ballot_;
+  std::string last_ballot_;  // Why the last one failed.
+  Epoch removed_at_;
+};
+
+}  // namespace chunkwise::raft

@@ -1,0 +1,109 @@
+// Trials, elections and votes.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "log/raft.h"
+
+namespace chunkwise::raft {
+
+void Raft::reset_election_timer(Duration least) {
+  election_deadline_ = now_ + random_.between(least, least * 3 / 2);
+}
+
+bool Raft::may_stand() const {
+  return log_.membership().is_voter(self()) && removed_at_ <= log_.membership().epoch &&
+         log_.position() >= state_.floor;
+}
+
+// A little under the election timeout, or the first to notice a dead leader would be refused.
+bool Raft::has_live_leader() const {
+  return leads() ||
+         (!leader_.empty() && now_ - leader_heard_ < settings_.election_timeout * 4 / 5);
+}
+
+void Raft::open_ballot(bool trial) {
+  if (ballot_) {
+    last_ballot_ = ballot_->explain();
+    if (!ballot_->trial()) lost_elections_ = std::min(lost_elections_ + 1, 3);
+  }
+  const std::vector<Address> voters = log_.membership().voters();
+  std::vector<Address> asked = voters;
+  if (trial) {
+    for (const Address& seed : seeds_) {
+      if (std::ranges::count(asked, seed) == 0) asked.push_back(seed);
+    }
+    reset_election_timer(settings_.election_timeout / 2);
+  } else {
+    enter_term(state_.term.next());
+    state_.vote = self();
+    // Votes wait for disks. If those are slow, each attempt must allow more time.
+    reset_election_timer(settings_.election_timeout * (1 << lost_elections_));
+  }
+  ballot_.emplace(trial, voters, asked, now_);
+  ballot_->record(self(), Verdict::kGranted, state_.standing);
+  for (const Address& address : asked) {
+    if (address == self()) continue;
+    send(address, VoteRequest{trial, state_.incarnation, log_.position(), log_.membership().epoch});
+  }
+  count_ballot();
+}
+
+void Raft::count_ballot() {
+  if (!ballot_ || !ballot_->won(now_ - ballot_->opened() >= settings_.election_timeout * 2 / 5)) {
+    return;
+  }
+  if (ballot_->trial()) {
+    open_ballot(false);
+    return;
+  }
+  if (state_.standing != Standing::kSound) CW_PROBE("log.recovering_member_elected");
+  become_leader({});
+}
+
+Verdict Raft::judge(const VoteRequest& request, Term term) const {
+  if (request.last < state_.floor) return Verdict::kMarkIsAhead;
+  if (request.last < log_.position()) return may_stand() ? Verdict::kLogIsAhead : Verdict::kRefused;
+  if (term < state_.term) return Verdict::kRefused;
+  // Not even the same address gets a second vote: it may have forgotten what it did with the first.
+  const bool free = request.trial ? !has_live_leader() : state_.vote.empty() && leader_.empty();
+  return free ? Verdict::kGranted : Verdict::kRefused;
+}
+
+void Raft::on(const Address& from, Term term, const VoteRequest& request) {
+  VoteReply reply{request.trial, term, request.candidate, judge(request, term), state_.standing};
+  const Membership& settled = log_.membership_at(committed_);
+  if (settled.epoch > request.membership && !settled.is_voter(from)) {
+    reply.removed_at = settled.epoch;
+  }
+  if (reply.verdict == Verdict::kMarkIsAhead) CW_PROBE("log.vote_refused_by_mark");
+  if (reply.verdict == Verdict::kGranted && request.trial) {
+    // Of two trials at once, both would pass and then split the vote.
+    const bool rival = ballot_ && ballot_->trial() && now_ - ballot_->opened() < settings_.heartbeat();
+    if (rival && from < self()) ballot_.reset();
+    election_deadline_ = std::max(election_deadline_, now_ + 2 * settings_.heartbeat());
+  } else if (reply.verdict == Verdict::kGranted) {
+    state_.vote = from;
+    promise();
+    ballot_.reset();
+    reset_election_timer(settings_.election_timeout * (1 << lost_elections_));
+  }
+  send(from, reply);
+}
+
+void Raft::on(const Address& from, Term /*term*/, const VoteReply& reply) {
+  removed_at_ = std::max(removed_at_, reply.removed_at);
+  if (!ballot_ || reply.trial != ballot_->trial() || reply.asked_in != state_.term ||
+      reply.candidate != state_.incarnation) {
+    return;
+  }
+  ballot_->record(from, reply.verdict, reply.standing);
+  count_ballot();
+}
+
+void Raft::on(const Address& from, Term term, const TakeOver& /*order*/) {
+  if (term != state_.term || from != leader_ || !may_stand()) return;
+  CW_PROBE("log.took_over");
+  open_ballot(false);
+}
+
+}  // namespace chunkwise::raft

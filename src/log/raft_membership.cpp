@@ -1,0 +1,106 @@
+// Changing the members, one voter at a time, and handing the leadership over.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "log/raft.h"
+
+namespace chunkwise::raft {
+
+namespace {
+
+// A learner this close to the leader will not hold up commits once it votes.
+constexpr uint64_t kMaxLagEpochs = 256;
+
+bool among(const std::vector<Address>& addresses, const Address& address) {
+  return std::ranges::find(addresses, address) != addresses.end();
+}
+
+}  // namespace
+
+bool Raft::in_touch(const Address& address) const {
+  const std::optional<Duration> heard = leadership_->followers.at(address).heard();
+  return heard && now_ - *heard <= settings_.election_timeout;
+}
+
+bool Raft::is_fit(const Address& address) const {
+  if (address == self()) return state_.standing == Standing::kSound;
+  const Progress& progress = leadership_->followers.at(address);
+  return in_touch(address) && progress.standing() == Standing::kSound &&
+         progress.synced().value + kMaxLagEpochs >= committed_.value;
+}
+
+bool Raft::steer(const std::vector<Address>& voters) {
+  // Without an entry of its own term committed, a leader could start a second change beside one
+  // that an earlier leader began.
+  if (!established() || handing_over() || log_.membership().epoch > committed_) return false;
+  if (set_learners(voters) || remove_voter(voters) || promote_learner()) return false;
+  const std::vector<Address> current = log_.membership().voters();
+  const bool all_vote =
+      std::ranges::all_of(voters, [&](const Address& voter) { return among(current, voter); });
+  if (all_vote && !among(voters, self())) hand_over(voters);
+  return all_vote && current.size() == voters.size();
+}
+
+bool Raft::set_learners(const std::vector<Address>& voters) {
+  std::vector<Seat> seats = log_.membership().seats;
+  bool changed = std::erase_if(seats, [&](const Seat& seat) {
+                   return !seat.voter && !among(voters, seat.address);
+                 }) > 0;
+  for (const Address& address : voters) {
+    if (log_.membership().find(address) != nullptr) continue;
+    seats.push_back({.address = address});
+    changed = true;
+  }
+  if (changed) append_membership(std::move(seats));
+  return changed;
+}
+
+// A voter goes only after its replacement has come, and one that is no help goes first.
+bool Raft::remove_voter(const std::vector<Address>& voters) {
+  std::vector<Address> unwanted = log_.membership().voters();
+  if (unwanted.size() <= voters.size()) return false;
+  std::erase_if(unwanted, [&](const Address& each) { return each == self() || among(voters, each); });
+  if (unwanted.empty()) return false;
+  const Address& leaving =
+      *std::ranges::min_element(unwanted, {}, [&](const Address& each) { return is_fit(each); });
+  std::vector<Seat> seats = log_.membership().seats;
+  std::erase_if(seats, [&](const Seat& seat) { return seat.address == leaving; });
+  return change_voters(std::move(seats));
+}
+
+bool Raft::promote_learner() {
+  std::vector<Seat> seats = log_.membership().seats;
+  auto learner = std::ranges::find_if(
+      seats, [&](const Seat& seat) { return !seat.voter && is_fit(seat.address); });
+  if (learner == seats.end()) return false;
+  learner->voter = true;
+  return change_voters(std::move(seats));
+}
+
+// Refuses a change that could not be committed now.
+bool Raft::change_voters(std::vector<Seat> seats) {
+  Tally fit(std::ranges::count(seats, true, &Seat::voter));
+  for (const Seat& seat : seats) {
+    if (seat.voter && is_fit(seat.address)) fit.add(Standing::kSound);
+  }
+  if (!fit.has_sound_majority()) return false;
+  CW_PROBE("log.voters_changed");
+  append_membership(std::move(seats));
+  return true;
+}
+
+void Raft::hand_over(const std::vector<Address>& candidates) {
+  if (handing_over()) return;
+  Epoch best;
+  for (const auto& [address, progress] : leadership_->followers) {
+    if (among(candidates, address) && log_.membership().is_voter(address) && is_fit(address) &&
+        progress.synced() >= best) {
+      best = progress.synced();
+      leadership_->heir = address;
+    }
+  }
+  leadership_->heir_told = false;
+  leadership_->heir_deadline = now_ + settings_.election_timeout;
+}
+
+}  // namespace chunkwise::raft

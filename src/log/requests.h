@@ -1,0 +1,58 @@
+// The calls from a LogClient to a LogMember. A member that is not the leader answers Propose and
+// Read with kStale.
+#pragma once
+
+#include "io/rpc.h"
+#include "log/client.h"
+
+namespace chunkwise::raft {
+
+struct Answer {
+  LogReply reply;
+  std::vector<Address> members;
+  std::optional<Stamp> missing;      // A stamp of the request that the log lacks.
+  std::optional<ErrorCode> refusal;  // The state machine's; the reply holds its message.
+  CW_FIELDS(reply, members, missing, refusal)
+};
+
+struct Propose {
+  static constexpr std::string_view kMethod = "log.propose";
+  using Reply = Answer;
+
+  Stamp seen;
+  Bytes command;
+  CW_FIELDS(seen, command)
+};
+
+struct Read {
+  static constexpr std::string_view kMethod = "log.read";
+  using Reply = Answer;
+
+  Stamp seen;
+  std::optional<Bytes> question;
+  CW_FIELDS(seen, question)
+};
+
+// Any node answers: as soon as it knows of a leader in a term after `after`, or else after `wait`.
+struct Locate {
+  static constexpr std::string_view kMethod = "log.locate";
+  struct Reply {
+    LogStatus status;
+    std::vector<Address> referrals;
+    CW_FIELDS(status, referrals)
+  };
+
+  uint64_t after = 0;
+  Duration::rep wait = 0;
+  CW_FIELDS(after, wait)
+};
+
+struct TrustDisk : Empty {
+  static constexpr std::string_view kMethod = "log.trust_disk";
+  using Reply = LogStatus;
+};
+
+// The answers of those of `nodes` that give one in time, in the same order.
+Task<std::vector<Locate::Reply>> ask_all(Env& env, std::vector<Address> nodes, Duration timeout);
+
+}  // namespace chunkwise::raft
