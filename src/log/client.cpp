@@ -199,12 +199,26 @@ Task<LogReply> LogClient::query(Bytes question, Time deadline) {
   return impl_->query(std::move(question), deadline);
 }
 
-Task<Stamp> LogClient::read_index(Time deadline) { return impl_->read_index(deadline); }
-Task<> LogClient::verify(Stamp seen, Time deadline) { return impl_->verify(seen, deadline); }
-const Address& LogClient::leader() const { return impl_->finder().leader(); }
-const std::vector<Address>& LogClient::members() const { return impl_->finder().members(); }
-void LogClient::suggest(const std::vector<Address>& members) { impl_->finder().suggest(members); }
-Task<std::vector<LogStatus>> LogClient::survey() { return impl_->survey(); }
-Task<std::vector<LogStatus>> LogClient::trust_disks() { return impl_->trust_disks(); }
+Task<Stamp> LogClient::read_index(Time deadline) {
+  return impl_->read_index(deadline);
+}
+Task<> LogClient::verify(Stamp seen, Time deadline) {
+  return impl_->verify(seen, deadline);
+}
+const Address& LogClient::leader() const {
+  return impl_->finder().leader();
+}
+const std::vector<Address>& LogClient::members() const {
+  return impl_->finder().members();
+}
+void LogClient::suggest(const std::vector<Address>& members) {
+  impl_->finder().suggest(members);
+}
+Task<std::vector<LogStatus>> LogClient::survey() {
+  return impl_->survey();
+}
+Task<std::vector<LogStatus>> LogClient::trust_disks() {
+  return impl_->trust_disks();
+}
 
 }  // namespace chunkwise

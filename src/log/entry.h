@@ -59,7 +59,9 @@ struct Reign {
   CW_FIELDS(term, first, tag)
 };
 
-inline uint32_t tag_of(Stamp stamp) { return static_cast<uint32_t>(stamp.hash >> 32); }
+inline uint32_t tag_of(Stamp stamp) {
+  return static_cast<uint32_t>(stamp.hash >> 32);
+}
 
 // Gives `entry` the stamp that follows `previous`.
 void chain(Entry& entry, Stamp previous, uint32_t tag);

@@ -28,7 +28,9 @@ const Entry& EntryLog::at(Epoch epoch) const {
   return slots_[epoch.value - base().value - 1].entry;
 }
 
-Stamp EntryLog::stamp_at(Epoch epoch) const { return epoch == base() ? base_ : at(epoch).stamp; }
+Stamp EntryLog::stamp_at(Epoch epoch) const {
+  return epoch == base() ? base_ : at(epoch).stamp;
+}
 
 uint64_t EntryLog::offset_after(Epoch epoch) const {
   CW_CHECK(epoch <= last());

@@ -10,7 +10,8 @@ namespace chunkwise::raft {
 
 class EntryLog {
  public:
-  explicit EntryLog(Snapshot snapshot = {});
+  EntryLog() : EntryLog(Snapshot{}) {}
+  explicit EntryLog(Snapshot snapshot);
 
   const Snapshot& snapshot() const { return snapshot_; }
   // It holds the entries in (base, last].

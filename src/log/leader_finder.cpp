@@ -32,8 +32,8 @@ std::vector<Address> LeaderFinder::contacts() const {
 }
 
 std::string LeaderFinder::trouble() const {
-  if (!leader_.empty()) return fmt::format("its leader {} has not answered", leader_);
   if (!trouble_.empty()) return trouble_;
+  if (!leader_.empty()) return fmt::format("its leader {} has not answered", leader_);
   return fmt::format(
       "none of {} knows of a leader. Start the members that are down, or restore the network",
       fmt::join(members_, ", "));

@@ -85,7 +85,9 @@ bool replay(Write write, FileContents& contents) {
 
 }  // namespace
 
-Bytes encode_write(const Write& write) { return frame(encode(write)); }
+Bytes encode_write(const Write& write) {
+  return frame(encode(write));
+}
 
 FileContents read_file(std::string_view bytes) {
   FileContents contents;
@@ -100,7 +102,9 @@ FileContents read_file(std::string_view bytes) {
   return contents;
 }
 
-Bytes encode_mark(const Mark& mark) { return frame(encode(mark)); }
+Bytes encode_mark(const Mark& mark) {
+  return frame(encode(mark));
+}
 
 std::optional<Mark> read_mark(std::string_view bytes) {
   const std::optional<std::string_view> payload = take_frame(bytes);

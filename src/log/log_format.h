@@ -1,6 +1,7 @@
 // The bytes of a member's file and mark. Both are made of frames:
 //
-//   magic (4) | format version (4) | size (8) | payload checksum (8) | header checksum (8) | payload
+//   magic (4) | format version (4) | size (8) | payload checksum (8) | header checksum (8) |
+//   payload
 //
 // The file's first frame is written atomically and each later one is synced before the next is
 // begun, so a crash can tear only the last. Pure functions.

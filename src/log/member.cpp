@@ -33,7 +33,7 @@ class LogMember::Impl {
     if (!raft_) return {.address = env_.address()};
     LogStatus status = raft_->status();
     status.applied = applied_;
-    if (status.leader.empty() && !disk_trouble_.empty()) status.waiting = disk_trouble_;
+    if (!disk_trouble_.empty()) status.waiting = disk_trouble_;
     return status;
   }
 
@@ -243,12 +243,11 @@ class LogMember::Impl {
   Task<raft::Locate::Reply> locate(raft::Locate call) {
     if (call.wait > 0 && raft_->log().membership().is_voter(env_.address())) {
       const Term wanted = std::max(Term{call.after}.next(), raft_->state().term);
-      co_await within(std::min(Duration(call.wait), settings_.election_timeout),
-                      led_term_.reach(leader().empty() ? std::max(wanted, led_term_.get().next())
-                                                       : wanted));
+      co_await within(
+          std::min(Duration(call.wait), settings_.election_timeout),
+          led_term_.reach(leader().empty() ? std::max(wanted, led_term_.get().next()) : wanted));
     }
-    co_return raft::Locate::Reply{status(),
-                                  referrer_ != nullptr ? referrer_->members() : voters()};
+    co_return raft::Locate::Reply{status(), referrer_ != nullptr ? referrer_->members() : voters()};
   }
 
   Env& env_;
@@ -281,14 +280,30 @@ Task<bool> LogMember::bootstrap(std::vector<Bytes> commands) {
   return impl_->bootstrap(std::move(commands));
 }
 
-void LogMember::refer_to(const LogClient& client) { impl_->refer_to(client); }
-bool LogMember::is_leader() const { return impl_->is_leader(); }
-Address LogMember::leader() const { return impl_->leader(); }
-Stamp LogMember::applied() const { return impl_->applied(); }
-Task<> LogMember::reach(Epoch epoch) { return impl_->reach(epoch); }
-std::vector<Address> LogMember::voters() const { return impl_->voters(); }
-LogStatus LogMember::status() const { return impl_->status(); }
-Task<> LogMember::hand_over() { return impl_->hand_over(); }
+void LogMember::refer_to(const LogClient& client) {
+  impl_->refer_to(client);
+}
+bool LogMember::is_leader() const {
+  return impl_->is_leader();
+}
+Address LogMember::leader() const {
+  return impl_->leader();
+}
+Stamp LogMember::applied() const {
+  return impl_->applied();
+}
+Task<> LogMember::reach(Epoch epoch) {
+  return impl_->reach(epoch);
+}
+std::vector<Address> LogMember::voters() const {
+  return impl_->voters();
+}
+LogStatus LogMember::status() const {
+  return impl_->status();
+}
+Task<> LogMember::hand_over() {
+  return impl_->hand_over();
+}
 
 Task<> LogMember::set_voters(std::vector<Address> voters, Time deadline) {
   CW_CHECK(!voters.empty() && std::set(voters.begin(), voters.end()).size() == voters.size());

@@ -24,7 +24,8 @@ void Progress::receive(const Report& report, const LeaderView& view) {
   standing_ = std::max(standing_, report.standing);  // It only rises within an incarnation.
   round_ = std::max(round_, report.round);
   synced_ = std::max(synced_, report.synced);
-  if (report.matched >= sent_ || (probing_ && report.matched >= view.log.base() && report.matched)) {
+  if (report.matched >= sent_ ||
+      (probing_ && report.matched >= view.log.base() && report.matched)) {
     sent_ = report.matched;
     probing_ = false;
     transfer_.reset();

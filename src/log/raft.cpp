@@ -23,6 +23,7 @@ Raft::Raft(Start start, std::vector<Address> seeds, LogSettings settings, uint64
       seeds_(std::move(seeds)),
       random_(random_seed),
       state_(std::move(start.state)),
+      standing_(state_.standing),
       log_(std::move(start.log)),
       committed_(log_.snapshot().stamp.epoch),
       has_history_(start.has_history),
@@ -81,7 +82,9 @@ void Raft::enter_term(Term term) {
   promise();
 }
 
-void Raft::promise() { has_history_ = state_changed_ = promise_made_ = true; }
+void Raft::promise() {
+  has_history_ = state_changed_ = promise_made_ = true;
+}
 
 bool Raft::holds_messages() const {
   return promise_made_ || (writing_ && writing_->holds_messages);
@@ -103,7 +106,7 @@ std::optional<std::pair<Write, Mark>> Raft::take_write() {
   }
   write.entries = log_.copy_from(written_.next());
   written_ = log_.last();
-  writing_ = {written_, promise_made_};
+  writing_ = {written_, state_.standing, promise_made_};
   rewrite_ = state_changed_ = promise_made_ = false;
   return std::pair(std::move(write), Mark{serial_, state_, log_.position(), serial_.run});
 }
@@ -111,10 +114,11 @@ std::optional<std::pair<Write, Mark>> Raft::take_write() {
 void Raft::write_succeeded() {
   CW_CHECK(writing_.has_value());
   synced_ = writing_->through;
+  const bool risen = std::exchange(standing_, writing_->standing) != writing_->standing;
   writing_.reset();
   if (leads()) commit_what_is_synced();
   finish_recovery();
-  if (!leads() && std::min(synced_, following_.matched) > following_.reported) report();
+  if (!leads() && (risen || std::min(synced_, following_.matched) > following_.reported)) report();
 }
 
 // After a failed sync nothing in the file's tail can be relied on, so the next write replaces it.
@@ -155,7 +159,6 @@ void Raft::finish_recovery() {
   state_.standing = Standing::kSound;
   state_.floor = {};
   state_changed_ = true;
-  if (!leads()) report();
 }
 
 std::string Raft::waiting() const {
@@ -172,12 +175,12 @@ std::string Raft::waiting() const {
 }
 
 LogStatus Raft::status() const {
-  LogStatus status{self(), leader_, state_.term.value, state_.standing, {}, {}, waiting()};
+  LogStatus status{self(), leader_, state_.term.value, standing_, {}, {}, waiting()};
   if (removed_at_ > log_.membership().epoch) return status;
   for (const Seat& seat : log_.membership().seats) {
     LogSeatStatus& shown = status.seats.emplace_back(seat.address, seat.voter);
     if (seat.address == self()) {
-      shown = {self(), seat.voter, true, state_.standing, synced_};
+      shown = {self(), seat.voter, true, standing_, synced_};
     } else if (leads()) {
       const Progress& progress = leadership_->followers.at(seat.address);
       shown = {seat.address, seat.voter, in_touch(seat.address), progress.standing(),

@@ -85,6 +85,7 @@ class Raft {
 
   struct Writing {
     Epoch through;
+    Standing standing;
     bool holds_messages = false;
   };
 
@@ -149,6 +150,7 @@ class Raft {
   Duration now_{};  // The time for which it has really been running.
 
   HardState state_;
+  Standing standing_;  // The one on disk, which is the one that it acts on.
   EntryLog log_;
   Epoch committed_;
   bool has_history_;

@@ -17,8 +17,7 @@ bool Raft::may_stand() const {
 
 // A little under the election timeout, or the first to notice a dead leader would be refused.
 bool Raft::has_live_leader() const {
-  return leads() ||
-         (!leader_.empty() && now_ - leader_heard_ < settings_.election_timeout * 4 / 5);
+  return leads() || (!leader_.empty() && now_ - leader_heard_ < settings_.election_timeout * 4 / 5);
 }
 
 void Raft::open_ballot(bool trial) {
@@ -40,7 +39,7 @@ void Raft::open_ballot(bool trial) {
     reset_election_timer(settings_.election_timeout * (1 << lost_elections_));
   }
   ballot_.emplace(trial, voters, asked, now_);
-  ballot_->record(self(), Verdict::kGranted, state_.standing);
+  ballot_->record(self(), Verdict::kGranted, standing_);
   for (const Address& address : asked) {
     if (address == self()) continue;
     send(address, VoteRequest{trial, state_.incarnation, log_.position(), log_.membership().epoch});
@@ -56,7 +55,7 @@ void Raft::count_ballot() {
     open_ballot(false);
     return;
   }
-  if (state_.standing != Standing::kSound) CW_PROBE("log.recovering_member_elected");
+  if (standing_ != Standing::kSound) CW_PROBE("log.recovering_member_elected");
   become_leader({});
 }
 
@@ -70,7 +69,7 @@ Verdict Raft::judge(const VoteRequest& request, Term term) const {
 }
 
 void Raft::on(const Address& from, Term term, const VoteRequest& request) {
-  VoteReply reply{request.trial, term, request.candidate, judge(request, term), state_.standing};
+  VoteReply reply{request.trial, term, request.candidate, judge(request, term), standing_};
   const Membership& settled = log_.membership_at(committed_);
   if (settled.epoch > request.membership && !settled.is_voter(from)) {
     reply.removed_at = settled.epoch;
@@ -78,7 +77,8 @@ void Raft::on(const Address& from, Term term, const VoteRequest& request) {
   if (reply.verdict == Verdict::kMarkIsAhead) CW_PROBE("log.vote_refused_by_mark");
   if (reply.verdict == Verdict::kGranted && request.trial) {
     // Of two trials at once, both would pass and then split the vote.
-    const bool rival = ballot_ && ballot_->trial() && now_ - ballot_->opened() < settings_.heartbeat();
+    const bool rival =
+        ballot_ && ballot_->trial() && now_ - ballot_->opened() < settings_.heartbeat();
     if (rival && from < self()) ballot_.reset();
     election_deadline_ = std::max(election_deadline_, now_ + 2 * settings_.heartbeat());
   } else if (reply.verdict == Verdict::kGranted) {
@@ -97,6 +97,11 @@ void Raft::on(const Address& from, Term /*term*/, const VoteReply& reply) {
     return;
   }
   ballot_->record(from, reply.verdict, reply.standing);
+  if (!reply.trial && reply.verdict != Verdict::kGranted) {
+    // The vote may be split. If a rival has won after all, it will be heard from before this.
+    const Duration pause = settings_.heartbeat() * (1 << lost_elections_);
+    election_deadline_ = std::min(election_deadline_, now_ + random_.between(pause, 4 * pause));
+  }
   count_ballot();
 }
 

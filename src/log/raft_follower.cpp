@@ -99,7 +99,7 @@ void Raft::install(Snapshot snapshot) {
 void Raft::report(std::optional<Mismatch> mismatch) {
   if (leader_.empty()) return;
   following_.reported = std::min(synced_, following_.matched);
-  send(leader_, Report{state_.incarnation, state_.standing, following_.round, following_.matched,
+  send(leader_, Report{state_.incarnation, standing_, following_.round, following_.matched,
                        following_.reported, mismatch, following_.snapshot,
                        following_.snapshot_bytes.size()});
 }

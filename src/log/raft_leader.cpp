@@ -47,12 +47,14 @@ Stamp Raft::append_entry(Entry entry) {
   return log_.stamp_at(log_.last());
 }
 
-LeaderView Raft::view() const { return {log_, settings_, committed_, leadership_->round, now_}; }
+LeaderView Raft::view() const {
+  return {log_, settings_, committed_, leadership_->round, now_};
+}
 
 // The greatest value that a quorum has reached; `read` gives a follower's.
 template <class T, class Read>
 std::optional<T> Raft::agreed(T own, Read read) const {
-  std::vector<std::pair<T, Standing>> voters{{own, state_.standing}};
+  std::vector<std::pair<T, Standing>> voters{{own, standing_}};
   for (const auto& [address, progress] : leadership_->followers) {
     if (log_.membership().is_voter(address)) {
       voters.emplace_back(std::invoke(read, progress), progress.standing());

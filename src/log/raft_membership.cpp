@@ -23,7 +23,7 @@ bool Raft::in_touch(const Address& address) const {
 }
 
 bool Raft::is_fit(const Address& address) const {
-  if (address == self()) return state_.standing == Standing::kSound;
+  if (address == self()) return standing_ == Standing::kSound;
   const Progress& progress = leadership_->followers.at(address);
   return in_touch(address) && progress.standing() == Standing::kSound &&
          progress.synced().value + kMaxLagEpochs >= committed_.value;
@@ -59,7 +59,8 @@ bool Raft::set_learners(const std::vector<Address>& voters) {
 bool Raft::remove_voter(const std::vector<Address>& voters) {
   std::vector<Address> unwanted = log_.membership().voters();
   if (unwanted.size() <= voters.size()) return false;
-  std::erase_if(unwanted, [&](const Address& each) { return each == self() || among(voters, each); });
+  std::erase_if(unwanted,
+                [&](const Address& each) { return each == self() || among(voters, each); });
   if (unwanted.empty()) return false;
   const Address& leaving =
       *std::ranges::min_element(unwanted, {}, [&](const Address& each) { return is_fit(each); });

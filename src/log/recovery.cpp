@@ -38,9 +38,11 @@ void require_cluster(const FileContents& file, ClusterId cluster) {
 
 }  // namespace
 
-Start recover(const Identity& identity, std::optional<FileContents> file, std::optional<Mark> mark) {
+Start recover(const Identity& identity, std::optional<FileContents> file,
+              std::optional<Mark> mark) {
   if (file) require_cluster(*file, identity.cluster);
-  if (mark && (mark->state.cluster != identity.cluster || mark->state.address != identity.address)) {
+  if (mark &&
+      (mark->state.cluster != identity.cluster || mark->state.address != identity.address)) {
     mark.reset();
   }
   Start start{.has_history = file || mark};

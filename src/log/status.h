@@ -37,7 +37,7 @@ struct LogStatus {
   Standing standing = Standing::kBlank;
   Stamp applied;
   std::vector<LogSeatStatus> seats;  // Empty on a node that holds no log.
-  std::string waiting;               // Why it cannot commit, and what to do; empty if it can.
+  std::string waiting;               // What holds it up, and what to do; empty if nothing does.
   CW_FIELDS(address, leader, term, standing, applied, seats, waiting)
 };
 

@@ -1,0 +1,202 @@
+// The commit log while its disks keep their word.
+#include <gmock/gmock.h>
+
+#include "log/log_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::UnorderedElementsAre;
+
+TEST(Log, CommitsAndAnswersAtEverySize) {
+  for (const size_t size : {1, 2, 3, 5}) {
+    LogCluster log(size, size);
+    const LogReply reply = log.write("a");
+    EXPECT_EQ(reply.bytes, "did a");
+    EXPECT_GE(log.simulator.run(log.client->read_index(log.after(1s))).epoch, reply.stamp.epoch);
+    EXPECT_THAT(log.contents(), ElementsAre("a", "genesis"));
+    EXPECT_EQ(log.client->members().size(), size);
+  }
+}
+
+TEST(Log, OnlyBootstrapCreatesALogAndOnlyOnce) {
+  LogCluster log(1, 3, 1);
+  log.simulator.run_for(5s);
+  EXPECT_TRUE(log.node(3).copy_disk().empty());
+  EXPECT_FALSE(log.simulator.run_on(log.node(0), log.member(0).bootstrap({})));
+  EXPECT_FALSE(log.simulator.run_on(log.node(3), log.member(3).bootstrap({})));
+
+  for (size_t i = 0; i < 4; ++i) {
+    log.replace_disk(i, {}, false);
+  }
+  EXPECT_FALSE(log.simulator.run_until([&] { return log.leader().has_value(); }, 20s));
+}
+
+TEST(Log, ConcurrentCommandsShareEpochsAndReadsShareRounds) {
+  LogCluster log(1, 3);
+  const Epoch before = log.write("first").stamp.epoch;
+  std::vector<Task<LogReply>> writes;
+  std::vector<Task<Stamp>> reads;
+  for (int i = 0; i < 500; ++i) {
+    writes.push_back(log.client->propose(std::to_string(i), log.after(5s)));
+    reads.push_back(log.client->read_index(log.after(5s)));
+  }
+  const std::vector<LogReply> replies = log.simulator.run(when_all(std::move(writes)));
+  for (int i = 0; i < 500; ++i) {
+    EXPECT_EQ(replies[i].bytes, fmt::format("did {}", i));
+    EXPECT_LT(replies[i].stamp.epoch.value, before.value + 10);
+  }
+  const uint64_t sent = log.simulator.env().rpc().statistics().messages_sent;
+  log.simulator.run(when_all(std::move(reads)));
+  EXPECT_LE(log.simulator.env().rpc().statistics().messages_sent - sent, 2U);
+}
+
+TEST(Log, RefusalsReachTheCaller) {
+  LogCluster log(1, 3);
+  const Error refusal =
+      failure_of([&] { log.simulator.run(log.client->query("refuse", log.after(1s))); });
+  EXPECT_EQ(refusal.code(), ErrorCode::kDenied);
+  EXPECT_EQ(failure_of([&] { log.write(Bytes(kMaxCommandBytes + 1, 'x')); }).code(),
+            ErrorCode::kLimitExceeded);
+  EXPECT_EQ(log.write(Bytes(kMaxCommandBytes, 'x')).bytes.size(), kMaxCommandBytes + 4);
+}
+
+// In simulated time, so this is the protocol's delay and not the machine's.
+TEST(Log, ALostLeaderCostsAWriteUnderTwoSeconds) {
+  enum Fault { kKill, kPause, kIsolate, kDeafen };
+  for (const Fault fault : {kKill, kPause, kIsolate, kDeafen}) {
+    std::vector<double> waits;
+    for (uint64_t seed = 0; seed < 100; ++seed) {
+      LogCluster log(seed, seed % 2 == 0 ? 3 : 5);
+      log.simulator.run_for(log.simulator.random().between(2s, 3s));
+      log.write("before");
+      const size_t leader = log.wait_for_leader();
+      if (fault == kKill) log.node(leader).kill();
+      if (fault == kPause) log.node(leader).pause();
+      if (fault == kIsolate) log.simulator.partition({log.addresses[leader]});
+      for (const Address& other : log.addresses) {
+        if (fault == kDeafen) log.simulator.cut(other, log.addresses[leader]);
+      }
+      const Time began = log.simulator.now();
+      log.write("after");
+      waits.push_back(to_seconds(log.simulator.now() - began));
+    }
+    std::ranges::sort(waits);
+    RecordProperty(fmt::format("fault_{}", int{fault}),
+                   fmt::format("median {:.2f} s, worst {:.2f} s", waits[50], waits.back()));
+    EXPECT_LT(waits.back(), fault == kDeafen ? 2.0 : 1.0) << fault;
+  }
+}
+
+TEST(Log, NeitherSlowDisksNorAFlappingMemberCauseAnElection) {
+  LogCluster log(1, 5);
+  const uint64_t term = log.member(0).status().term;
+  for (size_t i = 0; i < 5; ++i) {
+    log.node(i).disk_faults() = {.min_delay = 400ms, .max_delay = 900ms};
+  }
+  for (int i = 0; i < 10; ++i) {
+    log.simulator.partition({"n4"});
+    log.node(3).jump_clock(1min);
+    log.write(std::to_string(i));
+    log.simulator.heal();
+    log.simulator.run_for(1s);
+  }
+  EXPECT_EQ(log.member(log.wait_for_leader()).status().term, term);
+  log.node(0).kill();
+  log.write("an election works on them too", 30s);
+}
+
+TEST(Log, WithoutAMajorityItSaysWhyAndThenRecovers) {
+  LogCluster log(1, 3);
+  log.write("a");
+  log.node(1).kill();
+  log.node(2).kill();
+  EXPECT_EQ(failure_of([&] { log.write("doubtful", 3s); }).code(), ErrorCode::kOutcomeUnknown);
+  const Error refusal = failure_of([&] { log.write("refused", 3s); });
+  EXPECT_EQ(refusal.code(), ErrorCode::kUnavailable);
+  EXPECT_THAT(refusal.what(), HasSubstr("n1 does not answer; n2 does not answer"));
+  log.node(1).start();
+  log.write("b");
+  EXPECT_FALSE(log.contents().contains("refused"));
+}
+
+TEST(Log, ALeaderThatWasCutOffServesNoRead) {
+  LogCluster log(1, 3);
+  LogClient& local = log.node(0).program<LogNode>().client;
+  log.simulator.run_on(log.node(0), local.read_index(log.after(1s)));
+  log.node(0).pause();
+  log.simulator.partition({"n0"});
+  log.write("news");
+  log.node(0).resume();
+  ASSERT_TRUE(log.member(0).is_leader());
+  const Error error =
+      failure_of([&] { log.simulator.run_on(log.node(0), local.read_index(log.after(3s))); });
+  EXPECT_EQ(error.code(), ErrorCode::kUnavailable);
+}
+
+TEST(Log, SnapshotsBoundTheFileAndBringALaggardUpToDate) {
+  LogCluster log(1, 3, 0, {.snapshot_epochs = 16, .message_bytes = 64});
+  log.node(2).kill();
+  const Stamp early = log.write("early").stamp;
+  for (int i = 0; i < 2000; ++i) {
+    log.write(std::to_string(i % 100));
+  }
+  EXPECT_LT(log.node(0).copy_disk().at("commit-log").size(), 8000U);
+  log.node(2).start();
+  EXPECT_TRUE(log.simulator.run_until(
+      [&] { return log.member(2).applied() == log.member(0).applied(); }, 5s));
+  EXPECT_FALSE(log.history.forked());
+
+  log.simulator.run(log.client->verify(early, log.after(1s)));
+  const Stamp other{early.epoch, ~early.hash};
+  EXPECT_THAT(
+      failure_of([&] { log.simulator.run(log.client->verify(other, log.after(1s))); }).what(),
+      HasSubstr("has a different one"));
+}
+
+TEST(Log, EveryMemberCanBeReplaced) {
+  LogCluster log(1, 3, 3);
+  log.write("a");
+  log.node(1).kill();
+  log.set_voters({"n3", "n4", "n5"});
+  log.node(0).kill();
+  log.node(2).kill();
+  EXPECT_THAT(log.contents(), ElementsAre("a", "genesis"));
+  EXPECT_THAT(log.client->members(), UnorderedElementsAre("n3", "n4", "n5"));
+}
+
+TEST(Log, AVoterStaysUntilItsReplacementHasCaughtUp) {
+  LogCluster log(1, 3, 1);
+  log.node(3).kill();
+  const Error error = failure_of([&] {
+    log.simulator.run_on(log.node(0), log.member(0).set_voters({"n0", "n1", "n3"}, log.after(5s)));
+  });
+  EXPECT_EQ(error.code(), ErrorCode::kTimeout);
+  EXPECT_THAT(log.member(0).voters(), ElementsAre("n0", "n1", "n2"));
+}
+
+TEST(Log, HandingOverIsQuickerThanAnElection) {
+  LogCluster log(1, 3);
+  log.write("a");
+  const Time began = log.simulator.now();
+  log.simulator.run_on(log.node(0), log.member(0).hand_over());
+  log.write("b");
+  EXPECT_NE(log.wait_for_leader(), 0U);
+  EXPECT_LT(log.simulator.now() - began, 100ms);
+}
+
+TEST(Log, AFullDiskIsReportedAndOutlived) {
+  LogCluster log(1, 3);
+  log.node(0).disk_faults().capacity_bytes = 0;
+  log.write("the other two suffice");
+  log.node(1).disk_faults().capacity_bytes = 0;
+  EXPECT_THAT(failure_of([&] { log.write("b", 5s); }).what(),
+              HasSubstr("cannot write its commit log"));
+  log.node(1).disk_faults() = {};
+  log.write("c");
+}
+
+}  // namespace
+}  // namespace chunkwise
