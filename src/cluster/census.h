@@ -22,7 +22,8 @@ struct NodeReport {
   NodeId node;
   Incarnation incarnation;
   Epoch epoch;   // Of the node's view.
-  Epoch synced;  // All that the view gives it, and all that it is copying, is durable this far.
+  // All that the view gives it, and all that it is copying, is durable this far.
+  Epoch synced;
   bool disk_failing = false;            // Its disk is full or failing: give it nothing new.
   std::vector<ReplicaReport> replicas;  // By rising range.
 

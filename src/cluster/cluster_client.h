@@ -27,8 +27,10 @@ class ClusterClient {
   Task<> presplit(TableId table, std::vector<Key> cuts, Time deadline);
   // From the view if it is there, otherwise after a refresh. Throws kInvalidInput if there is none.
   Task<TableInfo> find_table(std::string name, Time deadline);
+  Task<TableInfo> find_table(TableId id, Time deadline);
 
  private:
+  Task<> change(Command command, Time deadline);
   Task<> reach(Epoch epoch, Time deadline);
   std::vector<NodeId> suspects() const;
 

@@ -17,7 +17,7 @@ class ClusterView {
 
   explicit ClusterView(Env& env) : env_(env), incarnation_{env.random().nonzero()} {}
 
-  // None until the node has joined.
+  // None until the node has joined, and once it has been removed.
   NodeId self() const { return self_; }
   Incarnation incarnation() const { return incarnation_; }
   CellId cell() const { return cell_; }
@@ -28,27 +28,31 @@ class ClusterView {
   Epoch trim() const { return trim_; }
   Epoch retention() const { return retention_; }
   uint64_t untrimmed_bytes() const { return untrimmed_bytes_; }
-  Task<> reach(Epoch epoch) { return epoch_.reach(epoch); }
+  Task<> reach(Epoch epoch);
+  // The newest epoch that anybody has waited for, and a wait for that to be one not yet reached.
+  Epoch wanted() const { return wanted_.get(); }
+  void want(Epoch epoch) { wanted_.advance(epoch); }
+  Task<> until_wanting() { return wanted_.reach(epoch().next()); }
   // The listener is called for as long as the result is kept.
   [[nodiscard]] std::shared_ptr<void> listen(Listener listener);
 
   // Throws kUnreachable if the layout has no such node.
   const Address& address_of(NodeId node) const;
-  // Nodes that have missed their heartbeats for about two seconds, in any cell.
+  // Nodes that have missed their heartbeats for a few seconds, in any cell.
   const std::set<NodeId>& suspects() const { return suspects_; }
   bool is_suspect(NodeId node) const { return suspects_.contains(node); }
 
-  // Returns once every range of `keys` has a majority of holders that seem to be up, which is at
-  // once if no node is suspect. At `deadline` it throws kUnavailable, naming the range.
+  // Returns once every range of `keys` has a majority of holders that seem to be up. The cost
+  // follows the number of suspects. At `deadline` it throws kUnavailable, naming the range.
   Task<> require_majority(TableId table, KeySet keys, Time deadline);
-  // The first range of `keys` that lacks one now.
-  const Range* range_without_majority(TableId table, const KeySet& keys) const;
+  // The ranges that lack one now; nearly always none.
+  const std::vector<const Range*>& ranges_without_majority() const;
   Error no_majority_error(const Range& range) const;
 
   // For those who feed the view. Anything older than what it has is ignored.
   void reset(const LayoutChange& whole, const Horizon& horizon);
   void advance(const std::vector<LayoutChange>& changes, const Horizon& horizon);
-  void set_suspects(std::set<NodeId> suspects) { suspects_ = std::move(suspects); }
+  void set_suspects(std::set<NodeId> suspects);
 
  private:
   void finish(const Horizon& horizon);
@@ -60,10 +64,12 @@ class ClusterView {
   CellId cell_;
   Layout layout_;
   Watch<Epoch> epoch_;
+  Watch<Epoch> wanted_;
   Epoch trim_;
   Epoch retention_;
   uint64_t untrimmed_bytes_ = 0;
   std::set<NodeId> suspects_;
+  mutable std::optional<std::vector<const Range*>> without_majority_;
   std::vector<std::weak_ptr<Listener>> listeners_;
 };
 

@@ -183,6 +183,10 @@ using Command = std::variant<JoinNode, DrainNode, RemoveNode, CreateTable, Presp
                              SplitRange, MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad, RehomeChunks, Trim,
                              RenewLease, AdvanceRetention>;
 
+inline Error table_dropped_error() {
+  return {ErrorCode::kInvalidInput, "the table has been dropped"};
+}
+
 enum class BatchFate : uint8_t {
   kCommitted,  // Now or earlier.
   kExpired,    // Its chunk will never commit.

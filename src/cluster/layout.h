@@ -78,9 +78,6 @@ struct LayoutChange {
   CW_FIELDS(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes)
 };
 
-// Keys of several tables.
-using TableKeys = std::map<TableId, KeySet>;
-
 class Layout {
  public:
   // The epoch of the last change.

@@ -120,7 +120,7 @@ LayoutChange LayoutRules::operator()(const CreateTable& create) const {
 
 LayoutChange LayoutRules::operator()(const PresplitTable& presplit) const {
   const TableInfo* table = layout.table(presplit.table);
-  if (table == nullptr) throw Error(ErrorCode::kInvalidInput, "the table has been dropped");
+  if (table == nullptr) throw table_dropped_error();
   if (table->first_write) return {};
   return {.removed_ranges = range_ids(layout, table->id),
           .ranges = empty_ranges(*this, table->id, presplit.cuts, presplit.avoid)};

@@ -17,7 +17,7 @@ struct Snapshot {
 
 class Snapshots {
  public:
-  Snapshots(Env& env, LogClient& log, ClusterClient& client, ClusterView& view,
+  Snapshots(Env& env, LogClient& log, ClusterClient& client, const ClusterView& view,
             const ClusterSettings& settings);
 
   // Holds every write acknowledged before the call. The view may not have reached it yet. Throws
@@ -28,19 +28,22 @@ class Snapshots {
 
  private:
   struct Pin {
-    Epoch epoch;
+    Time since;
   };
 
   Snapshot pin(Stamp stamp, Epoch epoch);
   Task<> renew_forever();
-  Task<CommandResult> renew(Time deadline);
+  Task<> renew(Time deadline);
+  void forget_unused();
 
   Env& env_;
   LogClient& log_;
   ClusterClient& client_;
-  ClusterView& view_;
+  const ClusterView& view_;
   const ClusterSettings& settings_;
   std::map<Epoch, std::weak_ptr<Pin>> pins_;
+  Epoch expired_below_;
+  Signal pinned_;
   TaskGroup tasks_;
 };
 

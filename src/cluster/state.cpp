@@ -154,7 +154,7 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
 
 void ClusterState::run(const StagePage& stage, CommandResult& /*result*/) {
   if (layout_.table(stage.table) == nullptr) {
-    throw Error(ErrorCode::kInvalidInput, "the table has been dropped");
+    throw table_dropped_error();
   }
   writes_.loads.stage(stage, epoch());
 }

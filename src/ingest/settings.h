@@ -9,8 +9,6 @@ namespace chunkwise {
 
 class Settings;
 
-inline constexpr uint64_t kMaxBatchBytes = uint64_t{64} << 20;
-
 struct IngestSettings {
   Duration seal_interval = 10ms;
   uint64_t chunk_bytes = uint64_t{8} << 20;
@@ -19,7 +17,6 @@ struct IngestSettings {
   uint64_t chunk_cache_bytes = uint64_t{64} << 20;
   uint64_t delivery_bytes = uint64_t{32} << 20;
   uint64_t relay_cache_bytes = uint64_t{64} << 20;
-  uint64_t max_untrimmed_bytes = uint64_t{8} << 30;
   uint64_t chunk_expiry_epochs = 10'000;
   uint32_t max_writers = 20'000;
 

@@ -1,0 +1,40 @@
+// Calls to the log's members that bypass the log: the feed, the layout and cell reports. They go to
+// the leader, or to another member while the leader is not known. For the node's thread only.
+#pragma once
+
+#include "log/client.h"
+
+namespace chunkwise {
+
+inline bool is_silence(const Error& error) {
+  return error.code() == ErrorCode::kTimeout || error.code() == ErrorCode::kUnreachable;
+}
+
+class MemberLink {
+ public:
+  MemberLink(Env& env, LogClient& log) : env_(env), log_(log) { tasks_.spawn(find_leader()); }
+
+  // One attempt.
+  template <class Request>
+  Task<typename Request::Reply> call(Request request, Duration timeout) {
+    const Address to = target();
+    auto reply = co_await attempt(env_.rpc().call(to, request, timeout));
+    if (!reply && is_silence(reply.error())) {
+      failed_.insert(to);
+      lost_.notify();
+    }
+    co_return reply.take();
+  }
+
+ private:
+  Address target();
+  Task<> find_leader();
+
+  Env& env_;
+  LogClient& log_;
+  std::set<Address> failed_;  // Since a leader was last found.
+  Signal lost_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,156 @@
+#include "cluster/overseer.h"
+
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+// A trim is itself an epoch, so an idle cluster trims only when there is something to gain.
+constexpr size_t kChangesWorthTrimming = 64;
+constexpr int kSamplesEachRetention = 8;
+
+}  // namespace
+
+Epoch synced_everywhere(const Layout& layout, const Census& census,
+                        const std::set<NodeId>& suspects) {
+  Epoch synced = kLastEpoch;
+  for (const auto& [id, node] : layout.nodes()) {
+    const NodeReport* report = census.report(node);
+    const std::vector<const Range*> held = layout.ranges_on(id);
+    if (held.empty() && (report == nullptr || suspects.contains(id))) continue;
+    if (report == nullptr) return {};
+    synced = std::min(synced, report->synced);
+    for (const Range* range : held) {
+      const Holder& holder = *range->holder(id);
+      if (holder.joined > report->epoch) synced = std::min(synced, holder.synced);
+    }
+  }
+  return synced;
+}
+
+Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client,
+                   const ClusterSettings& settings)
+    : env_(env),
+      member_(member),
+      state_(state),
+      client_(client),
+      settings_(settings),
+      service_(env.rpc()) {
+  service_.serve<ReadFeed>([this](ReadFeed request) { return on_read_feed(request); });
+  service_.serve<ReadLayout>([this](ReadLayout request) { return on_read_layout(request); });
+  service_.serve<ReportCell>([this](ReportCell request) { return on_report(std::move(request)); });
+  tasks_.spawn(watch_forever());
+  tasks_.spawn(clean_up_forever());
+}
+
+Task<Feed> Overseer::on_read_feed(ReadFeed request) {
+  if (state_.horizon().epoch <= request.after) {
+    co_await within(request.wait_ms * 1ms, member_.reach(request.after.next()));
+  }
+  // Only the leader's silence means that nothing has happened.
+  if (state_.horizon().epoch <= request.after &&
+      (!member_.is_leader() || state_.horizon().epoch < request.after)) {
+    throw Error(ErrorCode::kUnreachable, "{} knows of no epoch after {}", env_.address(),
+                request.after);
+  }
+  co_return state_.read_feed(request);
+}
+
+Task<WholeLayout> Overseer::on_read_layout(ReadLayout request) {
+  if (!co_await within(settings_.heartbeat_interval, member_.reach(request.at_least))) {
+    throw Error(ErrorCode::kUnreachable, "{} has not reached epoch {}", env_.address(),
+                request.at_least);
+  }
+  co_return WholeLayout{state_.horizon(), state_.layout().as_change()};
+}
+
+std::set<NodeId> Overseer::on_report(ReportCell request) {
+  if (!follow_leadership()) {
+    throw Error(ErrorCode::kUnreachable, "{} does not lead the log", env_.address());
+  }
+  for (AgedReport& aged : request.reports) {
+    suspects_.erase(aged.report.node);
+    census_.record(std::move(aged.report), env_.now() - aged.age_ms * 1ms);
+  }
+  return suspects_;
+}
+
+Task<> Overseer::watch_forever() {
+  while (true) {
+    co_await env_.sleep(settings_.heartbeat_interval / 2);
+    sample_epoch();
+    if (!follow_leadership()) continue;
+    census_.follow(state_.layout(), env_.now());
+    suspects_.clear();
+    for (const auto& [id, node] : state_.layout().nodes()) {
+      if (census_.silence(id, env_.now()) > settings_.suspect_after()) suspects_.insert(id);
+    }
+  }
+}
+
+// Silence says nothing about a node while this one was not leading, or not running.
+bool Overseer::follow_leadership() {
+  if (!member_.is_leader()) {
+    last_led_.reset();
+    return false;
+  }
+  if (!last_led_ || env_.now() - *last_led_ > 2 * settings_.heartbeat_interval) {
+    census_.restart(env_.now());
+    suspects_.clear();
+  }
+  last_led_ = env_.now();
+  return true;
+}
+
+Task<> Overseer::clean_up_forever() {
+  while (true) {
+    co_await env_.sleep(settings_.heartbeat_interval);
+    if (!follow_leadership()) continue;
+    for (Command& command : clean_up_commands()) {
+      co_await attempt(client_.submit(std::move(command), env_.now() + 2s));
+    }
+  }
+}
+
+std::vector<Command> Overseer::clean_up_commands() const {
+  std::vector<Command> commands;
+  const Epoch synced =
+      std::min(state_.horizon().epoch, synced_everywhere(state_.layout(), census_, suspects_));
+  const auto& changes = state_.changes();
+  if ((!state_.chunks().empty() && state_.chunks().front().epoch <= synced) ||
+      (changes.size() > kChangesWorthTrimming && changes[kChangesWorthTrimming].epoch <= synced)) {
+    commands.emplace_back(Trim{synced, state_.layout().version()});
+  }
+  if (const Epoch floor = epoch_as_of(settings_.snapshot_retention); state_.could_expire(floor)) {
+    commands.emplace_back(AdvanceRetention{floor});
+  }
+  for (const auto& [id, load] : state_.loads().all()) {
+    if (load.closed || load.touched > epoch_as_of(settings_.load_timeout)) continue;
+    CW_PROBE("cluster.load_timed_out");
+    commands.emplace_back(AbandonLoad{id});
+  }
+  return commands;
+}
+
+void Overseer::sample_epoch() {
+  const Time now = env_.now();
+  const Epoch epoch = state_.horizon().epoch;
+  if (!samples_.empty() &&
+      (samples_.back().epoch == epoch ||
+       now - samples_.back().time < settings_.snapshot_retention / kSamplesEachRetention)) {
+    return;
+  }
+  samples_.push_back({now, epoch});
+  const Duration longest = std::max(settings_.snapshot_retention, settings_.load_timeout);
+  while (samples_.size() > 1 && now - samples_[1].time > longest) {
+    samples_.pop_front();
+  }
+}
+
+// An epoch that had been reached that long ago.
+Epoch Overseer::epoch_as_of(Duration ago) const {
+  auto later = std::ranges::upper_bound(samples_, env_.now() - ago, {}, &Sample::time);
+  return later == samples_.begin() ? Epoch{} : std::prev(later)->epoch;
+}
+
+}  // namespace chunkwise

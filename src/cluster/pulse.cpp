@@ -1,0 +1,111 @@
+#include "cluster/pulse.h"
+
+#include <ranges>
+
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kBeatsShunned = 10;
+constexpr int kMonitorsTriedEachBeat = 3;
+constexpr int kFailedReportsTolerated = 6;
+
+}  // namespace
+
+struct Pulse::Heartbeat {
+  static constexpr std::string_view kMethod = "cluster.heartbeat";
+  using Reply = std::optional<std::set<NodeId>>;  // The suspects; none if it has lost the leader.
+
+  NodeReport report;
+
+  CW_FIELDS(report)
+};
+
+Pulse::Pulse(Env& env, ClusterView& view, MemberLink& members, const ClusterSettings& settings,
+             std::function<NodeReport()> make_report)
+    : env_(env),
+      view_(view),
+      members_(members),
+      settings_(settings),
+      make_report_(std::move(make_report)),
+      monitor_(env.address()),
+      service_(env.rpc()) {
+  service_.serve<Heartbeat>([this](Heartbeat beat) { return on_heartbeat(std::move(beat.report)); });
+  tasks_.spawn(beat_forever());
+  tasks_.spawn(report_forever());
+}
+
+Task<> Pulse::beat_forever() {
+  while (true) {
+    const Time next = env_.now() + settings_.heartbeat_interval;
+    for (int tries = 0; tries < kMonitorsTriedEachBeat && view_.self(); ++tries) {
+      if (co_await beat()) break;
+    }
+    co_await env_.sleep_until(next);
+  }
+}
+
+// False if the monitor did not answer.
+Task<bool> Pulse::beat() {
+  const NodeId monitor = choose_monitor();
+  if (monitor_ != view_.address_of(monitor)) {
+    monitor_ = view_.address_of(monitor);
+    monitor_changed_.wake_all();
+  }
+  auto reply = co_await attempt(
+      env_.rpc().call(monitor_, Heartbeat{make_report_()}, settings_.heartbeat_interval));
+  if (reply && *reply) {
+    // A monitor's own list is the newer one.
+    if (monitor != view_.self()) view_.set_suspects(std::move(**reply));
+  } else {
+    CW_PROBE("cluster.monitor_failed_over");
+    shunned_until_[monitor] = env_.now() + kBeatsShunned * settings_.heartbeat_interval;
+  }
+  co_return reply.ok();
+}
+
+NodeId Pulse::choose_monitor() {
+  std::erase_if(shunned_until_, [&](const auto& entry) { return entry.second <= env_.now(); });
+  // From the newest node, because the oldest ones tend to be the log's members.
+  const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
+  auto usable = std::find_if(cell.rbegin(), cell.rend(), [&](NodeId node) {
+    return !shunned_until_.contains(node) && !view_.is_suspect(node);
+  });
+  return usable == cell.rend() ? view_.self() : *usable;
+}
+
+std::optional<std::set<NodeId>> Pulse::on_heartbeat(NodeReport report) {
+  const NodeId node = report.node;
+  if (heard_.insert_or_assign(node, Heard{std::move(report), env_.now()}).second) {
+    newcomer_.notify();
+  }
+  if (failed_reports_ > kFailedReportsTolerated) return std::nullopt;
+  return view_.suspects();
+}
+
+Task<> Pulse::report_forever() {
+  const Duration interval = settings_.heartbeat_interval;
+  while (true) {
+    std::erase_if(heard_, [&](const auto& entry) {
+      return env_.now() - entry.second.time > 2 * interval;
+    });
+    if (heard_.empty()) {
+      failed_reports_ = 0;
+      co_await newcomer_.wait();
+      continue;
+    }
+    ReportCell request;
+    for (const auto& [node, heard] : heard_) {
+      request.reports.emplace_back(heard.report, (env_.now() - heard.time) / 1ms);
+    }
+    auto suspects = co_await attempt(members_.call(std::move(request), interval));
+    failed_reports_ = suspects ? 0 : failed_reports_ + 1;
+    if (suspects) view_.set_suspects(suspects.take());
+    // Nodes that have just failed over are reported early, before they become suspects.
+    co_await env_.sleep(interval / 4);
+    if (suspects) co_await within(interval * 3 / 4, newcomer_.wait());
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,230 @@
+#include "cluster/replica_copier.h"
+
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kConcurrentCopies = 4;
+constexpr size_t kMaxExports = 64;
+constexpr Duration kReadTimeout = 5s;
+constexpr int kBeatsHeldAfterPrepare = 8;
+
+}  // namespace
+
+// Opens the peer's replica that holds the first of `keys`.
+struct ReplicaCopier::OpenCopy {
+  static constexpr std::string_view kMethod = "cluster.open_copy";
+  using Reply = std::pair<uint64_t, ReplicaState>;
+
+  TableId table;
+  KeyInterval keys;
+  Epoch at_least;
+
+  CW_FIELDS(table, keys, at_least)
+};
+
+struct ReplicaCopier::ReadCopy {
+  static constexpr std::string_view kMethod = "cluster.read_copy";
+  using Reply = Bytes;
+
+  uint64_t id = 0;
+  uint64_t layer = 0;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+
+  CW_FIELDS(id, layer, offset, size)
+};
+
+struct ReplicaCopier::CloseCopy {
+  static constexpr std::string_view kMethod = "cluster.close_copy";
+  using Reply = Empty;
+
+  uint64_t id = 0;
+  bool corrupt = false;
+
+  CW_FIELDS(id, corrupt)
+};
+
+ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, ReplicaStore& store, ReplicaHost& host,
+                             const ClusterSettings& settings)
+    : env_(env),
+      view_(view),
+      store_(store),
+      host_(host),
+      settings_(settings),
+      copy_slots_(kConcurrentCopies),
+      service_(env.rpc()) {
+  service_.serve<PrepareReplica>([this](PrepareReplica request) { return prepare(request); });
+  service_.serve<SuggestCuts>([this](SuggestCuts request) { return suggest_cuts(request); });
+  service_.serve<OpenCopy>([this](const OpenCopy& request) { return on_open(request); });
+  service_.serve<ReadCopy>([this](ReadCopy request) { return on_read(request); });
+  service_.serve<CloseCopy>([this](CloseCopy request) {
+    on_close(request);
+    return Empty{};
+  });
+  tasks_.spawn(repair_forever());
+}
+
+Task<ReplicaTicket> ReplicaCopier::prepare(PrepareReplica request) {
+  co_await with_timeout(kReadTimeout, view_.reach(request.version));
+  const Range range = require_range(request.range, request.version);
+  if (!view_.self() || range.holder(view_.self()) != nullptr) {
+    throw Error(ErrorCode::kStale, "{} cannot take range {}", env_.address(), range.id);
+  }
+  const NodeId self = view_.self();
+  host_.reserve(range, Time::max(), {});
+  const Result<> filled = co_await attempt([&]() -> Task<> {
+    co_await fill(range);
+    co_await store_.save();
+  });
+
+  require_range(request.range, request.version);
+  Epoch synced = kLastEpoch;
+  for (const ReplicaPtr& replica : host_.replicas_in(range.table, range.keys)) {
+    synced = std::min(synced, replica->synced());
+  }
+  if (!filled || !host_.missing(range.table, range.keys).empty()) {
+    host_.reserve(range, env_.now(), {});
+    throw Error(ErrorCode::kUnavailable, "{} could not copy range {}: {}", env_.address(), range.id,
+                filled ? "the copy fell behind" : filled.error().what());
+  }
+  host_.reserve(range, env_.now() + kBeatsHeldAfterPrepare * settings_.heartbeat_interval, synced);
+  co_return ReplicaTicket{self, view_.incarnation(), synced};
+}
+
+const Range& ReplicaCopier::require_range(RangeId id, Epoch version) const {
+  const Range* range = view_.layout().range(id);
+  if (range == nullptr || range->version != version) {
+    throw Error(ErrorCode::kStale, "range {} has changed since epoch {}", id, version);
+  }
+  return *range;
+}
+
+std::vector<Key> ReplicaCopier::suggest_cuts(const SuggestCuts& request) const {
+  const Range* range = view_.layout().range(request.range);
+  std::vector<ReplicaPtr> replicas;
+  if (range != nullptr) replicas = host_.replicas_in(range->table, range->keys);
+  if (replicas.size() != 1 || replicas[0]->keys() != range->keys) {
+    throw Error(ErrorCode::kStale, "{} has no whole replica of range {}", env_.address(),
+                request.range);
+  }
+  Replica& replica = *replicas[0];
+  std::vector<Key> cuts;
+  if (request.parts > 2) {
+    const std::vector<BlockSummary> blocks =
+        replica.view(range->keys, replica.complete()).summarize({});
+    uint64_t total = 0;
+    for (const BlockSummary& block : blocks) {
+      total += block.records;
+    }
+    uint64_t before = 0;
+    for (const BlockSummary& block : blocks) {
+      if (before * request.parts >= total * (cuts.size() + 1) && cuts.size() + 1 < request.parts &&
+          block.begin > (cuts.empty() ? range->keys.begin : cuts.back()) &&
+          range->keys.contains(block.begin)) {
+        cuts.push_back(block.begin);
+      }
+      before += block.records;
+    }
+  }
+  if (!cuts.empty()) return cuts;
+  if (std::optional<Key> middle = replica.choose_cut()) cuts.push_back(std::move(*middle));
+  return cuts;
+}
+
+Task<> ReplicaCopier::repair_forever() {
+  while (true) {
+    while (host_.incomplete().empty()) {
+      co_await host_.changed().wait();
+    }
+    for (RangeId id : host_.incomplete()) {
+      if (const Range* range = view_.layout().range(id)) std::ignore = fill(*range);
+    }
+    co_await env_.sleep(settings_.heartbeat_interval);
+  }
+}
+
+Future<> ReplicaCopier::fill(const Range& range) {
+  if (auto found = filling_.find(range.id); found != filling_.end()) return found->second;
+  Promise<> done;
+  Future<> future = done.future();
+  filling_.emplace(range.id, future);
+  tasks_.spawn([this, range, done = std::move(done)]() mutable -> Task<> {
+    done.resolve(co_await attempt(fill_gaps(range)));
+    filling_.erase(range.id);
+  });
+  return future;
+}
+
+Task<> ReplicaCopier::fill_gaps(Range range) {
+  const Semaphore::Permit slot = co_await copy_slots_.acquire();
+  std::vector<NodeId> peers = range.nodes();
+  std::erase(peers, view_.self());
+  env_.random().shuffle(peers);
+  std::ranges::partition(peers, [&](NodeId peer) { return view_.is_suspect(peer); });
+  std::string failure = "it has no other holder";
+  for (KeySet gaps; !(gaps = host_.missing(range.table, range.keys)).empty();) {
+    require_range(range.id, range.version);
+    if (peers.empty()) throw Error(ErrorCode::kUnavailable, "{}", failure);
+    auto copied = co_await attempt(
+        copy_from(view_.address_of(peers.back()), range.table, gaps.intervals().front()));
+    host_.reconcile();
+    if (!copied) failure = copied.error().what();
+    if (!copied || host_.missing(range.table, range.keys) == gaps) peers.pop_back();
+  }
+}
+
+Task<> ReplicaCopier::copy_from(Address peer, TableId table, KeyInterval keys) {
+  auto [id, state] = co_await env_.rpc().call(peer, OpenCopy{table, keys, view_.trim()}, 2s);
+  state.label.keys = state.label.keys.intersect(keys);
+  auto fetch = [this, peer, id](size_t layer, uint64_t offset, uint64_t size) {
+    return env_.rpc().call(peer, ReadCopy{id, layer, offset, size}, kReadTimeout);
+  };
+  auto installed = co_await attempt(store_.install(std::move(state), fetch));
+  const bool corrupt = !installed && installed.error().code() == ErrorCode::kCorrupt;
+  env_.rpc().notify(peer, CloseCopy{id, corrupt});
+  installed.take();
+  CW_PROBE("cluster.replica_copied");
+}
+
+std::pair<uint64_t, ReplicaState> ReplicaCopier::on_open(const OpenCopy& request) {
+  const std::vector<ReplicaPtr> replicas = host_.replicas_in(request.table, request.keys);
+  if (replicas.empty() || !replicas[0]->keys().contains(request.keys.begin) ||
+      replicas[0]->complete() < request.at_least) {
+    throw Error(ErrorCode::kStale, "{} has no current copy either", env_.address());
+  }
+  if (exports_.size() >= kMaxExports) {
+    throw Error(ErrorCode::kOverloaded, "{} is serving too many copies", env_.address());
+  }
+  const uint64_t id = env_.random().nonzero();
+  const Export& opened = exports_[id] = {replicas[0]->export_state(), env_.now()};
+  tasks_.spawn(expire_export(id));
+  return {id, opened.state};
+}
+
+Bytes ReplicaCopier::on_read(const ReadCopy& request) {
+  auto found = exports_.find(request.id);
+  if (found == exports_.end() || request.layer >= found->second.state.layers.size()) {
+    throw Error(ErrorCode::kStale, "{} has ended the copy", env_.address());
+  }
+  found->second.last_read = env_.now();
+  const std::string_view image = found->second.state.layers[request.layer].segment->image()->bytes();
+  return Bytes(image.substr(std::min<uint64_t>(request.offset, image.size()), request.size));
+}
+
+void ReplicaCopier::on_close(const CloseCopy& request) {
+  auto closed = exports_.extract(request.id);
+  if (!closed || !request.corrupt) return;
+  const ReplicaLabel& label = closed.mapped().state.label;
+  host_.suspect_damage(label.table, label.keys);
+}
+
+Task<> ReplicaCopier::expire_export(uint64_t id) {
+  while (exports_.contains(id) && env_.now() - exports_.at(id).last_read < 2 * kReadTimeout) {
+    co_await env_.sleep(kReadTimeout);
+  }
+  exports_.erase(id);
+}
+
+}  // namespace chunkwise

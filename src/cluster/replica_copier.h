@@ -1,0 +1,55 @@
+// Copies replicas between nodes. It fetches those of this node's ranges that are missing, damaged
+// or behind the trim epoch, prepares copies for the balancer, and serves this node's replicas to
+// peers. For the node's thread only.
+#pragma once
+
+#include "cluster/replica_calls.h"
+#include "cluster/replica_host.h"
+
+namespace chunkwise {
+
+class ReplicaCopier {
+ public:
+  // The host must have started.
+  ReplicaCopier(Env& env, ClusterView& view, ReplicaStore& store, ReplicaHost& host,
+                const ClusterSettings& settings);
+
+ private:
+  struct OpenCopy;
+  struct ReadCopy;
+  struct CloseCopy;
+  // A replica as it was when a peer began to copy it.
+  struct Export {
+    ReplicaState state;
+    Time last_read;
+  };
+
+  Task<ReplicaTicket> prepare(PrepareReplica request);
+  std::vector<Key> suggest_cuts(const SuggestCuts& request) const;
+  const Range& require_range(RangeId id, Epoch version) const;
+
+  Task<> repair_forever();
+  Future<> fill(const Range& range);
+  Task<> fill_gaps(Range range);
+  Task<> copy_from(Address peer, TableId table, KeyInterval keys);
+
+  std::pair<uint64_t, ReplicaState> on_open(const OpenCopy& request);
+  Bytes on_read(const ReadCopy& request);
+  void on_close(const CloseCopy& request);
+  Task<> expire_export(uint64_t id);
+
+  Env& env_;
+  ClusterView& view_;
+  ReplicaStore& store_;
+  ReplicaHost& host_;
+  const ClusterSettings& settings_;
+
+  Semaphore copy_slots_;
+  std::map<RangeId, Future<>> filling_;
+  std::map<uint64_t, Export> exports_;
+
+  Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

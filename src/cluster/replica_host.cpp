@@ -1,0 +1,296 @@
+#include "cluster/replica_host.h"
+
+#include "base/probe.h"
+
+namespace chunkwise {
+
+ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
+                         const ClusterSettings& settings)
+    : env_(env),
+      view_(view),
+      store_(store),
+      settings_(settings),
+      listening_(view.listen([this](const LayoutChange*) { unsettled_ = true; })) {}
+
+void ReplicaHost::start() {
+  for (const ReplicaPtr& replica : store_.replicas()) {
+    if (replica->complete() <= view_.epoch()) continue;
+    env_.halt(fmt::format(
+        "this node has data through epoch {}, but the commit log ends at {}: the log has lost "
+        "history. Restore the folders of its members, or empty this node's to accept the loss",
+        replica->complete(), view_.epoch()));
+  }
+  started_ = true;
+  reconcile();
+  tasks_.spawn(sync_forever());
+  tasks_.spawn(scrub_forever());
+}
+
+void ReplicaHost::follow_view() {
+  store_.set_retention(view_.retention());
+  if (expire_reservations() || unsettled_ || reconciled_trim_ != view_.trim()) reconcile();
+  changed_.wake_all();
+}
+
+void ReplicaHost::reconcile() {
+  const Layout& layout = view_.layout();
+  unsettled_ = false;
+  reconciled_trim_ = view_.trim();
+  expire_reservations();
+  split_at_ranges();
+
+  std::map<RangeId, std::vector<ReplicaPtr>> by_range;
+  for (const Range* range : layout.ranges_on(view_.self())) {
+    by_range[range->id];
+  }
+  for (const auto& [range, reservation] : reservations_) {
+    by_range[range];
+  }
+  for (const ReplicaPtr& replica : std::vector(store_.replicas())) {
+    // Only a damaged replica can still reach into several ranges.
+    auto ranges = layout.ranges_in(replica->label().table, replica->keys());
+    auto home = std::ranges::find_if(ranges, [&](const Range* range) { return wants(*range); });
+    if (home == ranges.end()) {
+      drop(replica);
+    } else {
+      by_range[(*home)->id].push_back(replica);
+    }
+  }
+
+  in_use_.clear();
+  incomplete_.clear();
+  for (auto& [range, candidates] : by_range) {
+    settle(*layout.range(range), std::move(candidates));
+  }
+  changed_.wake_all();
+}
+
+bool ReplicaHost::expire_reservations() {
+  return std::erase_if(reservations_, [&](const auto& entry) {
+           const auto& [id, reservation] = entry;
+           const Range* range = view_.layout().range(id);
+           if (range == nullptr || range->version != reservation.version) return true;
+           // Past this, the log would refuse a move that named the copy.
+           return env_.now() > reservation.holds_until && view_.trim() > reservation.promised;
+         }) > 0;
+}
+
+bool ReplicaHost::wants(const Range& range) const {
+  return range.holder(view_.self()) != nullptr || reservations_.contains(range.id);
+}
+
+void ReplicaHost::split_at_ranges() {
+  for (ReplicaPtr replica : std::vector(store_.replicas())) {
+    if (replica->damaged()) continue;
+    auto ranges = view_.layout().ranges_in(replica->label().table, replica->keys());
+    if (std::ranges::none_of(ranges, [&](const Range* range) { return wants(*range); })) continue;
+    for (size_t next = 1; next < ranges.size(); ++next) {
+      CW_PROBE("cluster.replica_split");
+      replica = store_.split(replica, ranges[next]->keys.begin, ranges[next - 1]->id, ranges[next]->id)
+                    .second;
+    }
+  }
+}
+
+// Picks the replicas that will serve the range.
+void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates) {
+  std::ranges::sort(candidates, std::greater(), &Replica::complete);
+  std::vector<ReplicaPtr> spare;
+  for (ReplicaPtr& replica : candidates) {
+    if (usable(*replica) && replicas_in(range.table, replica->keys()).empty()) {
+      use(std::move(replica), range);
+    } else {
+      spare.push_back(std::move(replica));
+    }
+  }
+
+  const KeySet gaps = missing(range.table, range.keys);
+  const TableInfo& table = *view_.layout().table(range.table);
+  if (!gaps.empty() && table.first_write && table.first_write <= view_.trim()) {
+    if (range.holder(view_.self()) != nullptr) incomplete_.push_back(range.id);
+    return;
+  }
+  // Every write to the table is still in the intake chunks, so no peer is needed.
+  const Epoch empty_through = table.first_write ? Epoch{table.first_write.value - 1} : view_.epoch();
+  for (const KeyInterval& gap : gaps.intervals()) {
+    use(store_.create({table.id, range.id, table.schema, gap}, empty_through), range);
+  }
+  for (const ReplicaPtr& replica : spare) {
+    CW_PROBE("cluster.replica_replaced");
+    drop(replica);
+  }
+  merge_neighbours(range);
+}
+
+void ReplicaHost::merge_neighbours(const Range& range) {
+  std::vector<ReplicaPtr> parts = replicas_in(range.table, range.keys);
+  ReplicaPtr left = parts.front();
+  for (const ReplicaPtr& right : std::span(parts).subspan(1)) {
+    if (left->complete() != right->complete()) {
+      unsettled_ = true;
+      left = right;
+      continue;
+    }
+    CW_PROBE("cluster.replica_merged");
+    in_use_.erase({range.table, right->keys().begin});
+    left = store_.merge(left, right, range.id);
+    use(left, range);
+  }
+}
+
+void ReplicaHost::use(ReplicaPtr replica, const Range& range) {
+  Held& held = in_use_[{range.table, replica->keys().begin}];
+  held = {std::move(replica), range.holder(view_.self()) == nullptr};
+}
+
+void ReplicaHost::drop(const ReplicaPtr& replica) {
+  store_.drop(replica);
+  unsaved_ = true;
+}
+
+std::vector<ReplicaPtr> ReplicaHost::replicas_in(TableId table, const KeyInterval& keys) const {
+  std::vector<ReplicaPtr> found;
+  auto at = in_use_.upper_bound({table, keys.begin});
+  if (at != in_use_.begin() && std::prev(at)->first.first == table) --at;
+  for (; at != in_use_.end() && at->first.first == table; ++at) {
+    const ReplicaPtr& replica = at->second.replica;
+    if (keys.end && *keys.end <= replica->keys().begin) break;
+    if (replica->keys().overlaps(keys) && !replica->damaged()) found.push_back(replica);
+  }
+  return found;
+}
+
+KeySet ReplicaHost::missing(TableId table, const KeyInterval& keys) const {
+  KeySet gaps(keys);
+  for (const ReplicaPtr& replica : replicas_in(table, keys)) {
+    gaps = gaps.subtract(replica->keys());
+  }
+  return gaps;
+}
+
+ReplicaHost::Position ReplicaHost::current() const {
+  TableKeys::Intervals keys;
+  for (const auto& [start, held] : in_use_) {
+    if (held.reserved || held.replica->complete() < view_.epoch()) continue;
+    keys[start.first].push_back(held.replica->keys());
+  }
+  return {TableKeys(std::move(keys)), view_.epoch()};
+}
+
+ReplicaHost::Position ReplicaHost::lagging(const TableKeys* within) const {
+  TableKeys::Intervals keys;
+  Epoch complete = view_.epoch();
+  for (const auto& [start, held] : in_use_) {
+    const Replica& replica = *held.replica;
+    if (held.reserved || replica.complete() >= view_.epoch() || !usable(replica)) continue;
+    if (within != nullptr && !within->contains(start.first, replica.keys())) continue;
+    keys[start.first].push_back(replica.keys());
+    complete = std::min(complete, replica.complete());
+  }
+  return {TableKeys(std::move(keys)), complete};
+}
+
+void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
+                        const std::map<TableId, std::vector<Change>>& changes,
+                        const TableKeys& except) {
+  for (const auto& [start, held] : in_use_) {
+    const TableId table = start.first;
+    Replica& replica = *held.replica;
+    if (replica.complete() < after || replica.complete() >= through || replica.damaged() ||
+        !keys.contains(table, replica.keys()) || except.of(table).overlaps(replica.keys())) {
+      continue;
+    }
+    auto found = changes.find(table);
+    replica.apply(after, through,
+                  found == changes.end() ? std::span<const Change>() : found->second);
+  }
+  changed_.wake_all();
+}
+
+void ReplicaHost::reserve(const Range& range, Time holds_until, Epoch promised) {
+  Reservation& reservation = reservations_[range.id];
+  reservation = {range.version, holds_until, std::max(promised, reservation.promised)};
+  reconcile();
+}
+
+Epoch ReplicaHost::synced(const Range& range) const {
+  if (!missing(range.table, range.keys).empty()) return view_.trim();
+  Epoch synced = kLastEpoch;
+  for (const ReplicaPtr& replica : replicas_in(range.table, range.keys)) {
+    synced = std::min(synced, replica->synced());
+  }
+  return synced;
+}
+
+NodeReport ReplicaHost::report() const {
+  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), started_ ? kLastEpoch : Epoch{},
+                    disk_failing_};
+  for (const Range* range : view_.layout().ranges_on(view_.self())) {
+    report.synced = std::min(report.synced, synced(*range));
+    if (!missing(range->table, range->keys).empty()) continue;
+    uint64_t bytes = 0;
+    bool following = true;
+    for (const ReplicaPtr& replica : replicas_in(range->table, range->keys)) {
+      bytes += replica->bytes();
+      following = following && replica->complete() >= view_.epoch();
+    }
+    if (following) report.replicas.push_back({range->id, bytes});
+  }
+  for (const auto& [id, reservation] : reservations_) {
+    const Range* range = view_.layout().range(id);
+    if (range == nullptr || env_.now() > reservation.holds_until) continue;
+    report.synced = std::min(report.synced, synced(*range));
+  }
+  return report;
+}
+
+Task<> ReplicaHost::sync_forever() {
+  Time last_sync = env_.now();
+  while (true) {
+    co_await env_.sleep(std::min(settings_.flush_interval, 2 * settings_.heartbeat_interval));
+    // Compaction and scans find damage too.
+    if (std::ranges::any_of(in_use_, [](const auto& entry) { return entry.second.replica->damaged(); })) {
+      unsettled_ = true;
+    }
+    follow_view();
+    const bool pressed = view_.untrimmed_bytes() > settings_.max_untrimmed_bytes / 4;
+    if (!pressed && !disk_failing_ && env_.now() - last_sync < settings_.flush_interval) continue;
+    const bool unsynced = std::ranges::any_of(in_use_, [](const auto& entry) {
+      return entry.second.replica->synced() < entry.second.replica->complete();
+    });
+    if (!std::exchange(unsaved_, false) && !unsynced && !disk_failing_) continue;
+    last_sync = env_.now();
+    disk_failing_ = !co_await attempt(store_.sync());
+  }
+}
+
+void ReplicaHost::suspect_damage(TableId table, const KeyInterval& keys) {
+  for (const ReplicaPtr& replica : replicas_in(table, keys)) {
+    if (std::ranges::count(to_scrub_, replica) == 0) to_scrub_.push_back(replica);
+  }
+  scrub_wanted_.notify();
+}
+
+Task<> ReplicaHost::scrub_forever() {
+  std::pair<TableId, Key> last;
+  while (true) {
+    if (to_scrub_.empty()) {
+      const Duration gap = settings_.scrub_interval / std::max<size_t>(in_use_.size(), 1);
+      if (co_await within(gap, scrub_wanted_.wait()) || in_use_.empty()) continue;
+      auto next = in_use_.upper_bound(last);
+      if (next == in_use_.end()) next = in_use_.begin();
+      last = next->first;
+      to_scrub_.push_back(next->second.replica);
+    }
+    const ReplicaPtr replica = to_scrub_.front();
+    auto sound = co_await attempt(store_.scrub(replica));
+    std::erase(to_scrub_, replica);
+    if (!sound || *sound) continue;
+    CW_PROBE("cluster.damage_found");
+    // Its successors share its files.
+    if (replica->retired()) suspect_damage(replica->label().table, replica->keys());
+    reconcile();
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,108 @@
+// This node's replicas, kept in step with the layout. It never replays changes of the layout: it
+// compares what the disk has with what the layout gives the node, and splits, merges, creates and
+// drops to match. So a fresh, old, empty or damaged disk all take one path.
+//
+// Invariants: the replicas in use are sound, disjoint and not below the trim epoch; a replica of
+// keys that the node should hold is dropped only once others cover its range.
+// For the node's thread only.
+#pragma once
+
+#include "cluster/census.h"
+#include "cluster/cluster_view.h"
+#include "cluster/settings.h"
+#include "cluster/table_keys.h"
+#include "storage/replica_store.h"
+
+namespace chunkwise {
+
+class ReplicaHost {
+ public:
+  // Keys, and an epoch through which the node has all of them.
+  struct Position {
+    TableKeys keys;
+    Epoch complete;
+  };
+
+  ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store, const ClusterSettings& settings);
+
+  // Call it once the store is open and the node has joined.
+  void start();
+  // Call it after the view has moved. It is cheap when nothing has changed.
+  void follow_view();
+  void reconcile();
+  // Wakes after every apply and reconcile.
+  WaitList& changed() { return changed_; }
+
+  // The replicas in use that overlap `keys`, in key order, and the keys that they leave out.
+  std::vector<ReplicaPtr> replicas_in(TableId table, const KeyInterval& keys) const;
+  KeySet missing(TableId table, const KeyInterval& keys) const;
+  // Ranges of this node that need a copy from a peer.
+  const std::vector<RangeId>& incomplete() const { return incomplete_; }
+
+  // The replicas of this node's ranges that have reached the view's epoch, and those that have not
+  // (only those inside `within`, if it is given).
+  Position current() const;
+  Position lagging(const TableKeys* within = nullptr) const;
+
+  // `changes` are all those to `keys` in the epochs (after, through]. Replicas that reach outside
+  // `keys`, are behind `after` or overlap `except` are left as they are.
+  void apply(const TableKeys& keys, Epoch after, Epoch through,
+             const std::map<TableId, std::vector<Change>>& changes, const TableKeys& except);
+
+  // Keeps replicas of a range that is not yet this node's, until the range changes, or until
+  // `holds_until` has passed and the trim epoch is above `promised`. Till `holds_until` they also
+  // hold the trim epoch back.
+  void reserve(const Range& range, Time holds_until, Epoch promised);
+
+  // Scrubs the replicas of these keys soon.
+  void suspect_damage(TableId table, const KeyInterval& keys);
+
+  NodeReport report() const;
+
+ private:
+  struct Reservation {
+    Epoch version;
+    Time holds_until;
+    Epoch promised;
+  };
+  struct Held {
+    ReplicaPtr replica;
+    bool reserved = false;
+  };
+
+  bool expire_reservations();
+  bool wants(const Range& range) const;
+  void split_at_ranges();
+  void settle(const Range& range, std::vector<ReplicaPtr> candidates);
+  void merge_neighbours(const Range& range);
+  bool usable(const Replica& replica) const { return !replica.damaged() && replica.complete() >= view_.trim(); }
+  void use(ReplicaPtr replica, const Range& range);
+  void drop(const ReplicaPtr& replica);
+  Epoch synced(const Range& range) const;
+
+  Task<> sync_forever();
+  Task<> scrub_forever();
+
+  Env& env_;
+  ClusterView& view_;
+  ReplicaStore& store_;
+  const ClusterSettings& settings_;
+
+  std::map<std::pair<TableId, Key>, Held> in_use_;
+  std::map<RangeId, Reservation> reservations_;
+  std::vector<RangeId> incomplete_;
+  bool started_ = false;
+  bool unsettled_ = true;  // There are replicas to merge, or the layout has changed.
+  bool unsaved_ = false;
+  bool disk_failing_ = false;
+  Epoch reconciled_trim_;
+  WaitList changed_;
+
+  std::vector<ReplicaPtr> to_scrub_;
+  Signal scrub_wanted_;
+
+  std::shared_ptr<void> listening_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

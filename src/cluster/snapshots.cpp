@@ -1,0 +1,73 @@
+#include "cluster/snapshots.h"
+
+#include "base/probe.h"
+#include "cluster/state.h"
+
+namespace chunkwise {
+
+Snapshots::Snapshots(Env& env, LogClient& log, ClusterClient& client, const ClusterView& view,
+                     const ClusterSettings& settings)
+    : env_(env), log_(log), client_(client), view_(view), settings_(settings) {
+  tasks_.spawn(renew_forever());
+}
+
+Task<Snapshot> Snapshots::latest(Time deadline) {
+  const Stamp stamp = co_await log_.read_index(deadline);
+  co_return pin(stamp, stamp.epoch);
+}
+
+Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline) {
+  const Stamp stamp = co_await log_.read_index(deadline);
+  if (epoch > stamp.epoch) {
+    throw Error(ErrorCode::kInvalidInput, "there is no snapshot {} yet; the newest is {}", epoch,
+                stamp.epoch);
+  }
+  Snapshot snapshot = pin(stamp, epoch);
+  // Unlike a new snapshot, this one may be about to expire.
+  if (epoch < stamp.epoch) co_await renew(deadline);
+  if (epoch < expired_below_) throw snapshot_expired_error(epoch, expired_below_);
+  co_return snapshot;
+}
+
+Snapshot Snapshots::pin(Stamp stamp, Epoch epoch) {
+  std::shared_ptr<Pin> pin = pins_[epoch].lock();
+  if (!pin) pins_[epoch] = pin = std::make_shared<Pin>(env_.now());
+  pinned_.notify();
+  return {stamp, epoch, std::move(pin)};
+}
+
+Task<> Snapshots::renew_forever() {
+  const Duration period = settings_.snapshot_retention / 4;
+  while (true) {
+    if (pins_.empty()) co_await pinned_.wait();
+    co_await env_.sleep(period);
+    forget_unused();
+    const bool any_old = std::ranges::any_of(pins_, [&](const auto& entry) {
+      return env_.now() - entry.second.lock()->since >= period;
+    });
+    if (any_old) co_await attempt(renew(env_.now() + period));
+  }
+}
+
+Task<> Snapshots::renew(Time deadline) {
+  for (forget_unused(); !pins_.empty(); forget_unused()) {
+    const Epoch oldest = pins_.begin()->first;
+    auto result = co_await attempt(client_.submit(RenewLease{view_.incarnation(), oldest}, deadline));
+    if (result) {
+      CW_PROBE("cluster.lease_renewed");
+      co_return;
+    }
+    if (result.error().code() != ErrorCode::kSnapshotExpired) {
+      throw Error(ErrorCode::kUnavailable, "{}", result.error().what());
+    }
+    expired_below_ = std::max({expired_below_, oldest.next(), view_.retention()});
+  }
+}
+
+void Snapshots::forget_unused() {
+  std::erase_if(pins_, [&](const auto& entry) {
+    return entry.second.expired() || entry.first < expired_below_;
+  });
+}
+
+}  // namespace chunkwise
