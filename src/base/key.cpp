@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <cstring>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -27,18 +26,8 @@ void append_word(Bytes& out, uint64_t word) {
   out.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
 }
 
-uint64_t read_word(std::string_view bytes) {
-  uint64_t big_endian = 0;
-  std::memcpy(&big_endian, bytes.data(), sizeof big_endian);
-  return __builtin_bswap64(big_endian);
-}
-
 void append_int(Bytes& out, int64_t value) {
   append_word(out, static_cast<uint64_t>(value) ^ kSignBit);
-}
-
-int64_t read_int(std::string_view bytes) {
-  return static_cast<int64_t>(read_word(bytes) ^ kSignBit);
 }
 
 void append_float(Bytes& out, double value) {
@@ -98,7 +87,7 @@ std::optional<size_t> field_length(ColumnType type, std::string_view bytes) {
   if (bytes.empty()) return std::nullopt;
   if (type == ColumnType::kDecimal) {
     if (bytes[0] != kNegative && bytes[0] != kPositive) return 1;
-    return through(bytes.find(bytes[0] == kNegative ? '\xff' : '\0', 1 + sizeof(int64_t)), 1);
+    return through(bytes.find(bytes[0] == kNegative ? '\xff' : '\0', 1 + kIntKeyBytes), 1);
   }
   if (is_text(type)) return through(bytes.find(kTextEnd), kTextEnd.size());
   if (bytes.size() < value_width(type)) return std::nullopt;
@@ -126,17 +115,17 @@ std::string describe_decimal(std::string_view bytes) {
   Bytes rest(bytes.substr(1));
   if (bytes[0] == kNegative) invert(rest);
   rest.pop_back();
-  return fmt::format("{}0.{}E{}", bytes[0] == kNegative ? "-" : "", rest.substr(sizeof(int64_t)),
-                     read_int(rest));
+  return fmt::format("{}0.{}E{}", bytes[0] == kNegative ? "-" : "", rest.substr(kIntKeyBytes),
+                     read_key_int(rest));
 }
 
 std::string describe_field(ColumnType type, std::string_view bytes) {
   switch (type) {
     case ColumnType::kInt:
     case ColumnType::kTimestamp:
-      return fmt::to_string(read_int(bytes));
+      return fmt::to_string(read_key_int(bytes));
     case ColumnType::kFloat: {
-      const uint64_t word = read_word(bytes);
+      const uint64_t word = static_cast<uint64_t>(read_key_int(bytes)) ^ kSignBit;
       return fmt::to_string(
           std::bit_cast<double>((word & kSignBit) != 0 ? word ^ kSignBit : ~word));
     }

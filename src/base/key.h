@@ -3,6 +3,7 @@
 #pragma once
 
 #include <compare>
+#include <cstring>
 #include <optional>
 #include <span>
 #include <string>
@@ -25,6 +26,14 @@ struct Key {
 };
 
 inline constexpr size_t kMaxKeyBytes = 4096;
+
+// An int or timestamp is big-endian with its sign bit flipped. This reads the one that starts `key`.
+inline constexpr size_t kIntKeyBytes = 8;
+inline int64_t read_key_int(std::string_view key) {
+  uint64_t big_endian = 0;
+  std::memcpy(&big_endian, key.data(), kIntKeyBytes);
+  return static_cast<int64_t>(__builtin_bswap64(big_endian)) ^ INT64_MIN;
+}
 
 // Appends one field's encoding. Throws kInvalidInput for None, NaN or a field of another type.
 void append_key_field(Bytes& out, const Column& column, const Field& field);
@@ -57,6 +66,7 @@ struct KeyInterval {
   bool contains(const KeyInterval& other) const;  // An empty interval is in every other.
   bool overlaps(const KeyInterval& other) const;
   KeyInterval intersect(const KeyInterval& other) const;
+  KeyInterval hull(const KeyInterval& other) const;  // Both, and any keys between them.
 
   bool operator==(const KeyInterval&) const = default;
   CW_FIELDS(begin, end)

@@ -48,6 +48,10 @@ KeyInterval KeyInterval::intersect(const KeyInterval& other) const {
   return {std::max(begin, other.begin), ends_before(end, other.end) ? end : other.end};
 }
 
+KeyInterval KeyInterval::hull(const KeyInterval& other) const {
+  return {std::min(begin, other.begin), ends_before(end, other.end) ? other.end : end};
+}
+
 KeySet::KeySet(std::vector<KeyInterval> intervals) {
   if (!std::ranges::is_sorted(intervals, {}, &KeyInterval::begin)) {
     std::ranges::sort(intervals, {}, &KeyInterval::begin);

@@ -159,6 +159,13 @@ void ColumnData::append(const ColumnView& from, std::span<const uint32_t> rows) 
   }
 }
 
+void ColumnData::clear() {
+  values.clear();
+  nulls.clear();
+  offsets.clear();
+  text.clear();
+}
+
 ColumnView ColumnData::view() const {
   return {.values = values.data(),
           .nulls = nullable ? reinterpret_cast<const uint8_t*>(nulls.data()) : nullptr,

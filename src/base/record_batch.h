@@ -26,6 +26,8 @@ struct ColumnData {
   void append(const ColumnView& from, size_t begin, size_t end);
   void append(const ColumnView& from, std::span<const uint32_t> rows);
 
+  void clear();  // Keeps the memory.
+
   ColumnView view() const;
 
   CW_FIELDS(index, type, nullable, values, nulls, offsets, text)

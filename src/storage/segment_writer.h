@@ -35,6 +35,7 @@ class SegmentWriter {
   std::vector<int64_t> epochs_;
   std::vector<uint8_t> marks_;
   Bytes last_key_;
+  bool oversized_ = false;
 
   // Rows that were added and are not yet in `records_`.
   const ColumnBatch* source_ = nullptr;

@@ -27,6 +27,8 @@ struct Layer {
 struct Change {
   Epoch epoch;
   std::variant<std::shared_ptr<const WriteBatch>, SegmentPtr> content;
+
+  bool touches(const KeyInterval& keys) const;
 };
 
 // The records of some block that lie in a view, as the planner weighs them.
@@ -43,6 +45,9 @@ struct View {
   KeyInterval keys;
   Epoch snapshot;
   std::vector<Layer> layers;  // Where two have a version of one key, the later layer's is newer.
+
+  // Throws kStale if `part` reaches outside the view.
+  void require(const KeyInterval& part) const;
 
   // The same view of fewer keys, without the layers that do not reach them.
   View narrow(const KeyInterval& part) const;

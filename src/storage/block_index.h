@@ -1,0 +1,66 @@
+// The keys, epochs and marks of one block's rows, read in place. Key columns are never compressed,
+// so finding a key decodes nothing. Not thread-safe; the segment must outlive it.
+#pragma once
+
+#include "storage/column_reader.h"
+
+namespace chunkwise {
+
+class BlockIndex {
+ public:
+  // Cheap: columns are checked on first use, so the methods below throw kCorrupt.
+  void open(const Segment& segment, size_t block);
+
+  const Segment& segment() const { return *segment_; }
+  size_t number() const { return number_; }
+  const Block& block() const { return segment_->blocks()[number_]; }
+  uint32_t size() const { return block().records; }
+
+  // Negative, zero or positive as the row's key is below, equal to or above `key`.
+  int compare(size_t row, std::string_view key);
+  // The first row in [begin, end) whose key is at least `key`, or `end`.
+  uint32_t lower_bound(uint32_t begin, uint32_t end, std::string_view key);
+  uint32_t lower_bound(std::string_view key) { return lower_bound(0, size(), key); }
+  // The same, but faster when the answer is near `begin`.
+  uint32_t gallop(uint32_t begin, uint32_t end, std::string_view key);
+  // Replaces the contents of `key`.
+  void read_key(size_t row, Bytes& key);
+
+  Epoch epoch(size_t row) {
+    load();
+    return {static_cast<uint64_t>(epochs_[row])};
+  }
+  bool is_delete(size_t row) { return (mark(row) & kDeleteMark) != 0; }
+  // Whether the row is its key's newest version at `snapshot`; it may be a delete.
+  bool is_current(size_t row, Epoch snapshot) {
+    return epoch(row) <= snapshot && ((mark(row) & kOlderMark) == 0 || epoch(row - 1) > snapshot);
+  }
+  // Whether every row is a live record at `snapshot`.
+  bool is_plain(Epoch snapshot) const { return block().marked == 0 && block().newest <= snapshot; }
+
+ private:
+  struct KeyColumn {
+    const Column* column = nullptr;
+    ColumnParts parts;
+
+    Field field(size_t row) const;
+  };
+
+  void load() {
+    if (key_columns_.empty()) load_columns();
+  }
+  void load_columns();
+  int64_t mark(size_t row) {
+    load();
+    return marks_[row];
+  }
+
+  const Segment* segment_ = nullptr;
+  size_t number_ = 0;
+  std::vector<KeyColumn> key_columns_;
+  PackedArray epochs_;
+  PackedArray marks_;
+  Bytes buffer_;
+};
+
+}  // namespace chunkwise

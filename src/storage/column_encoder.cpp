@@ -1,0 +1,190 @@
+#include "storage/column_encoder.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <cmath>
+#include <memory>
+#include <numeric>
+
+#include "base/checksum.h"
+#include "base/error.h"
+#include "storage/packed_array.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMaxBoundBytes = 64;
+// After this many records, text that has hardly repeated is taken to be unique.
+constexpr size_t kDictionaryTrialRecords = 1024;
+// Shorter entries, such as names, are mostly read by every scan that asks for them: keep in place.
+constexpr size_t kWideEntryBytes = 48;
+constexpr size_t kLeastCompressedBytes = 4096;
+constexpr int kCompressionLevel = 1;
+
+bool is_none(const ColumnView& view, size_t row) {
+  return view.nulls != nullptr && view.nulls[row] != 0;
+}
+
+Key bound(const Column& column, const Field& field) {
+  Key key;
+  append_key_field(key.bytes, column, field);
+  return key;
+}
+
+// The values with each None's replaced by a real one, so that it widens neither packing nor bounds.
+template <class T>
+std::span<const T> fill_nones(const ColumnView& view, size_t records, std::vector<T>& copy) {
+  const std::span values(static_cast<const T*>(view.values), records);
+  if (view.nulls == nullptr) return values;
+  const size_t first = std::find(view.nulls, view.nulls + records, 0) - view.nulls;
+  const T filler = first < records ? values[first] : T{};
+  copy.resize(records);
+  for (size_t row = 0; row < records; ++row) {
+    copy[row] = view.nulls[row] != 0 ? filler : values[row];
+  }
+  return copy;
+}
+
+// T is the type of the values, Stored the integer type with their bits and Value their Field's.
+template <class T, class Stored, class Value = T>
+void encode_numbers(Bytes& out, ColumnBlock& block, const Column& column, const ColumnView& view,
+                    size_t records) {
+  std::vector<T> copy;
+  const std::span<const T> values = fill_nones(view, records, copy);
+  std::vector<Stored> bits(records);
+  std::memcpy(bits.data(), values.data(), values.size_bytes());
+  block.values = pack<Stored>(out, bits);
+  T least = values.front();
+  T greatest = least;
+  bool has_nan = false;
+  for (const T value : values) {
+    least = std::min(least, value);
+    greatest = std::max(greatest, value);
+    if constexpr (std::is_floating_point_v<T>) has_nan |= std::isnan(value);
+  }
+  if (has_nan) return;
+  block.low = bound(column, static_cast<Value>(least));
+  block.high = bound(column, static_cast<Value>(greatest));
+}
+
+struct Dictionary {
+  std::vector<std::string_view> entries;
+  std::vector<uint32_t> codes;
+  bool sorted = false;
+
+  void sort() {
+    std::vector<uint32_t> order(entries.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::sort(order, {}, [&](uint32_t code) { return entries[code]; });
+    std::vector<uint32_t> ranks(order.size());
+    std::vector<std::string_view> in_order(order.size());
+    for (uint32_t rank = 0; rank < order.size(); ++rank) {
+      ranks[order[rank]] = rank;
+      in_order[rank] = entries[order[rank]];
+    }
+    for (uint32_t& code : codes) {
+      code = ranks[code];
+    }
+    entries = std::move(in_order);
+    sorted = true;
+  }
+};
+
+// Sorted and without repeats, unless the text turns out to be nearly unique.
+Dictionary build_dictionary(const ColumnView& view, size_t records) {
+  constexpr uint32_t kUnseen = UINT32_MAX;
+  Dictionary dictionary{.codes = std::vector<uint32_t>(records)};
+  std::vector<uint32_t> recoded(view.dictionary_size, kUnseen);
+  absl::flat_hash_map<std::string_view, uint32_t> known;
+  const auto trial = std::min(kDictionaryTrialRecords, std::max<size_t>(records / 2, 64));
+  bool repeats = true;
+  for (size_t row = 0; row < records; ++row) {
+    if (row == trial && known.size() > trial * 9 / 10) repeats = false;
+    if (is_none(view, row)) continue;
+    const uint32_t given = static_cast<const uint32_t*>(view.values)[row];
+    if (recoded[given] == kUnseen) {
+      const auto next = static_cast<uint32_t>(dictionary.entries.size());
+      recoded[given] = repeats ? known.try_emplace(view.entry(given), next).first->second : next;
+      if (recoded[given] == next) dictionary.entries.push_back(view.entry(given));
+    }
+    dictionary.codes[row] = recoded[given];
+  }
+  if (dictionary.entries.empty()) dictionary.entries.emplace_back("0");  // Also a decimal.
+  if (repeats) dictionary.sort();
+  return dictionary;
+}
+
+void set_text_bounds(ColumnBlock& block, const Column& column, const Dictionary& dictionary) {
+  if (column.type == ColumnType::kDecimal) return;  // Its text is not in the order of its values.
+  const auto [least, greatest] = std::ranges::minmax(dictionary.entries);
+  block.low = bound(column, least.substr(0, kMaxBoundBytes));
+  if (greatest.size() <= kMaxBoundBytes) block.high = bound(column, greatest);
+}
+
+// Empty if that would save little.
+Bytes compress_text(std::string_view text) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
+                                                                               ZSTD_freeCCtx);
+  Bytes out(text.size() * 3 / 4, '\0');
+  const size_t size = ZSTD_compressCCtx(context.get(), out.data(), out.size(), text.data(),
+                                        text.size(), kCompressionLevel);
+  out.resize(ZSTD_isError(size) != 0 ? 0 : size);
+  return out;
+}
+
+void append_dictionary(Bytes& out, ColumnBlock& block, const Dictionary& dictionary,
+                       bool compress) {
+  std::vector<uint32_t> offsets = {0};
+  for (const std::string_view entry : dictionary.entries) {
+    offsets.push_back(offsets.back() + static_cast<uint32_t>(entry.size()));
+  }
+  out.append(reinterpret_cast<const char*>(offsets.data()), offsets.size() * sizeof(uint32_t));
+  out.resize(padded(out.size()));
+  block.dictionary_size = static_cast<uint32_t>(dictionary.entries.size());
+  block.text_bytes = offsets.back();
+  block.sorted_dictionary = dictionary.sorted;
+
+  const size_t start = out.size();
+  for (const std::string_view entry : dictionary.entries) {
+    out += entry;
+  }
+  if (compress && block.text_bytes >= kLeastCompressedBytes &&
+      block.text_bytes >= block.dictionary_size * kWideEntryBytes) {
+    const Bytes compressed = compress_text(std::string_view(out).substr(start));
+    block.compressed_bytes = static_cast<uint32_t>(compressed.size());
+    if (!compressed.empty()) out.replace(start, Bytes::npos, compressed);
+  }
+  out.resize(padded(out.size()));
+}
+
+}  // namespace
+
+ColumnBlock encode_column(Bytes& out, const Column& column, const ColumnView& view, size_t records,
+                          bool compress) {
+  CW_CHECK(records > 0);
+  ColumnBlock block{.offset = out.size()};
+  Dictionary dictionary;
+  if (is_text(column.type)) {
+    dictionary = build_dictionary(view, records);
+    block.values = pack<uint32_t>(out, dictionary.codes);
+    set_text_bounds(block, column, dictionary);
+  } else if (column.type == ColumnType::kBool) {
+    encode_numbers<uint8_t, uint8_t, bool>(out, block, column, view, records);
+  } else if (column.type == ColumnType::kFloat) {
+    encode_numbers<double, int64_t>(out, block, column, view, records);
+  } else {
+    encode_numbers<int64_t, int64_t>(out, block, column, view, records);
+  }
+  if (column.nullable) {
+    block.nulls = pack(out, std::span(view.nulls, records));
+    block.all_none = block.nulls.width == 0 && block.nulls.base != 0;
+  }
+  if (is_text(column.type)) append_dictionary(out, block, dictionary, compress);
+  block.size = out.size() - block.offset;
+  block.checksum = checksum(std::string_view(out).substr(block.offset));
+  return block;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,12 @@
+// Chooses an encoding for one column of one block, and writes it. Thread-safe.
+#pragma once
+
+#include "storage/segment_format.h"
+
+namespace chunkwise {
+
+// Appends the column block to `out`, and describes it; its offset is from the start of `out`.
+ColumnBlock encode_column(Bytes& out, const Column& column, const ColumnView& view, size_t records,
+                          bool compress);
+
+}  // namespace chunkwise

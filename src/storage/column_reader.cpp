@@ -1,0 +1,77 @@
+#include "storage/column_reader.h"
+
+#include <zstd.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace chunkwise {
+namespace {
+
+size_t offsets_size(const ColumnBlock& block) {
+  if (block.dictionary_size == 0) return 0;
+  return padded((size_t{block.dictionary_size} + 1) * sizeof(uint32_t));
+}
+
+}  // namespace
+
+ColumnParts::ColumnParts(const char* bytes, const ColumnBlock& block, size_t records)
+    : values{bytes, block.values},
+      nulls{values.data + padded(records * block.values.width), block.nulls},
+      offsets(reinterpret_cast<const uint32_t*>(nulls.data + padded(records * block.nulls.width))),
+      text(reinterpret_cast<const char*>(offsets) + offsets_size(block)) {}
+
+uint64_t ColumnParts::size_of(const ColumnBlock& block, size_t records) {
+  return padded(records * block.values.width) + padded(records * block.nulls.width) +
+         offsets_size(block) +
+         padded(block.compressed_bytes != 0 ? block.compressed_bytes : block.text_bytes);
+}
+
+void ColumnReader::open(const Segment& segment, size_t block, ColumnIndex index,
+                        const Column& column) {
+  static const ColumnBlock kAbsent{.nulls = {.base = 1}, .dictionary_size = 1};
+  static constexpr std::array<uint32_t, 2> kEmptyEntry = {0, 0};
+  const bool absent = index >= segment.label().schema.columns.size();
+  const ColumnBlock* wanted = absent ? &kAbsent : &segment.blocks()[block].columns[index];
+  if (wanted == block_) return;
+
+  block_ = nullptr;
+  const char* bytes = absent ? reinterpret_cast<const char*>(kEmptyEntry.data())
+                             : segment.column_bytes(block, index).data();
+  parts_ = ColumnParts(bytes, *wanted, segment.blocks()[block].records);
+  value_width_ = value_width(column.type);
+  nullable_ = column.nullable;
+  if (wanted->compressed_bytes != 0) decompress(*wanted);
+  block_ = wanted;
+}
+
+void ColumnReader::decompress(const ColumnBlock& block) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
+                                                                               ZSTD_freeDCtx);
+  char* text = text_.get<char>(block.text_bytes);
+  if (ZSTD_decompressDCtx(context.get(), text, block.text_bytes, parts_.text,
+                          block.compressed_bytes) != block.text_bytes) {
+    throw Error(ErrorCode::kCorrupt, "a segment's text does not decompress");
+  }
+  parts_.text = text;
+}
+
+ColumnView ColumnReader::read(size_t begin, size_t end) {
+  const size_t count = end - begin;
+  ColumnView view;
+  if (value_width_ == sizeof(int64_t)) {
+    view.values = parts_.values.read<int64_t>(begin, count, values_);
+  } else if (value_width_ == sizeof(uint8_t)) {
+    view.values = parts_.values.read<uint8_t>(begin, count, values_);
+  } else {
+    view.values = parts_.values.read<uint32_t>(begin, count, values_);
+    view.offsets = parts_.offsets;
+    view.text = parts_.text;
+    view.dictionary_size = block_->dictionary_size;
+  }
+  if (nullable_) view.nulls = parts_.nulls.read<uint8_t>(begin, count, nulls_);
+  return view;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,100 @@
+#include "storage/packed_array.h"
+
+#include <algorithm>
+
+// Nodes' processors differ, so the loader picks the widest version that this one can run.
+#if defined(__x86_64__)
+#define CW_VECTOR_CLONES __attribute__((target_clones("avx512f", "avx2", "default")))
+#else
+#define CW_VECTOR_CLONES
+#endif
+
+namespace chunkwise {
+namespace {
+
+uint8_t width_for(uint64_t span) {
+  if (span == 0) return 0;
+  if (span <= UINT8_MAX) return 1;
+  if (span <= UINT16_MAX) return 2;
+  return span <= UINT32_MAX ? 4 : 8;
+}
+
+template <class Narrow, class T>
+void append_distances(Bytes& out, std::span<const T> values, uint64_t base) {
+  const size_t start = out.size();
+  out.resize(start + padded(values.size() * sizeof(Narrow)));
+  auto* to = reinterpret_cast<Narrow*>(out.data() + start);
+  for (const T value : values) {
+    *to++ = static_cast<Narrow>(static_cast<uint64_t>(value) - base);
+  }
+}
+
+template <class Narrow, class Wide>
+[[gnu::always_inline]] inline void add_base(const char* data, size_t count, Wide base,
+                                            Wide* __restrict out) {
+  const auto* from = reinterpret_cast<const Narrow*>(data);
+  for (size_t i = 0; i < count; ++i) {
+    out[i] = base + from[i];
+  }
+}
+
+template <class Wide>
+[[gnu::always_inline]] inline void widen_to(const char* data, Packing packing, size_t count,
+                                            Wide* out) {
+  const auto base = static_cast<Wide>(packing.base);
+  switch (packing.width) {
+    case 1:
+      return add_base<uint8_t>(data, count, base, out);
+    case 2:
+      return add_base<uint16_t>(data, count, base, out);
+    case 4:
+      return add_base<uint32_t>(data, count, base, out);
+    default:
+      std::fill_n(out, count, base);
+  }
+}
+
+CW_VECTOR_CLONES void widen_to_32(const char* data, Packing packing, size_t count, uint32_t* out) {
+  widen_to(data, packing, count, out);
+}
+
+CW_VECTOR_CLONES void widen_to_64(const char* data, Packing packing, size_t count, uint64_t* out) {
+  widen_to(data, packing, count, out);
+}
+
+}  // namespace
+
+template <class T>
+Packing pack(Bytes& out, std::span<const T> values) {
+  T least = values.front();
+  T greatest = least;
+  for (const T value : values) {
+    least = std::min(least, value);
+    greatest = std::max(greatest, value);
+  }
+  const uint8_t width = width_for(static_cast<uint64_t>(greatest) - static_cast<uint64_t>(least));
+  const uint64_t base = width == sizeof(T) ? 0 : static_cast<uint64_t>(least);
+  if (width == 1) append_distances<uint8_t>(out, values, base);
+  if (width == 2) append_distances<uint16_t>(out, values, base);
+  if (width == 4) append_distances<uint32_t>(out, values, base);
+  if (width == 8) append_distances<uint64_t>(out, values, base);
+  return {static_cast<int64_t>(base), width};
+}
+
+template Packing pack(Bytes&, std::span<const uint8_t>);
+template Packing pack(Bytes&, std::span<const uint32_t>);
+template Packing pack(Bytes&, std::span<const int64_t>);
+
+void PackedArray::widen(size_t /*begin*/, size_t count, uint8_t* out) const {
+  std::fill_n(out, count, static_cast<uint8_t>(packing.base));
+}
+
+void PackedArray::widen(size_t begin, size_t count, uint32_t* out) const {
+  widen_to_32(data + begin * packing.width, packing, count, out);
+}
+
+void PackedArray::widen(size_t begin, size_t count, int64_t* out) const {
+  widen_to_64(data + begin * packing.width, packing, count, reinterpret_cast<uint64_t*>(out));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,76 @@
+// Integers stored as their distance from the least, in whole bytes. Whole bytes cost a little space
+// over bit packing; in return any element can be read in place, and widening a run is one vector
+// instruction for several elements. These are views; all functions are thread-safe.
+#pragma once
+
+#include <cstring>
+#include <span>
+
+#include "storage/segment_format.h"
+
+namespace chunkwise {
+
+constexpr size_t padded(size_t bytes) {
+  return (bytes + 7) / 8 * 8;
+}
+
+// Appends `values` and pads `out`. T is uint8_t, uint32_t or int64_t. Values that need all of T
+// are stored as they are, and are later read in place.
+template <class T>
+Packing pack(Bytes& out, std::span<const T> values);
+
+// Memory to decode into. What it held is lost when it grows.
+class Scratch {
+ public:
+  template <class T>
+  T* get(size_t count) {
+    const size_t lines = count * sizeof(T) / sizeof(Line) + 1;
+    if (lines > lines_.size()) lines_.resize(lines);
+    return reinterpret_cast<T*>(lines_.data());
+  }
+
+ private:
+  struct alignas(64) Line {
+    char bytes[64];
+  };
+  std::vector<Line> lines_;
+};
+
+struct PackedArray {
+  const char* data = nullptr;
+  Packing packing;
+
+  int64_t operator[](size_t index) const {
+    return static_cast<int64_t>(static_cast<uint64_t>(packing.base) + distance(index));
+  }
+
+  // Elements [begin, begin + count) as T: in place if they are stored so, else in `scratch`.
+  template <class T>
+  const T* read(size_t begin, size_t count, Scratch& scratch) const {
+    if (packing.width == sizeof(T)) return reinterpret_cast<const T*>(data) + begin;
+    T* out = scratch.get<T>(count);
+    widen(begin, count, out);
+    return out;
+  }
+
+ private:
+  uint64_t distance(size_t index) const {
+    switch (packing.width) {
+      case 0:
+        return 0;
+      case 1:
+        return reinterpret_cast<const uint8_t*>(data)[index];
+      case 2:
+        return reinterpret_cast<const uint16_t*>(data)[index];
+      case 4:
+        return reinterpret_cast<const uint32_t*>(data)[index];
+      default:
+        return reinterpret_cast<const uint64_t*>(data)[index];
+    }
+  }
+  void widen(size_t begin, size_t count, uint8_t* out) const;
+  void widen(size_t begin, size_t count, uint32_t* out) const;
+  void widen(size_t begin, size_t count, int64_t* out) const;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,149 @@
+#include "storage/scanner.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "storage/column_splicer.h"
+#include "storage/stripe_walker.h"
+
+namespace chunkwise {
+namespace {
+
+// Decoding this many unwanted rows costs about as much as starting another batch.
+constexpr uint32_t kMaxGapRows = 256;
+
+class ViewCursor final : public BatchCursor {
+ public:
+  ViewCursor(const View& view, const KeySet& keys, std::span<const ColumnIndex> columns,
+             std::span<const ColumnBounds> bounds, size_t batch_records)
+      : walker_(view, keys, bounds), batch_records_(batch_records) {
+    batch_.columns.resize(view.schema.columns.size());
+    splicers_.reserve(columns.size());
+    for (const ColumnIndex index : columns) {
+      if (index >= view.schema.columns.size()) {
+        throw Error(ErrorCode::kInvalidInput, "a scan asks for a column that the table lacks");
+      }
+      splicers_.emplace_back(index, view.schema.columns[index]);
+    }
+  }
+
+  const ColumnBatch* next() override {
+    if (runs_.empty() && !enter_stripe()) return nullptr;
+    plan_batch();
+    batch_.size = plan_.records;
+    for (ColumnSplicer& splicer : splicers_) {
+      batch_.columns[splicer.index()] = splicer.assemble(plan_);
+    }
+    return &batch_;
+  }
+
+  Key key_at(size_t row) override {
+    CW_CHECK(row < plan_.records);
+    auto run = plan_.runs.begin();
+    for (; row >= run->size(); ++run) {
+      row -= run->size();
+    }
+    Key key;
+    plan_.stack[run->depth].index->read_key(run->begin + row, key.bytes);
+    return key;
+  }
+
+ private:
+  bool enter_stripe() {
+    if (!walker_.next()) return false;
+    plan_.stack = walker_.stack();
+    runs_ = walker_.runs();
+    row_ = runs_.front().begin;
+    size_t records = 0;
+    for (const Run& run : runs_) {
+      records += run.size();
+    }
+    // Equal batches, rather than full ones and a sliver.
+    const size_t batches = (records + batch_records_ - 1) / batch_records_;
+    stripe_batch_records_ = (records + batches - 1) / batches;
+    return true;
+  }
+
+  void plan_batch() {
+    plan_.runs.clear();
+    plan_.records = 0;
+    plan_.spans.resize(plan_.stack.size());
+    for (uint32_t depth = 0; depth < plan_.spans.size(); ++depth) {
+      plan_.spans[depth] = {.depth = depth};
+    }
+    while (!runs_.empty() && plan_.records < stripe_batch_records_ && take_run()) {
+    }
+    plan_.main_depth = std::ranges::max(plan_.spans, {}, &Run::size).depth;
+  }
+
+  // Adds as much of the next run as fits; false if it is too far from the others.
+  bool take_run() {
+    const Run& next = runs_.front();
+    Run& span = plan_.spans[next.depth];
+    if (span.size() == 0) {
+      span.begin = row_;
+    } else if (row_ - span.end > kMaxGapRows) {
+      return false;
+    }
+    const size_t count = std::min<size_t>(next.end - row_, stripe_batch_records_ - plan_.records);
+    span.end = row_ + static_cast<uint32_t>(count);
+    plan_.runs.push_back({next.depth, row_, span.end});
+    plan_.records += count;
+    row_ = span.end;
+    if (row_ == next.end) {
+      runs_ = runs_.subspan(1);
+      if (!runs_.empty()) row_ = runs_.front().begin;
+    }
+    return true;
+  }
+
+  StripeWalker walker_;
+  size_t batch_records_;
+  std::vector<ColumnSplicer> splicers_;
+
+  // What is left of the stripe: `runs_`, from `row_` of the first.
+  std::span<const Run> runs_;
+  uint32_t row_ = 0;
+  size_t stripe_batch_records_ = 0;
+
+  BatchPlan plan_;
+  ColumnBatch batch_;
+};
+
+}  // namespace
+
+Scanner::Scanner(View view, std::vector<ColumnBounds> bounds, size_t batch_records)
+    : view_(std::move(view)), bounds_(std::move(bounds)), batch_records_(batch_records) {
+  CW_CHECK(batch_records_ > 0);
+}
+
+std::unique_ptr<BatchCursor> Scanner::scan(const KeySet& keys,
+                                           std::span<const ColumnIndex> columns) {
+  if (!keys.empty()) view_.require({keys.intervals().front().begin, keys.intervals().back().end});
+  return std::make_unique<ViewCursor>(view_, keys, columns, bounds_, batch_records_);
+}
+
+Page read_page(const View& view, const PageRequest& request, size_t max_bytes) {
+  constexpr size_t kRecordsBetweenSizeChecks = 256;
+  Scanner scanner(view);
+  const auto cursor = scanner.scan(request.keys, request.columns);
+  Page page{RecordBatch::with_columns(view.schema, request.columns)};
+  RecordBatch& records = page.records;
+  const uint64_t max_records = std::max<uint64_t>(request.max_records, 1);
+  while (const ColumnBatch* batch = cursor->next()) {
+    for (size_t row = 0; row < batch->size;) {
+      if (records.size == max_records || (records.size > 0 && records.byte_size() >= max_bytes)) {
+        page.resume = cursor->key_at(row);
+        return page;
+      }
+      // Steps start small, as the records may be huge.
+      const size_t count = std::min({batch->size - row, max_records - records.size,
+                                     records.size + 1, kRecordsBetweenSizeChecks});
+      records.append(*batch, row, row + count);
+      row += count;
+    }
+  }
+  return page;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,122 @@
+#include "storage/segment.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "storage/column_reader.h"
+#include "storage/splice.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kHiddenColumns = 2;  // Epochs and marks.
+
+void require(bool condition, std::string_view fault) {
+  if (!condition) throw Error(ErrorCode::kCorrupt, "a segment is damaged: {}", fault);
+}
+
+std::string_view checked_footer(std::string_view bytes) {
+  SegmentTrailer trailer;
+  require(bytes.size() >= sizeof trailer, "it is too short");
+  std::memcpy(&trailer, bytes.end() - sizeof trailer, sizeof trailer);
+  bytes.remove_suffix(sizeof trailer);
+  require(trailer.magic == kSegmentMagic && trailer.footer_size <= bytes.size(), "no trailer");
+  const std::string_view footer = bytes.substr(bytes.size() - trailer.footer_size);
+  require(checksum(footer, trailer.format) == trailer.footer_checksum, "its footer's checksum");
+  if (trailer.format != kSegmentFormat) {
+    throw Error(ErrorCode::kInvalidInput,
+                "a segment has format {} and this build reads format {}; run the version of "
+                "chunkwise that wrote it",
+                trailer.format, kSegmentFormat);
+  }
+  return footer;
+}
+
+bool fits(const Packing& packing, size_t widest) {
+  if (packing.width == widest) return packing.base == 0;
+  return packing.width == 0 || (packing.width < widest && std::has_single_bit(packing.width));
+}
+
+void check_layout(const ColumnBlock& column, ColumnType type, size_t records, size_t image_size) {
+  require(fits(column.values, value_width(type)) && fits(column.nulls, 1), "a column's packing");
+  require(is_text(type) == (column.dictionary_size != 0), "a column's dictionary");
+  require(column.size == ColumnParts::size_of(column, records) && column.offset % 8 == 0 &&
+              column.size <= image_size && column.offset <= image_size - column.size,
+          "a column's place");
+}
+
+void check_layout(const Block& block, const Schema& schema, size_t image_size) {
+  const size_t count = schema.columns.size();
+  require(block.records > 0 && block.columns.size() == count + kHiddenColumns, "a block's shape");
+  for (size_t i = 0; i < count; ++i) {
+    check_layout(block.columns[i], schema.columns[i].type, block.records, image_size);
+  }
+  check_layout(block.columns[count], ColumnType::kInt, block.records, image_size);
+  check_layout(block.columns[count + 1], ColumnType::kBool, block.records, image_size);
+  for (const ColumnIndex index : schema.key) {
+    require(index < count && block.columns[index].compressed_bytes == 0, "a key column");
+  }
+}
+
+}  // namespace
+
+bool Block::may_match(std::span<const ColumnBounds> bounds) const {
+  return std::ranges::all_of(bounds, [&](const ColumnBounds& wanted) {
+    if (wanted.column >= columns.size() - kHiddenColumns) return false;  // Added later: all None.
+    const ColumnBlock& column = columns[wanted.column];
+    if (column.all_none) return false;
+    if (wanted.low && column.high && *column.high < *wanted.low) return false;
+    return !(wanted.high && column.low && *wanted.high < *column.low);
+  });
+}
+
+Segment::Segment(ImagePtr image)
+    : image_(std::move(image)),
+      footer_(decode<SegmentFooter>(checked_footer(image_->bytes()))),
+      splices_(std::make_unique<SpliceCache>(blocks().size())) {
+  for (const Block& block : blocks()) {
+    check_layout(block, label().schema, image_->bytes().size());
+    records_ += block.records;
+  }
+  verified_ = std::vector<std::atomic<bool>>(blocks().size() *
+                                             (label().schema.columns.size() + kHiddenColumns));
+}
+
+Segment::~Segment() = default;
+
+size_t Segment::find_block(std::string_view key) const {
+  const auto after = std::ranges::partition_point(
+      blocks(), [&](const Block& block) { return block.first_key.bytes <= key; });
+  return std::max<size_t>(after - blocks().begin(), 1) - 1;
+}
+
+std::string_view Segment::column_bytes(size_t block, size_t column) const {
+  const std::vector<ColumnBlock>& columns = blocks()[block].columns;
+  std::atomic<bool>& verified = verified_[block * columns.size() + column];
+  if (!verified.load(std::memory_order_relaxed)) {
+    verify_column(block, column);
+    verified.store(true, std::memory_order_relaxed);
+  }
+  return image_->bytes().substr(columns[column].offset, columns[column].size);
+}
+
+void Segment::verify_column(size_t block, size_t column) const {
+  const ColumnBlock& described = blocks()[block].columns[column];
+  if (checksum(image_->bytes().substr(described.offset, described.size)) != described.checksum) {
+    throw Error(ErrorCode::kCorrupt, "a segment of table {} is damaged in column {} of block {}",
+                label().table, column, block);
+  }
+}
+
+void Segment::verify() const {
+  checked_footer(image_->bytes());
+  for (size_t block = 0; block < blocks().size(); ++block) {
+    for (size_t column = 0; column < blocks()[block].columns.size(); ++column) {
+      verify_column(block, column);
+    }
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,120 @@
+#include "storage/segment_writer.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "storage/column_encoder.h"
+
+namespace chunkwise {
+namespace {
+
+// A block of very wide records ends early, so that reading one of them stays cheap.
+constexpr size_t kMaxBlockBytes = size_t{4} << 20;
+constexpr size_t kRecordsBetweenSizeChecks = 64;
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(SegmentLabel label, SegmentOptions options)
+    : footer_{std::move(label)},
+      options_(options),
+      columns_(footer_.label.schema.columns.size() + 2),
+      records_(RecordBatch::with_all_columns(footer_.label.schema)) {}
+
+void SegmentWriter::add(const ColumnBatch& batch, size_t row, std::string_view key, Epoch epoch,
+                        bool is_delete) {
+  const int order = epochs_.empty() ? 1 : key.compare(last_key_);
+  CW_CHECK(order > 0 || (order == 0 && static_cast<int64_t>(epoch.value) < epochs_.back()));
+  const bool older = order == 0;
+  if (epochs_.size() % kRecordsBetweenSizeChecks == 0) {
+    release();
+    oversized_ = records_.byte_size() >= kMaxBlockBytes;
+  }
+  if (!older && (oversized_ || epochs_.size() >= options_.block_records)) finish_block();
+  if (epochs_.empty()) block_.first_key.bytes = key;
+  last_key_ = key;
+
+  if (&batch != source_ || row != source_end_) {
+    release();
+    source_ = &batch;
+    source_begin_ = row;
+  }
+  source_end_ = row + 1;
+  epochs_.push_back(static_cast<int64_t>(epoch.value));
+  marks_.push_back((is_delete ? kDeleteMark : 0) | (older ? kOlderMark : 0));
+  block_.marked += is_delete || older ? 1 : 0;
+  block_.newest = std::max(block_.newest, epoch);
+}
+
+void SegmentWriter::release() {
+  if (source_ == nullptr) return;
+  for (ColumnData& column : records_.columns) {
+    if (column.index < source_->columns.size() && source_->columns[column.index].values != nullptr) {
+      column.append(source_->columns[column.index], source_begin_, source_end_);
+      continue;
+    }
+    for (size_t row = source_begin_; row < source_end_; ++row) {
+      column.append_blank();
+    }
+  }
+  source_ = nullptr;
+}
+
+void SegmentWriter::finish_block() {
+  release();
+  if (epochs_.empty()) return;
+  const Schema& schema = footer_.label.schema;
+  block_.records = static_cast<uint32_t>(epochs_.size());
+  const auto encode = [&](const Column& column, const ColumnView& view, bool compress) {
+    Bytes& out = columns_[block_.columns.size()];
+    block_.columns.push_back(encode_column(out, column, view, block_.records, compress));
+  };
+  for (ColumnData& data : records_.columns) {
+    const bool in_key = std::ranges::find(schema.key, data.index) != schema.key.end();
+    encode(schema.columns[data.index], data.view(), options_.compress && !in_key);
+    block_.plain_bytes += data.values.size() + data.nulls.size() + block_.columns.back().text_bytes;
+    data.clear();
+  }
+  encode({.type = ColumnType::kInt}, {.values = epochs_.data()}, false);
+  encode({.type = ColumnType::kBool}, {.values = marks_.data()}, false);
+  footer_.blocks.push_back(std::exchange(block_, {}));
+  epochs_.clear();
+  marks_.clear();
+  oversized_ = false;
+}
+
+Bytes SegmentWriter::finish() {
+  finish_block();
+  size_t size = 0;
+  for (size_t column = 0; column < columns_.size(); ++column) {
+    for (Block& block : footer_.blocks) {
+      block.columns[column].offset += size;
+    }
+    size += columns_[column].size();
+  }
+  const Bytes footer = encode(footer_);
+  const SegmentTrailer trailer{footer.size(), checksum(footer, kSegmentFormat)};
+  Bytes out;
+  out.reserve(size + footer.size() + sizeof trailer);
+  for (Bytes& column : columns_) {
+    out += std::exchange(column, {});
+  }
+  out.append(footer).append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+  return out;
+}
+
+Bytes encode_bulk_segment(TableId table, const Schema& schema, const WriteBatch& batch,
+                          SegmentOptions options) {
+  KeyInterval keys{Key{}, Key{}};
+  if (!batch.empty()) {
+    keys = {Key{Bytes(batch.key(0))}, Key{Bytes(batch.key(batch.size() - 1))}.successor()};
+  }
+  SegmentWriter writer({.table = table, .schema = schema, .keys = keys}, options);
+  const ColumnBatch records = batch.records().view(schema);
+  for (size_t row = 0; row < batch.size(); ++row) {
+    writer.add(records, row, batch.key(row), Epoch{}, batch.is_delete(row));
+  }
+  return writer.finish();
+}
+
+}  // namespace chunkwise

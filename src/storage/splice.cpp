@@ -1,0 +1,143 @@
+#include "storage/splice.h"
+
+#include <algorithm>
+
+namespace chunkwise {
+namespace {
+
+using Bound = std::optional<std::string_view>;
+
+void append_run(std::vector<Run>& runs, Run run) {
+  if (run.size() == 0) return;
+  if (!runs.empty() && runs.back().depth == run.depth && runs.back().end == run.begin) {
+    runs.back().end = run.end;
+  } else {
+    runs.push_back(run);
+  }
+}
+
+void append_live_rows(std::vector<Run>& runs, const StackedBlock& block, Run rows) {
+  BlockIndex& index = *block.index;
+  if (index.is_plain(block.snapshot)) return append_run(runs, rows);
+  for (uint32_t row = rows.begin; row < rows.end; ++row) {
+    if (index.is_current(row, block.snapshot) && !index.is_delete(row)) {
+      append_run(runs, {rows.depth, row, row + 1});
+    }
+  }
+}
+
+// The keys that all blocks of a stack span.
+std::pair<std::string_view, Bound> common_span(BlockStack stack) {
+  std::string_view begin;
+  Bound end;
+  for (const StackedBlock& stacked : stack) {
+    const std::vector<Block>& blocks = stacked.index->segment().blocks();
+    const size_t number = stacked.index->number();
+    if (number > 0) begin = std::max<std::string_view>(begin, blocks[number].first_key.bytes);
+    if (number + 1 == blocks.size()) continue;
+    const std::string_view next = blocks[number + 1].first_key.bytes;
+    end = std::min(end.value_or(next), next);
+  }
+  return {begin, end};
+}
+
+// Lays the top block of `stack` over the splice of the others. The two sides take turns to search
+// for the other's next key, so the cost follows the number of runs and not of records.
+std::vector<Run> overlay(BlockStack stack, std::span<const Run> below) {
+  const auto [begin, end] = common_span(stack);
+  const StackedBlock& top = stack.back();
+  BlockIndex& upper = *top.index;
+  const auto depth = static_cast<uint32_t>(stack.size() - 1);
+  uint32_t row = depth == 0 ? 0 : upper.lower_bound(begin);
+  const uint32_t last = depth == 0 || !end ? upper.size() : upper.gallop(row, upper.size(), *end);
+
+  std::vector<Run> runs;
+  runs.reserve(below.size() + 2);
+  RunCursor lower(stack, below);
+  lower.advance(begin, nullptr);
+  Bytes key;
+  while (row < last && !lower.done()) {
+    if (!upper.is_current(row, top.snapshot)) {
+      ++row;
+      continue;
+    }
+    upper.read_key(row, key);
+    lower.advance(key, &runs);
+    if (!lower.done() && lower.block().compare(lower.row(), key) == 0) lower.step();
+    if (lower.done()) break;
+    uint32_t stop = row + 1;
+    if (stop < last) {
+      lower.block().read_key(lower.row(), key);
+      stop = upper.gallop(stop, last, key);
+    }
+    append_live_rows(runs, top, {depth, row, stop});
+    row = stop;
+  }
+  append_live_rows(runs, top, {depth, row, last});
+  lower.advance(end, &runs);
+  return runs;
+}
+
+}  // namespace
+
+void SpliceCache::splice(BlockStack stack, std::vector<Run>& runs) {
+  const std::scoped_lock lock(mutex_);
+  Node* node = &bottoms_[stack.front().index->number()];
+  std::span<const Run> below;
+  for (size_t depth = 0; depth < stack.size(); ++depth) {
+    const StackedBlock& block = stack[depth];
+    if (depth > 0) {
+      const uint64_t image = block.index->segment().image()->id();
+      if (std::exchange(node->upper_image, image) != image) node->upper_blocks.clear();
+      node = &node->upper_blocks[block.index->number()];
+    }
+    if (node->snapshot != block.snapshot) {
+      *node = {.snapshot = block.snapshot, .runs = overlay(stack.first(depth + 1), below)};
+    }
+    below = node->runs;
+  }
+  runs.assign(below.begin(), below.end());
+}
+
+RunCursor::RunCursor(BlockStack stack, std::span<const Run> runs)
+    : stack_(stack), runs_(runs), row_(runs.empty() ? 0 : runs.front().begin) {}
+
+// How many runs lie wholly below `key`.
+size_t RunCursor::runs_below(std::string_view key) const {
+  const auto is_below = [&](const Run& run) {
+    return stack_[run.depth].index->compare(run.end - 1, key) < 0;
+  };
+  size_t count = 0;
+  size_t step = 1;
+  while (step <= runs_.size() - count && is_below(runs_[count + step - 1])) {
+    count += step;
+    step *= 4;
+  }
+  const auto unknown = runs_.subspan(count, std::min(step - 1, runs_.size() - count));
+  return count + (std::ranges::partition_point(unknown, is_below) - unknown.begin());
+}
+
+void RunCursor::pass_runs(size_t count, std::vector<Run>* passed) {
+  if (count == 0) return;
+  if (passed != nullptr) {
+    append_run(*passed, {runs_.front().depth, row_, runs_.front().end});
+    passed->insert(passed->end(), runs_.begin() + 1, runs_.begin() + static_cast<ptrdiff_t>(count));
+  }
+  *this = RunCursor(stack_, runs_.subspan(count));
+}
+
+void RunCursor::advance(Bound key, std::vector<Run>* passed) {
+  if (!key) return pass_runs(runs_.size(), passed);
+  if (key->empty()) return;
+  pass_runs(runs_below(*key), passed);
+  if (done()) return;
+  const uint32_t stop = block().lower_bound(row_, runs_.front().end - 1, *key);
+  if (passed != nullptr) append_run(*passed, {runs_.front().depth, row_, stop});
+  row_ = stop;
+}
+
+void RunCursor::step() {
+  if (++row_ == runs_.front().end) *this = RunCursor(stack_, runs_.subspan(1));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,76 @@
+// Last-write-wins without comparing keys on every scan. Where one block from each layer overlaps,
+// the live records are a list of runs of rows: a splice. The splice for a stack of blocks is the
+// one for all but the top block with that block laid over it, so only layers that are new since the
+// last scan cost any searching. Splices are cached in the bottom block's segment.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "storage/block_index.h"
+
+namespace chunkwise {
+
+// Rows [begin, end) of the block at `depth` in a stack.
+struct Run {
+  uint32_t depth = 0;
+  uint32_t begin = 0;
+  uint32_t end = 0;
+
+  uint32_t size() const { return end - begin; }
+};
+
+struct StackedBlock {
+  BlockIndex* index = nullptr;
+  Epoch snapshot;  // No higher than the block's newest epoch, so that later snapshots look alike.
+};
+
+using BlockStack = std::span<const StackedBlock>;
+
+// Thread-safe.
+class SpliceCache {
+ public:
+  explicit SpliceCache(size_t blocks) : bottoms_(blocks) {}
+
+  // Sets `runs` to the live records, in key order, of the keys that all the blocks span. A block
+  // spans the keys for which Segment::find_block returns it. `stack` starts in this segment.
+  void splice(BlockStack stack, std::vector<Run>& runs);
+
+ private:
+  // Keeps only the latest layer that was laid over it, which bounds the cache.
+  struct Node {
+    std::optional<Epoch> snapshot;  // None until `runs` are known.
+    std::vector<Run> runs;
+    uint64_t upper_image = 0;
+    std::map<size_t, Node> upper_blocks;
+  };
+
+  std::mutex mutex_;
+  std::vector<Node> bottoms_;
+};
+
+// Moves through the records of a splice by key. Not thread-safe.
+class RunCursor {
+ public:
+  RunCursor(BlockStack stack, std::span<const Run> runs);
+
+  bool done() const { return runs_.empty(); }
+  // The current record.
+  BlockIndex& block() const { return *stack_[runs_.front().depth].index; }
+  uint32_t row() const { return row_; }
+
+  // Moves to the first record at or above `key`, or with none to the end. The records that it
+  // passes are appended to `passed`, unless that is null.
+  void advance(std::optional<std::string_view> key, std::vector<Run>* passed);
+  void step();
+
+ private:
+  size_t runs_below(std::string_view key) const;
+  void pass_runs(size_t count, std::vector<Run>* passed);
+
+  BlockStack stack_;
+  std::span<const Run> runs_;
+  uint32_t row_ = 0;
+};
+
+}  // namespace chunkwise

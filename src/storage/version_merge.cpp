@@ -1,0 +1,196 @@
+#include "storage/version_merge.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "storage/block_index.h"
+
+namespace chunkwise {
+namespace {
+
+// Versions by key, and newest first.
+class Input {
+ public:
+  virtual ~Input() = default;
+
+  // Moves to the first or next version; false at the end.
+  virtual bool advance(SegmentWriter& writer) = 0;
+
+  ColumnBatch batch;
+  size_t row = 0;
+  std::string_view key;
+  Epoch epoch;
+  bool is_delete = false;
+};
+
+class BatchInput final : public Input {
+ public:
+  BatchInput(const Schema& schema, const KeyInterval& keys, const Change& change)
+      : writes_(*std::get<std::shared_ptr<const WriteBatch>>(change.content)),
+        next_(writes_.lower_bound(keys.begin)),
+        end_(keys.end ? writes_.lower_bound(*keys.end) : writes_.size()) {
+    batch = writes_.records().view(schema);
+    epoch = change.epoch;
+  }
+
+  bool advance(SegmentWriter& /*writer*/) override {
+    if (next_ >= end_) return false;
+    row = next_++;
+    key = writes_.key(row);
+    is_delete = writes_.is_delete(row);
+    return true;
+  }
+
+ private:
+  const WriteBatch& writes_;
+  size_t next_;
+  size_t end_;
+};
+
+class LayerInput final : public Input {
+ public:
+  LayerInput(const Schema& schema, const Layer& layer)
+      : schema_(schema),
+        layer_(layer),
+        readers_(schema.columns.size()),
+        next_block_(layer.segment->find_block(layer.keys.begin.bytes)) {
+    batch.columns.resize(schema.columns.size());
+  }
+
+  bool advance(SegmentWriter& writer) override {
+    do {
+      while (next_ >= end_) {
+        writer.release();
+        if (!open_next_block()) return false;
+      }
+      row = next_++;
+      epoch = layer_.bulk ? layer_.through : index_.epoch(row);
+    } while (epoch > layer_.through);
+    index_.read_key(row, key_bytes_);
+    key = key_bytes_;
+    is_delete = index_.is_delete(row);
+    return true;
+  }
+
+ private:
+  bool open_next_block() {
+    const Segment& segment = *layer_.segment;
+    const std::optional<Key>& end = layer_.keys.end;
+    if (next_block_ == segment.blocks().size()) return false;
+    if (end && *end <= segment.blocks()[next_block_].first_key) return false;
+    index_.open(segment, next_block_++);
+    next_ = index_.lower_bound(layer_.keys.begin.bytes);
+    end_ = end ? index_.lower_bound(end->bytes) : index_.size();
+    for (ColumnIndex i = 0; i < readers_.size(); ++i) {
+      readers_[i].open(segment, index_.number(), i, schema_.columns[i]);
+      batch.columns[i] = readers_[i].read(0, index_.size());
+    }
+    return true;
+  }
+
+  const Schema& schema_;
+  const Layer& layer_;
+  BlockIndex index_;
+  std::vector<ColumnReader> readers_;
+  size_t next_block_;
+  uint32_t next_ = 0;
+  uint32_t end_ = 0;
+  Bytes key_bytes_;
+};
+
+// Passes on the versions that some snapshot at or above the horizon can see.
+class VersionFilter {
+ public:
+  VersionFilter(const MergeRules& rules, SegmentWriter& writer) : rules_(rules), writer_(writer) {}
+
+  void offer(const Input& version) {
+    if (newer_ && version.key == key_) {
+      if (*newer_ <= std::max(rules_.horizon, version.epoch)) return;
+    } else {
+      key_ = version.key;
+    }
+    newer_ = version.epoch;
+    const bool settled = rules_.bottom && version.epoch <= rules_.horizon;
+    if (settled && version.is_delete) return;
+    // Settled versions all get epoch 0, which takes no space.
+    writer_.add(version.batch, version.row, version.key, settled ? Epoch{} : version.epoch,
+                version.is_delete);
+  }
+
+ private:
+  const MergeRules& rules_;
+  SegmentWriter& writer_;
+  Bytes key_;
+  std::optional<Epoch> newer_;
+};
+
+// On one key, a later input's versions are newer.
+MergedLayer merge(const MergeRules& rules, Layer layer,
+                  const std::vector<std::unique_ptr<Input>>& inputs) {
+  SegmentWriter writer({rules.table, rules.schema, layer.keys, layer.after, layer.through},
+                       rules.options);
+  VersionFilter filter(rules, writer);
+  const auto comes_after = [&](size_t a, size_t b) {
+    const int order = inputs[a]->key.compare(inputs[b]->key);
+    return order != 0 ? order > 0 : a < b;
+  };
+  std::vector<size_t> heap;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    if (inputs[i]->advance(writer)) heap.push_back(i);
+  }
+  std::ranges::make_heap(heap, comes_after);
+  while (!heap.empty()) {
+    std::ranges::pop_heap(heap, comes_after);
+    const size_t first = heap.back();
+    bool more = false;
+    do {
+      filter.offer(*inputs[first]);
+      more = inputs[first]->advance(writer);
+    } while (more && (heap.size() == 1 || comes_after(heap.front(), first)));
+    if (more) {
+      std::ranges::push_heap(heap, comes_after);
+    } else {
+      heap.pop_back();
+    }
+  }
+  return {std::move(layer), writer.finish()};
+}
+
+}  // namespace
+
+Layer MergedLayer::in_memory() const {
+  Layer opened = layer;
+  opened.segment = open_segment(make_image(segment));
+  return opened;
+}
+
+MergedLayer merge_layers(const MergeRules& rules, std::span<const Layer> layers) {
+  CW_CHECK(!layers.empty());
+  Layer hull{.keys = layers.front().keys, .after = layers.front().after};
+  std::vector<std::unique_ptr<Input>> inputs;
+  for (const Layer& layer : layers) {
+    hull.keys = hull.keys.hull(layer.keys);
+    hull.after = std::min(hull.after, layer.after);
+    hull.through = std::max(hull.through, layer.through);
+    inputs.push_back(std::make_unique<LayerInput>(rules.schema, layer));
+  }
+  return merge(rules, std::move(hull), inputs);
+}
+
+MergedLayer merge_batches(const MergeRules& rules, const KeyInterval& keys,
+                          std::span<const Change> changes) {
+  CW_CHECK(!changes.empty());
+  std::vector<std::unique_ptr<Input>> inputs;
+  for (const Change& change : changes) {
+    inputs.push_back(std::make_unique<BatchInput>(rules.schema, keys, change));
+  }
+  const Epoch after{changes.front().epoch.value - 1};
+  return merge(rules, {.keys = keys, .after = after, .through = changes.back().epoch}, inputs);
+}
+
+Layer bulk_layer(SegmentPtr segment, const KeyInterval& keys, Epoch epoch) {
+  KeyInterval inside = segment->label().keys.intersect(keys);
+  return {std::move(segment), std::move(inside), Epoch{epoch.value - 1}, epoch, true};
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,37 @@
+// Merges layers, or write batches, into one segment. It does no I/O, so it runs on any thread.
+#pragma once
+
+#include "storage/segment_writer.h"
+#include "storage/view.h"
+
+namespace chunkwise {
+
+struct MergeRules {
+  TableId table;
+  Schema schema;
+  SegmentOptions options;
+  // Snapshots below this need not be readable from the result.
+  Epoch horizon;
+  // No older layer lies under the inputs, so a delete at or below the horizon hides nothing.
+  bool bottom = false;
+};
+
+// An encoded segment, and the layer to put it in.
+struct MergedLayer {
+  Layer layer;  // Without its segment.
+  Bytes segment;
+
+  Layer in_memory() const;
+};
+
+// `layers` are neighbours in a stack, oldest first. Throws kCorrupt.
+MergedLayer merge_layers(const MergeRules& rules, std::span<const Layer> layers);
+
+// `changes` are batches in commit order. Only `keys` are kept.
+MergedLayer merge_batches(const MergeRules& rules, const KeyInterval& keys,
+                          std::span<const Change> changes);
+
+// The part of a bulk load's segment that is in `keys`.
+Layer bulk_layer(SegmentPtr segment, const KeyInterval& keys, Epoch epoch);
+
+}  // namespace chunkwise

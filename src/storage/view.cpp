@@ -1,0 +1,80 @@
+#include "storage/view.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "storage/version_merge.h"
+
+namespace chunkwise {
+
+bool Change::touches(const KeyInterval& keys) const {
+  if (const auto* segment = std::get_if<SegmentPtr>(&content)) {
+    return (*segment)->label().keys.overlaps(keys);
+  }
+  return std::get<std::shared_ptr<const WriteBatch>>(content)->overlaps(keys);
+}
+
+void View::require(const KeyInterval& part) const {
+  if (keys.contains(part)) return;
+  throw Error(ErrorCode::kStale, "keys {} were asked of a copy that holds only {}",
+              describe(schema, part), describe(schema, keys));
+}
+
+View View::narrow(const KeyInterval& part) const {
+  require(part);
+  View narrowed{table, schema, part, snapshot};
+  for (const Layer& layer : layers) {
+    if (layer.keys.overlaps(part)) narrowed.layers.push_back(layer);
+  }
+  return narrowed;
+}
+
+View View::extend(Epoch through, std::span<const Change> changes) const {
+  CW_CHECK(through >= snapshot);
+  View extended = *this;
+  extended.snapshot = through;
+  for (Layer& layer : extended.layers) {
+    layer.through = std::min(layer.through, snapshot);
+  }
+  std::vector<Change> batches;
+  const auto stack_batches = [&] {
+    if (batches.empty()) return;
+    const MergeRules rules{table, schema, {.compress = false}};
+    extended.layers.push_back(merge_batches(rules, keys, batches).in_memory());
+    batches.clear();
+  };
+  for (const Change& change : changes) {
+    if (change.epoch <= snapshot || change.epoch > through || !change.touches(keys)) continue;
+    if (const auto* segment = std::get_if<SegmentPtr>(&change.content)) {
+      stack_batches();
+      extended.layers.push_back(bulk_layer(*segment, keys, change.epoch));
+    } else {
+      batches.push_back(change);
+    }
+  }
+  stack_batches();
+  return extended;
+}
+
+std::vector<BlockSummary> View::summarize(std::span<const ColumnIndex> columns,
+                                          std::span<const ColumnBounds> bounds) const {
+  std::vector<BlockSummary> summaries;
+  for (const Layer& layer : layers) {
+    const KeyInterval inside = layer.keys.intersect(keys);
+    const Segment& segment = *layer.segment;
+    for (const Block& block :
+         std::span(segment.blocks()).subspan(segment.find_block(inside.begin.bytes))) {
+      const Key& begin = std::max(block.first_key, inside.begin);
+      if (!inside.contains(begin)) break;
+      BlockSummary summary{begin, block.records, 0, !block.may_match(bounds)};
+      for (const ColumnIndex index : columns) {
+        if (index < segment.label().schema.columns.size()) summary.bytes += block.columns[index].size;
+      }
+      summaries.push_back(std::move(summary));
+    }
+  }
+  std::ranges::sort(summaries, {}, &BlockSummary::begin);
+  return summaries;
+}
+
+}  // namespace chunkwise
