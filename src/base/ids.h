@@ -15,6 +15,7 @@ struct Id {
   Number value = 0;
 
   constexpr Id next() const { return {static_cast<Number>(value + 1)}; }
+  constexpr Id previous() const { return {static_cast<Number>(value - 1)}; }
   constexpr explicit operator bool() const { return value != 0; }
   auto operator<=>(const Id&) const = default;
   CW_FIELDS(value)

@@ -27,7 +27,8 @@ struct Key {
 
 inline constexpr size_t kMaxKeyBytes = 4096;
 
-// An int or timestamp is big-endian with its sign bit flipped. This reads the one that starts `key`.
+// An int or timestamp is big-endian with its sign bit flipped. This reads the one that starts
+// `key`.
 inline constexpr size_t kIntKeyBytes = 8;
 inline int64_t read_key_int(std::string_view key) {
   uint64_t big_endian = 0;

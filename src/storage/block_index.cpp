@@ -31,7 +31,8 @@ void BlockIndex::load_columns() {
 Field BlockIndex::KeyColumn::field(size_t row) const {
   const int64_t value = parts.values[row];
   if (is_text(column->type)) {
-    return std::string_view(parts.text + parts.offsets[value], parts.text + parts.offsets[value + 1]);
+    return std::string_view(parts.text + parts.offsets[value],
+                            parts.text + parts.offsets[value + 1]);
   }
   if (column->type == ColumnType::kFloat) return std::bit_cast<double>(value);
   if (column->type == ColumnType::kBool) return value != 0;
@@ -42,7 +43,8 @@ int BlockIndex::compare(size_t row, std::string_view key) {
   load();
   for (const KeyColumn& part : key_columns_) {
     const ColumnType type = part.column->type;
-    if ((type == ColumnType::kInt || type == ColumnType::kTimestamp) && key.size() >= kIntKeyBytes) {
+    if ((type == ColumnType::kInt || type == ColumnType::kTimestamp) &&
+        key.size() >= kIntKeyBytes) {
       const int64_t mine = part.parts.values[row];
       const int64_t theirs = read_key_int(key);
       if (mine != theirs) return mine < theirs ? -1 : 1;

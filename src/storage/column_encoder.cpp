@@ -126,7 +126,7 @@ void set_text_bounds(ColumnBlock& block, const Column& column, const Dictionary&
 // Empty if that would save little.
 Bytes compress_text(std::string_view text) {
   thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
-                                                                               ZSTD_freeCCtx);
+                                                                                ZSTD_freeCCtx);
   Bytes out(text.size() * 3 / 4, '\0');
   const size_t size = ZSTD_compressCCtx(context.get(), out.data(), out.size(), text.data(),
                                         text.size(), kCompressionLevel);

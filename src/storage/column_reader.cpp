@@ -48,7 +48,7 @@ void ColumnReader::open(const Segment& segment, size_t block, ColumnIndex index,
 
 void ColumnReader::decompress(const ColumnBlock& block) {
   thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
-                                                                               ZSTD_freeDCtx);
+                                                                                ZSTD_freeDCtx);
   char* text = text_.get<char>(block.text_bytes);
   if (ZSTD_decompressDCtx(context.get(), text, block.text_bytes, parts_.text,
                           block.compressed_bytes) != block.text_bytes) {

@@ -9,7 +9,7 @@ namespace chunkwise {
 struct BatchPlan {
   BlockStack stack;
   std::vector<Run> runs;
-  std::vector<Run> spans;  // By depth: the rows to decode, which hold all of that depth's runs.
+  std::vector<Run> spans;   // By depth: the rows to decode, which hold all of that depth's runs.
   uint32_t main_depth = 0;  // Of the longest span.
   size_t records = 0;
 };

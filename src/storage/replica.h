@@ -5,10 +5,9 @@
 // Invariant I3: `view` gives all of the keys at the snapshot, or throws.
 #pragma once
 
-#include <functional>
-
-#include "storage/segment_writer.h"
-#include "storage/view.h"
+#include "io/sync.h"
+#include "storage/held_layer.h"
+#include "storage/version_merge.h"
 
 namespace chunkwise {
 
@@ -29,13 +28,6 @@ struct ReplicaState {
   std::vector<Layer> layers;
 
   CW_FIELDS(label, complete, oldest_snapshot, layers)
-};
-
-// A layer, with what a replica knows about it.
-struct HeldLayer : Layer {
-  uint64_t file = 0;     // 0 while it is only in memory.
-  uint64_t records = 0;  // The versions inside its keys.
-  uint64_t plain_bytes = 0;
 };
 
 class ReplicaStore;
@@ -83,12 +75,23 @@ class Replica {
 
  private:
   friend class ReplicaStore;
+  friend class Upkeep;
 
   void check_sound() const;
-  void push_layer(Layer layer, uint64_t file);
-  void seal_pending();
-  // Swaps neighbouring layers for their merged one. False if they are no longer there.
-  bool replace_layers(std::span<const HeldLayer> inputs, const Layer& output, uint64_t file);
+  void mark_damaged(const Error& cause);
+  // These two take only what is inside its keys.
+  void push_layer(Layer layer, FileId file);
+  void push_batch(const Change& change);
+
+  std::vector<Layer> layers_in(LayerRange range) const;
+  // For a merge whose oldest input is the layer at `first`.
+  MergeRules merge_rules(size_t first) const;
+  // Encodes the pending batches as a layer, together with any small layers on top.
+  void seal();
+  // Puts a merge's result in place of its input layers and first `batches` pending batches.
+  void replace(std::span<const Layer> inputs, size_t batches, const Layer& output, FileId file,
+               Epoch horizon);
+
   // Every write through this epoch is in a file.
   Epoch flushed() const;
   uint64_t memory_bytes() const;
@@ -102,10 +105,14 @@ class Replica {
 
   std::vector<HeldLayer> layers_;
   std::vector<Change> pending_;  // Batches above the layers, not yet encoded.
-  uint64_t pending_records_ = 0;
-  uint64_t pending_bytes_ = 0;
+  Extent pending_extent_;
   uint64_t seals_ = 0;
-  SegmentPtr frozen_;  // The newest layer that another thread is merging.
+
+  // Upkeep merges layers in memory and layers in files side by side, but one set of each at a time.
+  Semaphore memory_turn_{1};
+  // The newest layer that the last merge in memory took, which `seal` must leave alone.
+  std::weak_ptr<const Segment> frozen_;
+  bool compacting_ = false;
 };
 
 using ReplicaPtr = std::shared_ptr<Replica>;

@@ -8,11 +8,11 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "io/env.h"
 #include "io/settings.h"
-#include "storage/replica.h"
+#include "storage/manifest.h"
+#include "storage/segment_files.h"
 
 namespace chunkwise {
 
@@ -26,8 +26,7 @@ struct StorageSettings {
   void declare(Settings& settings);
 };
 
-// Names a segment file. Draw it at random; zero is not one.
-using FileId = uint64_t;
+class Upkeep;
 
 class ReplicaStore {
  public:
@@ -81,19 +80,30 @@ class ReplicaStore {
   // Writes that are in no file yet. Hold deliveries back while this is well above the setting.
   uint64_t memory_bytes() const;
   // Segment bytes written by flushes, and by compactions, since it was opened.
-  uint64_t flushed_bytes() const { return flushed_bytes_; }
-  uint64_t compacted_bytes() const { return compacted_bytes_; }
+  uint64_t flushed_bytes() const;
+  uint64_t compacted_bytes() const;
 
  private:
   friend class Replica;
-  struct Private;
+  friend class Upkeep;
+
+  void recover(SavedReplica saved);
+  // A new replica with the layers that `parents` have in `keys`, but not their pending batches.
+  ReplicaPtr succeed(std::span<const ReplicaPtr> parents, RangeId range, KeyInterval keys);
+  static SavedReplica describe(const Replica& replica);
 
   Env& env_;
   StorageSettings settings_;
+  SegmentFiles files_;
   std::vector<ReplicaPtr> replicas_;
   std::map<FileId, SegmentPtr> staged_;
-  uint64_t flushed_bytes_ = 0;
-  uint64_t compacted_bytes_ = 0;
+  Epoch retention_;
+
+  Semaphore save_turn_{1};
+  uint64_t saves_asked_ = 0;
+  uint64_t saves_done_ = 0;
+
+  std::unique_ptr<Upkeep> upkeep_;
 };
 
 }  // namespace chunkwise

@@ -49,7 +49,8 @@ void SegmentWriter::add(const ColumnBatch& batch, size_t row, std::string_view k
 void SegmentWriter::release() {
   if (source_ == nullptr) return;
   for (ColumnData& column : records_.columns) {
-    if (column.index < source_->columns.size() && source_->columns[column.index].values != nullptr) {
+    if (column.index < source_->columns.size() &&
+        source_->columns[column.index].values != nullptr) {
       column.append(source_->columns[column.index], source_begin_, source_end_);
       continue;
     }

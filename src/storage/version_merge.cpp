@@ -164,33 +164,30 @@ Layer MergedLayer::in_memory() const {
   return opened;
 }
 
-MergedLayer merge_layers(const MergeRules& rules, std::span<const Layer> layers) {
-  CW_CHECK(!layers.empty());
-  Layer hull{.keys = layers.front().keys, .after = layers.front().after};
+MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layers,
+                           std::span<const Change> batches) {
+  std::optional<Layer> hull;
+  const auto cover = [&](const KeyInterval& keys, Epoch after, Epoch through) {
+    if (!hull) hull = {.keys = keys, .after = after};
+    hull->keys = hull->keys.hull(keys);
+    hull->after = std::min(hull->after, after);
+    hull->through = std::max(hull->through, through);
+  };
   std::vector<std::unique_ptr<Input>> inputs;
   for (const Layer& layer : layers) {
-    hull.keys = hull.keys.hull(layer.keys);
-    hull.after = std::min(hull.after, layer.after);
-    hull.through = std::max(hull.through, layer.through);
+    cover(layer.keys, layer.after, layer.through);
     inputs.push_back(std::make_unique<LayerInput>(rules.schema, layer));
   }
-  return merge(rules, std::move(hull), inputs);
-}
-
-MergedLayer merge_batches(const MergeRules& rules, const KeyInterval& keys,
-                          std::span<const Change> changes) {
-  CW_CHECK(!changes.empty());
-  std::vector<std::unique_ptr<Input>> inputs;
-  for (const Change& change : changes) {
-    inputs.push_back(std::make_unique<BatchInput>(rules.schema, keys, change));
+  for (const Change& batch : batches) {
+    cover(rules.keys, batch.epoch.previous(), batch.epoch);
+    inputs.push_back(std::make_unique<BatchInput>(rules.schema, rules.keys, batch));
   }
-  const Epoch after{changes.front().epoch.value - 1};
-  return merge(rules, {.keys = keys, .after = after, .through = changes.back().epoch}, inputs);
+  return merge(rules, hull.value(), inputs);
 }
 
 Layer bulk_layer(SegmentPtr segment, const KeyInterval& keys, Epoch epoch) {
   KeyInterval inside = segment->label().keys.intersect(keys);
-  return {std::move(segment), std::move(inside), Epoch{epoch.value - 1}, epoch, true};
+  return {std::move(segment), std::move(inside), epoch.previous(), epoch, true};
 }
 
 }  // namespace chunkwise

@@ -1,4 +1,4 @@
-// Merges layers, or write batches, into one segment. It does no I/O, so it runs on any thread.
+// Merges layers and write batches, into one segment. It does no I/O, so it runs on any thread.
 #pragma once
 
 #include "storage/segment_writer.h"
@@ -9,6 +9,7 @@ namespace chunkwise {
 struct MergeRules {
   TableId table;
   Schema schema;
+  KeyInterval keys;  // Of the batches, to keep.
   SegmentOptions options;
   // Snapshots below this need not be readable from the result.
   Epoch horizon;
@@ -24,12 +25,10 @@ struct MergedLayer {
   Layer in_memory() const;
 };
 
-// `layers` are neighbours in a stack, oldest first. Throws kCorrupt.
-MergedLayer merge_layers(const MergeRules& rules, std::span<const Layer> layers);
-
-// `changes` are batches in commit order. Only `keys` are kept.
-MergedLayer merge_batches(const MergeRules& rules, const KeyInterval& keys,
-                          std::span<const Change> changes);
+// `layers` are neighbours in a stack, oldest first. `batches` are newer, and in commit order.
+// Throws kCorrupt.
+MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layers,
+                           std::span<const Change> batches);
 
 // The part of a bulk load's segment that is in `keys`.
 Layer bulk_layer(SegmentPtr segment, const KeyInterval& keys, Epoch epoch);

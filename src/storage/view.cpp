@@ -39,8 +39,8 @@ View View::extend(Epoch through, std::span<const Change> changes) const {
   std::vector<Change> batches;
   const auto stack_batches = [&] {
     if (batches.empty()) return;
-    const MergeRules rules{table, schema, {.compress = false}};
-    extended.layers.push_back(merge_batches(rules, keys, batches).in_memory());
+    const MergeRules rules{table, schema, keys, {.compress = false}};
+    extended.layers.push_back(merge_versions(rules, {}, batches).in_memory());
     batches.clear();
   };
   for (const Change& change : changes) {
@@ -68,7 +68,8 @@ std::vector<BlockSummary> View::summarize(std::span<const ColumnIndex> columns,
       if (!inside.contains(begin)) break;
       BlockSummary summary{begin, block.records, 0, !block.may_match(bounds)};
       for (const ColumnIndex index : columns) {
-        if (index < segment.label().schema.columns.size()) summary.bytes += block.columns[index].size;
+        if (index < segment.label().schema.columns.size())
+          summary.bytes += block.columns[index].size;
       }
       summaries.push_back(std::move(summary));
     }

@@ -1,0 +1,160 @@
+#include "storage/held_layer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/probe.h"
+#include "storage/block_index.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kGrowth = 4;
+constexpr uint64_t kTrivialRecords = 48;  // Merging this many costs no more than opening a segment.
+constexpr size_t kMaxBottomLayers = 32;
+// A file is rewritten when a replica uses less than one part in this many of it.
+constexpr uint64_t kWastefulShare = 8;
+constexpr uint64_t kCutSamples = 256;
+// How far from the middle a cut may be, as a share of the whole, to keep a leading key in one
+// piece.
+constexpr double kCutTolerance = 0.25;
+
+// Calls `visit(index, begin, end)` with the rows of each block that are inside the layer's keys.
+template <class Visit>
+void for_each_block(const Layer& layer, Visit visit) {
+  const Segment& segment = *layer.segment;
+  const std::vector<Block>& blocks = segment.blocks();
+  const KeyInterval& keys = layer.keys;
+  BlockIndex index;
+  for (size_t i = segment.find_block(keys.begin.bytes); i < blocks.size(); ++i) {
+    if (keys.end && *keys.end <= blocks[i].first_key) break;
+    const auto& block_end =
+        i + 1 < blocks.size() ? blocks[i + 1].first_key : segment.label().keys.end;
+    const bool whole = keys.contains(KeyInterval{blocks[i].first_key, block_end});
+    index.open(segment, i);
+    visit(index, whole ? 0 : index.lower_bound(keys.begin.bytes),
+          whole || !keys.end ? index.size() : index.lower_bound(keys.end->bytes));
+  }
+}
+
+Extent total(std::span<const HeldLayer> layers) {
+  Extent sum;
+  for (const HeldLayer& held : layers) {
+    sum += held.extent;
+  }
+  return sum;
+}
+
+// The first layers, as long as they lie side by side: a load's segments, or merged ranges' bottoms.
+size_t count_bottom_layers(std::span<const HeldLayer> layers) {
+  for (size_t count = 1; count < layers.size(); ++count) {
+    const auto overlaps = [&](const HeldLayer& held) {
+      return held.layer.keys.overlaps(layers[count].layer.keys);
+    };
+    if (std::ranges::any_of(layers.first(count), overlaps)) return count;
+  }
+  return layers.size();
+}
+
+bool is_wasteful(const HeldLayer& held, Epoch horizon) {
+  const Segment& segment = *held.layer.segment;
+  if (held.extent.records < segment.records() / kWastefulShare) return true;
+  if (held.layer.through > horizon) return false;
+  uint64_t dead = 0;
+  for (const Block& block : segment.blocks()) {
+    dead += block.marked;
+  }
+  return dead > segment.records() / kWastefulShare;
+}
+
+struct Sample {
+  Bytes key;
+  double bytes = 0;
+};
+
+std::vector<Sample> sample_keys(std::span<const HeldLayer> layers) {
+  const double all_bytes = static_cast<double>(total(layers).bytes);
+  std::vector<Sample> samples;
+  for (const HeldLayer& held : layers) {
+    const double share = static_cast<double>(held.extent.bytes) / all_bytes;
+    const auto wanted = static_cast<uint64_t>(share * kCutSamples) + 2;
+    const uint64_t stride = std::max<uint64_t>(held.extent.records / wanted, 1);
+    for_each_block(held.layer, [&](BlockIndex& index, uint32_t begin, uint32_t end) {
+      const double record_bytes = static_cast<double>(index.block().plain_bytes) / index.size();
+      for (uint64_t row = begin; row < end; row += stride) {
+        samples.push_back({{}, record_bytes * static_cast<double>(std::min(stride, end - row))});
+        index.read_key(row, samples.back().key);
+      }
+    });
+  }
+  std::ranges::sort(samples, {}, &Sample::key);
+  return samples;
+}
+
+}  // namespace
+
+HeldLayer HeldLayer::measure(Layer layer, FileId file) {
+  Extent extent;
+  for_each_block(layer, [&](const BlockIndex& index, uint32_t begin, uint32_t end) {
+    extent += {end - begin, index.block().plain_bytes * (end - begin) / index.size()};
+  });
+  return {std::move(layer), file, extent};
+}
+
+size_t layers_to_absorb(std::span<const HeldLayer> layers, uint64_t records) {
+  size_t absorbed = 0;
+  for (size_t count = 1; count <= layers.size(); ++count) {
+    const uint64_t size = layers[layers.size() - count].extent.records;
+    if (size <= std::max(kGrowth * records, kTrivialRecords)) absorbed = count;
+    records += size;
+  }
+  return absorbed;
+}
+
+std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uint32_t percent,
+                                          Epoch horizon) {
+  layers = {layers.begin(), std::ranges::find_if(layers, &HeldLayer::in_memory)};
+  if (layers.empty()) return std::nullopt;
+  const auto bottom = layers.first(count_bottom_layers(layers));
+  const auto upper = layers.subspan(bottom.size());
+  const Extent below = total(bottom);
+  const Extent above = total(upper);
+  const bool outgrown = !upper.empty() && (above.records * 100 >= below.records * percent ||
+                                           above.bytes * 100 >= below.bytes * percent);
+  const auto wasteful = [&](const HeldLayer& held) { return is_wasteful(held, horizon); };
+  if (outgrown || bottom.size() > kMaxBottomLayers || std::ranges::any_of(bottom, wasteful)) {
+    return LayerRange{0, layers.size()};
+  }
+  const size_t count = layers_to_absorb(upper, 0);
+  if (count < 2) return std::nullopt;
+  return LayerRange{layers.size() - count, layers.size()};
+}
+
+std::optional<Key> choose_cut(const Schema& schema, std::span<const HeldLayer> layers) {
+  struct Choice {
+    std::optional<Key> cut;
+    double imbalance = 1;
+
+    void consider(std::string_view key, double key_imbalance) {
+      if (key_imbalance < imbalance) *this = {Key{Bytes(key)}, key_imbalance};
+    }
+  };
+  const std::vector<Sample> samples = sample_keys(layers);
+  const double all_bytes = static_cast<double>(total(layers).bytes);
+  Choice between_leading_keys;
+  Choice anywhere;
+  double bytes_below = 0;
+  for (size_t i = 1; i < samples.size(); ++i) {
+    const Bytes& previous = samples[i - 1].key;
+    bytes_below += samples[i - 1].bytes;
+    const double imbalance = std::abs(bytes_below / all_bytes - 0.5);
+    const std::string_view prefix = leading_prefix(schema, samples[i].key);
+    if (previous < prefix) between_leading_keys.consider(prefix, imbalance);
+    if (previous < samples[i].key) anywhere.consider(samples[i].key, imbalance);
+  }
+  if (between_leading_keys.imbalance <= kCutTolerance) return between_leading_keys.cut;
+  CW_PROBE("storage.cut_inside_leading_key");
+  return anywhere.cut;
+}
+
+}  // namespace chunkwise

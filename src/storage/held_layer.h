@@ -1,0 +1,54 @@
+// A layer as its replica holds it, and the rules for which layers to merge. Pure functions.
+#pragma once
+
+#include "storage/view.h"
+
+namespace chunkwise {
+
+// Names a segment file. Draw it at random; zero is not one.
+using FileId = uint64_t;
+
+struct Extent {
+  uint64_t records = 0;  // Versions, that is.
+  uint64_t bytes = 0;    // Before encoding.
+
+  void operator+=(const Extent& other) {
+    records += other.records;
+    bytes += other.bytes;
+  }
+  CW_FIELDS(records, bytes)
+};
+
+struct HeldLayer {
+  Layer layer;
+  FileId file = 0;  // 0 while it is only in memory.
+  Extent extent;    // Inside the layer's keys.
+
+  // Throws kCorrupt.
+  static HeldLayer measure(Layer layer, FileId file);
+
+  bool in_memory() const { return file == 0; }
+  CW_FIELDS(layer, file, extent)
+};
+
+// Layers [begin, end) of a stack.
+struct LayerRange {
+  size_t begin = 0;
+  size_t end = 0;
+
+  size_t size() const { return end - begin; }
+};
+
+// How many of the top layers to merge with `records` newer ones, so that each layer stays several
+// times the size of all those above it. That bounds both their number and the rewriting.
+size_t layers_to_absorb(std::span<const HeldLayer> layers, uint64_t records);
+
+// The layers in files to compact next, if any. The bottom is rewritten once the layers above it
+// reach `percent` of its size, or when that frees much space.
+std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uint32_t percent,
+                                          Epoch horizon);
+
+// A cut near the middle; see Replica::choose_cut. Throws kCorrupt.
+std::optional<Key> choose_cut(const Schema& schema, std::span<const HeldLayer> layers);
+
+}  // namespace chunkwise

@@ -1,0 +1,39 @@
+#include "storage/manifest.h"
+
+#include "base/checksum.h"
+#include "base/codec.h"
+
+namespace chunkwise {
+
+std::set<FileId> Manifest::files() const {
+  std::set<FileId> ids = staged;
+  for (const SavedReplica& replica : replicas) {
+    for (const HeldLayer& held : replica.layers) {
+      ids.insert(held.file);
+    }
+  }
+  return ids;
+}
+
+Bytes Manifest::to_file() const {
+  const Bytes body = encode(kManifestFormat) + encode(*this);
+  return body + encode(checksum(body));
+}
+
+Manifest Manifest::from_file(std::string_view bytes) {
+  const std::string_view body = bytes.substr(0, bytes.size() - sizeof(uint64_t));
+  if (bytes.size() < sizeof(uint32_t) + sizeof(uint64_t) ||
+      decode<uint64_t>(bytes.substr(body.size())) != checksum(body)) {
+    throw Error(ErrorCode::kCorrupt, "the manifest fails its checksum");
+  }
+  const auto format = decode<uint32_t>(body.substr(0, sizeof(uint32_t)));
+  if (format != kManifestFormat) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the manifest has format {} and this build reads format {}; run the version of "
+                "chunkwise that wrote it",
+                format, kManifestFormat);
+  }
+  return decode<Manifest>(body.substr(sizeof(uint32_t)));
+}
+
+}  // namespace chunkwise

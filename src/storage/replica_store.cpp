@@ -1,0 +1,272 @@
+#include "storage/replica_store.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "storage/upkeep.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr const char* kManifestName = "manifest";
+
+Manifest parse_manifest(const std::optional<Bytes>& file, ClusterId cluster) {
+  if (!file) return {};
+  auto manifest = capture([&] { return Manifest::from_file(*file); });
+  if (!manifest && manifest.error().code() == ErrorCode::kCorrupt) {
+    CW_PROBE("storage.manifest_damaged");
+    spdlog::warn("{}, so this node's copies of ranges are lost", manifest.error().what());
+    return {};
+  }
+  if (manifest->cluster != cluster) {
+    throw Error(ErrorCode::kInvalidInput, "this folder holds the data of another cluster");
+  }
+  return manifest.take();
+}
+
+}  // namespace
+
+void StorageSettings::declare(Settings& settings) {
+  settings.add("block_records", block_records, "Records in one block of a segment.", 1);
+  settings.add("flush_bytes", flush_bytes, "A replica flushes when it has this much in memory.", 1);
+  settings.add("write_buffer_bytes", memory_bytes,
+               "A node flushes when its replicas have this much in memory.", 1);
+  settings.add("compaction_percent", compaction_percent,
+               "A range is rewritten once its newer segments reach this share of its oldest.", 1);
+  settings.add("compaction_threads", compaction_threads, "Compactions at once on a node.", 1);
+}
+
+ReplicaStore::ReplicaStore(Env& env, StorageSettings settings)
+    : env_(env), settings_(settings), files_(env), upkeep_(std::make_unique<Upkeep>(*this)) {}
+
+ReplicaStore::~ReplicaStore() {
+  for (const ReplicaPtr& replica : replicas_) {
+    replica->store_ = nullptr;
+  }
+}
+
+Task<> ReplicaStore::open() {
+  const auto file = co_await env_.disk().read(kManifestName);
+  Manifest manifest = parse_manifest(file, env_.cluster_id());
+  // The last process may have died between replacing the manifest and making that durable.
+  if (file) co_await env_.disk().sync(kManifestName);
+  co_await files_.list(manifest.files());
+  for (const FileId id : manifest.files()) {
+    co_await files_.open(id);
+  }
+  // Nothing below waits or fails, so a caller may try again after a failure above.
+  for (const FileId id : manifest.staged) {
+    if (SegmentPtr segment = files_.find(id)) staged_.emplace(id, std::move(segment));
+  }
+  for (SavedReplica& saved : manifest.replicas) {
+    recover(std::move(saved));
+  }
+  upkeep_->start();
+}
+
+void ReplicaStore::recover(SavedReplica saved) {
+  for (HeldLayer& held : saved.layers) {
+    held.layer.segment = files_.find(held.file);
+    if (held.layer.segment) continue;
+    CW_PROBE("storage.replica_lost_a_file");
+    spdlog::warn("the copy of range {} is lost: a segment is missing or damaged",
+                 saved.label.range);
+    return;
+  }
+  const ReplicaPtr replica = create(std::move(saved.label), saved.complete);
+  replica->synced_ = saved.complete;
+  replica->oldest_snapshot_ = saved.oldest_snapshot;
+  replica->layers_ = std::move(saved.layers);
+}
+
+ReplicaPtr ReplicaStore::create(ReplicaLabel label, Epoch complete) {
+  return replicas_.emplace_back(std::make_shared<Replica>(*this, std::move(label), complete));
+}
+
+ReplicaPtr ReplicaStore::succeed(std::span<const ReplicaPtr> parents, RangeId range,
+                                 KeyInterval keys) {
+  const Replica& first = *parents.front();
+  const ReplicaPtr heir =
+      create({first.label_.table, range, first.label_.schema, std::move(keys)}, first.complete_);
+  heir->synced_ = first.synced_;
+  size_t depth = 0;
+  for (const ReplicaPtr& parent : parents) {
+    CW_CHECK(!parent->retired() && parent->label_.table == first.label_.table &&
+             parent->complete_ == first.complete_);
+    heir->set_schema(parent->label_.schema);
+    heir->synced_ = std::min(heir->synced_, parent->synced_);
+    heir->oldest_snapshot_ = std::max(heir->oldest_snapshot_, parent->oldest_snapshot_);
+    heir->damaged_ |= parent->damaged_;
+    depth = std::max(depth, parent->layers_.size());
+  }
+  // Layers of like age go side by side, and those in files before those in memory where they can.
+  std::vector<size_t> taken(parents.size());
+  for (const bool files_only : {true, false}) {
+    for (size_t step = 0; step < depth * parents.size(); ++step) {
+      const std::vector<HeldLayer>& layers = parents[step % parents.size()]->layers_;
+      size_t& next = taken[step % parents.size()];
+      if (next == layers.size() || (files_only && layers[next].in_memory())) continue;
+      heir->push_layer(layers[next].layer, layers[next].file);
+      ++next;
+    }
+  }
+  upkeep_->notice_files();
+  return heir;
+}
+
+std::pair<ReplicaPtr, ReplicaPtr> ReplicaStore::split(ReplicaPtr whole, const Key& cut,
+                                                      RangeId left, RangeId right) {
+  CW_CHECK(whole->keys().contains(cut) && whole->keys().begin < cut);
+  const std::pair halves{succeed({&whole, 1}, left, {whole->keys().begin, cut}),
+                         succeed({&whole, 1}, right, {cut, whole->keys().end})};
+  for (const Change& change : whole->pending_) {
+    halves.first->push_batch(change);
+    halves.second->push_batch(change);
+  }
+  drop(whole);
+  return halves;
+}
+
+ReplicaPtr ReplicaStore::merge(ReplicaPtr left, ReplicaPtr right, RangeId range) {
+  CW_CHECK(left->keys().end == right->keys().begin);
+  left->seal();
+  right->seal();
+  ReplicaPtr whole = succeed(std::array{left, right}, range, left->keys().hull(right->keys()));
+  drop(left);
+  drop(right);
+  return whole;
+}
+
+void ReplicaStore::drop(const ReplicaPtr& replica) {
+  replica->store_ = nullptr;
+  std::erase(replicas_, ReplicaPtr(replica));  // A copy, as `replica` may be an element.
+}
+
+Task<ReplicaPtr> ReplicaStore::install(ReplicaState state, Fetch fetch) {
+  std::vector<HeldLayer> copies;
+  for (size_t i = 0; i < state.layers.size(); ++i) {
+    HeldLayer copy{state.layers[i], env_.random().nonzero()};
+    if (!copy.layer.keys.overlaps(state.label.keys)) continue;
+    copy.layer.segment = co_await files_.copy(
+        copy.file, [&](uint64_t offset, uint64_t size) { return fetch(i, offset, size); });
+    if (copy.layer.segment->label().table != state.label.table) {
+      throw Error(ErrorCode::kCorrupt, "a peer sent a segment of another table");
+    }
+    copies.push_back(std::move(copy));
+  }
+  const ReplicaPtr replica = create(std::move(state.label), state.complete);
+  absl::Cleanup undo = [&] { drop(replica); };
+  replica->oldest_snapshot_ = state.oldest_snapshot;
+  for (HeldLayer& copy : copies) {
+    replica->push_layer(std::move(copy.layer), copy.file);
+  }
+  co_await save();
+  std::move(undo).Cancel();
+  upkeep_->notice_files();
+  co_return replica;
+}
+
+Task<SegmentPtr> ReplicaStore::stage(FileId id, Bytes segment) {
+  CW_CHECK(id != 0);
+  const SegmentPtr written = co_await files_.write(id, std::move(segment));
+  staged_.emplace(id, written);
+  co_await save();
+  co_return written;
+}
+
+void ReplicaStore::unstage(FileId id) {
+  staged_.erase(id);
+}
+
+void ReplicaStore::set_retention(Epoch epoch) {
+  if (epoch <= retention_) return;
+  retention_ = epoch;
+  upkeep_->notice_files();
+}
+
+// Files may hold writes past the flushed epoch. They are cut off, and come again after a crash.
+SavedReplica ReplicaStore::describe(const Replica& replica) {
+  SavedReplica saved{replica.label_, replica.flushed(), replica.oldest_snapshot_};
+  for (const HeldLayer& held : replica.layers_) {
+    if (held.layer.after >= saved.complete) continue;
+    CW_CHECK(!held.in_memory());
+    Layer& layer = saved.layers.emplace_back(held).layer;
+    layer.through = std::min(layer.through, saved.complete);
+  }
+  return saved;
+}
+
+Task<> ReplicaStore::save() {
+  const uint64_t ticket = ++saves_asked_;
+  const auto turn = co_await save_turn_.acquire();
+  if (saves_done_ >= ticket) co_return;
+  const uint64_t covered = saves_asked_;
+
+  Manifest manifest{env_.cluster_id()};
+  std::vector<ReplicaPtr> described;
+  for (const ReplicaPtr& replica : replicas_) {
+    if (replica->damaged_) continue;
+    described.push_back(replica);
+    manifest.replicas.push_back(describe(*replica));
+  }
+  for (const auto& [id, segment] : staged_) {
+    manifest.staged.insert(id);
+  }
+  files_.keep(manifest.files());
+  co_await env_.disk().replace(kManifestName, manifest.to_file());
+
+  for (size_t i = 0; i < described.size(); ++i) {
+    described[i]->synced_ = std::max(described[i]->synced_, manifest.replicas[i].complete);
+  }
+  saves_done_ = covered;
+  files_.keep_only(manifest.files());
+}
+
+Task<> ReplicaStore::sync() {
+  // A replica that is split or merged meanwhile hands the duty on to its heirs.
+  bool overtaken = true;
+  while (overtaken) {
+    const std::vector<ReplicaPtr> current = replicas_;
+    std::vector<Task<>> flushes;
+    for (const ReplicaPtr& replica : current) {
+      if (replica->flushed() < replica->complete_) flushes.push_back(upkeep_->flush(replica));
+    }
+    co_await when_all(std::move(flushes));
+    co_await save();
+    overtaken = std::ranges::any_of(current, [](const ReplicaPtr& replica) {
+      return replica->retired() && replica->synced_ < replica->complete_;
+    });
+  }
+}
+
+Task<bool> ReplicaStore::scrub(ReplicaPtr replica) {
+  const Result<> result =
+      co_await attempt(env_.offload([layers = replica->layers_in({0, replica->layers_.size()})] {
+        for (const Layer& layer : layers) {
+          layer.segment->verify();
+        }
+      }));
+  if (!result) replica->mark_damaged(result.error());
+  co_return !replica->damaged_;
+}
+
+uint64_t ReplicaStore::memory_bytes() const {
+  uint64_t sum = 0;
+  for (const ReplicaPtr& replica : replicas_) {
+    if (!replica->damaged_) sum += replica->memory_bytes();
+  }
+  return sum;
+}
+
+uint64_t ReplicaStore::flushed_bytes() const {
+  return upkeep_->flushed_bytes();
+}
+
+uint64_t ReplicaStore::compacted_bytes() const {
+  return upkeep_->compacted_bytes();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,53 @@
+// The segment files of one node. A file lives while someone holds its SegmentPtr or a manifest that
+// may be on disk names it. For the node's thread only.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "io/env.h"
+#include "storage/held_layer.h"
+
+namespace chunkwise {
+
+class SegmentFiles {
+ public:
+  // Gives `size` bytes at `offset`, or fewer at the end.
+  using Source = std::function<Task<Bytes>(uint64_t offset, uint64_t size)>;
+
+  explicit SegmentFiles(Env& env) : env_(env) {}
+
+  // Finds the files on disk. `saved` are those that the manifest names.
+  Task<> list(std::set<FileId> saved);
+  // Opens one of the files found, unless it is missing or its footer is damaged.
+  Task<> open(FileId id);
+  // Null if it is not open.
+  SegmentPtr find(FileId id) const;
+
+  // These two write a durable file, and check every byte of it. Throw kDiskFailure and kCorrupt.
+  Task<SegmentPtr> write(FileId id, Bytes bytes);
+  Task<SegmentPtr> copy(FileId id, Source source);
+
+  // 0 if the segment is not in one of these files.
+  FileId id_of(const SegmentPtr& segment) const;
+
+  // Call before writing a manifest that names `ids`, and again once it is durable.
+  void keep(const std::set<FileId>& ids);
+  void keep_only(std::set<FileId> ids);
+
+ private:
+  struct File {
+    SegmentPtr segment;
+    // Shared with each task that is writing the file, however that task ends.
+    std::shared_ptr<const int> writers = std::make_shared<int>();
+  };
+
+  Task<SegmentPtr> check_written(FileId id);
+
+  Env& env_;
+  std::map<FileId, File> files_;
+  std::set<FileId> saved_;
+};
+
+}  // namespace chunkwise

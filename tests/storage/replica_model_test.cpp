@@ -1,0 +1,277 @@
+// Random writes, loads, splits, merges, copies, crashes and disk faults, checked against the model.
+#include "base/codec.h"
+#include "base/probe.h"
+#include "io/sim/simulator.h"
+#include "storage/model.h"
+#include "storage/replica_store.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr TableId kTable{7};
+
+class Trial {
+ public:
+  explicit Trial(uint64_t seed) : model_(seed), random_(model_.random), simulator_(seed) {
+    const StorageSettings settings{.block_records = 1U << random_.below(7),
+                                   .flush_bytes = uint64_t{1} << (10 + random_.below(12))};
+    node_ = &simulator_.add_node(
+        "n", [settings](Env& env) { return std::make_shared<ReplicaStore>(env, settings); });
+    run([&] { return store().open(); });
+    store().create({kTable, next_range(), model_.schema, {}}, {});
+    run([&] { return store().save(); });
+  }
+
+  void step() {
+    const uint64_t draw = random_.below(100);
+    if (draw < 35) return write();
+    if (draw < 65) return check_read();
+    if (draw < 75) return simulator_.run_for(random_.between(0ms, 10ms));
+    if (draw < 81) return sync_in_background();
+    if (draw < 85) return split();
+    if (draw < 89) return merge();
+    if (draw < 91) return copy();
+    if (draw < 94) return crash();
+    if (draw < 97) return advance_retention();
+    if (draw < 98) return add_column();
+    node_->disk_faults().failed_write = random_.chance(0.5) ? 0.2 : 0;
+  }
+
+  void finish() {
+    node_->disk_faults().failed_write = 0;
+    catch_up();
+    run([&] { return store().sync(); });
+    for (const ReplicaPtr& replica : store().replicas()) {
+      EXPECT_EQ(replica->synced(), epoch_);
+      EXPECT_EQ(scan_records(replica->view(replica->keys(), epoch_)),
+                model_.records(KeySet(replica->keys()), epoch_));
+    }
+    crash();
+  }
+
+ private:
+  struct Write {
+    Epoch epoch;
+    std::shared_ptr<const WriteBatch> batch;
+    FileId staged = 0;
+  };
+
+  ReplicaStore& store() { return node_->program<ReplicaStore>(); }
+  RangeId next_range() { return range_ = range_.next(); }
+  ReplicaPtr any_replica() { return random_.pick(store().replicas()); }
+
+  template <class Work>
+  ValueOf<Work> run(Work work) {
+    const double faults = std::exchange(node_->disk_faults().failed_write, 0);
+    auto result = capture([&] { return simulator_.run_on(*node_, work); });
+    node_->disk_faults().failed_write = faults;
+    return result.take();
+  }
+  // Replicas wake the store's tasks, so they are called on its node.
+  template <class Function>
+  void on_node(Function function) {
+    run([&]() -> Task<> { co_return function(); });
+  }
+
+  std::vector<Change> changes(Epoch through) {
+    std::vector<Change> all;
+    for (const Write& write : log_) {
+      if (write.epoch > through) break;
+      all.push_back({write.epoch, write.batch});
+      if (write.staged != 0) all.back().content = store().staged().at(write.staged);
+    }
+    return all;
+  }
+
+  void catch_up() {
+    on_node([&] {
+      for (const ReplicaPtr& replica : store().replicas()) {
+        replica->set_schema(model_.schema);
+        replica->apply({}, epoch_, changes(epoch_));
+      }
+    });
+  }
+
+  void write() {
+    epoch_.value += 1 + random_.below(2);
+    for (uint64_t count = 1 + random_.below(2); count > 0; --count) {
+      const size_t size = 1 + random_.below(random_.chance(0.1) ? 900 : 12);
+      Write write{epoch_, model_.draw_batch(size, random_.chance(0.5) ? 0 : 0.4)};
+      if (random_.chance(0.1)) {
+        write.batch = std::make_shared<WriteBatch>(write.batch->slice(model_.draw_keys()));
+        write.staged = random_.nonzero();
+        const Bytes segment = encode_bulk_segment(kTable, model_.schema, *write.batch, {16});
+        run([&] { return store().stage(write.staged, segment); });
+      }
+      model_.commit(epoch_, *write.batch);
+      log_.push_back(write);
+    }
+    if (random_.chance(0.8)) catch_up();
+  }
+
+  void check_read() {
+    const ReplicaPtr replica = any_replica();
+    const Epoch snapshot{random_.chance(0.5)
+                             ? epoch_.value
+                             : epoch_.value - random_.below((epoch_.value - retention_.value) + 1)};
+    const Epoch held = std::min(snapshot, replica->complete());
+    if (held < replica->oldest_snapshot()) return;
+    View view;
+    on_node([&] {
+      replica->set_schema(model_.schema);
+      view = replica->view(replica->keys(), held).extend(snapshot, changes(snapshot));
+    });
+    if (random_.chance(0.2)) view = through_another_process(view);
+    if (random_.chance(0.2)) simulator_.run_for(20ms);
+    const KeySet keys = model_.draw_keys().intersect(view.keys);
+    const ModelRecords expected = model_.records(keys, snapshot);
+    Scanner scanner(view, {}, 1 + random_.below(100));
+    ASSERT_EQ(scan_records(scanner, model_.schema, keys), expected);
+    check_bounds(view, keys, expected);
+    check_pages(view, keys, expected);
+  }
+
+  static View through_another_process(const View& view) {
+    View received = decode<View>(encode(view));
+    for (size_t i = 0; i < view.layers.size(); ++i) {
+      received.layers[i].segment =
+          open_segment(make_image(view.layers[i].segment->image()->bytes()));
+    }
+    return received;
+  }
+
+  void check_bounds(const View& view, const KeySet& keys, const ModelRecords& all) {
+    const auto low = static_cast<int64_t>(random_.below(100));
+    const int64_t high = low + static_cast<int64_t>(random_.below(20));
+    ColumnBounds bounds{Model::kAmount, Key{}, Key{}};
+    append_key_field(bounds.low->bytes, model_.schema.columns[Model::kAmount], low);
+    append_key_field(bounds.high->bytes, model_.schema.columns[Model::kAmount], high);
+    Scanner scanner(view, {bounds});
+    const ModelRecords found = scan_records(scanner, model_.schema, keys);
+    ASSERT_TRUE(std::ranges::includes(all, found)) << "a hidden version showed through";
+    for (const auto& [key, record] : all) {
+      const std::string& amount = record[Model::kAmount];
+      if (amount == "None" || std::stol(amount) < low || std::stol(amount) > high) continue;
+      ASSERT_TRUE(found.contains(key));
+    }
+  }
+
+  void check_pages(const View& view, const KeySet& keys, const ModelRecords& all) {
+    PageRequest request{keys, model_.schema.all_columns(), 1 + random_.below(200)};
+    auto expected = all.begin();
+    while (!request.keys.empty()) {
+      const Page page = read_page(view, request);
+      page.records.validate(model_.schema);
+      const ColumnBatch batch = page.records.view(model_.schema);
+      for (size_t row = 0; row < batch.size; ++row) {
+        ASSERT_NE(expected, all.end());
+        ASSERT_EQ(record_at(model_.schema, batch, row), (expected++)->second);
+      }
+      request.keys = request.keys.subtract({Key{}, page.resume});
+    }
+    ASSERT_EQ(expected, all.end());
+  }
+
+  void sync_in_background() {
+    simulator_.spawn_on(*node_, [this]() -> Task<> { co_await attempt(store().sync()); });
+  }
+
+  void split() {
+    on_node([&] {
+      const ReplicaPtr replica = any_replica();
+      const auto cut = random_.chance(0.5) ? replica->choose_cut() : model_.draw_key();
+      if (!cut || !replica->keys().contains(*cut) || *cut == replica->keys().begin) return;
+      store().split(replica, *cut, next_range(), next_range());
+    });
+  }
+
+  void merge() {
+    catch_up();
+    on_node([&] {
+      const ReplicaPtr left = any_replica();
+      for (const ReplicaPtr& right : std::vector(store().replicas())) {
+        if (left->keys().end == right->keys().begin) store().merge(left, right, next_range());
+      }
+    });
+  }
+
+  void copy() {
+    const ReplicaPtr original = any_replica();
+    run([&]() -> Task<> {
+      const ReplicaState state = original->export_state();
+      co_await store().install(decode<ReplicaState>(encode(state)),
+                               [&](size_t layer, uint64_t offset, uint64_t size) -> Task<Bytes> {
+                                 const Image& image = *state.layers[layer].segment->image();
+                                 co_return Bytes(image.bytes().substr(offset, size));
+                               });
+      store().drop(original);
+      co_await store().save();
+    });
+  }
+
+  void crash() {
+    std::vector<std::pair<KeyInterval, Epoch>> promised;
+    for (const ReplicaPtr& replica : store().replicas()) {
+      promised.emplace_back(replica->keys(), replica->synced());
+    }
+    node_->crash();
+    node_->start();
+    run([&] { return store().open(); });
+    KeySet missing = KeySet::all();
+    Epoch least_promised = epoch_;
+    Epoch least_recovered = epoch_;
+    for (const auto& [keys, synced] : promised) {
+      least_promised = std::min(least_promised, synced);
+    }
+    for (const ReplicaPtr& replica : store().replicas()) {
+      ASSERT_EQ(missing.intersect(replica->keys()), KeySet(replica->keys()));
+      missing = missing.subtract(replica->keys());
+      least_recovered = std::min(least_recovered, replica->complete());
+      for (const auto& [keys, synced] : promised) {
+        if (keys == replica->keys()) ASSERT_GE(replica->complete(), synced);
+      }
+    }
+    ASSERT_TRUE(missing.empty());
+    ASSERT_GE(least_recovered, least_promised);
+  }
+
+  void advance_retention() {
+    retention_.value += random_.below(epoch_.value - retention_.value + 1);
+    on_node([&] { store().set_retention(retention_); });
+  }
+
+  void add_column() {
+    ++model_.schema.version;
+    model_.schema.columns.push_back(Column::parse(fmt::format("added{}", model_.schema.version),
+                                                  random_.chance(0.5) ? "str?" : "int?"));
+  }
+
+  Model model_;
+  Random& random_;
+  Simulator simulator_;
+  SimNode* node_ = nullptr;
+  std::vector<Write> log_;
+  Epoch epoch_;
+  Epoch retention_;
+  RangeId range_;
+};
+
+TEST(ReplicaModel, EverySnapshotMatchesThroughChangesAndCrashes) {
+  const char* seeds = std::getenv("CHUNKWISE_SEEDS");
+  for (uint64_t seed = 0; seed < (seeds != nullptr ? std::stoul(seeds) : 60); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Trial trial(seed);
+    for (int step = 0; step < 200 && !HasFailure(); ++step) {
+      trial.step();
+    }
+    if (!HasFailure()) trial.finish();
+    if (HasFailure()) return;
+  }
+  for (const char* probe :
+       {"storage.merge_overtaken", "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
+    EXPECT_GT(probe_counts()[probe], 0) << probe;
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise
