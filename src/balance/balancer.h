@@ -1,0 +1,27 @@
+// The control loop that keeps ranges the right size, fully copied and evenly spread, and the log's
+// voters alive. Every node runs one, and it acts only while its node leads the log. It keeps
+// nothing that matters: every command is conditional, so a successor can start afresh beside it.
+// For the node's thread only.
+#pragma once
+
+#include <memory>
+
+#include "balance/settings.h"
+
+namespace chunkwise {
+
+class Env;
+class StoreNode;
+
+class Balancer {
+ public:
+  // Starts at once. `store` must outlive it.
+  Balancer(Env& env, StoreNode& store, BalanceSettings settings = {});
+  ~Balancer();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,26 @@
+// When ranges split, merge and move. Plain values.
+#pragma once
+
+#include <cstdint>
+
+#include "io/clock.h"
+
+namespace chunkwise {
+
+class Settings;
+
+struct BalanceSettings {
+  uint64_t range_bytes = uint64_t{64} << 20;
+  uint64_t spread_bytes = uint64_t{4} << 20;
+  Duration replace_after = 15s;
+  Duration merge_after = 1min;
+  Duration forget_after = 1h;
+  Duration interval = 250ms;
+  uint32_t copies_per_node = 2;
+
+  // Before a holder is given up with no replacement, or replaced though it is running.
+  Duration give_up_after() const { return 4 * replace_after; }
+  void declare(Settings& settings);
+};
+
+}  // namespace chunkwise
