@@ -18,6 +18,7 @@ struct BalanceSettings {
   Duration interval = 250ms;
   uint32_t copies_per_node = 2;
 
+  Duration silent_after() const { return replace_after / 5; }
   // Before a holder is given up with no replacement, or replaced though it is running.
   Duration give_up_after() const { return 4 * replace_after; }
   void declare(Settings& settings);

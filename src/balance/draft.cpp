@@ -1,0 +1,225 @@
+#include "balance/draft.h"
+
+#include <algorithm>
+
+#include "cluster/placement.h"
+
+namespace chunkwise::balance {
+
+namespace {
+
+constexpr size_t kMaxActions = 256;
+// Write load counts as the bytes that it will bring in this long.
+constexpr double kGrowthSeconds = 10;
+
+Nodes sorted(Nodes nodes) {
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+// A tail's swaps move only a sliver of the range.
+Nodes holders_after(Nodes holders, const Action& action) {
+  if (action.split) return holders;
+  for (const Swap& swap : action.swaps) {
+    std::erase(holders, swap.removed);
+    if (swap.added && !has(holders, swap.added)) holders.push_back(swap.added);
+  }
+  return sorted(std::move(holders));
+}
+
+}  // namespace
+
+Nodes without(Nodes nodes, const Nodes& others) {
+  std::erase_if(nodes, [&](NodeId node) { return has(others, node); });
+  return nodes;
+}
+
+double Loads::at(NodeId node) const {
+  auto found = weights_.find(node);
+  return found == weights_.end() ? 0 : found->second;
+}
+
+double Loads::sum(const Nodes& nodes) const {
+  double total = 0;
+  for (NodeId node : nodes) {
+    total += at(node);
+  }
+  return total;
+}
+
+void Loads::add(const Nodes& nodes, double weight) {
+  for (NodeId node : nodes) {
+    weights_[node] += weight;
+  }
+}
+
+Draft::Draft(const Layout& layout, const Survey& survey, std::span<const Action> running,
+             const BalanceSettings& settings)
+    : layout_(layout), survey_(survey), settings_(settings) {
+  add_cells();
+  std::map<RangeId, const Action*> by_range;
+  for (const Action& action : running) {
+    count(action);
+    by_range[action.range.id] = &action;
+    if (action.merge_with) by_range[action.merge_with->id] = &action;
+  }
+  for (const auto& [id, info] : layout.tables()) {
+    add_table(info, by_range);
+  }
+}
+
+void Draft::add_cells() {
+  bool all_calm = true;
+  for (const auto& [id, members] : layout_.cells()) {
+    DraftCell cell;
+    for (NodeId node : members) {
+      if (is_usable(node)) cell.nodes.push_back(node);
+      if (condition(node).health == Health::kSilent) cell.calm = all_calm = false;
+    }
+    usable_.insert(usable_.end(), cell.nodes.begin(), cell.nodes.end());
+    if (cell.nodes.size() >= layout_.copies()) cells_.push_back(std::move(cell));
+  }
+  if (cells_.empty() && !usable_.empty() && usable_.size() >= layout_.copies()) {
+    cells_.push_back({.nodes = usable_, .calm = all_calm});
+  }
+  for (size_t index = 0; index < cells_.size(); ++index) {
+    cells_[index].domains = domains_of(cells_[index].nodes);
+    for (NodeId node : cells_[index].nodes) {
+      cell_index_[node] = index;
+    }
+  }
+}
+
+void Draft::add_table(const TableInfo& info, const std::map<RangeId, const Action*>& running) {
+  DraftTable& table = tables_.emplace_back(&info);
+  double known = 0;
+  for (const Range* range : layout_.ranges_in(info.id)) {
+    const RangeCondition& condition = survey_.ranges.at(range->id);
+    DraftRange& drafted = table.ranges.emplace_back(range, &condition, sorted(range->nodes()));
+    drafted.busy = condition.resting;
+    if (auto action = running.find(range->id); action != running.end()) {
+      drafted.busy = true;
+      if (action->second->range.id == range->id) {
+        drafted.holders = holders_after(drafted.holders, *action->second);
+      }
+    }
+    table.bytes += static_cast<double>(condition.bytes.value_or(0));
+    table.growth += condition.growth;
+    known += condition.bytes ? 1 : 0;
+  }
+  // A range that is too new to have been reported is taken for an average one.
+  const double average = known > 0 ? table.bytes / known : 0;
+  table.bytes = average * static_cast<double>(table.ranges.size());
+  for (DraftRange& range : table.ranges) {
+    const std::optional<uint64_t> bytes = range.condition->bytes;
+    const double coming = std::min(range.condition->growth * kGrowthSeconds, average);
+    range.weight = (bytes ? static_cast<double>(*bytes) : average) + coming;
+    table.loads.add(range.holders, range.weight);
+    loads_.add(range.holders, range.weight);
+  }
+}
+
+bool Draft::is_usable(NodeId node) const {
+  return condition(node).health == Health::kUp && !condition(node).disk_failing &&
+         !layout_.node(node)->draining;
+}
+
+size_t Draft::domains_of(const Nodes& nodes) const {
+  std::vector<std::string_view> domains;
+  for (NodeId node : nodes) {
+    const std::string_view domain = layout_.node(node)->domain;
+    if (std::ranges::count(domains, domain) == 0) domains.push_back(domain);
+  }
+  return domains.size();
+}
+
+DraftCell* Draft::cell_of(const Nodes& nodes) {
+  DraftCell* cell = nullptr;
+  for (NodeId node : nodes) {
+    auto index = cell_index_.find(node);
+    if (index == cell_index_.end()) return nullptr;
+    if (cell != nullptr && cell != &cells_[index->second]) return nullptr;
+    cell = &cells_[index->second];
+  }
+  return cell;
+}
+
+const std::vector<Nodes>& Draft::sets(DraftCell& cell) const {
+  if (!cell.sets.empty()) return cell.sets;
+  for (Nodes& set : holder_sets(layout_, cell.nodes, layout_.copies())) {
+    std::ranges::sort(set);
+    if (std::ranges::count(cell.sets, set) == 0) cell.sets.push_back(std::move(set));
+  }
+  return cell.sets;
+}
+
+bool Draft::is_free(const DraftRange& range) const {
+  return !range.busy && range.condition->bytes && range.holders.size() == layout_.copies() &&
+         range.condition->whole.size() == range.holders.size();
+}
+
+std::vector<Swap> Draft::swaps(const DraftRange& range, const Nodes& target) const {
+  Nodes leaving = without(range.holders, target);
+  Nodes coming = without(target, range.holders);
+  std::ranges::sort(leaving, {}, [&](NodeId node) {
+    return std::pair(has(range.condition->whole, node), node);
+  });
+  std::vector<Swap> steps;
+  for (NodeId node : leaving) {
+    Swap& step = steps.emplace_back(node);
+    if (coming.empty()) continue;
+    // Like for like, so that no step leaves two copies in one domain.
+    auto added = std::ranges::min_element(coming, {}, [&](NodeId each) {
+      Nodes others = range.holders;
+      std::ranges::replace(others, node, each);
+      return -static_cast<int>(domains_of(others));
+    });
+    step.added = *added;
+    coming.erase(added);
+  }
+  for (NodeId node : coming) {
+    steps.push_back({.added = node});
+  }
+  return steps;
+}
+
+void Draft::count(const Action& action) {
+  ++action_count_;
+  for (const Swap& swap : action.swaps) {
+    if (swap.added) ++incoming_[swap.added];
+  }
+}
+
+bool Draft::add(DraftTable& table, DraftRange& range, Action action) {
+  auto is_blocked = [&](const Swap& swap) {
+    return swap.added &&
+           (condition(swap.added).shunned || incoming_[swap.added] >= settings_.copies_per_node);
+  };
+  if (action_count_ >= kMaxActions || std::ranges::any_of(action.swaps, is_blocked)) return false;
+  action.range = {range.range->id, range.range->version};
+  const Nodes target = holders_after(range.holders, action);
+  for (Loads* loads : {&table.loads, &loads_}) {
+    loads->add(range.holders, -range.weight);
+    loads->add(target, range.weight);
+  }
+  range.holders = target;
+  range.busy = true;
+  count(action);
+  actions_.push_back(std::move(action));
+  return true;
+}
+
+bool Draft::move(DraftTable& table, DraftRange& range, const Nodes& target) {
+  return add(table, range, {.swaps = swaps(range, target)});
+}
+
+std::vector<Action> plan(const Layout& layout, const Survey& survey, std::span<const Action> running,
+                         const BalanceSettings& settings) {
+  Draft draft(layout, survey, running, settings);
+  plan_repairs(draft);
+  plan_splits_and_merges(draft);
+  plan_moves(draft);
+  return draft.take_actions();
+}
+
+}  // namespace chunkwise::balance

@@ -1,0 +1,109 @@
+// The placement as it will be once the running and planned actions are done. The steps of planning
+// read it and add to it in turn. Not thread-safe.
+#pragma once
+
+#include <span>
+
+#include "balance/plan.h"
+
+namespace chunkwise::balance {
+
+using Nodes = std::vector<NodeId>;
+
+// Weight on each node, counting every copy.
+class Loads {
+ public:
+  double at(NodeId node) const;
+  double sum(const Nodes& nodes) const;
+  double mean(const Nodes& nodes) const { return sum(nodes) / static_cast<double>(nodes.size()); }
+  void add(const Nodes& nodes, double weight);
+
+ private:
+  std::map<NodeId, double> weights_;
+};
+
+struct DraftRange {
+  const Range* range;
+  const RangeCondition* condition;
+  Nodes holders;      // By rising id.
+  double weight = 0;  // Its size, plus what it will soon be given.
+  bool busy = false;
+};
+
+struct DraftTable {
+  const TableInfo* info;
+  std::vector<DraftRange> ranges;  // In key order.
+  double bytes = 0;
+  double growth = 0;
+  Loads loads;
+};
+
+// The nodes of a cell that can take data. If no cell has enough, all of them count as one.
+struct DraftCell {
+  Nodes nodes;
+  size_t domains = 0;
+  bool calm = true;         // None of its nodes is in doubt, so its sets are not about to change.
+  std::vector<Nodes> sets;  // Filled by Draft::sets.
+};
+
+class Draft {
+ public:
+  Draft(const Layout& layout, const Survey& survey, std::span<const Action> running,
+        const BalanceSettings& settings);
+
+  const Layout& layout() const { return layout_; }
+  const BalanceSettings& settings() const { return settings_; }
+  const NodeCondition& condition(NodeId node) const { return survey_.nodes.at(node); }
+  std::vector<DraftTable>& tables() { return tables_; }
+  std::vector<DraftCell>& cells() { return cells_; }
+  const Loads& loads() const { return loads_; }
+
+  // Up, staying and with room.
+  bool is_usable(NodeId node) const;
+  const Nodes& usable() const { return usable_; }
+  size_t domains_of(const Nodes& nodes) const;
+  // Null unless all of `nodes` are usable and in one cell.
+  DraftCell* cell_of(const Nodes& nodes);
+  // The cell's few fixed sets of holders, each by rising id.
+  const std::vector<Nodes>& sets(DraftCell& cell) const;
+  // Idle, fully copied and whole everywhere, so that it may be moved for convenience.
+  bool is_free(const DraftRange& range) const;
+
+  // The steps from one set of holders to another, with holders that lack a whole copy going first.
+  std::vector<Swap> swaps(const DraftRange& range, const Nodes& target) const;
+  // Adds the action, unless too many are running or a node is busy with other copies.
+  bool add(DraftTable& table, DraftRange& range, Action action);
+  bool move(DraftTable& table, DraftRange& range, const Nodes& target);
+  std::vector<Action> take_actions() { return std::move(actions_); }
+
+ private:
+  void add_cells();
+  void add_table(const TableInfo& info, const std::map<RangeId, const Action*>& running);
+  void count(const Action& action);
+
+  const Layout& layout_;
+  const Survey& survey_;
+  const BalanceSettings& settings_;
+  Nodes usable_;
+  std::vector<DraftCell> cells_;
+  std::map<NodeId, size_t> cell_index_;
+  std::vector<DraftTable> tables_;
+  Loads loads_;
+  size_t action_count_ = 0;
+  std::map<NodeId, uint32_t> incoming_;
+  std::vector<Action> actions_;
+};
+
+inline bool has(const Nodes& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+// Those of `nodes` that `others` lacks.
+Nodes without(Nodes nodes, const Nodes& others);
+
+// The steps of planning, in their order.
+void plan_repairs(Draft& draft);
+void plan_splits_and_merges(Draft& draft);
+void plan_moves(Draft& draft);
+
+}  // namespace chunkwise::balance

@@ -1,0 +1,113 @@
+#include "balance/executor.h"
+
+#include "base/probe.h"
+#include "cluster/replica_calls.h"
+
+namespace chunkwise::balance {
+
+namespace {
+
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kCommitTimeout = 5s;
+constexpr Duration kCopyTimeout = 5min;
+// A fresh tail starts with about this small a part of the old one, so that it is cheap to move.
+constexpr uint32_t kTailSlivers = 16;
+
+}  // namespace
+
+Task<> Executor::run(Action& action) {
+  if (action.split) action.range = co_await split(action.range, *action.split);
+  for (const Swap& step : action.swaps) {
+    action.range = co_await swap(action.range, step);
+  }
+  if (action.merge_with) co_await merge(action.range, *action.merge_with);
+}
+
+Task<Epoch> Executor::commit(Command command) {
+  const CommandResult result =
+      co_await store_.client().submit(std::move(command), env_.now() + kCommitTimeout);
+  co_await with_timeout(kCommitTimeout, store_.member().reach(result.epoch));
+  co_return result.epoch;
+}
+
+const Range& Executor::current(RangeVersion range) const {
+  const Range* found = store_.leader_layout().range(range.id);
+  if (found == nullptr || found->version != range.version) {
+    throw Error(ErrorCode::kStale, "range {} has changed", range.id);
+  }
+  return *found;
+}
+
+const NodeInfo& Executor::node(NodeId id) const {
+  const NodeInfo* found = store_.leader_layout().node(id);
+  if (found == nullptr) throw Error(ErrorCode::kStale, "node {} has left", id);
+  return *found;
+}
+
+bool Executor::is_up(NodeId id) const {
+  return observer_.health(node(id), store_.census(), env_.now()) == Health::kUp;
+}
+
+Task<std::vector<Key>> Executor::ask_for_cuts(RangeId range, NodeId advisor, uint32_t parts) {
+  std::vector<Key> cuts =
+      co_await env_.rpc().call(node(advisor).address, SuggestCuts{range, parts}, kCallTimeout);
+  if (!cuts.empty()) co_return cuts;
+  observer_.note_uncuttable(range, env_.now());
+  throw Error(ErrorCode::kStale, "range {} has too few records to cut", range);
+}
+
+Task<RangeVersion> Executor::split(RangeVersion range, Split split) {
+  const TableId table = current(range).table;
+  std::vector<Key> cuts = co_await ask_for_cuts(range.id, split.advisor, split.parts);
+  if (split.tail) {
+    CW_PROBE("balance.tail_split");
+    const Key last = (co_await ask_for_cuts(range.id, split.advisor, kTailSlivers)).back();
+    if (cuts.back() < last) cuts.push_back(last);
+  }
+  const Epoch epoch = co_await commit(SplitRange{range.id, range.version, cuts});
+  CW_PROBE("balance.split");
+  const std::vector<const Range*> tail = store_.leader_layout().ranges_in(table, {cuts.back()});
+  if (tail.empty()) throw Error(ErrorCode::kStale, "the table has been dropped");
+  co_return RangeVersion{tail.front()->id, epoch};
+}
+
+Task<ReplicaTicket> Executor::copy(RangeVersion range, NodeId target) {
+  const Time deadline = env_.now() + kCopyTimeout;
+  while (true) {
+    const PrepareReplica request{current(range).id, range.version};
+    auto ticket = co_await attempt(env_.rpc().call(node(target).address, request, kCallTimeout));
+    if (ticket) co_return *ticket;
+    // Asking again joins the copy that is under way.
+    const ErrorCode code = ticket.error().code();
+    if (code == ErrorCode::kTimeout && is_up(target) && env_.now() < deadline) continue;
+    if (code != ErrorCode::kStale) observer_.note_failed_copy(target, env_.now());
+    throw ticket.error();
+  }
+}
+
+Task<RangeVersion> Executor::swap(RangeVersion range, Swap swap) {
+  MoveRange move{range.id, range.version};
+  if (swap.added) move.added.push_back(co_await copy(range, swap.added));
+  if (swap.removed) move.removed.push_back(swap.removed);
+  // The copy took time. A good holder must not be dropped while one that has since failed stays.
+  if (swap.removed && is_up(swap.removed) && store_.census().holds(node(swap.removed), range.id)) {
+    for (const Holder& holder : current(range).holders) {
+      if (is_up(holder.node)) continue;
+      CW_PROBE("balance.move_became_repair");
+      move.removed = {holder.node};
+    }
+  }
+  const bool as_planned = !swap.removed || move.removed.front() == swap.removed;
+  const Epoch epoch = co_await commit(std::move(move));
+  CW_PROBE("balance.swap");
+  if (!as_planned) throw Error(ErrorCode::kStale, "range {} has lost a holder", range.id);
+  co_return RangeVersion{range.id, epoch};
+}
+
+Task<> Executor::merge(RangeVersion one, RangeVersion other) {
+  if (current(other).keys.begin < current(one).keys.begin) std::swap(one, other);
+  co_await commit(MergeRanges{one.id, one.version, other.id, other.version});
+  CW_PROBE("balance.merge");
+}
+
+}  // namespace chunkwise::balance

@@ -1,0 +1,86 @@
+#include "balance/observer.h"
+
+#include <cmath>
+
+namespace chunkwise::balance {
+
+namespace {
+
+constexpr double kGrowthMemorySeconds = 10;
+
+}  // namespace
+
+Health Observer::health(const NodeInfo& node, const Census& census, Time now) const {
+  const Duration silence = census.silence(node.id, now);
+  if (silence >= std::max(settings_.forget_after, settings_.give_up_after())) {
+    return Health::kForgotten;
+  }
+  if (silence >= settings_.give_up_after()) return Health::kLongLost;
+  if (silence >= settings_.replace_after) return Health::kLost;
+  const bool heard = census.report(node) != nullptr && silence < settings_.silent_after();
+  return heard ? Health::kUp : Health::kSilent;
+}
+
+Survey Observer::survey(const Layout& layout, const Census& census, Time now) {
+  std::erase_if(ranges_, [&](const auto& each) { return layout.range(each.first) == nullptr; });
+  std::erase_if(shunned_until_, [&](const auto& each) { return each.second <= now; });
+  Survey survey;
+  for (const auto& [id, node] : layout.nodes()) {
+    const NodeReport* report = census.report(node);
+    survey.nodes[id] = {health(node, census, now), report != nullptr && report->disk_failing,
+                        shunned_until_.contains(id)};
+  }
+  for (const auto& [id, range] : layout.ranges()) {
+    survey.ranges.emplace_hint(survey.ranges.end(), id, examine(range, layout, census, survey, now));
+  }
+  return survey;
+}
+
+// A flush shrinks a range, so only rises count.
+void Observer::measure(RangeHistory& history, std::optional<uint64_t> bytes, Time now) {
+  history.growth *= std::exp(-to_seconds(now - history.measured) / kGrowthMemorySeconds);
+  if (bytes && history.bytes && *bytes > *history.bytes) {
+    history.growth += static_cast<double>(*bytes - *history.bytes) / kGrowthMemorySeconds;
+  }
+  history.bytes = bytes;
+  history.measured = now;
+}
+
+RangeCondition Observer::examine(const Range& range, const Layout& layout, const Census& census,
+                                 const Survey& survey, Time now) {
+  RangeHistory& history = ranges_[range.id];
+  if (std::exchange(history.version, range.version) != range.version) history.changed = now;
+  measure(history, census.bytes(layout, range), now);
+  RangeCondition condition{.bytes = history.bytes,
+                           .growth = history.growth,
+                           .settled = now - history.changed >= settings_.merge_after,
+                           .uncuttable = now < history.uncuttable_until,
+                           .resting = now < history.rest_until};
+  std::map<NodeId, Time> lacking_since;
+  for (const Holder& holder : range.holders) {
+    if (survey.nodes.at(holder.node).health != Health::kUp) continue;
+    if (census.holds(*layout.node(holder.node), range.id)) {
+      condition.whole.push_back(holder.node);
+      continue;
+    }
+    const Time since = history.lacking_since.try_emplace(holder.node, now).first->second;
+    lacking_since[holder.node] = since;
+    if (now - since >= settings_.give_up_after()) condition.broken.push_back(holder.node);
+  }
+  history.lacking_since = std::move(lacking_since);
+  return condition;
+}
+
+void Observer::note_failure(RangeId range, Time now) {
+  ranges_[range].rest_until = now + 2 * settings_.interval;
+}
+
+void Observer::note_failed_copy(NodeId target, Time now) {
+  shunned_until_[target] = now + 8 * settings_.interval;
+}
+
+void Observer::note_uncuttable(RangeId range, Time now) {
+  ranges_[range].uncuttable_until = now + 20 * settings_.interval;
+}
+
+}  // namespace chunkwise::balance

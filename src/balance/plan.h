@@ -1,0 +1,27 @@
+// The balancer's decisions. Pure functions.
+#pragma once
+
+#include <span>
+
+#include "balance/action.h"
+#include "balance/settings.h"
+#include "balance/survey.h"
+#include "cluster/layout.h"
+
+namespace chunkwise::balance {
+
+// What to start now, beside the actions that are `running`: repairs first, then splits and merges,
+// then moves. No two actions share a range. Repeating it reaches a placement that it leaves alone.
+std::vector<Action> plan(const Layout& layout, const Survey& survey, std::span<const Action> running,
+                         const BalanceSettings& settings);
+
+// Five voters, or three or one in a smaller cluster, across as many failure domains as can be. It
+// keeps those of `current` that it can, and drops none without a replacement.
+std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
+                                   std::vector<Address> current);
+
+// Nodes that are drained or long gone, and hold neither a range nor a vote.
+std::vector<NodeId> nodes_to_remove(const Layout& layout, const Survey& survey,
+                                    std::span<const Address> voters);
+
+}  // namespace chunkwise::balance

@@ -1,0 +1,109 @@
+// Who votes in the log, and who leaves the cluster.
+#include <algorithm>
+
+#include "balance/plan.h"
+
+namespace chunkwise::balance {
+
+namespace {
+
+class Electorate {
+ public:
+  Electorate(const Layout& layout, const Survey& survey, std::vector<Address> voters)
+      : layout_(layout), survey_(survey), voters_(std::move(voters)) {}
+
+  std::vector<Address> choose() {
+    const size_t wanted = wanted_size();
+    while (voters_.size() > wanted) {
+      voters_.erase(worst_voter());
+    }
+    for (const NodeInfo* spare = best_spare(); spare != nullptr; spare = best_spare()) {
+      if (voters_.size() < wanted) {
+        voters_.push_back(spare->address);
+        continue;
+      }
+      const auto worst = worst_voter();
+      const auto [unfit, in_domain] = badness(*worst);
+      if (unfit == 0 && in_domain < sharing(&NodeInfo::domain, *spare) + 2) break;
+      *worst = spare->address;
+    }
+    return std::move(voters_);
+  }
+
+ private:
+  // Lost nodes count: five voters of whom one is dead survive as much as three live ones.
+  size_t wanted_size() const {
+    const auto staying = std::ranges::count_if(
+        layout_.nodes(), [](const auto& each) { return !each.second.draining; });
+    if (staying >= 5) return 5;
+    // Like a range, the log is not drained down to fewer copies than it has.
+    return staying >= 3 || voters_.size() >= 3 ? 3 : 1;
+  }
+
+  // How many voters have the same `field` as `node`.
+  template <class Field>
+  int sharing(Field field, const NodeInfo& node) const {
+    return static_cast<int>(std::ranges::count_if(voters_, [&](const Address& address) {
+      const NodeInfo* voter = layout_.node_at(address);
+      return voter != nullptr && voter->*field == node.*field;
+    }));
+  }
+
+  std::pair<int, int> badness(const Address& address) const {
+    const NodeInfo* node = layout_.node_at(address);
+    if (node == nullptr) return {0, 0};  // The founder, before it has joined.
+    const NodeCondition& condition = survey_.nodes.at(node->id);
+    const bool lost = condition.health >= Health::kLost;
+    return {(node->draining ? 4 : 0) + (lost ? 2 : 0) + (condition.disk_failing ? 1 : 0),
+            sharing(&NodeInfo::domain, *node)};
+  }
+
+  std::vector<Address>::iterator worst_voter() {
+    // Of equals the newest, which is the least likely to be the leader.
+    auto worst = std::ranges::max_element(voters_.rbegin(), voters_.rend(), {},
+                                          [&](const Address& voter) { return badness(voter); });
+    return std::prev(worst.base());
+  }
+
+  const NodeInfo* best_spare() const {
+    const NodeInfo* best = nullptr;
+    std::pair<int, int> best_cost;
+    for (const auto& [id, node] : layout_.nodes()) {
+      const NodeCondition& condition = survey_.nodes.at(id);
+      if (condition.health != Health::kUp || condition.disk_failing || node.draining ||
+          std::ranges::count(voters_, node.address) > 0) {
+        continue;
+      }
+      const std::pair cost(sharing(&NodeInfo::domain, node), sharing(&NodeInfo::cell, node));
+      if (best != nullptr && cost >= best_cost) continue;
+      best = &node;
+      best_cost = cost;
+    }
+    return best;
+  }
+
+  const Layout& layout_;
+  const Survey& survey_;
+  std::vector<Address> voters_;
+};
+
+}  // namespace
+
+std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
+                                   std::vector<Address> current) {
+  return Electorate(layout, survey, std::move(current)).choose();
+}
+
+std::vector<NodeId> nodes_to_remove(const Layout& layout, const Survey& survey,
+                                    std::span<const Address> voters) {
+  std::vector<NodeId> leaving;
+  for (const auto& [id, node] : layout.nodes()) {
+    const bool done = node.draining || survey.nodes.at(id).health == Health::kForgotten;
+    if (done && layout.ranges_on(id).empty() && std::ranges::count(voters, node.address) == 0) {
+      leaving.push_back(id);
+    }
+  }
+  return leaving;
+}
+
+}  // namespace chunkwise::balance

@@ -1,0 +1,129 @@
+// Restoring copies that are lost, broken, or on nodes that are leaving.
+#include <algorithm>
+
+#include "balance/draft.h"
+#include "base/probe.h"
+
+namespace chunkwise::balance {
+
+namespace {
+
+struct Patient {
+  DraftTable* table;
+  DraftRange* range;
+  Nodes leaving;  // The most useless first.
+};
+
+class Repairs {
+ public:
+  explicit Repairs(Draft& draft) : draft_(draft) {}
+
+  void plan() {
+    std::vector<Patient> patients = find_patients();
+    if (patients.empty()) return;
+    for (const DraftTable& table : draft_.tables()) {
+      for (const DraftRange& range : table.ranges) {
+        note_set(range.holders);
+      }
+    }
+    std::ranges::sort(patients, {}, [](const Patient& patient) {
+      return std::pair(patient.range->condition->whole.size(), patient.range->range->id);
+    });
+    for (const Patient& patient : patients) {
+      treat(patient);
+    }
+  }
+
+ private:
+  Nodes leaving_holders(const DraftRange& range) const {
+    Nodes leaving;
+    for (NodeId node : range.holders) {
+      const NodeCondition& condition = draft_.condition(node);
+      if (condition.health >= Health::kLost || condition.disk_failing ||
+          draft_.layout().node(node)->draining || has(range.condition->broken, node)) {
+        leaving.push_back(node);
+      }
+    }
+    std::ranges::sort(leaving, {}, [&](NodeId node) {
+      return std::pair(has(range.condition->whole, node), node);
+    });
+    return leaving;
+  }
+
+  std::vector<Patient> find_patients() {
+    std::vector<Patient> patients;
+    for (DraftTable& table : draft_.tables()) {
+      for (DraftRange& range : table.ranges) {
+        // With no whole copy in reach, any holder may turn out to have the only one.
+        if (range.busy || range.condition->whole.empty()) continue;
+        Nodes leaving = leaving_holders(range);
+        if (leaving.empty() && range.holders.size() >= draft_.layout().copies()) continue;
+        patients.push_back({&table, &range, std::move(leaving)});
+      }
+    }
+    return patients;
+  }
+
+  void note_set(const Nodes& holders) {
+    for (NodeId node : holders) {
+      partners_[without(holders, {node})].insert(node);
+    }
+  }
+
+  // A set that is in use already keeps the number of sets, and so the ways to lose data, small.
+  NodeId choose_holder(const Patient& patient, const Nodes& staying) const {
+    const auto partners = partners_.find(staying);
+    const CellId cell = draft_.layout().cell_of(*patient.range->range);
+    auto cost = [&](NodeId node) {
+      Nodes set = staying;
+      set.push_back(node);
+      const bool in_use = partners != partners_.end() && partners->second.contains(node);
+      return std::tuple(-static_cast<int>(draft_.domains_of(set)),
+                        draft_.layout().node(node)->cell != cell, !in_use, draft_.loads().at(node));
+    };
+    std::optional<std::pair<decltype(cost(NodeId{})), NodeId>> best;
+    for (NodeId node : draft_.usable()) {
+      if (has(patient.range->holders, node) || draft_.condition(node).shunned) continue;
+      const std::pair candidate(cost(node), node);
+      if (!best || candidate < *best) best = candidate;
+    }
+    return best ? best->second : NodeId{};
+  }
+
+  // One copy at a time, so that every range has two before any has three.
+  void treat(const Patient& patient) {
+    DraftRange& range = *patient.range;
+    const bool short_of_holders = range.holders.size() < draft_.layout().copies();
+    const NodeId removed = short_of_holders ? NodeId{} : patient.leaving.front();
+    const NodeId added = choose_holder(patient, without(range.holders, patient.leaving));
+    if (!added) {
+      give_up_holder(patient);
+    } else if (draft_.add(*patient.table, range, {.swaps = {{removed, added}}})) {
+      CW_PROBE("balance.repair");
+      note_set(range.holders);
+    } else {
+      range.busy = true;  // It waits its turn, and must not be split meanwhile.
+    }
+  }
+
+  // A holder that cannot sync stops trimming, and in the end all writes.
+  void give_up_holder(const Patient& patient) {
+    if (patient.leaving.empty()) return;
+    DraftRange& range = *patient.range;
+    const NodeId node = patient.leaving.front();
+    const bool hopeless =
+        draft_.condition(node).health >= Health::kLongLost || has(range.condition->broken, node);
+    if (!hopeless || range.condition->whole.size() < majority_of(kCopies)) return;
+    CW_PROBE("balance.holder_given_up");
+    draft_.add(*patient.table, range, {.swaps = {{.removed = node}}});
+  }
+
+  Draft& draft_;
+  std::map<Nodes, std::set<NodeId>> partners_;  // The nodes that complete each part of a set.
+};
+
+}  // namespace
+
+void plan_repairs(Draft& draft) { Repairs(draft).plan(); }
+
+}  // namespace chunkwise::balance

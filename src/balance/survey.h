@@ -1,0 +1,43 @@
+// What the balancer believes about nodes and ranges at one moment. With the layout, it is all that
+// a decision depends on. It is only a hint: a wrong one costs a copy, never data. Plain values.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace chunkwise::balance {
+
+enum class Health : uint8_t {
+  kUp,
+  kSilent,  // It may only be restarting, so nothing is done about it yet.
+  kLost,
+  kLongLost,
+  kForgotten,
+};
+
+struct NodeCondition {
+  Health health = Health::kUp;
+  bool disk_failing = false;
+  bool shunned = false;  // A copy to it has just failed.
+};
+
+struct RangeCondition {
+  std::optional<uint64_t> bytes;
+  double growth = 0;           // Bytes a second, lately.
+  std::vector<NodeId> whole;   // Holders that are up and have all of it.
+  std::vector<NodeId> broken;  // Holders that are up and have long failed to mend their copy.
+  bool settled = false;        // Unchanged for long enough to merge.
+  bool uncuttable = false;     // A holder has lately found nowhere to cut it.
+  bool resting = false;        // An action on it has just failed.
+};
+
+// It has an entry for each node and range of the layout.
+struct Survey {
+  std::map<NodeId, NodeCondition> nodes;
+  std::map<RangeId, RangeCondition> ranges;
+};
+
+}  // namespace chunkwise::balance
