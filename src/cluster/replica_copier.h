@@ -10,7 +10,6 @@ namespace chunkwise {
 
 class ReplicaCopier {
  public:
-  // The host must have started.
   ReplicaCopier(Env& env, ClusterView& view, ReplicaStore& store, ReplicaHost& host,
                 const ClusterSettings& settings);
 

@@ -10,9 +10,7 @@ ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
       view_(view),
       store_(store),
       settings_(settings),
-      listening_(view.listen([this](const LayoutChange*) { unsettled_ = true; })) {}
-
-void ReplicaHost::start() {
+      listening_(view.listen([this](const LayoutChange*) { unsettled_ = true; })) {
   for (const ReplicaPtr& replica : store_.replicas()) {
     if (replica->complete() <= view_.epoch()) continue;
     env_.halt(fmt::format(
@@ -20,7 +18,6 @@ void ReplicaHost::start() {
         "history. Restore the folders of its members, or empty this node's to accept the loss",
         replica->complete(), view_.epoch()));
   }
-  started_ = true;
   reconcile();
   tasks_.spawn(sync_forever());
   tasks_.spawn(scrub_forever());
@@ -223,7 +220,7 @@ Epoch ReplicaHost::synced(const Range& range) const {
 }
 
 NodeReport ReplicaHost::report() const {
-  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), started_ ? kLastEpoch : Epoch{},
+  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), kLastEpoch,
                     disk_failing_};
   for (const Range* range : view_.layout().ranges_on(view_.self())) {
     report.synced = std::min(report.synced, synced(*range));

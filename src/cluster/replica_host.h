@@ -23,10 +23,9 @@ class ReplicaHost {
     Epoch complete;
   };
 
+  // The store must be open, and the node must have joined.
   ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store, const ClusterSettings& settings);
 
-  // Call it once the store is open and the node has joined.
-  void start();
   // Call it after the view has moved. It is cheap when nothing has changed.
   void follow_view();
   void reconcile();
@@ -91,7 +90,6 @@ class ReplicaHost {
   std::map<std::pair<TableId, Key>, Held> in_use_;
   std::map<RangeId, Reservation> reservations_;
   std::vector<RangeId> incomplete_;
-  bool started_ = false;
   bool unsettled_ = true;  // There are replicas to merge, or the layout has changed.
   bool unsaved_ = false;
   bool disk_failing_ = false;

@@ -8,14 +8,15 @@
 #include "cluster/cluster_client.h"
 #include "cluster/snapshots.h"
 #include "ingest/settings.h"
+#include "ingest/local_read.h"
 #include "log/member.h"
-#include "storage/replica.h"
-#include "storage/write_batch.h"
+#include "storage/replica_store.h"
 
 namespace chunkwise {
 
 struct StoreSettings {
   LogSettings log;
+  StorageSettings storage;
   ClusterSettings cluster;
   IngestSettings ingest;
 
@@ -26,11 +27,6 @@ struct WriteRequest {
   TableId table;
   BatchId id;
   WriteBatch batch;
-};
-
-struct LocalRead {
-  std::shared_ptr<const ReplicaView> view;
-  bool completed_from_intake = false;  // The replica lagged, and read intake chunks itself.
 };
 
 class StoreNode {
@@ -55,8 +51,8 @@ class StoreNode {
   Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline);
   Task<> abandon_load(LoadId load, Time deadline);
 
-  // All of `keys` at `snapshot`, from this node's replica, once that is complete through it. The
-  // keys must lie within one range. Throws kStale if this node cannot serve them (ask another
+  // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The
+  // keys may span several ranges. Throws kStale if this node cannot serve them (ask another
   // holder), kSnapshotExpired, or kTimeout at the deadline.
   Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline);
   // A cursor over such a view threw kCorrupt: check the replica, and repair it from a peer.
@@ -67,12 +63,15 @@ class StoreNode {
   Snapshots& snapshots();
   LogClient& log();
   LogMember& member();
+  const ReplicaStore& replicas() const;
 
   // For the balancer. These are current only while member().is_leader().
   const Layout& leader_layout() const;
   const Census& census() const;
   // Whether the node holds an intake chunk. Those of draining and silent nodes are moved by itself.
   bool holds_chunks(NodeId node) const;
+  // Whether every intake chunk through `epoch` is known to have all its copies.
+  bool chunks_whole_through(Epoch epoch) const;
 
  private:
   struct Parts;

@@ -1,0 +1,87 @@
+#include "ingest/bulk_loader.h"
+
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "ingest/offload.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kPartsInFlight = 8;
+
+}  // namespace
+
+Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBatch records,
+                         Time deadline) {
+  const TableInfo table = co_await client_.find_table(table_id, deadline);
+  const uint64_t bytes = records.byte_size();
+  const Semaphore::Permit room = co_await intake_.admit(bytes, deadline);
+  const Page sorted = co_await offload_if_large(
+      env_, bytes, [schema = table.schema, records = std::move(records)]() mutable {
+        return std::make_shared<const WriteBatch>(WriteBatch::make(schema, std::move(records)));
+      });
+  while (true) {
+    StagePage command{load, table.id, page};
+    if (!sorted->empty()) command.parts = co_await store_page(table, sorted, deadline);
+    auto staged = co_await attempt(client_.submit(std::move(command), deadline));
+    if (staged) co_return;
+    const ErrorCode code = staged.error().code();
+    if (code == ErrorCode::kOutcomeUnknown || (code == ErrorCode::kStale && env_.now() >= deadline)) {
+      // Staging writes nothing that anybody can see.
+      throw Error(ErrorCode::kUnavailable, "{}", staged.error().what());
+    }
+    if (code != ErrorCode::kStale) staged.take();
+    co_await client_.refresh(deadline);
+  }
+}
+
+Task<std::vector<ChunkInfo>> BulkLoader::store_page(TableInfo table, Page page, Time deadline) {
+  if (view_.layout().table(table.id) == nullptr) throw table_dropped_error();
+  Semaphore slots(kPartsInFlight);
+  std::vector<Task<ChunkInfo>> parts;
+  for (size_t row = 0; row < page->size();) {
+    const Range& range = view_.layout().range_at(table.id, Key{Bytes(page->key(row))});
+    parts.push_back(store_part(table, page, range, slots, deadline));
+    row = range.keys.end ? page->lower_bound(*range.keys.end) : page->size();
+  }
+  co_return co_await when_all(std::move(parts));
+}
+
+Task<ChunkInfo> BulkLoader::store_part(TableInfo table, Page page, Range range, Semaphore& slots,
+                                       Time deadline) {
+  const Semaphore::Permit slot = co_await slots.acquire();
+  co_await view_.require_majority(table.id, KeySet(range.keys), deadline);
+  const SegmentOptions options{.block_records = settings_.block_records};
+  StoreChunk part =
+      co_await offload_if_large(env_, page->byte_size(), [table, page, keys = range.keys, options] {
+        const TableBatch slice = *TableBatch{table.id, page}.slice(TableKeys({{table.id, {keys}}}));
+        StoreChunk encoded{{.kind = ChunkKind::kLoadPart},
+                           encode_bulk_segment(table.id, table.schema, *slice.batch, options)};
+        encoded.info.checksum = checksum(encoded.bytes);
+        encoded.info.bytes = encoded.bytes.size();
+        encoded.info.bounds[table.id] = bounds_of(*slice.batch);
+        return encoded;
+      });
+  part.info.id = ChunkId{env_.random().nonzero()};
+  part.info.expiry = intake_.expiry();
+
+  // A spare node's copy would only have to be fetched again, so spares stand in for the dead alone.
+  std::vector<NodeId> candidates = range.nodes();
+  if (candidates.size() < view_.layout().copies() ||
+      std::ranges::any_of(candidates, [&](NodeId node) { return view_.is_suspect(node); })) {
+    std::ranges::copy_if(nearby_nodes(view_), std::back_inserter(candidates),
+                         [&](NodeId node) { return range.holder(node) == nullptr; });
+  }
+  ChunkSpreader spreader(env_, view_, slow_, std::move(candidates), std::move(part));
+  ChunkInfo info = co_await spreader.reach_majority(deadline);
+  co_await spreader.finish();
+  co_return info;
+}
+
+Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline) {
+  const CommandResult result = co_await client_.submit(CommitLoad{load, pages}, deadline);
+  CW_PROBE("ingest.load_committed");
+  co_return result.batches.front().epoch;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,36 @@
+// Bulk load. Each page is cut at the ranges and encoded as segments, which go straight to those
+// ranges' holders, so the records are written once and pass through no relay. The log records the
+// staged parts and commits them in one epoch. A replica that lacks a part by then, because a range
+// has moved, fetches it like any other chunk. For the node's thread only.
+#pragma once
+
+#include "ingest/intake.h"
+#include "storage/replica_store.h"
+
+namespace chunkwise {
+
+class BulkLoader {
+ public:
+  BulkLoader(Env& env, ClusterView& view, ClusterClient& client, Intake& intake, SlowNodes& slow,
+             const StorageSettings& settings)
+      : env_(env), view_(view), client_(client), intake_(intake), slow_(slow), settings_(settings) {}
+
+  Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline);
+  Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline);
+
+ private:
+  using Page = std::shared_ptr<const WriteBatch>;
+
+  Task<std::vector<ChunkInfo>> store_page(TableInfo table, Page page, Time deadline);
+  Task<ChunkInfo> store_part(TableInfo table, Page page, Range range, Semaphore& slots,
+                             Time deadline);
+
+  Env& env_;
+  ClusterView& view_;
+  ClusterClient& client_;
+  Intake& intake_;
+  SlowNodes& slow_;
+  const StorageSettings& settings_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,94 @@
+// An intake chunk's contents, and what nodes ask of its holders. Plain values.
+#pragma once
+
+#include <string_view>
+
+#include "base/write_batch.h"
+#include "cluster/chunk.h"
+#include "cluster/table_keys.h"
+#include "io/rpc.h"
+
+namespace chunkwise {
+
+// One client's batch, or the part of it in some keys.
+struct TableBatch {
+  TableId table;
+  std::shared_ptr<const WriteBatch> batch;
+
+  // Its operations on `keys`, if it has any. It is shared, not copied, when that is all of them.
+  std::optional<TableBatch> slice(const TableKeys& keys) const;
+
+  template <class Archive>
+  void save(Archive& archive) const {
+    archive(table, *batch);
+  }
+  template <class Archive>
+  void load(Archive& archive) {
+    auto loaded = std::make_shared<WriteBatch>();
+    archive(table, *loaded);
+    batch = std::move(loaded);
+  }
+};
+
+// A chunk of kind kBatches is these, encoded. One of kind kLoadPart is a segment.
+using ChunkBatches = std::vector<TableBatch>;
+
+// From a batch's first key to just past its last. It must not be empty.
+KeyInterval bounds_of(const WriteBatch& batch);
+
+// How long to allow for moving `bytes`, on top of a fixed wait, before a peer counts as slow.
+inline Duration transfer_allowance(uint64_t bytes) {
+  return bytes * Duration(20);
+}
+
+// Answered once the chunk is synced.
+struct StoreChunk {
+  static constexpr std::string_view kMethod = "ingest.store_chunk";
+  using Reply = Empty;
+
+  ChunkInfo info;
+  Bytes bytes;
+
+  CW_FIELDS(info, bytes)
+};
+
+// Throws kStale if the node has no sound copy.
+struct ReadChunk {
+  static constexpr std::string_view kMethod = "ingest.read_chunk";
+  using Reply = Bytes;
+
+  ChunkId id;
+
+  CW_FIELDS(id)
+};
+
+// For each chunk, the slices of its batches that are not skipped; none if the node lacks it.
+struct ReadSlices {
+  static constexpr std::string_view kMethod = "ingest.read_slices";
+  static constexpr bool kCancellable = true;
+  using Reply = std::vector<std::optional<ChunkBatches>>;
+
+  struct Chunk {
+    ChunkId id;
+    std::vector<uint32_t> skipped;
+
+    CW_FIELDS(id, skipped)
+  };
+
+  std::vector<Chunk> chunks;
+  TableKeys keys;
+
+  CW_FIELDS(chunks, keys)
+};
+
+// Answered once the node has synced all of these, from their other holders if need be.
+struct KeepChunks {
+  static constexpr std::string_view kMethod = "ingest.keep_chunks";
+  using Reply = Empty;
+
+  std::vector<CommittedChunk> chunks;
+
+  CW_FIELDS(chunks)
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,163 @@
+#include "ingest/chunk_files.h"
+
+#include <charconv>
+
+#include "base/checksum.h"
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr std::string_view kFolder = "intake";
+constexpr uint64_t kFormat = 0x0000'0001'4349'5743;  // "CWIC", version 1.
+constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
+
+struct Header {
+  uint64_t format = kFormat;
+  ChunkId id;
+  Epoch expiry;
+  uint64_t size = 0;
+  uint64_t chunk_checksum = 0;
+  uint64_t own_checksum = 0;
+
+  uint64_t compute_checksum() const {
+    return checksum(encode(Header{format, id, expiry, size, chunk_checksum}));
+  }
+  CW_FIELDS(format, id, expiry, size, chunk_checksum, own_checksum)
+};
+
+std::string file_name(uint64_t number) {
+  return fmt::format("{}/{:010}", kFolder, number);
+}
+
+}  // namespace
+
+Task<> ChunkFiles::open() {
+  for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
+    uint64_t number = 0;
+    std::from_chars(file.name.data() + kFolder.size() + 1, file.name.data() + file.name.size(),
+                    number);
+    if (file.name != file_name(number)) continue;
+    files_.insert(number);
+    newest_file_ = std::max(newest_file_, number);
+    co_await recover(number, file.size);
+  }
+  start_file();
+  tasks_.spawn(write_forever());
+}
+
+Task<> ChunkFiles::recover(uint64_t file, uint64_t size) {
+  // A process that was killed may have left chunks that read back but are not yet durable.
+  co_await env_.disk().sync(file_name(file));
+  for (uint64_t offset = 0; offset + sizeof(Header) <= size;) {
+    const auto bytes = co_await env_.disk().read(file_name(file), offset, sizeof(Header)).take();
+    if (!bytes || bytes->size() != sizeof(Header)) break;
+    const auto header = decode<Header>(*bytes);
+    if (header.own_checksum != header.compute_checksum()) break;
+    if (header.format != kFormat) {
+      env_.halt(fmt::format("{} was written by another version of Chunkwise", file_name(file)));
+    }
+    offset += sizeof(Header);
+    if (offset + header.size > size) break;
+    places_[header.id] = {file, offset, header.size, header.chunk_checksum, header.expiry};
+    offset += header.size;
+  }
+}
+
+Task<> ChunkFiles::append(const ChunkInfo& info, std::string_view bytes) {
+  if (next_.bytes.size() > kMaxQueuedBytes) {
+    throw Error(ErrorCode::kOverloaded, "the disk of {} is not keeping up", env_.address());
+  }
+  Header header{kFormat, info.id, info.expiry, bytes.size(), info.checksum};
+  header.own_checksum = header.compute_checksum();
+  next_.bytes += encode(header);
+  next_.chunks.emplace_back(
+      info.id, Place{0, next_.bytes.size(), bytes.size(), info.checksum, info.expiry, true});
+  next_.bytes += bytes;
+  queued_.notify();
+  return as_task(next_.synced.future());
+}
+
+Task<> ChunkFiles::write_forever() {
+  while (true) {
+    co_await queued_.wait();
+    if (next_.chunks.empty()) continue;
+    Group group = std::exchange(next_, {});
+    writing_ = true;
+    Result<> written = co_await attempt(write(group));
+    writing_ = false;
+    if (!written) {
+      CW_PROBE("ingest.chunk_write_failed");
+      failing_until_ = env_.now() + 2s;
+    }
+    // After a failure, nothing more in that file could be trusted.
+    if (!written || newest_size_ >= file_bytes_) start_file();
+    group.synced.resolve(std::move(written));
+  }
+}
+
+Task<> ChunkFiles::write(Group& group) {
+  const uint64_t start = newest_size_;
+  newest_size_ += group.bytes.size();
+  files_.insert(newest_file_);
+  const Future<> appended = env_.disk().append(file_name(newest_file_), std::move(group.bytes));
+  const Future<> synced = env_.disk().sync(file_name(newest_file_));
+  co_await appended;
+  co_await synced;
+  for (auto& [id, place] : group.chunks) {
+    place.file = newest_file_;
+    place.offset += start;
+    places_.try_emplace(id, place);
+  }
+}
+
+void ChunkFiles::start_file() {
+  ++newest_file_;
+  newest_size_ = 0;
+}
+
+Task<std::optional<Bytes>> ChunkFiles::read(ChunkId id) {
+  auto found = places_.find(id);
+  if (found == places_.end()) co_return std::nullopt;
+  const Place place = found->second;
+  auto bytes = co_await env_.disk().read(file_name(place.file), place.offset, place.size).take();
+  const bool sound = bytes && checksum(*bytes) == place.checksum;
+  found = places_.find(id);
+  if (found != places_.end() && found->second.file == place.file) {
+    found->second.checked = true;
+    if (!sound) {
+      CW_PROBE("ingest.corrupt_chunk");
+      places_.erase(found);
+    }
+  }
+  if (!sound) co_return std::nullopt;
+  co_return bytes;
+}
+
+Task<bool> ChunkFiles::has(ChunkId id) {
+  auto found = places_.find(id);
+  if (found == places_.end()) co_return false;
+  co_return found->second.checked || (co_await read(id)).has_value();
+}
+
+void ChunkFiles::note_commit(const ChunkRef& chunk) {
+  if (auto found = places_.find(chunk.id); found != places_.end()) {
+    found->second.last_use = chunk.epoch;
+  }
+}
+
+Task<> ChunkFiles::drop_through(Epoch trim) {
+  std::erase_if(places_, [&](const auto& entry) { return entry.second.last_use <= trim; });
+  std::set<uint64_t> unused = files_;
+  for (const auto& [id, place] : places_) {
+    unused.erase(place.file);
+  }
+  if (writing_) unused.erase(newest_file_);
+  if (unused.contains(newest_file_)) start_file();
+  for (const uint64_t file : unused) {
+    co_await env_.disk().remove(file_name(file));
+    files_.erase(file);
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,70 @@
+// A holder's intake chunks on disk: the write-ahead log. Chunks are appended to the newest file,
+// many to a sync, and a file goes when all of its chunks are past use.
+//
+//   file "intake/NUMBER": (header, chunk)...     header: format, id, expiry, size, two checksums
+//
+// A chunk is past use once the trim epoch has passed its commit. If the holder never hears of a
+// commit, that is its expiry epoch, so an orphan goes only when it can no longer commit.
+// For the node's thread only.
+#pragma once
+
+#include "cluster/chunk.h"
+#include "io/env.h"
+
+namespace chunkwise {
+
+class ChunkFiles {
+ public:
+  ChunkFiles(Env& env, uint64_t file_bytes) : env_(env), file_bytes_(file_bytes) {}
+
+  // Call this first. Throws kDiskFailure.
+  Task<> open();
+
+  // Returns once the chunk is synced. Throws kDiskFailure.
+  Task<> append(const ChunkInfo& info, std::string_view bytes);
+  // None if it is missing. A copy that fails its checksum is forgotten.
+  Task<std::optional<Bytes>> read(ChunkId id);
+  // Whether it is here. One from before the last start is read to make sure.
+  Task<bool> has(ChunkId id);
+
+  void note_commit(const ChunkRef& chunk);
+  Task<> drop_through(Epoch trim);
+
+  bool failing() const { return env_.now() < failing_until_; }
+
+ private:
+  struct Place {
+    uint64_t file = 0;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    uint64_t checksum = 0;
+    Epoch last_use;
+    bool checked = false;
+  };
+  // Chunks that will share one sync.
+  struct Group {
+    Bytes bytes;
+    std::vector<std::pair<ChunkId, Place>> chunks;
+    Promise<> synced;
+  };
+
+  Task<> recover(uint64_t file, uint64_t size);
+  Task<> write_forever();
+  Task<> write(Group& group);
+  void start_file();
+
+  Env& env_;
+  uint64_t file_bytes_;
+  std::map<ChunkId, Place> places_;
+  std::set<uint64_t> files_;
+  uint64_t newest_file_ = 0;
+  uint64_t newest_size_ = 0;
+  bool writing_ = false;
+  Time failing_until_;
+
+  Group next_;
+  Signal queued_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

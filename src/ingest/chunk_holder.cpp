@@ -1,0 +1,189 @@
+#include "ingest/chunk_holder.h"
+
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "cluster/state.h"
+#include "ingest/offload.h"
+
+namespace chunkwise {
+namespace {
+
+ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>& skipped,
+                        const TableKeys& keys) {
+  ChunkBatches slices;
+  for (uint32_t index = 0; index < batches.size(); ++index) {
+    if (std::ranges::binary_search(skipped, index)) continue;
+    if (auto slice = batches[index].slice(keys)) slices.push_back(std::move(*slice));
+  }
+  return slices;
+}
+
+}  // namespace
+
+ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files,
+                         ReplicaStore& store, const IngestSettings& settings)
+    : env_(env),
+      view_(view),
+      log_(log),
+      files_(files),
+      store_(store),
+      settings_(settings),
+      service_(env.rpc()) {
+  // They were stored before this node joined, which bounds their expiry.
+  for (const auto& [id, segment] : store_.staged()) {
+    parts_[ChunkId{id}] = {Epoch{view_.epoch().value + settings_.chunk_expiry_epochs}};
+  }
+  service_.serve<StoreChunk>([this](StoreChunk request) -> Task<Empty> {
+    co_await this->store(std::move(request.info), std::move(request.bytes));
+    co_return Empty{};
+  });
+  service_.serve<KeepChunks>([this](KeepChunks request) -> Task<Empty> {
+    co_await keep(std::move(request));
+    co_return Empty{};
+  });
+  service_.serve<ReadChunk>([this](ReadChunk request) { return read(request.id); });
+  service_.serve<ReadSlices>(
+      [this](ReadSlices request) { return read_slices(std::move(request)); });
+  tasks_.spawn(clean_up_forever());
+}
+
+void ChunkHolder::note_commit(const ChunkRef& chunk) {
+  files_.note_commit(chunk);
+  if (auto part = parts_.find(chunk.id); part != parts_.end()) part->second.seen_in_log = true;
+}
+
+SegmentPtr ChunkHolder::load_part(ChunkId id) const {
+  auto found = store_.staged().find(id.value);
+  return found == store_.staged().end() ? nullptr : found->second;
+}
+
+Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
+  if (checksum(bytes) != info.checksum) {
+    throw Error(ErrorCode::kCorrupt, "intake chunk {} arrived damaged", info.id);
+  }
+  if (info.kind == ChunkKind::kLoadPart) {
+    co_await store_.stage(info.id.value, std::move(bytes));
+    parts_.try_emplace(info.id, Part{info.expiry});
+  } else if (!co_await files_.has(info.id)) {
+    Task<> synced = files_.append(info, bytes);
+    const uint64_t size = bytes.size();
+    cache(info.id, {size, std::make_shared<const Bytes>(std::move(bytes))});
+    co_await synced;
+  }
+}
+
+Task<Bytes> ChunkHolder::read(ChunkId id) {
+  if (const SegmentPtr part = load_part(id)) co_return Bytes(part->image()->bytes());
+  std::optional<Bytes> bytes = co_await files_.read(id);
+  if (!bytes) throw Error(ErrorCode::kStale, "{} has no copy of chunk {}", env_.address(), id);
+  co_return std::move(*bytes);
+}
+
+Task<ReadSlices::Reply> ChunkHolder::read_slices(ReadSlices request) {
+  auto keys = std::make_shared<const TableKeys>(std::move(request.keys));
+  ReadSlices::Reply reply;
+  for (ReadSlices::Chunk& chunk : request.chunks) {
+    const Cached found = co_await find(chunk.id);
+    if (!found.batches) {
+      reply.emplace_back();
+      continue;
+    }
+    reply.push_back(co_await offload_if_large(
+        env_, found.size, [batches = found.batches, skipped = std::move(chunk.skipped), keys] {
+          return cut_slices(*batches, skipped, *keys);
+        }));
+  }
+  co_return reply;
+}
+
+Task<ChunkHolder::Cached> ChunkHolder::find(ChunkId id) {
+  Cached found;
+  if (auto cached = cache_.find(id); cached != cache_.end()) {
+    found = cached->second;
+  } else if (auto bytes = co_await attempt(files_.read(id)); bytes && *bytes) {
+    CW_PROBE("ingest.chunk_read_from_disk");
+    found.size = (*bytes)->size();
+    found.bytes = std::make_shared<const Bytes>(std::move(**bytes));
+  }
+  if (!found.bytes) co_return found;
+  found.batches = co_await offload_if_large(env_, found.size, [bytes = std::move(found.bytes)] {
+    return std::make_shared<const ChunkBatches>(decode<ChunkBatches>(*bytes));
+  });
+  cache(id, found);
+  co_return found;
+}
+
+void ChunkHolder::cache(ChunkId id, Cached cached) {
+  const uint64_t size = cached.size;
+  if (!cache_.insert_or_assign(id, std::move(cached)).second) return;
+  cache_order_.push_back(id);
+  cached_bytes_ += size;
+  while (cached_bytes_ > settings_.chunk_cache_bytes) {
+    cached_bytes_ -= cache_.extract(cache_order_.front()).mapped().size;
+    cache_order_.pop_front();
+  }
+}
+
+Task<> ChunkHolder::keep(KeepChunks request) {
+  std::optional<Error> failure;
+  for (CommittedChunk& chunk : request.chunks) {
+    if (chunk.epoch <= view_.trim()) continue;
+    if (auto kept = co_await attempt(obtain(std::move(chunk))); !kept) failure = kept.error();
+  }
+  if (failure) throw Error(*failure);
+}
+
+Task<> ChunkHolder::obtain(CommittedChunk chunk) {
+  const ChunkInfo& info = chunk.info;
+  std::vector<NodeId> sources = info.holders;
+  std::erase(sources, view_.self());
+  std::ranges::partition(sources, [&](NodeId node) { return view_.is_suspect(node); });
+  while (load_part(info.id) == nullptr && !co_await files_.has(info.id)) {
+    if (sources.empty()) {
+      throw Error(ErrorCode::kUnavailable, "no holder could supply chunk {} of epoch {}", info.id,
+                  chunk.epoch);
+    }
+    co_await attempt([&]() -> Task<> {
+      const Duration timeout = 2s + 4 * transfer_allowance(info.bytes);
+      Bytes bytes =
+          co_await env_.rpc().call(view_.address_of(sources.back()), ReadChunk{info.id}, timeout);
+      co_await store(info, std::move(bytes));
+      CW_PROBE("ingest.chunk_copied");
+    });
+    sources.pop_back();
+  }
+  note_commit(chunk.ref());
+}
+
+Task<> ChunkHolder::clean_up_forever() {
+  Epoch dropped_through;
+  while (true) {
+    co_await env_.sleep(1s);
+    if (const Epoch trim = view_.trim(); trim > dropped_through) {
+      if (co_await attempt(files_.drop_through(trim))) dropped_through = trim;
+    }
+    if (!parts_.empty()) co_await attempt(drop_parts());
+  }
+}
+
+// A part may wait long for its load to commit, so the log is asked about it.
+Task<> ChunkHolder::drop_parts() {
+  const std::map<ChunkId, Part> before = parts_;
+  AskNeededParts ask;
+  for (const auto& [id, part] : before) {
+    ask.parts.insert(id);
+  }
+  const LogReply reply = co_await log_.query(encode(Question(std::move(ask))), env_.now() + 5s);
+  const auto needed = decode<AskNeededParts::Answer>(reply.bytes);
+  for (const auto& [id, part] : before) {
+    if (needed.contains(id)) {
+      parts_.at(id).seen_in_log = true;
+    } else if (part.seen_in_log || part.expiry < reply.stamp.epoch) {
+      CW_PROBE("ingest.load_part_dropped");
+      store_.unstage(id.value);
+      parts_.erase(id);
+    }
+  }
+}
+
+}  // namespace chunkwise

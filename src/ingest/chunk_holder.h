@@ -1,0 +1,65 @@
+// This node as a holder of intake chunks and of the parts of bulk loads: it stores them, cuts
+// slices from them, fetches the copies that it lacks, and drops those that are past use. For the
+// node's thread only.
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "ingest/chunk_calls.h"
+#include "ingest/chunk_files.h"
+#include "ingest/settings.h"
+#include "log/client.h"
+#include "storage/replica_store.h"
+
+namespace chunkwise {
+
+class ChunkHolder {
+ public:
+  // `files` and `store` must be open, and the node must have joined.
+  ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files, ReplicaStore& store,
+              const IngestSettings& settings);
+
+  void note_commit(const ChunkRef& chunk);
+  // Null if it is not here.
+  SegmentPtr load_part(ChunkId id) const;
+  // Makes sure of a synced copy here. Throws kUnavailable if no holder can supply one.
+  Task<> obtain(CommittedChunk chunk);
+
+ private:
+  struct Part {
+    Epoch expiry;
+    bool seen_in_log = false;
+  };
+  // Decoded only when it is first read, which on most holders is never.
+  struct Cached {
+    uint64_t size = 0;
+    std::shared_ptr<const Bytes> bytes;
+    std::shared_ptr<const ChunkBatches> batches;
+  };
+
+  Task<> store(ChunkInfo info, Bytes bytes);
+  Task<Bytes> read(ChunkId id);
+  Task<ReadSlices::Reply> read_slices(ReadSlices request);
+  Task<Cached> find(ChunkId id);
+  void cache(ChunkId id, Cached cached);
+  Task<> keep(KeepChunks request);
+
+  Task<> clean_up_forever();
+  Task<> drop_parts();
+
+  Env& env_;
+  ClusterView& view_;
+  LogClient& log_;
+  ChunkFiles& files_;
+  ReplicaStore& store_;
+  const IngestSettings& settings_;
+
+  std::map<ChunkId, Part> parts_;
+  std::map<ChunkId, Cached> cache_;
+  std::deque<ChunkId> cache_order_;
+  uint64_t cached_bytes_ = 0;
+
+  Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,51 @@
+// Stores one chunk on three holders in different failure domains, of which two must sync. When one
+// is slow or fails it brings in another, so no single node delays a write. For the node's thread
+// only.
+#pragma once
+
+#include "ingest/chunk_calls.h"
+#include "ingest/slow_nodes.h"
+
+namespace chunkwise {
+
+class ChunkSpreader {
+ public:
+  // `candidates` are in order of preference.
+  ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow, std::vector<NodeId> candidates,
+                StoreChunk chunk);
+
+  // Returns the chunk's info with its holders, the synced ones first. Throws kUnavailable.
+  Task<ChunkInfo> reach_majority(Time deadline);
+  // Lets the remaining copies finish, or time out.
+  Task<> finish();
+
+ private:
+  enum class Progress : uint8_t { kSynced, kSent, kSlow, kFailed };
+  struct Copy {
+    NodeId node;
+    Progress progress = Progress::kSent;
+  };
+
+  bool send_to_another();
+  void record(size_t index, const Result<Empty>& result);
+  void mark_waiting_slow();
+  size_t count(Progress progress) const;
+  ChunkInfo with_holders() const;
+  Error unavailable_error() const;
+
+  Env& env_;
+  const ClusterView& view_;
+  SlowNodes& slow_;
+  std::vector<NodeId> candidates_;
+  StoreChunk chunk_;
+  size_t wanted_;
+  Duration patience_;
+  std::vector<Copy> copies_;  // By the index of their call.
+  std::string last_failure_;
+  Completions<Empty> calls_;
+};
+
+// This node first, then the rest of its cell, then a few nodes of other cells as a last resort.
+std::vector<NodeId> nearby_nodes(const ClusterView& view);
+
+}  // namespace chunkwise

@@ -1,0 +1,154 @@
+#include "ingest/fetcher.h"
+
+#include "base/probe.h"
+
+namespace chunkwise {
+
+// Asks one holder of each chunk, in one message for each holder, and the next if that one is slow
+// or lacks the chunk.
+class Fetcher::Gathering {
+ public:
+  Gathering(Fetcher& fetcher, const Feed& feed, const TableKeys& keys)
+      : fetcher_(fetcher), feed_(feed), keys_(keys) {}
+
+  // The slices of each needed chunk, by its index in the feed.
+  Task<std::map<size_t, ChunkBatches>> run() {
+    uint64_t bytes = 0;
+    for (size_t index = 0; index < feed_.chunks.size(); ++index) {
+      const ChunkInfo& chunk = feed_.chunks[index].info;
+      if (chunk.kind != ChunkKind::kBatches || !keys_.overlaps(chunk.bounds)) continue;
+      untried_[index] = chunk.holders;
+      bytes += chunk.bytes;
+    }
+    patience_ = 100ms + transfer_allowance(bytes);
+    ask_about(still_needed());
+    while (!untried_.empty()) {
+      if (calls_.pending() == 0) throw unavailable_error();
+      if (auto done = co_await calls_.next_within(patience_)) {
+        record(asked_[done->index], done->result);
+      } else {
+        hedge();
+      }
+    }
+    co_return std::move(slices_);
+  }
+
+ private:
+  struct Asked {
+    NodeId holder;
+    std::vector<size_t> chunks;  // Emptied when it answers.
+  };
+
+  std::vector<size_t> still_needed() const {
+    std::vector<size_t> chunks;
+    for (const auto& [index, holders] : untried_) {
+      chunks.push_back(index);
+    }
+    return chunks;
+  }
+
+  void ask_about(const std::vector<size_t>& chunks) {
+    std::map<NodeId, std::vector<size_t>> by_holder;
+    for (const size_t index : chunks) {
+      if (const NodeId holder = take_holder(untried_.at(index))) by_holder[holder].push_back(index);
+    }
+    for (auto& [holder, indexes] : by_holder) {
+      ReadSlices request{{}, keys_};
+      for (const size_t index : indexes) {
+        request.chunks.push_back({feed_.chunks[index].info.id, feed_.chunks[index].skipped});
+      }
+      asked_.push_back({holder, std::move(indexes)});
+      calls_.add(fetcher_.env_.rpc().call(*address_of(holder), request, 1s + 8 * patience_));
+    }
+  }
+
+  // The last holder may not have the chunk yet. Cells take turns among the others.
+  NodeId take_holder(std::vector<NodeId>& holders) const {
+    std::erase_if(holders, [&](NodeId holder) { return address_of(holder) == nullptr; });
+    if (holders.empty()) return {};
+    const ClusterView& view = fetcher_.view_;
+    const NodeId turn = holders[view.cell().value % std::max<size_t>(holders.size() - 1, 1)];
+    auto best = std::ranges::min_element(holders, {}, [&](NodeId holder) {
+      return std::tuple(fetcher_.slow_.rank(holder), holder != view.self(), holder != turn);
+    });
+    const NodeId holder = *best;
+    holders.erase(best);
+    return holder;
+  }
+
+  // A holder may have joined in these very epochs.
+  const Address* address_of(NodeId node) const {
+    if (const NodeInfo* known = fetcher_.view_.layout().node(node)) return &known->address;
+    for (const LayoutChange& change : feed_.changes) {
+      auto joined = std::ranges::find(change.nodes, node, &NodeInfo::id);
+      if (joined != change.nodes.end()) return &joined->address;
+    }
+    return nullptr;
+  }
+
+  void record(Asked& asked, Result<ReadSlices::Reply>& reply) {
+    const std::vector<size_t> chunks = std::exchange(asked.chunks, {});
+    if (!reply) fetcher_.slow_.add(asked.holder);
+    std::vector<size_t> lacking;
+    for (size_t position = 0; position < chunks.size(); ++position) {
+      const size_t index = chunks[position];
+      if (!untried_.contains(index)) continue;
+      if (reply && (*reply)[position]) {
+        slices_[index] = std::move(*(*reply)[position]);
+        untried_.erase(index);
+      } else {
+        lacking.push_back(index);
+      }
+    }
+    ask_about(lacking);
+  }
+
+  void hedge() {
+    CW_PROBE("ingest.slow_holder_hedged");
+    for (const Asked& asked : asked_) {
+      if (!asked.chunks.empty()) fetcher_.slow_.add(asked.holder);
+    }
+    ask_about(still_needed());
+  }
+
+  Error unavailable_error() const {
+    return {ErrorCode::kUnavailable, "no holder could supply the writes of epoch {}",
+            feed_.chunks[untried_.begin()->first].epoch};
+  }
+
+  Fetcher& fetcher_;
+  const Feed& feed_;
+  const TableKeys& keys_;
+  Duration patience_{};
+  std::map<size_t, std::vector<NodeId>> untried_;  // For each chunk that is still needed.
+  std::map<size_t, ChunkBatches> slices_;
+  std::vector<Asked> asked_;  // By the index of their call.
+  Completions<ReadSlices::Reply> calls_;
+};
+
+Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait) {
+  const ReadFeed request{after, through, settings_.delivery_bytes,
+                         static_cast<uint32_t>(wait / 1ms)};
+  return members_.call(request, wait + 400ms);
+}
+
+Task<Delivery> Fetcher::gather(Feed feed, TableKeys keys) {
+  Gathering gathering(*this, feed, keys);
+  std::map<size_t, ChunkBatches> slices = co_await gathering.run();
+  Delivery delivery{feed.horizon, std::move(feed.changes)};
+  for (size_t index = 0; index < feed.chunks.size(); ++index) {
+    const CommittedChunk& chunk = feed.chunks[index];
+    for (const NodeId holder : chunk.info.holders) {
+      delivery.committed[holder].push_back(chunk.ref());
+    }
+    if (chunk.info.kind == ChunkKind::kLoadPart && keys.overlaps(chunk.info.bounds)) {
+      delivery.writes.push_back({chunk.epoch, chunk.info});
+    }
+    for (TableBatch& slice : slices[index]) {
+      delivery.writes.push_back({chunk.epoch, std::move(slice)});
+    }
+  }
+  co_return delivery;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,35 @@
+// Builds a delivery from its sources: the log's feed, and the holders of the chunks that it names.
+// A relay does this for its cell, and any node for itself when its relay cannot help. For the
+// node's thread only.
+#pragma once
+
+#include "cluster/member_link.h"
+#include "ingest/delivery.h"
+#include "ingest/settings.h"
+#include "ingest/slow_nodes.h"
+
+namespace chunkwise {
+
+class Fetcher {
+ public:
+  Fetcher(Env& env, const ClusterView& view, MemberLink& members, SlowNodes& slow,
+          const IngestSettings& settings)
+      : env_(env), view_(view), members_(members), slow_(slow), settings_(settings) {}
+
+  // The next epochs after `after`, up to `through`; none if the log has stayed idle for `wait`.
+  // Throws kStale if `after` has been trimmed.
+  Task<Feed> read_feed(Epoch after, Epoch through, Duration wait);
+  // Throws kUnavailable if no holder of some chunk could supply it.
+  Task<Delivery> gather(Feed feed, TableKeys keys);
+
+ private:
+  class Gathering;
+
+  Env& env_;
+  const ClusterView& view_;
+  MemberLink& members_;
+  SlowNodes& slow_;
+  const IngestSettings& settings_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,178 @@
+#include "ingest/intake.h"
+
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "ingest/offload.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMaxChunksInFlight = 64;
+constexpr size_t kMaxWaitingWrites = 10'000;
+constexpr size_t kMaxBatchesInChunk = 4096;
+constexpr uint64_t kBytesChargedPerWrite = 1024;
+// A write that is about to time out must not cut short the others in its chunk.
+constexpr Duration kLeastTimeForChunk = 500ms;
+
+}  // namespace
+
+Intake::Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, SlowNodes& slow,
+               const ClusterSettings& cluster_settings, const IngestSettings& settings)
+    : env_(env),
+      view_(view),
+      log_(log),
+      client_(client),
+      slow_(slow),
+      cluster_settings_(cluster_settings),
+      settings_(settings),
+      memory_(settings.intake_bytes),
+      chunk_slots_(kMaxChunksInFlight) {
+  tasks_.spawn(seal_forever());
+}
+
+Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
+  if (!id.first_tried_after) id.first_tried_after = known_epoch();
+  const uint64_t bytes = batch.batch->byte_size();
+  const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
+  bool may_have_committed = false;
+  while (true) {
+    auto outcome = co_await attempt([&]() -> Task<BatchOutcome> {
+      co_await wait_until_writable(batch, deadline);
+      Future<BatchOutcome> decided = queue_.emplace_back(id, batch, deadline).outcome.future();
+      queued_bytes_ += bytes;
+      arrived_.notify();
+      co_return co_await decided;
+    });
+    if (outcome && outcome->fate == BatchFate::kCommitted) co_return outcome->epoch;
+    if (outcome && outcome->fate == BatchFate::kNoTable) throw table_dropped_error();
+    if (outcome && outcome->fate == BatchFate::kForgotten) {
+      throw Error(ErrorCode::kOutcomeUnknown,
+                  "the batch is too old for the log to tell whether it has it; read its keys to "
+                  "find out");
+    }
+    const Error failure =
+        outcome ? Error(ErrorCode::kUnavailable, "the write took too long to store")
+                : outcome.error();
+    may_have_committed = may_have_committed || failure.code() != ErrorCode::kUnavailable;
+    if (env_.now() < deadline) continue;
+    if (!may_have_committed) throw Error(failure);
+    throw Error(ErrorCode::kOutcomeUnknown, "{}", failure.what());
+  }
+}
+
+Task<Semaphore::Permit> Intake::admit(uint64_t bytes, Time deadline) {
+  std::optional<Semaphore::Permit> room = memory_.try_acquire(bytes);
+  if (!room && memory_.waiting() < kMaxWaitingWrites) {
+    room = co_await until(deadline, memory_.acquire(bytes));
+  }
+  if (room) co_return std::move(*room);
+  throw Error(ErrorCode::kUnavailable,
+              "{} has more writes than it can take; write more slowly, or through more nodes",
+              env_.address());
+}
+
+Task<> Intake::wait_until_writable(const TableBatch& batch, Time deadline) {
+  // Chunks that are stored while the log is down would pile up on the holders, as orphans.
+  if (log_in_doubt_) {
+    note_epoch((co_await log_.read_index(deadline)).epoch);
+    log_in_doubt_ = false;
+  }
+  while (std::optional<Error> error = obstacle(batch)) {
+    if (env_.now() >= deadline) throw Error(*error);
+    co_await env_.sleep_until(std::min(deadline, env_.now() + 50ms));
+  }
+}
+
+std::optional<Error> Intake::obstacle(const TableBatch& batch) const {
+  for (const Range* range : view_.ranges_without_majority()) {
+    if (range->table == batch.table && batch.batch->overlaps(range->keys)) {
+      return view_.no_majority_error(*range);
+    }
+  }
+  if (view_.untrimmed_bytes() <= cluster_settings_.max_untrimmed_bytes) return std::nullopt;
+  CW_PROBE("ingest.back_pressure");
+  return Error(ErrorCode::kUnavailable,
+               "replicas have yet to save {} bytes of earlier writes, which is over the "
+               "max_untrimmed_bytes setting; write more slowly, or look for a node that is down",
+               view_.untrimmed_bytes());
+}
+
+Task<> Intake::seal_forever() {
+  Time next_seal;
+  while (true) {
+    while (queue_.empty()) {
+      co_await arrived_.wait();
+    }
+    while (env_.now() < next_seal && queued_bytes_ < settings_.chunk_bytes) {
+      co_await until(next_seal, arrived_.wait());
+    }
+    Semaphore::Permit slot = co_await chunk_slots_.acquire();
+    std::vector<Queued> writes;
+    uint64_t bytes = 0;
+    while (!queue_.empty() && writes.size() < kMaxBatchesInChunk) {
+      const uint64_t size = queue_.front().batch.batch->byte_size();
+      if (!writes.empty() && bytes + size > 2 * settings_.chunk_bytes) break;
+      bytes += size;
+      writes.push_back(std::move(queue_.front()));
+      queue_.pop_front();
+    }
+    queued_bytes_ -= bytes;
+    // A lone writer waits for its last chunk anyway, so pacing would only slow it down.
+    const bool busy = chunk_slots_.available() + 1 < kMaxChunksInFlight || writes.size() > 1;
+    next_seal = env_.now() + (busy ? settings_.seal_interval : Duration{});
+    tasks_.spawn(save(std::move(writes), std::move(slot)));
+  }
+}
+
+Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot) {
+  const Time deadline = std::max(std::ranges::min_element(writes, {}, &Queued::deadline)->deadline,
+                                 env_.now() + kLeastTimeForChunk);
+  StoreChunk chunk = co_await pack(writes);
+  ChunkSpreader spreader(env_, view_, slow_, nearby_nodes(view_), std::move(chunk));
+  auto result = co_await attempt([&]() -> Task<CommandResult> {
+    co_return co_await commit(co_await spreader.reach_majority(deadline), writes, deadline);
+  });
+  for (size_t index = 0; index < writes.size(); ++index) {
+    if (result) {
+      writes[index].outcome.set(result->batches[index]);
+    } else {
+      writes[index].outcome.fail(result.failure());
+    }
+  }
+  writes.clear();
+  slot = {};
+  co_await spreader.finish();
+}
+
+Task<StoreChunk> Intake::pack(const std::vector<Queued>& writes) {
+  ChunkInfo info{.id = ChunkId{env_.random().nonzero()}, .expiry = expiry()};
+  ChunkBatches batches;
+  uint64_t bytes = 0;
+  for (const Queued& write : writes) {
+    batches.push_back(write.batch);
+    bytes += write.batch.batch->byte_size();
+    const KeyInterval own = bounds_of(*write.batch.batch);
+    KeyInterval& bounds = info.bounds.try_emplace(write.batch.table, own).first->second;
+    bounds = {std::min(bounds.begin, own.begin), std::max(bounds.end, own.end)};
+  }
+  return offload_if_large(env_, bytes, [info = std::move(info), batches = std::move(batches)] {
+    StoreChunk chunk{info, encode(batches)};
+    chunk.info.bytes = chunk.bytes.size();
+    chunk.info.checksum = checksum(chunk.bytes);
+    return chunk;
+  });
+}
+
+Task<CommandResult> Intake::commit(ChunkInfo chunk, const std::vector<Queued>& writes,
+                                   Time deadline) {
+  CommitChunk command{std::move(chunk), {}, settings_.max_writers};
+  for (const Queued& write : writes) {
+    command.batches.push_back({write.batch.table, write.id});
+  }
+  auto result = co_await attempt(client_.submit(std::move(command), deadline));
+  log_in_doubt_ = !result;
+  if (result) note_epoch(result->epoch);
+  co_return result.take();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,63 @@
+// Takes clients' batches, packs them into intake chunks, has each stored and then committed.
+//
+// Invariant I1: a batch is acknowledged only when a majority of its chunk's holders have synced it
+// and the log has committed it. kUnavailable is thrown only when no commit of it can ever succeed.
+// For the node's thread only.
+#pragma once
+
+#include "cluster/cluster_client.h"
+#include "cluster/settings.h"
+#include "ingest/chunk_spreader.h"
+#include "ingest/settings.h"
+
+namespace chunkwise {
+
+class Intake {
+ public:
+  Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, SlowNodes& slow,
+         const ClusterSettings& cluster_settings, const IngestSettings& settings);
+
+  Task<Epoch> write(BatchId id, TableBatch batch, Time deadline);
+
+  // Room for `bytes` more in this node's memory. Throws kUnavailable at the deadline.
+  Task<Semaphore::Permit> admit(uint64_t bytes, Time deadline);
+  // Until when a chunk that is stored now may commit.
+  Epoch expiry() const { return {known_epoch().value + settings_.chunk_expiry_epochs}; }
+  void note_epoch(Epoch epoch) { newest_epoch_ = std::max(newest_epoch_, epoch); }
+
+ private:
+  struct Queued {
+    BatchId id;
+    TableBatch batch;
+    Time deadline;
+    Promise<BatchOutcome> outcome;
+  };
+
+  Epoch known_epoch() const { return std::max(newest_epoch_, view_.epoch()); }
+  Task<> wait_until_writable(const TableBatch& batch, Time deadline);
+  std::optional<Error> obstacle(const TableBatch& batch) const;
+  Task<> seal_forever();
+  Task<> save(std::vector<Queued> writes, Semaphore::Permit slot);
+  Task<StoreChunk> pack(const std::vector<Queued>& writes);
+  Task<CommandResult> commit(ChunkInfo chunk, const std::vector<Queued>& writes, Time deadline);
+
+  Env& env_;
+  ClusterView& view_;
+  LogClient& log_;
+  ClusterClient& client_;
+  SlowNodes& slow_;
+  const ClusterSettings& cluster_settings_;
+  const IngestSettings& settings_;
+
+  Semaphore memory_;
+  Semaphore chunk_slots_;
+  std::deque<Queued> queue_;
+  uint64_t queued_bytes_ = 0;
+  Signal arrived_;
+  Epoch newest_epoch_;
+  bool log_in_doubt_ = false;  // The last commit failed.
+
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

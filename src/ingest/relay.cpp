@@ -1,0 +1,132 @@
+#include "ingest/relay.h"
+
+#include "base/probe.h"
+#include "ingest/offload.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMaxRounds = 1024;
+constexpr Duration kFeedWait = 1s;
+// A round costs a message for each node and each holder. Spacing rounds by this much for each keeps
+// the relay from spending its whole core on a busy log, and costs a small cell almost no delay.
+constexpr Duration kPausePerMessage = 250us;
+
+}  // namespace
+
+Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, const IngestSettings& settings)
+    : env_(env),
+      view_(view),
+      fetcher_(fetcher),
+      settings_(settings),
+      listening_(view.listen([this](const LayoutChange*) { keys_.reset(); })),
+      service_(env.rpc()) {
+  service_.serve<Pull>([this](Pull pull) { return on_pull(std::move(pull)); });
+  tasks_.spawn(follow_forever());
+}
+
+Task<Pull::Reply> Relay::on_pull(Pull pull) {
+  if (!position_) restart();
+  wanted_until_ = env_.now() + kPullWait + kFeedWait;
+  wanted_.notify();
+  if (position_ <= pull.after && !co_await within(kPullWait, wait_for_news(pull.after))) {
+    co_return std::nullopt;
+  }
+
+  auto round = std::ranges::upper_bound(rounds_, pull.after, {}, &Round::after);
+  if (round != rounds_.begin()) --round;
+  std::vector<std::shared_ptr<const Delivery>> rounds;
+  uint64_t bytes = 0;
+  for (; round != rounds_.end() && bytes < settings_.delivery_bytes; ++round) {
+    if ((rounds.empty() && round->after > pull.after) || !round->keys->contains(pull.keys)) break;
+    rounds.push_back(round->delivery);
+    bytes += round->bytes;
+  }
+  if (rounds.empty()) {
+    CW_PROBE("ingest.relay_miss");
+    throw Error(ErrorCode::kStale, "the relay does not have those keys after epoch {}", pull.after);
+  }
+  co_return co_await offload_if_large(
+      env_, bytes, [rounds = std::move(rounds), pull = std::move(pull)] {
+        Delivery delivery;
+        for (const auto& whole : rounds) {
+          delivery.append(*whole, pull.after, pull.node, pull.keys);
+        }
+        return delivery;
+      });
+}
+
+Task<> Relay::wait_for_news(Epoch after) {
+  while (position_ <= after) {
+    if (failing_) throw Error(ErrorCode::kUnavailable, "the relay is not getting new epochs");
+    co_await progressed_.wait();
+  }
+}
+
+Task<> Relay::follow_forever() {
+  while (true) {
+    if (env_.now() > wanted_until_ || !position_) {
+      restart();
+      position_ = {};
+      failing_ = false;
+      co_await wanted_.wait();
+      continue;
+    }
+    const Result<> fetched = co_await attempt(fetch_round());
+    failing_ = !fetched;
+    progressed_.wake_all();
+    if (fetched) continue;
+    if (position_ < view_.epoch()) restart();
+    co_await env_.sleep(50ms);
+  }
+}
+
+Task<> Relay::fetch_round() {
+  Feed feed = co_await fetcher_.read_feed(position_, kLastEpoch, kFeedWait);
+  if (feed.horizon.epoch == position_) co_return;
+  const Time started = env_.now();
+  std::set<NodeId> sources;
+  for (const CommittedChunk& chunk : feed.chunks) {
+    sources.insert(chunk.info.holders.front());
+  }
+  Round round{position_, cell_keys()};
+  round.delivery =
+      std::make_shared<const Delivery>(co_await fetcher_.gather(std::move(feed), *round.keys));
+  round.bytes = round.delivery->byte_size();
+  position_ = round.delivery->horizon.epoch;
+  cached_bytes_ += round.bytes;
+  rounds_.push_back(std::move(round));
+  while (rounds_.size() > 1 &&
+         (cached_bytes_ > settings_.relay_cache_bytes || rounds_.size() > kMaxRounds)) {
+    cached_bytes_ -= rounds_.front().bytes;
+    rounds_.pop_front();
+  }
+  failing_ = false;
+  progressed_.wake_all();
+
+  auto cell = view_.layout().cells().find(view_.cell());
+  const size_t nodes = cell == view_.layout().cells().end() ? 0 : cell->second.size();
+  co_await env_.sleep_until(started + (nodes + sources.size()) * kPausePerMessage);
+}
+
+void Relay::restart() {
+  rounds_.clear();
+  cached_bytes_ = 0;
+  position_ = view_.epoch();
+}
+
+std::shared_ptr<const TableKeys> Relay::cell_keys() {
+  if (keys_) return keys_;
+  const Layout& layout = view_.layout();
+  TableKeys::Intervals intervals;
+  if (auto cell = layout.cells().find(view_.cell()); cell != layout.cells().end()) {
+    for (const NodeId node : cell->second) {
+      for (const Range* range : layout.ranges_on(node)) {
+        intervals[range->table].push_back(range->keys);
+      }
+    }
+  }
+  return keys_ = std::make_shared<const TableKeys>(std::move(intervals));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,66 @@
+// A cell's cache of recent deliveries. While nodes pull from it, it follows the log, fetches the
+// cell's slices of each chunk once, and hands each node its part. It holds nothing that cannot be
+// fetched again, so any node can take over. For the node's thread only.
+#pragma once
+
+#include "ingest/fetcher.h"
+
+namespace chunkwise {
+
+// "Everything for these keys after this epoch", answered as soon as there is a later one. The reply
+// is none if the log stayed idle for kPullWait. Throws kStale if the relay does not have those keys
+// or epochs, and kUnavailable if it is cut off from their sources.
+struct Pull {
+  static constexpr std::string_view kMethod = "ingest.pull";
+  static constexpr bool kCancellable = true;
+  using Reply = std::optional<Delivery>;
+
+  NodeId node;
+  TableKeys keys;
+  Epoch after;
+
+  CW_FIELDS(node, keys, after)
+};
+
+inline constexpr Duration kPullWait = 5s;
+
+class Relay {
+ public:
+  Relay(Env& env, ClusterView& view, Fetcher& fetcher, const IngestSettings& settings);
+
+ private:
+  struct Round {
+    Epoch after;
+    std::shared_ptr<const TableKeys> keys;
+    std::shared_ptr<const Delivery> delivery;
+    uint64_t bytes = 0;
+  };
+
+  Task<Pull::Reply> on_pull(Pull pull);
+  Task<> wait_for_news(Epoch after);
+  Task<> follow_forever();
+  Task<> fetch_round();
+  void restart();
+  std::shared_ptr<const TableKeys> cell_keys();
+
+  Env& env_;
+  ClusterView& view_;
+  Fetcher& fetcher_;
+  const IngestSettings& settings_;
+
+  std::deque<Round> rounds_;
+  uint64_t cached_bytes_ = 0;
+  Epoch position_;
+  bool failing_ = false;
+  WaitList progressed_;
+
+  Time wanted_until_;
+  Signal wanted_;
+  std::shared_ptr<const TableKeys> keys_;  // Null after the layout changes.
+  std::shared_ptr<void> listening_;
+
+  Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

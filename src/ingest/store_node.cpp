@@ -1,0 +1,195 @@
+#include "ingest/store_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/overseer.h"
+#include "cluster/replica_copier.h"
+#include "ingest/bulk_loader.h"
+#include "ingest/chunk_keeper.h"
+#include "ingest/subscriber.h"
+
+namespace chunkwise {
+
+void StoreSettings::declare(Settings& settings) {
+  log.declare(settings);
+  storage.declare(settings);
+  cluster.declare(settings);
+  ingest.declare(settings);
+}
+
+// Each part may use those above it.
+struct StoreNode::Parts {
+  // The parts that need the disk read and the node joined.
+  struct Joined {
+    explicit Joined(Parts& node)
+        : holder(node.env, node.view, node.log, *node.files, *node.store, node.settings.ingest),
+          host(node.env, node.view, *node.store, node.settings.cluster),
+          copier(node.env, node.view, *node.store, host, node.settings.cluster),
+          pulse(node.env, node.view, node.members, node.settings.cluster,
+                [this, &node] {
+                  NodeReport report = host.report();
+                  report.disk_failing = report.disk_failing || node.files->failing();
+                  return report;
+                }),
+          relay(node.env, node.view, node.fetcher, node.settings.ingest),
+          subscriber(node.env,
+                     {node.view, node.membership, pulse, node.fetcher, holder, *node.store, host},
+                     node.settings.storage) {}
+
+    ChunkHolder holder;
+    ReplicaHost host;
+    ReplicaCopier copier;
+    Pulse pulse;
+    Relay relay;
+    Subscriber subscriber;
+  };
+
+  Parts(Env& env, const std::vector<Address>& seeds, StoreSettings given)
+      : env(env),
+        settings(std::move(given)),
+        log(env, seeds, settings.log),
+        member(env, state, seeds, settings.log) {}
+
+  Task<> start(bool found);
+  Task<> open_disk();
+  Task<> wait_until_joined(Time deadline);
+
+  Env& env;
+  const StoreSettings settings;
+  ClusterState state;
+  LogClient log;
+  LogMember member;
+  ClusterView view{env};
+  MemberLink members{env, log};
+  ClusterClient client{env, log, view};
+  Snapshots snapshots{env, log, client, view, settings.cluster};
+  Membership membership{env, log, members, client, view, settings.cluster};
+  Overseer overseer{env, member, state, client, settings.cluster};
+  ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
+  SlowNodes slow{env, view};
+  Fetcher fetcher{env, view, members, slow, settings.ingest};
+  Intake intake{env, view, log, client, slow, settings.cluster, settings.ingest};
+  BulkLoader loader{env, view, client, intake, slow, settings.storage};
+  std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
+  std::optional<ChunkFiles> files;
+  std::optional<Joined> joined;
+  Promise<> ready;
+  TaskGroup tasks;
+};
+
+Task<> StoreNode::Parts::start(bool found) {
+  while (found && !co_await attempt(member.bootstrap({}))) {
+    co_await env.sleep(1s);
+  }
+  for (Result<> opened; !(opened = co_await attempt(open_disk()));) {
+    if (opened.error().code() != ErrorCode::kDiskFailure) env.halt(opened.error().what());
+    spdlog::warn("{} cannot open its data: {}", env.address(), opened.error().what());
+    co_await env.sleep(1s);
+  }
+  co_await membership.join();
+  joined.emplace(*this);
+  ready.set();
+  co_await membership.stay_joined();
+}
+
+Task<> StoreNode::Parts::open_disk() {
+  co_await files.emplace(env, settings.ingest.chunk_file_bytes).open();
+  co_await store.emplace(env, settings.storage).open();
+}
+
+Task<> StoreNode::Parts::wait_until_joined(Time deadline) {
+  if (joined || co_await until(deadline, ready.future())) co_return;
+  throw Error(ErrorCode::kUnavailable,
+              "{} has not yet joined the cluster; check that the commit log has a leader",
+              env.address());
+}
+
+StoreNode::StoreNode(Env& env, std::vector<Address> seeds, StoreSettings settings, bool found)
+    : parts_(std::make_unique<Parts>(env, seeds, std::move(settings))) {
+  parts_->member.refer_to(parts_->log);
+  parts_->tasks.spawn(parts_->start(found));
+}
+
+StoreNode::~StoreNode() = default;
+
+Task<> StoreNode::ready() {
+  return as_task(parts_->ready.future());
+}
+
+Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
+  if (!request.id.writer || request.id.sequence == 0) {
+    throw Error(ErrorCode::kInvalidInput, "a batch needs a writer id and a sequence, both above 0");
+  }
+  co_await parts_->wait_until_joined(deadline);
+  if (request.batch.empty()) co_return (co_await parts_->log.read_index(deadline)).epoch;
+  auto batch = std::make_shared<const WriteBatch>(std::move(request.batch));
+  co_return co_await parts_->intake.write(request.id, {request.table, std::move(batch)}, deadline);
+}
+
+Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
+                             Time deadline) {
+  co_await parts_->wait_until_joined(deadline);
+  co_await parts_->loader.stage(load, table, page, std::move(records), deadline);
+}
+
+Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline) {
+  if (pages == 0) co_return (co_await parts_->log.read_index(deadline)).epoch;
+  co_return co_await parts_->loader.commit(load, pages, deadline);
+}
+
+Task<> StoreNode::abandon_load(LoadId load, Time deadline) {
+  co_await parts_->client.submit(AbandonLoad{load}, deadline);
+}
+
+Task<LocalRead> StoreNode::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline) {
+  if (!parts_->joined) {
+    throw Error(ErrorCode::kStale, "{} is still starting", parts_->env.address());
+  }
+  co_return co_await parts_->joined->subscriber.read(table, std::move(keys), snapshot, deadline);
+}
+
+void StoreNode::report_corrupt(TableId table, const KeyInterval& keys) {
+  if (parts_->joined) parts_->joined->host.suspect_damage(table, keys);
+}
+
+ClusterView& StoreNode::view() {
+  return parts_->view;
+}
+
+ClusterClient& StoreNode::client() {
+  return parts_->client;
+}
+
+Snapshots& StoreNode::snapshots() {
+  return parts_->snapshots;
+}
+
+LogClient& StoreNode::log() {
+  return parts_->log;
+}
+
+LogMember& StoreNode::member() {
+  return parts_->member;
+}
+
+const ReplicaStore& StoreNode::replicas() const {
+  return *parts_->store;
+}
+
+const Layout& StoreNode::leader_layout() const {
+  return parts_->state.layout();
+}
+
+const Census& StoreNode::census() const {
+  return parts_->overseer.census();
+}
+
+bool StoreNode::holds_chunks(NodeId node) const {
+  return parts_->state.holds_chunks(node);
+}
+
+bool StoreNode::chunks_whole_through(Epoch epoch) const {
+  return parts_->keeper.whole_through(epoch);
+}
+
+}  // namespace chunkwise

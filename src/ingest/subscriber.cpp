@@ -1,0 +1,203 @@
+#include "ingest/subscriber.h"
+
+#include "base/probe.h"
+#include "cluster/state.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr Duration kReaderPatience = 100ms;
+constexpr Duration kRetryDelay = 100ms;
+// An election should not send every node to the new leader at once.
+constexpr int kRelayFailuresTolerated = 15;
+
+}  // namespace
+
+Subscriber::Subscriber(Env& env, Neighbours neighbours, const StorageSettings& settings)
+    : env_(env), node_(neighbours), settings_(settings) {
+  tasks_.spawn(follow_forever());
+  tasks_.spawn(catch_up_forever());
+}
+
+Task<> Subscriber::follow_forever() {
+  while (true) {
+    co_await wait_for_memory();
+    const Epoch before = node_.view.epoch();
+    const Result<> followed = co_await attempt(follow_once());
+    if (followed) continue;
+    if (followed.error().code() == ErrorCode::kStale) {
+      CW_PROBE("ingest.view_behind_trim");
+      co_await node_.membership.reload_layout(before.next());
+      node_.host.follow_view();
+    } else {
+      co_await env_.sleep(kRetryDelay);
+    }
+  }
+}
+
+Task<> Subscriber::follow_once() {
+  if (joining_) {
+    Position position = node_.host.lagging(&*joining_);
+    joining_.reset();
+    if (!position.keys.empty()) {
+      co_await attempt(catch_up(std::move(position), node_.view.epoch(), /*fetch_parts=*/false));
+    }
+  }
+  const Position position = node_.host.current();
+  Completions<Arrival> sources;
+  sources.add(from_relay(position));
+  sources.add(hedge(position));
+  sources.add(until_relay_changes());
+  const Arrival arrival = (co_await sources.next()).result.take();
+  if (!arrival.delivery) co_return;
+  if (arrival.direct) ++direct_deliveries_;
+  apply(position, *arrival.delivery);
+  node_.view.advance(arrival.delivery->changes, arrival.delivery->horizon);
+  node_.host.follow_view();
+}
+
+Task<Subscriber::Arrival> Subscriber::from_relay(const Position& position) {
+  const Pull pull{node_.view.self(), position.keys, position.complete};
+  while (true) {
+    auto reply = co_await attempt(env_.rpc().call(node_.pulse.monitor(), pull, kPullWait + 2s));
+    if (reply) {
+      relay_failures_ = 0;
+      co_return Arrival{reply.take()};
+    }
+    if (reply.error().code() == ErrorCode::kStale || reply.error().code() == ErrorCode::kTimeout ||
+        ++relay_failures_ > kRelayFailuresTolerated) {
+      co_return co_await from_sources(position, 1s);
+    }
+    co_await env_.sleep(kRetryDelay);
+  }
+}
+
+Task<Subscriber::Arrival> Subscriber::from_sources(const Position& position, Duration wait) {
+  Feed feed = co_await node_.fetcher.read_feed(position.complete, kLastEpoch, wait);
+  co_return Arrival{co_await node_.fetcher.gather(std::move(feed), position.keys), true};
+}
+
+Task<Subscriber::Arrival> Subscriber::hedge(const Position& position) {
+  co_await node_.view.until_wanting();
+  while (true) {
+    co_await env_.sleep(kReaderPatience);
+    auto arrival = co_await attempt(from_sources(position, kReaderPatience));
+    if (arrival || arrival.error().code() == ErrorCode::kStale) {
+      CW_PROBE("ingest.relay_bypassed");
+      co_return arrival.take();
+    }
+  }
+}
+
+Task<Subscriber::Arrival> Subscriber::until_relay_changes() {
+  co_await node_.pulse.monitor_changed().wait();
+  relay_failures_ = 0;
+  co_return Arrival{};
+}
+
+Task<> Subscriber::catch_up_forever() {
+  while (true) {
+    co_await wait_for_memory();
+    Position position = node_.host.lagging();
+    if (position.keys.empty()) {
+      co_await node_.host.changed().wait();
+      continue;
+    }
+    const TableKeys keys = position.keys;
+    const Epoch target = node_.view.epoch();
+    auto reached = co_await attempt(catch_up(std::move(position), kLastEpoch, /*fetch_parts=*/true));
+    if (!reached) {
+      co_await env_.sleep(kRetryDelay);
+    } else if (*reached >= target) {
+      joining_ = keys;
+    }
+  }
+}
+
+Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_parts) {
+  Feed feed = co_await node_.fetcher.read_feed(position.complete, through, 0ms);
+  const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), position.keys);
+  for (const DeliveredWrite& write : delivery.writes) {
+    const auto* part = std::get_if<ChunkInfo>(&write.content);
+    if (part != nullptr && fetch_parts) co_await node_.holder.obtain({*part, write.epoch});
+  }
+  CW_PROBE("ingest.caught_up_from_intake");
+  ++direct_deliveries_;
+  apply(position, delivery);
+  co_return delivery.horizon.epoch;
+}
+
+void Subscriber::apply(const Position& position, const Delivery& delivery) {
+  std::map<TableId, std::vector<Change>> changes;
+  TableKeys::Intervals lacking;
+  for (const DeliveredWrite& write : delivery.writes) {
+    if (const auto* slice = std::get_if<TableBatch>(&write.content)) {
+      changes[slice->table].push_back({write.epoch, slice->batch});
+      continue;
+    }
+    const auto& part = std::get<ChunkInfo>(write.content);
+    const auto& [table, bounds] = *part.bounds.begin();
+    if (SegmentPtr segment = node_.holder.load_part(part.id)) {
+      changes[table].push_back({write.epoch, std::move(segment)});
+    } else {
+      CW_PROBE("ingest.load_part_elsewhere");
+      lacking[table].push_back(bounds);
+    }
+  }
+  node_.host.apply(position.keys, position.complete, delivery.horizon.epoch, changes,
+                   TableKeys(std::move(lacking)));
+  if (auto held = delivery.committed.find(node_.view.self()); held != delivery.committed.end()) {
+    for (const ChunkRef& chunk : held->second) {
+      node_.holder.note_commit(chunk);
+    }
+  }
+}
+
+Task<> Subscriber::wait_for_memory() {
+  while (node_.store.memory_bytes() > 2 * settings_.memory_bytes) {
+    CW_PROBE("ingest.delivery_held_back");
+    co_await env_.sleep(10ms);
+  }
+}
+
+Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline) {
+  const uint64_t direct_before = direct_deliveries_;
+  if (!co_await until(deadline, wait_until_complete(table, keys, snapshot))) {
+    throw Error(ErrorCode::kTimeout, "{} has not caught up with snapshot {}", env_.address(),
+                snapshot);
+  }
+  co_return LocalRead{view_of(table, keys, snapshot), direct_deliveries_ != direct_before};
+}
+
+// Or until it is clear that this node does not have the keys.
+Task<> Subscriber::wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot) {
+  while (true) {
+    const bool has_keys = node_.host.missing(table, keys).empty();
+    if (has_keys ? std::ranges::all_of(node_.host.replicas_in(table, keys),
+                                       [&](const auto& part) { return part->complete() >= snapshot; })
+                 : node_.view.epoch() >= snapshot) {
+      co_return;
+    }
+    node_.view.want(snapshot);
+    co_await node_.host.changed().wait();
+  }
+}
+
+View Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch snapshot) {
+  if (snapshot < node_.view.retention()) {
+    throw snapshot_expired_error(snapshot, node_.view.retention());
+  }
+  if (keys.empty() || !node_.host.missing(table, keys).empty()) {
+    CW_PROBE("ingest.read_refused");
+    throw Error(ErrorCode::kStale, "{} has no replica of those keys", env_.address());
+  }
+  View whole{table, {}, keys, snapshot};
+  for (const ReplicaPtr& replica : node_.host.replicas_in(table, keys)) {
+    View part = replica->view(keys.intersect(replica->keys()), snapshot);
+    whole.schema = std::move(part.schema);
+    std::ranges::move(part.layers, std::back_inserter(whole.layers));
+  }
+  return whole;
+}
+
+}  // namespace chunkwise

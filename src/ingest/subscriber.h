@@ -1,0 +1,68 @@
+// Keeps this node's view and replicas following the log, and serves reads from them.
+//
+// The stream pulls from the cell's relay, one delivery at a time, so a slow node slows nobody else.
+// It goes to the sources itself when the relay cannot help, or keeps a reader waiting. Replicas
+// that are behind the view (new, restarted, or short of a load's part) catch up from the sources on
+// the side, and then join the stream. For the node's thread only.
+#pragma once
+
+#include "cluster/membership.h"
+#include "cluster/pulse.h"
+#include "cluster/replica_host.h"
+#include "ingest/chunk_holder.h"
+#include "ingest/local_read.h"
+#include "ingest/relay.h"
+
+namespace chunkwise {
+
+class Subscriber {
+ public:
+  struct Neighbours {
+    ClusterView& view;
+    Membership& membership;
+    Pulse& pulse;
+    Fetcher& fetcher;
+    ChunkHolder& holder;
+    ReplicaStore& store;
+    ReplicaHost& host;
+  };
+
+  Subscriber(Env& env, Neighbours neighbours, const StorageSettings& settings);
+
+  // See StoreNode::read.
+  Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline);
+
+ private:
+  using Position = ReplicaHost::Position;
+  struct Arrival {
+    std::optional<Delivery> delivery;
+    bool direct = false;
+  };
+
+  Task<> follow_forever();
+  Task<> follow_once();
+  Task<Arrival> from_relay(const Position& position);
+  Task<Arrival> from_sources(const Position& position, Duration wait);
+  Task<Arrival> hedge(const Position& position);
+  Task<Arrival> until_relay_changes();
+
+  Task<> catch_up_forever();
+  Task<Epoch> catch_up(Position position, Epoch through, bool fetch_parts);
+  void apply(const Position& position, const Delivery& delivery);
+  Task<> wait_for_memory();
+
+  Task<> wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot);
+  View view_of(TableId table, const KeyInterval& keys, Epoch snapshot);
+
+  Env& env_;
+  Neighbours node_;
+  const StorageSettings& settings_;
+
+  std::optional<TableKeys> joining_;  // They have caught up, but for the stream's last few epochs.
+  uint64_t direct_deliveries_ = 0;
+  int relay_failures_ = 0;
+
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise
