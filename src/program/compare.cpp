@@ -117,15 +117,6 @@ std::partial_ordering compare_items(std::span<const Value> left, std::span<const
   return left.size() <=> right.size();
 }
 
-uint64_t mix(uint64_t state, uint64_t bits) {
-  const auto product = static_cast<unsigned __int128>(state ^ bits) * 0x9e3779b97f4a7c15;
-  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
-}
-
-uint64_t hash_integer(int64_t value) {
-  return mix(0x2545f4914f6cdd1d, value);
-}
-
 std::optional<uint64_t> hash_number(const Value& number) {
   double rounded = number.as_float();
   if (number.kind() != Kind::kFloat) {
@@ -140,7 +131,7 @@ std::optional<uint64_t> hash_number(const Value& number) {
   if (rounded >= -0x1p63 && rounded < 0x1p63 && rounded == std::trunc(rounded)) {
     return hash_integer(static_cast<int64_t>(rounded));
   }
-  return mix(1, std::bit_cast<uint64_t>(rounded));
+  return mix_hash(1, std::bit_cast<uint64_t>(rounded));
 }
 
 std::optional<uint64_t> hash_object(const Value& object, Classes classes) {
@@ -208,14 +199,14 @@ std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
     case Kind::kDatetime:
     case Kind::kDate:
     case Kind::kTimedelta:
-      return mix(mix(0, kind), key.number());
+      return mix_hash(mix_hash(0, kind), key.number());
     case Kind::kTuple:
     case Kind::kFrozenSet: {
       uint64_t hash = kind;
       for (const Value& item : key.items()) {
         const auto part = hash_key(item, classes);
         if (!part) return std::nullopt;
-        hash = key.kind() == Kind::kTuple ? mix(hash, *part) : hash + *part;
+        hash = key.kind() == Kind::kTuple ? mix_hash(hash, *part) : hash + *part;
       }
       return hash;
     }

@@ -21,6 +21,16 @@ std::partial_ordering compare(const Value& left, const Value& right,
 // here: one that is mutable, holds a NaN, or has an equality that only CPython knows.
 std::optional<uint64_t> hash_key(const Value& key, std::span<const Class> classes = {});
 
+inline uint64_t mix_hash(uint64_t state, uint64_t bits) {
+  const auto product = static_cast<unsigned __int128>(state ^ bits) * 0x9e3779b97f4a7c15;
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+}
+
+// hash_key of an int.
+inline uint64_t hash_integer(int64_t value) {
+  return mix_hash(0x2545f4914f6cdd1d, value);
+}
+
 // Python's `==` on two values that hash_key accepts.
 bool same_key(const Value& left, const Value& right, std::span<const Class> classes = {});
 

@@ -104,6 +104,19 @@ Value Value::of_field(ColumnType type, const Field& field) {
   return of_text(Kind::kDecimal, std::string(std::get<std::string_view>(field)));
 }
 
+Field Value::as_field() const {
+  switch (kind_) {
+    case Kind::kNone:
+      return {};
+    case Kind::kBool:
+      return number_ != 0;
+    case Kind::kFloat:
+      return as_float();
+    default:
+      return has_text(kind_) ? Field(text()) : Field(number_);
+  }
+}
+
 bool Value::operator==(const Value& other) const {
   return kind_ == other.kind_ && number_ == other.number_ &&
          (body_ == other.body_ ||

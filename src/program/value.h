@@ -73,6 +73,9 @@ class Value {
   std::string_view text() const;
   std::span<const Value> items() const;
 
+  // The inverse of of_field, valid for as long as this value.
+  Field as_field() const;
+
   // The same types, bits and order, all the way down. For Python's ==, see program/compare.h.
   bool operator==(const Value& other) const;
 

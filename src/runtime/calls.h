@@ -1,12 +1,14 @@
 // The part of an effect log that belongs to one sink, by column, after its fold.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <stdexcept>
 #include <variant>
 #include <vector>
 
 #include "base/fields.h"
+#include "program/program.h"
 #include "program/value.h"
 
 namespace chunkwise {
@@ -36,6 +38,18 @@ class ValueColumn {
   Storage storage_;
 };
 
+// Stands for a run of one group's addends over which its sum stays inside one power of two.
+// runtime/float_sum.h has the method.
+struct FloatRun {
+  uint64_t position = 0;  // Of its placeholder in the addends: 0.0, or 0 if the run is all ints.
+  uint64_t binade = 0;    // The sign and exponent bits of the sum.
+  std::array<int64_t, 2> delta{};  // In ulps, by the last bit of the sum before the run.
+  int64_t low = 0;                 // The least and greatest distance on the way, in ulps.
+  int64_t high = 0;
+
+  CW_FIELDS(position, binade, delta, low, high)
+};
+
 // One row for each call that the fold keeps; for kSum and kExactSum, one for each group.
 struct CallTable {
   // Positions, rising, from one counter that all sinks of a stretch share. Only their order counts.
@@ -43,18 +57,26 @@ struct CallTable {
   std::vector<ValueColumn> keys;
   std::vector<ValueColumn> operands;
 
-  // A sum comes in one of two forms. If every addend is an int (a bool is not) and the sink need
-  // not keep their order, operands[0] holds each group's total, and `magnitude` is at least the sum
-  // of the addends' absolute values. Otherwise operands[0] holds zeros, and all the addends are
-  // listed in order with the rows of their groups.
+  // A kSum comes in one of two forms. If every addend is an int or bool and the sink need not keep
+  // their order, operands[0] holds each group's total, and `magnitude` is at least the sum of the
+  // addends' absolute values. Otherwise operands[0] holds zeros, and all the addends are listed in
+  // order with the rows of their groups.
   double magnitude = 0;
+  bool has_bools = false;  // A total may stand for a lone bool.
   std::vector<uint32_t> addend_rows;
   ValueColumn addends;
 
+  // The runtime's own compressions of listed addends; an engine leaves them empty.
+  std::vector<double> rough;   // By row, in place of the addends, until the sum's start is known.
+  std::vector<FloatRun> runs;  // By position.
+
   size_t size() const { return ticks.size(); }
 
-  CW_FIELDS(ticks, keys, operands, magnitude, addend_rows, addends)
+  CW_FIELDS(ticks, keys, operands, magnitude, has_bools, addend_rows, addends, rough, runs)
 };
+
+// Throws kCorrupt unless `table` has the shape that `sink` gives it.
+void verify(const CallTable& table, const Sink& sink);
 
 // A fold met values that it cannot compress, such as a NaN key. The pass is run again without it.
 struct FoldFailed : std::runtime_error {

@@ -18,9 +18,12 @@ struct SinkOptions {
   CW_FIELDS(limit, ordered)
 };
 
+class Folder;
+
 class Collector {
  public:
-  Collector(const Sink& sink, SinkIndex index, SinkOptions options);
+  Collector(const Sink& sink, SinkIndex index, SinkOptions options,
+            std::span<const Class> classes = {});
   Collector(Collector&&) noexcept;
   ~Collector();
 
@@ -38,8 +41,8 @@ class Collector {
   CallTable take();
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  SinkIndex index_;
+  std::unique_ptr<Folder> folder_;
 };
 
 }  // namespace chunkwise

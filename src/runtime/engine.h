@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/column_batch.h"
@@ -19,7 +20,7 @@ struct EngineInputs {
   std::vector<Value> values;  // By variable: kConstant ones, and the carry at loop entry.
   std::vector<SinkOptions> sinks;
 
-  CW_FIELDS(values, sinks)
+  CW_FIELDS(sinks, values)
 };
 
 // What a stretch of records came to.
@@ -55,6 +56,9 @@ class Library {
   // kGetItem of the program.
   virtual std::optional<Value> evaluate(const Instruction& call,
                                         std::span<const Value> arguments) = 0;
+
+  // The built-in exception that the last evaluate() raised, such as "ValueError"; else empty.
+  virtual std::string last_raised() const = 0;
 };
 
 }  // namespace chunkwise

@@ -1,0 +1,1 @@
+chunkwise_library(runtime cw_program)

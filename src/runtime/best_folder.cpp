@@ -1,0 +1,132 @@
+// kBest: min, max and top-k.
+//
+// A call that is strictly worse than `limit` earlier ones is worse than the true best so far too,
+// so dropping it changes nothing. A call that was among the best and is later displaced may have
+// met others in the true run. It is dropped only while all keys are *plain*: of one shape, totally
+// ordered, and identical whenever they are equal. Otherwise the replay sees it, and raises or
+// breaks the tie as CPython would.
+#include <algorithm>
+#include <cmath>
+
+#include "program/compare.h"
+#include "runtime/folder.h"
+
+namespace chunkwise {
+namespace {
+
+// Whether `key` is plain and has the shape of `model`.
+bool is_plain_like(const Value& key, const Value& model) {
+  if (key.kind() != model.kind()) return false;
+  switch (key.kind()) {
+    case Kind::kFloat:
+      return !std::isnan(key.as_float()) && key != Value::real(-0.0);
+    case Kind::kTuple:
+      return std::ranges::equal(key.items(), model.items(), is_plain_like);
+    case Kind::kBool:
+    case Kind::kInt:
+    case Kind::kStr:
+    case Kind::kBytes:
+    case Kind::kTimestamp:
+    case Kind::kDatetime:
+    case Kind::kDate:
+    case Kind::kTimedelta:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool starts_with_nan(const Value& key) {
+  if (key.kind() == Kind::kFloat) return std::isnan(key.as_float());
+  return !key.items().empty() && starts_with_nan(key.items().front());
+}
+
+class BestFolder : public Folder {
+ public:
+  using Folder::Folder;
+
+  void emit(uint64_t tick, std::span<const Value> arguments) override {
+    const Value& key = arguments[sink_.keys];
+    // A NaN at the head of a stretch would hide the calls behind it.
+    if (starts_with_nan(key)) throw CannotFold("it is compared with a NaN");
+    const uint32_t id = group_of(arguments);
+    if (id == states_.size()) states_.push_back({.first_tick = tick, .model = key});
+    Group& group = states_[id];
+    group.plain = group.plain && is_plain_like(key, group.model);
+
+    const bool full = group.best.size() >= options_.limit;
+    if (full && !beats(key, tick, group.best.front())) return;
+    const auto better = [&](const Call& a, const Call& b) { return beats(key_of(a), a.tick, b); };
+    if (full) {
+      std::ranges::pop_heap(group.best, better);
+      if (sink_.keep_displaced || !group.plain) {
+        group.displaced.push_back(std::move(group.best.back()));
+      }
+      group.best.pop_back();
+    }
+    group.best.push_back({tick, {arguments.begin(), arguments.end()}});
+    std::ranges::push_heap(group.best, better);
+  }
+
+  const Value* threshold() const override {
+    if (sink_.keys != 0 || states_.empty() || states_[0].best.size() < options_.limit) {
+      return nullptr;
+    }
+    return &key_of(states_[0].best.front());
+  }
+
+  CallTable take() override {
+    std::vector<Call> calls;
+    for (uint32_t id = 0; id < states_.size(); ++id) {
+      Group& group = states_[id];
+      std::ranges::move(group.displaced, std::back_inserter(group.best));
+      Call& earliest = *std::ranges::min_element(group.best, {}, &Call::tick);
+      earliest.tick = group.first_tick;
+      for (size_t i = 0; i < sink_.keys; ++i) {
+        earliest.arguments[i] = groups_.keys()[i].at(id);
+      }
+      std::ranges::move(group.best, std::back_inserter(calls));
+    }
+    states_.clear();
+    std::ranges::sort(calls, {}, &Call::tick);
+    for (const Call& call : calls) {
+      add_call(call.tick, call.arguments);
+    }
+    return take_table();
+  }
+
+ private:
+  struct Call {
+    uint64_t tick = 0;
+    std::vector<Value> arguments;
+  };
+
+  struct Group {
+    uint64_t first_tick = 0;
+    Value model;
+    bool plain = true;
+    std::vector<Call> best;  // A heap, the worst on top.
+    std::vector<Call> displaced;
+  };
+
+  const Value& key_of(const Call& call) const { return call.arguments[sink_.keys]; }
+
+  bool beats(const Value& key, uint64_t tick, const Call& other) const {
+    const auto order = compare(key, key_of(other), classes_);
+    if (order == std::partial_ordering::unordered) {
+      throw CannotFold("the values that it compares are not totally ordered");
+    }
+    if (order == 0) return sink_.later_wins ? tick > other.tick : tick < other.tick;
+    return sink_.greatest ? order > 0 : order < 0;
+  }
+
+  std::vector<Group> states_;
+};
+
+}  // namespace
+
+std::unique_ptr<Folder> make_best_folder(const FoldContext& context) {
+  return std::make_unique<BestFolder>(context);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,84 @@
+#include "runtime/calls.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace chunkwise {
+
+size_t ValueColumn::size() const {
+  return std::visit([](const auto& values) { return values.size(); }, storage_);
+}
+
+Value ValueColumn::at(size_t row) const {
+  if (const auto* values = integers()) return Value::integer((*values)[row]);
+  if (const auto* values = floats()) return Value::real((*values)[row]);
+  return std::get<2>(storage_)[row];
+}
+
+void ValueColumn::push_back(const Value& value) {
+  if (value.kind() == Kind::kFloat && integers() != nullptr && size() == 0) storage_.emplace<1>();
+  if (value.kind() == Kind::kInt && integers() != nullptr) {
+    std::get<0>(storage_).push_back(value.number());
+  } else if (value.kind() == Kind::kFloat && floats() != nullptr) {
+    std::get<1>(storage_).push_back(value.as_float());
+  } else {
+    boxed().push_back(value);
+  }
+}
+
+void ValueColumn::set(size_t row, const Value& value) {
+  if (value.kind() == Kind::kInt && integers() != nullptr) {
+    std::get<0>(storage_)[row] = value.number();
+  } else if (value.kind() == Kind::kFloat && floats() != nullptr) {
+    std::get<1>(storage_)[row] = value.as_float();
+  } else {
+    boxed()[row] = value;
+  }
+}
+
+void ValueColumn::append(const ValueColumn& other) {
+  if (size() == 0) {
+    storage_ = other.storage_;
+  } else if (storage_.index() == other.storage_.index()) {
+    std::visit(
+        [&]<class Values>(Values& values) {
+          const auto& more = std::get<Values>(other.storage_);
+          values.insert(values.end(), more.begin(), more.end());
+        },
+        storage_);
+  } else {
+    for (size_t row = 0; row < other.size(); ++row) {
+      push_back(other.at(row));
+    }
+  }
+}
+
+std::vector<Value>& ValueColumn::boxed() {
+  if (storage_.index() != 2) {
+    std::vector<Value> values(size());
+    for (size_t row = 0; row < values.size(); ++row) {
+      values[row] = at(row);
+    }
+    storage_ = std::move(values);
+  }
+  return std::get<2>(storage_);
+}
+
+void verify(const CallTable& table, const Sink& sink) {
+  const size_t rows = table.size();
+  const auto fits = [&](const std::vector<ValueColumn>& columns, size_t count) {
+    return (rows == 0 || columns.size() == count) &&
+           std::ranges::all_of(columns, [&](const auto& column) { return column.size() == rows; });
+  };
+  const bool sound =
+      fits(table.keys, sink.keys) && fits(table.operands, sink.operands) &&
+      table.addend_rows.size() == table.addends.size() &&
+      std::ranges::all_of(table.addend_rows, [&](uint32_t row) { return row < rows; }) &&
+      (table.rough.empty() || table.rough.size() == rows) &&
+      std::ranges::is_sorted(table.runs, {}, &FloatRun::position) &&
+      (table.runs.empty() || table.runs.back().position < table.addends.size());
+  if (!sound) throw Error(ErrorCode::kCorrupt, "a partial result for `{}` is malformed", sink.name);
+}
+
+}  // namespace chunkwise

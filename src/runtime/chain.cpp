@@ -1,0 +1,176 @@
+#include "runtime/chain.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "runtime/float_sum.h"
+#include "runtime/group_index.h"
+
+namespace chunkwise {
+namespace {
+
+// Repairing every seam at once is right while most guesses end in the true carry. If they do not,
+// each round undoes the last, so after this many only the first broken seam is repaired.
+constexpr int kParallelRepairs = 3;
+
+bool ends_by(const KeyInterval& interval, const Key& key) {
+  return interval.end && *interval.end <= key;
+}
+
+const Key& begin_of(const Link& link) {
+  return link.interval.begin;
+}
+
+// The rough sums of one sink's groups, as the links go by.
+class RunningSums {
+ public:
+  RunningSums(const Program& program, SinkIndex sink, const Chain::Peek& peek)
+      : sink_(sink), peek_(peek), groups_(program.sinks[sink].keys, program.classes) {}
+
+  // Returns the sums of `table`'s groups before it, and adds it.
+  CallTable advance(const CallTable& table) {
+    const std::vector<uint32_t> groups = groups_.insert_all(table);
+    while (sums_.size() < groups_.size()) {
+      std::vector<Value> keys;
+      for (const ValueColumn& column : groups_.keys()) {
+        keys.push_back(column.at(sums_.size()));
+      }
+      sums_.push_back(peek_(sink_, keys));
+    }
+    CallTable before;
+    if (!table.rough.empty()) {
+      before = {.ticks = table.ticks, .keys = table.keys};
+      for (size_t row = 0; row < groups.size(); ++row) {
+        before.rough.push_back(sums_[groups[row]]);
+        sums_[groups[row]] += table.rough[row];
+      }
+    }
+    add_roughly(table, groups, sums_);
+    return before;
+  }
+
+ private:
+  SinkIndex sink_;
+  const Chain::Peek& peek_;
+  GroupIndex groups_;
+  std::vector<double> sums_;
+};
+
+}  // namespace
+
+Chain::Chain(const Program& program, std::vector<Value> entry, std::vector<Link> links)
+    : program_(program), entry_(std::move(entry)), links_(std::move(links)) {}
+
+std::span<const Value> Chain::carry_before(size_t link) const {
+  return link == 0 ? entry_ : links_[link - 1].carry_out;
+}
+
+// Also drops the links behind a stop that is known to be real.
+std::vector<size_t> Chain::broken_seams() {
+  std::erase_if(links_, [](const Link& link) { return link.empty(); });
+  std::vector<size_t> broken;
+  for (size_t i = 0; i < links_.size(); ++i) {
+    const bool has_carry = i == 0 || links_[i - 1].end < LinkEnd::kStop;
+    if (!has_carry || !follows(program_, carry_before(i), links_[i])) broken.push_back(i);
+    if (broken.empty() && links_[i].end == LinkEnd::kStop) links_.resize(i + 1);
+  }
+  return broken;
+}
+
+Rerun Chain::repair(size_t first, size_t end) const {
+  const auto carry = carry_before(first);
+  Rerun rerun{links_[first].interval, {.carry = {carry.begin(), carry.end()}}};
+  for (size_t i = first + 1; i < end; ++i) {
+    rerun.seed.targets.push_back({links_[i].interval.begin, links_[i].carry_in});
+    // Only the links before the last checkpoint are sure to be one piece's.
+    rerun.interval.end = links_[i].interval.begin;
+    if (links_[i].end != LinkEnd::kCheckpoint) break;
+  }
+  return rerun;
+}
+
+std::vector<Rerun> Chain::next_round(const Peek& peek) {
+  const std::vector<size_t> broken = broken_seams();
+  if (broken.empty()) return second_round(peek);
+  CW_PROBE("a guessed carry was wrong");
+  const bool serial = ++repairs_ > kParallelRepairs;
+  std::vector<Rerun> reruns;
+  for (size_t i = 0; i < broken.size(); ++i) {
+    const size_t first = broken[i];
+    if (first > 0 && links_[first - 1].end >= LinkEnd::kStop) continue;
+    reruns.push_back(repair(first, i + 1 < broken.size() ? broken[i + 1] : links_.size()));
+    if (serial) break;
+  }
+  return reruns;
+}
+
+std::vector<Rerun> Chain::second_round(const Peek& peek) const {
+  std::vector<Rerun> reruns;
+  for (size_t i = 0; i < links_.size(); ++i) {
+    if (!links_[i].rough()) continue;
+    const auto carry = carry_before(i);
+    reruns.push_back({links_[i].interval,
+                      {.carry = {carry.begin(), carry.end()},
+                       .starts = std::vector<CallTable>(program_.sinks.size())}});
+  }
+  for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
+    const auto is_rough = [&](const Link& link) { return !link.calls[sink].rough.empty(); };
+    if (std::ranges::none_of(links_, is_rough)) continue;
+    RunningSums sums(program_, sink, peek);
+    auto rerun = reruns.begin();
+    for (const Link& link : links_) {
+      CallTable before = sums.advance(link.calls[sink]);
+      if (link.rough()) (rerun++)->seed.starts[sink] = std::move(before);
+    }
+  }
+  return reruns;
+}
+
+void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
+  std::vector<Link> fresh;
+  auto rerun = reruns.begin();
+  for (Link& link : links) {
+    while (rerun != reruns.end() && ends_by(rerun->interval, link.interval.begin)) {
+      ++rerun;
+    }
+    if (rerun == reruns.end()) break;
+    // A piece may reach into the gaps between reruns, where it read nothing.
+    if (!rerun->interval.contains(link.interval.begin)) continue;
+    link.interval = link.interval.intersect(rerun->interval);
+    if (repairs_ > kParallelRepairs && rerun->seed.starts.empty()) serial_records_ += link.records;
+    fresh.push_back(std::move(link));
+  }
+
+  // A rerun that met none of the round's keys has no piece, and so no link.
+  for (const Rerun& asked : reruns) {
+    const auto first = std::ranges::lower_bound(fresh, asked.interval.begin, {}, begin_of);
+    if (first == fresh.end() || !asked.interval.contains(first->interval.begin)) {
+      fresh.insert(first, Link{asked.interval});
+    }
+  }
+
+  std::vector<Link> kept;
+  auto next = fresh.begin();
+  for (Link& old : links_) {
+    while (next != fresh.end() && ends_by(next->interval, old.interval.begin)) {
+      ++next;
+    }
+    if (next == fresh.end() || !next->interval.overlaps(old.interval)) {
+      kept.push_back(std::move(old));
+      continue;
+    }
+    // What is left of a link that was only partly run again is unread.
+    KeySet left(old.interval);
+    for (auto over = next; over != fresh.end() && over->interval.overlaps(old.interval); ++over) {
+      left = left.subtract(over->interval);
+    }
+    for (const KeyInterval& interval : left.intervals()) {
+      kept.push_back({interval, LinkEnd::kUnread});
+    }
+  }
+  links_ = std::move(kept);
+  std::ranges::move(fresh, std::back_inserter(links_));
+  std::ranges::sort(links_, {}, begin_of);
+}
+
+}  // namespace chunkwise

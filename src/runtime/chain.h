@@ -1,0 +1,51 @@
+// The driver's account of one program's links, and of the rounds still needed to chain them:
+// repairs where a guessed carry was wrong, then the second round of float sums. It does no I/O.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "runtime/link.h"
+
+namespace chunkwise {
+
+// A stretch of keys to run again, from a seed.
+struct Rerun {
+  KeyInterval interval;
+  Seed seed;
+};
+
+class Chain {
+ public:
+  // A group's sum at loop entry.
+  using Peek = std::function<double(SinkIndex, std::span<const Value> keys)>;
+
+  // `links` are the first round's, and `entry` is the carry before them.
+  Chain(const Program& program, std::vector<Value> entry, std::vector<Link> links);
+
+  // Empty once the links chain from the entry to the end or to a stop, and none is rough.
+  std::vector<Rerun> next_round(const Peek& peek);
+
+  // Puts a round's links, in key order, in place of the ones that they overlap.
+  void accept(std::span<const Rerun> reruns, std::vector<Link> links);
+
+  // Records that had to wait for the piece before them, so that none ran beside them.
+  uint64_t serial_records() const { return serial_records_; }
+
+  std::vector<Link> take_links() { return std::move(links_); }
+
+ private:
+  std::span<const Value> carry_before(size_t link) const;
+  std::vector<size_t> broken_seams();
+  Rerun repair(size_t first, size_t end) const;
+  std::vector<Rerun> second_round(const Peek& peek) const;
+
+  const Program& program_;
+  std::vector<Value> entry_;
+  std::vector<Link> links_;
+  int repairs_ = 0;
+  uint64_t serial_records_ = 0;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,156 @@
+#include "runtime/collector.h"
+
+#include <utility>
+
+#include "runtime/folder.h"
+
+namespace chunkwise {
+
+void Folder::absorb(const CallTable& table, uint64_t tick_offset) {
+  std::vector<Value> arguments;
+  for (size_t row = 0; row < table.size(); ++row) {
+    arguments.clear();
+    for (const auto* columns : {&table.keys, &table.operands}) {
+      for (const ValueColumn& column : *columns) {
+        arguments.push_back(column.at(row));
+      }
+    }
+    emit(table.ticks[row] + tick_offset, arguments);
+  }
+}
+
+void Folder::add_call(uint64_t tick, std::span<const Value> arguments) {
+  for (size_t i = 0; i < sink_.keys; ++i) {
+    table_.keys[i].push_back(arguments[i]);
+  }
+  add_operands(tick, arguments.subspan(sink_.keys));
+}
+
+void Folder::add_operands(uint64_t tick, std::span<const Value> operands) {
+  table_.ticks.push_back(tick);
+  for (size_t i = 0; i < operands.size(); ++i) {
+    table_.operands[i].push_back(operands[i]);
+  }
+}
+
+CallTable Folder::take_groups() {
+  table_.keys = groups_.take_keys();
+  return take_table();
+}
+
+CallTable Folder::take_table() {
+  groups_.take_keys();
+  return std::exchange(table_, {.keys = std::vector<ValueColumn>(sink_.keys),
+                                .operands = std::vector<ValueColumn>(sink_.operands)});
+}
+
+namespace {
+
+class AllFolder : public Folder {
+ public:
+  using Folder::Folder;
+
+  void emit(uint64_t tick, std::span<const Value> arguments) override { add_call(tick, arguments); }
+
+  void absorb(const CallTable& table, uint64_t tick_offset) override {
+    for (const uint64_t tick : table.ticks) {
+      table_.ticks.push_back(tick + tick_offset);
+    }
+    for (size_t i = 0; i < sink_.keys; ++i) {
+      table_.keys[i].append(table.keys[i]);
+    }
+    for (size_t i = 0; i < sink_.operands; ++i) {
+      table_.operands[i].append(table.operands[i]);
+    }
+  }
+
+  CallTable take() override { return take_table(); }
+};
+
+class FirstFolder : public Folder {
+ public:
+  using Folder::Folder;
+
+  void emit(uint64_t tick, std::span<const Value> arguments) override {
+    const uint32_t group = group_of(arguments);
+    counts_.resize(groups_.size());
+    if (counts_[group]++ < options_.limit) add_call(tick, arguments);
+  }
+
+  CallTable take() override {
+    counts_.clear();
+    return take_table();
+  }
+
+ private:
+  std::vector<uint64_t> counts_;
+};
+
+class LastFolder : public Folder {
+ public:
+  using Folder::Folder;
+
+  void emit(uint64_t tick, std::span<const Value> arguments) override {
+    const uint32_t group = group_of(arguments);
+    const auto operands = arguments.subspan(sink_.keys);
+    if (group == table_.size()) return add_operands(tick, operands);
+    for (size_t i = 0; i < operands.size(); ++i) {
+      table_.operands[i].set(group, operands[i]);
+    }
+  }
+
+  CallTable take() override { return take_groups(); }
+};
+
+std::unique_ptr<Folder> make_folder(const FoldContext& context) {
+  switch (context.sink.fold) {
+    case Fold::kFirst:
+      return std::make_unique<FirstFolder>(context);
+    case Fold::kLast:
+      return std::make_unique<LastFolder>(context);
+    case Fold::kSum:
+      return make_sum_folder(context);
+    case Fold::kExactSum:
+      return make_exact_sum_folder(context);
+    case Fold::kBest:
+      return make_best_folder(context);
+    case Fold::kAll:
+      break;
+  }
+  return std::make_unique<AllFolder>(context);
+}
+
+}  // namespace
+
+Collector::Collector(const Sink& sink, SinkIndex index, SinkOptions options,
+                     std::span<const Class> classes)
+    : index_(index), folder_(make_folder({sink, options, classes})) {}
+Collector::Collector(Collector&&) noexcept = default;
+Collector::~Collector() = default;
+
+void Collector::emit(uint64_t tick, std::span<const Value> arguments) {
+  try {
+    folder_->emit(tick, arguments);
+  } catch (const CannotFold& why) {
+    throw FoldFailed(index_, why.what());
+  }
+}
+
+void Collector::absorb(const CallTable& table, uint64_t tick_offset) {
+  if (table.size() == 0) return;
+  try {
+    folder_->absorb(table, tick_offset);
+  } catch (const CannotFold& why) {
+    throw FoldFailed(index_, why.what());
+  }
+}
+
+const Value* Collector::threshold() const {
+  return folder_->threshold();
+}
+
+CallTable Collector::take() {
+  return folder_->take();
+}
+
+}  // namespace chunkwise

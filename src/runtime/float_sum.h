@@ -1,0 +1,32 @@
+// Left-to-right float sums, split into pieces and still right to the last bit.
+//
+// While a sum stays inside one power of two, adding x moves it by a whole number of ulps that
+// depends only on x and the sum's last bit. A first round takes each piece's rough sums, which give
+// a guess of where the next piece starts. A second round folds from that guess, for both last bits,
+// into FloatRuns. The driver walks the runs with the true sum, and checks that it stayed inside.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "runtime/calls.h"
+
+namespace chunkwise {
+
+// Whether runs would be much smaller than `table`'s listed addends, and can stand for them.
+bool worth_summarising(const CallTable& table, size_t min_addends);
+
+// Adds each listed addend, roughly, to sums[groups[its row]].
+void add_roughly(const CallTable& table, std::span<const uint32_t> groups, std::span<double> sums);
+
+// Replaces the listed addends by their rough sums.
+void make_rough(CallTable& table);
+
+// Replaces most listed addends by runs. `guesses` are each row's sum before the first of them.
+void summarise(CallTable& table, std::span<const double> guesses);
+
+// The sum after `run`. None if `sum` is too far from the guess that the run was made from.
+std::optional<double> advance(double sum, const FloatRun& run);
+
+}  // namespace chunkwise

@@ -1,0 +1,57 @@
+// The part of a Collector that depends on the fold. Methods throw CannotFold.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "runtime/collector.h"
+#include "runtime/group_index.h"
+
+namespace chunkwise {
+
+struct FoldContext {
+  const Sink& sink;
+  SinkOptions options;
+  std::span<const Class> classes;
+};
+
+class Folder {
+ public:
+  explicit Folder(const FoldContext& context)
+      : sink_(context.sink),
+        options_(context.options),
+        classes_(context.classes),
+        groups_(sink_.keys, classes_) {
+    take_table();
+  }
+  virtual ~Folder() = default;
+
+  virtual void emit(uint64_t tick, std::span<const Value> arguments) = 0;
+  // By default, emits each row.
+  virtual void absorb(const CallTable& table, uint64_t tick_offset);
+  virtual CallTable take() = 0;
+  virtual const Value* threshold() const { return nullptr; }
+
+ protected:
+  uint32_t group_of(std::span<const Value> arguments) {
+    return groups_.insert(arguments.first(sink_.keys));
+  }
+  // For folds whose rows are calls.
+  void add_call(uint64_t tick, std::span<const Value> arguments);
+  // For folds whose rows are groups, and whose keys are therefore in `groups_`.
+  void add_operands(uint64_t tick, std::span<const Value> operands);
+  CallTable take_groups();
+  CallTable take_table();
+
+  Sink sink_;
+  SinkOptions options_;
+  std::span<const Class> classes_;
+  GroupIndex groups_;
+  CallTable table_;
+};
+
+std::unique_ptr<Folder> make_sum_folder(const FoldContext& context);
+std::unique_ptr<Folder> make_exact_sum_folder(const FoldContext& context);
+std::unique_ptr<Folder> make_best_folder(const FoldContext& context);
+
+}  // namespace chunkwise

@@ -1,0 +1,45 @@
+// Numbers groups in the order of their first calls, telling keys apart as a dict would.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <vector>
+
+#include "runtime/calls.h"
+
+namespace chunkwise {
+
+// A fold's guard does not hold. The collector adds which sink it was.
+struct CannotFold : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+class GroupIndex {
+ public:
+  GroupIndex(size_t keys, std::span<const Class> classes) : classes_(classes), keys_(keys) {}
+
+  size_t size() const { return hashes_.size(); }
+
+  // The group of `keys`, which is size() - 1 if it is new. Throws CannotFold.
+  uint32_t insert(std::span<const Value> keys);
+  // Likewise for each row of `table`.
+  std::vector<uint32_t> insert_all(const CallTable& table);
+
+  // The keys of each group's first call.
+  const std::vector<ValueColumn>& keys() const { return keys_; }
+  // Leaves the index empty.
+  std::vector<ValueColumn> take_keys();
+
+ private:
+  template <class Matches, class Add>
+  uint32_t find_or_add(uint64_t hash, Matches matches, Add add);
+  void reserve(size_t groups);
+
+  std::span<const Class> classes_;
+  std::vector<ValueColumn> keys_;
+  std::vector<uint64_t> hashes_;
+  std::vector<uint32_t> slots_;  // A group plus one; zero is free. The size is a power of two.
+};
+
+}  // namespace chunkwise

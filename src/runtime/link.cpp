@@ -1,0 +1,118 @@
+#include "runtime/link.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "program/compare.h"
+#include "runtime/partial.h"
+
+namespace chunkwise {
+
+bool Link::rough() const {
+  return std::ranges::any_of(calls, [](const CallTable& table) { return !table.rough.empty(); });
+}
+
+Links load_links(std::string_view bytes, const Program& program) {
+  auto body = decode<Links>(bytes);
+  const size_t carried = program.carry().size();
+  bool sound = !body.failure || body.failure->sink < program.sinks.size();
+  for (const Link& link : body.links) {
+    if (link.end == LinkEnd::kUnread) continue;
+    sound = sound && link.end < LinkEnd::kUnread && link.carry_in.size() == carried &&
+            link.carry_out.size() == carried && link.calls.size() == program.sinks.size();
+    for (size_t i = 0; sound && i < link.calls.size(); ++i) {
+      verify(link.calls[i], program.sinks[i]);
+    }
+  }
+  if (!sound) throw Error(ErrorCode::kCorrupt, "a partial result does not fit its program");
+  return body;
+}
+
+bool follows(const Program& program, std::span<const Value> carry, const Link& link) {
+  if (link.end == LinkEnd::kUnread) return false;
+  const std::vector<VariableIndex> carried = program.carry();
+  bool same_per_key = true;
+  bool starts_afresh = false;
+  for (size_t i = 0; i < carried.size(); ++i) {
+    const bool same = carry[i] == link.carry_in[i];
+    if (program.variables[carried[i]].role == Role::kCarried && !same) return false;
+    same_per_key = same_per_key && same;
+    if (carried[i] == program.current_key && link.first_key.bound()) {
+      starts_afresh =
+          !same_key(carry[i], link.first_key) && !same_key(link.carry_in[i], link.first_key);
+    }
+  }
+  // A link that stops at its first record has not reset the per-key state that it hands on.
+  return same_per_key || (starts_afresh && link.records > 0);
+}
+
+Link fuse(const Program& program, std::span<const SinkOptions> options, std::span<Link> chain) {
+  if (chain.size() == 1) return std::move(chain.front());
+  Link fused{.interval = {chain.front().interval.begin, chain.back().interval.end},
+             .end = chain.back().end,
+             .stop = chain.back().stop,
+             .carry_in = chain.front().carry_in,
+             .carry_out = chain.back().carry_out};
+  std::vector<Collector> collectors;
+  for (SinkIndex i = 0; i < program.sinks.size(); ++i) {
+    collectors.emplace_back(program.sinks[i], i, options[i], program.classes);
+  }
+  uint64_t ticks = 0;
+  for (Link& link : chain) {
+    if (!fused.first_key.bound()) fused.first_key = link.first_key;
+    fused.records += link.records;
+    fused.native_records += link.native_records;
+    const uint64_t offset = ticks;
+    for (size_t i = 0; i < collectors.size(); ++i) {
+      const CallTable table = std::move(link.calls[i]);
+      collectors[i].absorb(table, offset);
+      if (table.size() > 0) ticks = std::max(ticks, offset + table.ticks.back() + 1);
+    }
+  }
+  for (Collector& collector : collectors) {
+    fused.calls.push_back(collector.take());
+  }
+  return fused;
+}
+
+std::vector<Link> fuse_where_possible(const Program& program, std::span<const SinkOptions> options,
+                                      std::vector<Link> links) {
+  std::erase_if(links, [](const Link& link) { return link.empty(); });
+  std::vector<Link> fused;
+  size_t first = 0;
+  // Whether the chain so far has passed a seam between pieces: then its checkpoints are not needed.
+  bool confirmed = false;
+  for (size_t next = 1; next <= links.size(); ++next) {
+    const Link& last = links[next - 1];
+    const bool chains = next < links.size() && last.end < LinkEnd::kStop &&
+                        follows(program, last.carry_out, links[next]);
+    confirmed = chains && (confirmed || last.end == LinkEnd::kOpen);
+    if (confirmed && !last.rough() && !links[next].rough()) continue;
+    fused.push_back(fuse(program, options, std::span(links).subspan(first, next - first)));
+    first = next;
+  }
+  return fused;
+}
+
+Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies) {
+  const Program program = load_program(code.program);
+  // The options lead the arguments, so that a merge need not decode the live values.
+  std::vector<SinkOptions> options;
+  Decoder(code.arguments)(options);
+  if (options.size() != program.sinks.size()) {
+    throw Error(ErrorCode::kCorrupt, "a round's arguments do not fit its program");
+  }
+  std::vector<Link> links;
+  for (const std::string_view bytes : bodies) {
+    Links body = load_links(bytes, program);
+    if (body.failure) return Bytes(bytes);
+    std::ranges::move(body.links, std::back_inserter(links));
+  }
+  try {
+    return encode(Links{fuse_where_possible(program, options, std::move(links))});
+  } catch (const FoldFailed& failed) {
+    return encode(Links{.failure = FoldFailure{failed.sink, failed.what()}});
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,102 @@
+// What travels between a driver and the pieces of its rounds.
+//
+// A piece's result is a list of *links*: stretches of keys, each with the carry that it started
+// from, the carry that it ended with, and its part of the effect log. A pass is done when links
+// chain from the loop's entry state to the end, each starting from the carry of the one before.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/key.h"
+#include "runtime/engine.h"
+
+namespace chunkwise {
+
+struct RoundArguments {
+  EngineInputs inputs;
+  // A sum with fewer addends than this in a link lists them, and needs no second round.
+  uint64_t min_summarised = 0;
+
+  Value decimal_context;  // The driver's, which the job may have changed.
+
+  CW_FIELDS(inputs, min_summarised, decimal_context)
+};
+
+struct Checkpoint {
+  Key at;
+  std::vector<Value> carry;
+
+  CW_FIELDS(at, carry)
+};
+
+struct Seed {
+  std::vector<Value> carry;
+  // The carry is a guess, so the piece leaves checkpoints from which a repair can rejoin it.
+  bool guessed = false;
+  // For a repair: it ends at the first of these where its carry is the same.
+  std::vector<Checkpoint> targets;
+  // By sink, for the second round of a float sum: groups' keys, and in `rough` their sums so far.
+  std::vector<CallTable> starts;
+
+  CW_FIELDS(carry, guessed, targets, starts)
+};
+
+enum class LinkEnd : uint8_t {
+  kOpen,
+  kCheckpoint,  // Keep the next link apart from this one until its carry is confirmed.
+  kStop,        // The driver must run the record at `stop`; nothing after it was read.
+  kUnread,      // Nothing is known of these keys.
+};
+
+struct Link {
+  KeyInterval interval;
+  LinkEnd end = LinkEnd::kOpen;
+  Key stop;
+  uint64_t records = 0;
+  uint64_t native_records = 0;
+  Value first_key;  // The first record's leading key, if the program has per-key state.
+  std::vector<Value> carry_in;
+  std::vector<Value> carry_out;
+  std::vector<CallTable> calls;  // By sink.
+
+  // An empty link hands on whatever carry it is given.
+  bool empty() const { return records == 0 && end < LinkEnd::kStop; }
+  // Whether it still waits for the second round of a float sum.
+  bool rough() const;
+
+  CW_FIELDS(interval, end, stop, records, native_records, first_key, carry_in, carry_out, calls)
+};
+
+struct FoldFailure {
+  SinkIndex sink = 0;
+  std::string why;
+
+  CW_FIELDS(sink, why)
+};
+
+// The body of a PartialResult.
+struct Links {
+  std::vector<Link> links;
+  std::optional<FoldFailure> failure;
+
+  CW_FIELDS(links, failure)
+};
+
+// Throws kCorrupt unless the bytes are links of `program`.
+Links load_links(std::string_view bytes, const Program& program);
+
+// Whether `link` did what it would have done had it started from `carry`.
+bool follows(const Program& program, std::span<const Value> carry, const Link& link);
+
+// One link for a chain of them, none rough. Throws FoldFailed.
+Link fuse(const Program& program, std::span<const SinkOptions> options, std::span<Link> chain);
+
+// `links` have no records between them. Fuses neighbours wherever that loses nothing that a repair
+// or a second round needs.
+std::vector<Link> fuse_where_possible(const Program& program, std::span<const SinkOptions> options,
+                                      std::vector<Link> links);
+
+}  // namespace chunkwise

@@ -1,0 +1,241 @@
+#include "runtime/piece_runner.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/codec.h"
+#include "base/probe.h"
+#include "runtime/float_sum.h"
+#include "runtime/group_index.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kUnlimited = UINT64_MAX;
+// Checkpoints of a guessed carry come after 32, 1024, 32768, ... records.
+constexpr uint64_t kCheckpointGrowth = 32;
+// Native code that gives up again within this many records hands Python a longer stretch.
+constexpr uint64_t kWorthwhileStretch = 2048;
+
+class PieceRunner {
+ public:
+  PieceRunner(const Program& program, const RoundArguments& arguments, Engines engines,
+              const Piece& piece, RecordSource& source)
+      : program_(program),
+        arguments_(arguments),
+        engines_(engines),
+        piece_(piece),
+        source_(source),
+        columns_(program.columns()),
+        position_(piece.interval.begin),
+        seed_(piece.seed ? decode<Seed>(*piece.seed) : guess()),
+        carry_(seed_.carry) {}
+
+  std::vector<Link> run() {
+    if (seed_.guessed) leave_checkpoints();
+    for (const Checkpoint& target : seed_.targets) {
+      if (done() || !piece_.interval.contains(target.at)) break;
+      run_section(target.at, kUnlimited);
+      if (!stopped_ && carry_ == target.carry) {
+        CW_PROBE("repair rejoined a guess");
+        return finish();
+      }
+    }
+    if (!done()) run_section(piece_.interval.end, kUnlimited);
+    if (stopped_) {
+      links_.back().stop = *position_;
+      links_.back().interval.end = piece_.interval.end;
+    }
+    return finish();
+  }
+
+  uint64_t records_read() const { return records_read_; }
+
+ private:
+  // How far one engine got.
+  struct Progress {
+    std::optional<Key> end;
+    uint64_t records = 0;
+    bool blocked = false;  // By the record at `end`.
+    Value first_key;
+  };
+
+  bool done() const { return stopped_ || position_ == piece_.interval.end; }
+
+  Seed guess() const {
+    Seed seed{.guessed =
+                  program_.current_key && may_straddle(program_.schema, piece_.interval.begin)};
+    for (const VariableIndex index : program_.carry()) {
+      seed.carry.push_back(arguments_.inputs.values[index]);
+    }
+    seed.guessed = seed.guessed || carries_across_keys();
+    return seed;
+  }
+
+  bool carries_across_keys() const {
+    return std::ranges::any_of(program_.variables,
+                               [](const Variable& v) { return v.role == Role::kCarried; });
+  }
+
+  void leave_checkpoints() {
+    const std::vector<VariableIndex> carried = program_.carry();
+    for (uint64_t length = kCheckpointGrowth; !done(); length *= kCheckpointGrowth) {
+      run_section(piece_.interval.end, length);
+      if (done()) return;
+      links_.back().end = LinkEnd::kCheckpoint;
+      if (program_.current_key && !carries_across_keys()) {
+        const auto slot = std::ranges::find(carried, *program_.current_key) - carried.begin();
+        // From the second key on, per-key state owes nothing to the guess.
+        if (carry_[slot] != links_.front().first_key) return;
+      }
+    }
+  }
+
+  // Adds one link, which ends at `until`, after `limit` records, or at a stop.
+  void run_section(const std::optional<Key>& until, uint64_t limit) {
+    std::vector<Link> parts;
+    do {
+      parts.push_back(run_stretch(until, limit));
+      limit -= parts.back().records;
+      position_ = parts.back().interval.end;
+      carry_ = parts.back().carry_out;
+      stopped_ = parts.back().end == LinkEnd::kStop;
+    } while (!stopped_ && position_ != until && limit > 0);
+    links_.push_back(fuse(program_, arguments_.inputs.sinks, parts));
+  }
+
+  Link run_stretch(const std::optional<Key>& until, uint64_t limit) {
+    if (engines_.native != nullptr && !python_next_ && engines_.native->start(carry_)) {
+      if (auto link = try_engine(*engines_.native, until, limit)) {
+        link->native_records = link->records;
+        if (link->end == LinkEnd::kStop) {
+          CW_PROBE("native code handed a record to Python");
+          link->end = LinkEnd::kOpen;
+          python_next_ = true;
+          if (link->records > kWorthwhileStretch) python_budget_ = 1;
+        }
+        return std::move(*link);
+      }
+    }
+    if (engines_.native != nullptr) {
+      limit = std::min(limit, python_budget_);
+      python_budget_ = std::min(python_budget_ * 4, kUnlimited / 4);
+    }
+    python_next_ = false;
+    if (engines_.python.start(carry_)) {
+      if (auto link = try_engine(engines_.python, until, limit)) return std::move(*link);
+    }
+    // The state is not plain data, so the driver must go on from here.
+    const Progress first = feed(nullptr, until, 0);
+    return idle_link(first.end, first.end == until ? LinkEnd::kOpen : LinkEnd::kStop);
+  }
+
+  Link idle_link(std::optional<Key> end, LinkEnd how) const {
+    return {.interval = {*position_, std::move(end)},
+            .end = how,
+            .carry_in = carry_,
+            .carry_out = carry_,
+            .calls = std::vector<CallTable>(program_.sinks.size())};
+  }
+
+  // The engine has been started. The link ends in a stop where the engine was blocked.
+  std::optional<Link> try_engine(Engine& engine, const std::optional<Key>& until, uint64_t limit) {
+    const Progress progress = feed(&engine, until, limit);
+    Link link = idle_link(progress.end, progress.blocked ? LinkEnd::kStop : LinkEnd::kOpen);
+    link.first_key = progress.first_key;
+    link.records = progress.records;
+    if (link.records == 0) return link;
+    if (progress.blocked &&
+        (!engine.start(carry_) || feed(&engine, link.interval.end, limit).blocked)) {
+      return std::nullopt;
+    }
+    std::optional<Stretch> stretch = engine.take();
+    if (!stretch) return std::nullopt;
+    link.calls = std::move(stretch->calls);
+    link.carry_out = std::move(stretch->carry);
+    records_read_ += link.records;
+    return link;
+  }
+
+  Progress feed(Engine* engine, const std::optional<Key>& until, uint64_t limit) {
+    Progress progress{.end = until};
+    const KeySet keys = piece_.keys.intersect(KeyInterval{*position_, until});
+    const auto cursor = source_.scan(keys, columns_);
+    while (const ColumnBatch* batch = cursor->next()) {
+      if (program_.current_key && progress.records == 0) {
+        const ColumnIndex leading = program_.schema.key.front();
+        const ColumnType type = program_.schema.columns[leading].type;
+        progress.first_key = Value::of_field(type, batch->columns[leading].field(type, 0));
+      }
+      const size_t wanted = std::min<uint64_t>(batch->size, limit - progress.records);
+      const size_t reached = wanted == 0 ? 0 : engine->run(*batch, 0, wanted);
+      progress.records += reached;
+      if (reached < batch->size) {
+        progress.end = cursor->key_at(reached);
+        progress.blocked = reached < wanted;
+        break;
+      }
+    }
+    return progress;
+  }
+
+  std::vector<Link> finish() {
+    for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
+      if (program_.sinks[sink].fold != Fold::kSum) continue;
+      for (Link& link : links_) {
+        CallTable& table = link.calls[sink];
+        if (!worth_summarising(table, arguments_.min_summarised)) continue;
+        if (seed_.starts.empty()) {
+          make_rough(table);
+        } else {
+          summarise(table, guesses_for(table, seed_.starts.at(sink), sink));
+        }
+      }
+    }
+    return std::move(links_);
+  }
+
+  std::vector<double> guesses_for(const CallTable& table, const CallTable& starts,
+                                  SinkIndex sink) const {
+    GroupIndex groups(program_.sinks[sink].keys, program_.classes);
+    groups.insert_all(starts);
+    std::vector<double> guesses;
+    for (const uint32_t group : groups.insert_all(table)) {
+      // With a NaN for a guess the addends stay listed.
+      guesses.push_back(group < starts.rough.size() ? starts.rough[group] : NAN);
+    }
+    return guesses;
+  }
+
+  const Program& program_;
+  const RoundArguments& arguments_;
+  Engines engines_;
+  const Piece& piece_;
+  RecordSource& source_;
+  const std::vector<ColumnIndex> columns_;
+
+  std::optional<Key> position_;  // None: past every key.
+  const Seed seed_;
+  std::vector<Value> carry_;
+  std::vector<Link> links_;
+  bool stopped_ = false;
+  bool python_next_ = false;
+  uint64_t python_budget_ = 1;
+  uint64_t records_read_ = 0;
+};
+
+}  // namespace
+
+PartialResult run_piece(const Program& program, const RoundArguments& arguments, Engines engines,
+                        const Piece& piece, RecordSource& source) {
+  PieceRunner runner(program, arguments, engines, piece, source);
+  Links body;
+  try {
+    body.links = runner.run();
+  } catch (const FoldFailed& failed) {
+    body.failure = FoldFailure{failed.sink, failed.what()};
+  }
+  return {piece.interval, runner.records_read(), encode(body)};
+}
+
+}  // namespace chunkwise

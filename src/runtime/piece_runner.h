@@ -1,0 +1,18 @@
+// Runs one piece: drives the engines over its records, and turns what they did into links.
+#pragma once
+
+#include "base/record_source.h"
+#include "base/round.h"
+#include "runtime/link.h"
+
+namespace chunkwise {
+
+struct Engines {
+  Engine* native = nullptr;  // Null if the program did not compile.
+  Engine& python;            // Takes what the native one cannot; what it cannot is a stop.
+};
+
+PartialResult run_piece(const Program& program, const RoundArguments& arguments, Engines engines,
+                        const Piece& piece, RecordSource& source);
+
+}  // namespace chunkwise

@@ -1,0 +1,135 @@
+// kSum: totals where the order of the addends cannot matter, and otherwise the addends in order.
+#include <algorithm>
+
+#include "runtime/folder.h"
+#include "runtime/totals.h"
+
+namespace chunkwise {
+namespace {
+
+class SumFolder : public Folder {
+ public:
+  using Folder::Folder;
+
+  void emit(uint64_t tick, std::span<const Value> arguments) override {
+    const uint32_t group = group_of(arguments);
+    if (group == table_.size()) {
+      add_operands(tick, arguments.subspan(sink_.keys));
+      table_.operands[0].set(group, Value::integer(0));
+    }
+    table_.addend_rows.push_back(group);
+    table_.addends.push_back(arguments[sink_.keys]);
+    emitted_ = true;
+  }
+
+  void absorb(const CallTable& table, uint64_t tick_offset) override {
+    const size_t known = table_.size();
+    const bool was_listed = !table_.addend_rows.empty();
+    const bool listed = !table.addend_rows.empty();
+    if (listed && !was_listed) list_zeros(table_, identity(known));
+
+    const std::vector<uint32_t> groups = groups_.insert_all(table);
+    for (size_t row = 0; row < groups.size(); ++row) {
+      if (groups[row] == table_.size()) {
+        table_.ticks.push_back(table.ticks[row] + tick_offset);
+        for (size_t i = 0; i < sink_.operands; ++i) {
+          table_.operands[i].push_back(table.operands[i].at(row));
+        }
+      } else if (!listed && !was_listed) {
+        add_to_total(groups[row], table.operands[0].at(row));
+      }
+    }
+    if (listed) {
+      append_addends(table, groups);
+    } else if (was_listed) {
+      list_zeros(table, groups);
+    }
+    table_.magnitude += table.magnitude;
+    table_.has_bools = table_.has_bools || table.has_bools;
+  }
+
+  CallTable take() override {
+    if (emitted_ && !options_.ordered) try_totals();
+    emitted_ = false;
+    return take_groups();
+  }
+
+ private:
+  static std::vector<uint32_t> identity(size_t size) {
+    std::vector<uint32_t> groups(size);
+    std::ranges::generate(groups, [next = 0U]() mutable { return next++; });
+    return groups;
+  }
+
+  void add_to_total(uint32_t group, const Value& addend) {
+    ValueColumn& totals = table_.operands[0];
+    int64_t sum = 0;
+    if (totals.integers() != nullptr && addend.kind() == Kind::kInt &&
+        !__builtin_add_overflow((*totals.integers())[group], addend.number(), &sum)) {
+      totals.set(group, Value::integer(sum));
+    } else {
+      totals.set(group, add_exactly(totals.at(group), addend));
+    }
+  }
+
+  // Totals can join a list of addends only if they were all zeros, as `x if c else 0` often gives.
+  void list_zeros(const CallTable& totals, std::span<const uint32_t> groups) {
+    if (groups.empty()) return;
+    if (totals.magnitude != 0 || totals.has_bools || totals.operands[0].integers() == nullptr) {
+      throw CannotFold("its addends are of several types");
+    }
+    for (const uint32_t group : groups) {
+      table_.addend_rows.push_back(group);
+      table_.addends.push_back(Value::integer(0));
+    }
+  }
+
+  void append_addends(const CallTable& table, std::span<const uint32_t> groups) {
+    for (FloatRun run : table.runs) {
+      run.position += table_.addend_rows.size();
+      table_.runs.push_back(run);
+    }
+    for (const uint32_t row : table.addend_rows) {
+      table_.addend_rows.push_back(groups[row]);
+    }
+    table_.addends.append(table.addends);
+  }
+
+  void try_totals() {
+    if (table_.addends.floats() != nullptr) return;
+    std::vector<Value> totals(table_.size());
+    double magnitude = 0;
+    bool has_bools = false;
+    for (size_t i = 0; i < table_.addend_rows.size(); ++i) {
+      const Value addend = table_.addends.at(i);
+      const auto size = magnitude_of(addend);
+      if (!size) return;
+      magnitude += *size;
+      has_bools = has_bools || addend.kind() == Kind::kBool;
+      Value& total = totals[table_.addend_rows[i]];
+      try {
+        total = total.bound() ? add_exactly(total, addend) : addend;
+      } catch (const CannotFold&) {
+        return;
+      }
+    }
+    table_.operands[0] = {};
+    for (const Value& total : totals) {
+      table_.operands[0].push_back(total);
+    }
+    table_.magnitude = magnitude;
+    table_.has_bools = has_bools;
+    table_.addend_rows.clear();
+    table_.addends = {};
+  }
+
+  bool emitted_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Folder> make_sum_folder(const FoldContext& context) {
+  return std::make_unique<SumFolder>(context);
+}
+
+}  // namespace chunkwise
