@@ -35,8 +35,10 @@ struct Definitions {
   // index, or throws NotPlainData.
   std::function<uint32_t(py::handle type)> add_class;
   std::function<FunctionIndex(py::handle function)> add_function;
-  // Makes a callable of a kFunction that has no live object. The interpreter sets it.
+  // The interpreter sets these. One makes a callable of a kFunction that has no live object; the
+  // other turns such a callable back, and gives kUnbound for any other object.
   std::function<py::object(const Value& function)> make_function;
+  std::function<Value(py::handle object)> read_function;
 };
 
 // A class as a value (for isinstance, or as a factory) is the kBuilt named this, of its index.
@@ -49,5 +51,9 @@ Value to_value(py::handle object, Definitions& definitions,
 
 // Fresh objects throughout. Null for kUnbound.
 py::object to_python(const Value& value, Definitions& definitions);
+
+// An instance of a job's class with these attributes, made without running any of the job's code.
+py::object make_instance(py::handle type, std::span<const py::handle> names,
+                         std::span<const py::handle> attributes);
 
 }  // namespace chunkwise

@@ -35,6 +35,13 @@ class Interpreter {
   // Runs one instruction that has no blocks, on these arguments in place of its registers.
   py::object evaluate(const Instruction& instruction, std::span<const py::object> arguments);
 
+  // What kAddAll does. `start` is null in its one-argument form.
+  using AddAll = std::function<py::object(py::handle start, py::handle addends)>;
+  void set_add_all(AddAll add_all);
+
+  // Whether a function made here is still referred to. It stops working with the interpreter.
+  bool has_escaped_closures() const;
+
   class Machine;
 
  private:

@@ -22,6 +22,8 @@ class RecordOrigin {
  public:
   virtual ~RecordOrigin() = default;
   virtual py::object field(size_t row, ColumnIndex column) = 0;
+  // The kRecord that the record was made from, if any.
+  virtual const Value* value() const { return nullptr; }
 };
 
 // The class of one table's records. The `eager` columns are slots, as fast as any in CPython. The

@@ -1,0 +1,1 @@
+chunkwise_library(cpython cw_runtime embedded_python absl::inlined_vector)

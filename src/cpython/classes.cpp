@@ -1,0 +1,104 @@
+#include "cpython/classes.h"
+
+#include "cpython/objects.h"
+
+namespace chunkwise {
+namespace {
+
+using namespace pybind11::literals;
+
+class ClassBuilder {
+ public:
+  ClassBuilder(const Program& program, Definitions& definitions)
+      : program_(program), definitions_(definitions) {}
+
+  py::object type_at(size_t index) {
+    if (!definitions_.classes.at(index)) {
+      definitions_.classes[index] = create(program_.classes[index]);
+    }
+    return definitions_.classes[index];
+  }
+
+  // Constants may be instances of any class, so they come once all the classes exist.
+  void fill(size_t index) {
+    const Class& description = program_.classes[index];
+    const py::object type = type_at(index);
+    for (const auto& [name, method] : description.methods) {
+      type.attr(name.c_str()) = checked(PyInstanceMethod_New(function(method).ptr()));
+    }
+    for (const auto& [name, getter] : description.properties) {
+      type.attr(name.c_str()) = library_object("builtins.property")(function(getter));
+    }
+    if (description.kind == ClassKind::kEnum) return;
+    for (const auto& [name, value] : description.constants) {
+      type.attr(name.c_str()) = to_python(value, definitions_);
+    }
+  }
+
+ private:
+  py::object function(FunctionIndex index) const {
+    return definitions_.make_function(Value::of_items(Kind::kFunction, {}, index));
+  }
+
+  py::object create(const Class& description) {
+    py::list bases;
+    for (const Value& base : description.bases) {
+      if (base.text() == "builtins.object") continue;
+      bases.append(base.kind() == Kind::kInt ? type_at(base.number())
+                                             : to_python(base, definitions_));
+    }
+    py::list fields;
+    for (const std::string& field : description.fields) {
+      fields.append(field);
+    }
+    switch (description.kind) {
+      case ClassKind::kDataclass:
+        return library_object("dataclasses.make_dataclass")(
+            description.name, fields, "bases"_a = py::tuple(bases), "eq"_a = description.equality,
+            "order"_a = description.order, "frozen"_a = description.frozen);
+      case ClassKind::kNamedTuple:
+        return library_object("collections.namedtuple")(description.name, fields);
+      case ClassKind::kEnum:
+        return create_enum(description, bases);
+      case ClassKind::kPlain:
+      case ClassKind::kException:
+        break;
+    }
+    return library_object("builtins.type")(description.name, py::tuple(bases), py::dict());
+  }
+
+  py::object create_enum(const Class& description, py::list bases) {
+    if (bases.empty()) bases.append(library_object("enum.Enum"));
+    py::list members;
+    for (const auto& [name, member] : description.constants) {
+      const Value& value = member.kind() == Kind::kObject ? member.items().back() : member;
+      members.append(py::make_tuple(name, to_python(value, definitions_)));
+    }
+    const py::object mixed_in = bases.size() > 1 ? py::object(bases[0]) : py::none();
+    return bases[bases.size() - 1](description.name, members, "type"_a = mixed_in,
+                                   "module"_a = "job");
+  }
+
+  const Program& program_;
+  Definitions& definitions_;
+};
+
+}  // namespace
+
+void rebuild_classes(const Program& program, Definitions& definitions) {
+  definitions.classes.assign(program.classes.size(), {});
+  ClassBuilder builder(program, definitions);
+  try {
+    for (size_t i = 0; i < program.classes.size(); ++i) {
+      builder.type_at(i);
+    }
+    for (size_t i = 0; i < program.classes.size(); ++i) {
+      builder.fill(i);
+    }
+  } catch (...) {
+    definitions.classes.clear();
+    throw;
+  }
+}
+
+}  // namespace chunkwise

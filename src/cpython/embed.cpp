@@ -1,0 +1,51 @@
+#include "cpython/embed.h"
+
+#include <pybind11/pybind11.h>
+
+#include "base/error.h"
+
+namespace chunkwise {
+
+void start_python() {
+  if (Py_IsInitialized() != 0) return;
+  PyPreConfig preconfig;
+  PyPreConfig_InitIsolatedConfig(&preconfig);
+  preconfig.utf8_mode = 1;
+  CW_CHECK(PyStatus_Exception(Py_PreInitialize(&preconfig)) == 0);
+
+  PyConfig config;
+  PyConfig_InitIsolatedConfig(&config);
+  config.use_hash_seed = 1;
+  config.hash_seed = 0;
+  config.site_import = 0;
+  config.write_bytecode = 0;
+  // The standard library is found from here, and not from whichever python3 is on PATH.
+  PyStatus status = PyConfig_SetBytesString(&config, &config.executable, CHUNKWISE_PYTHON);
+  if (PyStatus_Exception(status) == 0) status = Py_InitializeFromConfig(&config);
+  PyConfig_Clear(&config);
+  if (PyStatus_Exception(status) != 0) Py_ExitStatusException(status);
+
+  for (const char* name :
+       {"ast",      "bisect",    "collections", "copy",    "dataclasses", "datetime",   "decimal",
+        "enum",     "fractions", "functools",   "hashlib", "heapq",       "itertools",  "json",
+        "math",     "operator",  "pickle",      "random",  "re",          "statistics", "string",
+        "symtable", "traceback", "types",       "typing",  "_strptime"}) {
+    pybind11::module_::import(name);
+  }
+  // A collection in a forked child would otherwise copy every page that these objects are on.
+  pybind11::module_::import("gc").attr("freeze")();
+}
+
+void before_fork() {
+  PyOS_BeforeFork();
+}
+
+void after_fork_in_parent() {
+  PyOS_AfterFork_Parent();
+}
+
+void after_fork_in_child() {
+  PyOS_AfterFork_Child();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,341 @@
+#include "cpython/interpreter.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "cpython/node.h"
+#include "cpython/objects.h"
+
+namespace chunkwise {
+namespace {
+
+enum class Flow : uint8_t { kNext, kLeave, kContinue, kReturn, kRaise };
+
+struct Frame {
+  absl::InlinedVector<py::object, 32> registers;
+  uint32_t label = 0;  // Of a kLeave or kContinue on its way out.
+  py::object result;
+};
+
+using Arguments = absl::InlinedVector<PyObject*, 8>;
+
+// Carries a kStop, or a C++ exception, through CPython's own frames, such as sorted()'s.
+py::handle interruption() {
+  static const py::handle kType =
+      for_ever(checked(PyErr_NewException("chunkwise.Stop", PyExc_BaseException, nullptr)));
+  return kType;
+}
+
+Flow raise(PyObject* type, const char* message) {
+  PyErr_SetString(type, message);
+  return Flow::kRaise;
+}
+
+Flow assign(Frame& frame, const Node& node, PyObject* value) {
+  if (value == nullptr) return Flow::kRaise;
+  auto owned = py::reinterpret_steal<py::object>(value);
+  if (node.result != kNoRegister) frame.registers[node.result] = std::move(owned);
+  return Flow::kNext;
+}
+
+}  // namespace
+
+class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
+ public:
+  Machine(const Program& program, Definitions& definitions, std::vector<py::object>& variables,
+          Emit emit)
+      : program_(program),
+        definitions_(definitions),
+        variables_(variables),
+        emit_(std::move(emit)),
+        bodies_(program.functions.size()),
+        outer_make_(std::move(definitions.make_function)),
+        outer_read_(std::move(definitions.read_function)) {
+    definitions.make_function = [this](const Value& function) {
+      return make_closure(
+          function.number(),
+          to_python(Value::tuple({function.items().begin(), function.items().end()}),
+                    definitions_));
+    };
+    definitions.read_function = [this](py::handle object) { return read_closure(object); };
+  }
+
+  void detach() {
+    definitions_.make_function = std::move(outer_make_);
+    definitions_.read_function = std::move(outer_read_);
+  }
+
+  py::object call(FunctionIndex function, std::span<PyObject* const> arguments) {
+    if (PyObject* result = invoke(function, arguments)) return checked(result);
+    if (PyErr_ExceptionMatches(interruption().ptr()) == 0) throw py::error_already_set();
+    PyErr_Clear();
+    if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
+    throw StopRequested{};
+  }
+
+  Definitions& definitions() { return definitions_; }
+
+  const ColumnBatch* batch = nullptr;
+  size_t row = 0;
+  AddAll add_all;
+  std::shared_ptr<void> live_closures = std::make_shared<char>();
+
+ private:
+  struct Closure {
+    std::weak_ptr<Machine> machine;
+    FunctionIndex function = 0;
+    py::tuple captures;
+    std::shared_ptr<void> counted;
+  };
+
+  const std::vector<Node>& body_of(FunctionIndex function) {
+    if (!bodies_[function]) {
+      std::vector<Node> nodes;
+      for (const Instruction& instruction : program_.functions[function].body) {
+        nodes.push_back(resolve(instruction, definitions_));
+      }
+      bodies_[function] = std::move(nodes);
+    }
+    return *bodies_[function];
+  }
+
+  // Returns a new reference, or null if it raised. Never throws.
+  PyObject* invoke(FunctionIndex index, std::span<PyObject* const> arguments) {
+    const Function& function = program_.functions[index];
+    if (arguments.size() != function.captures + function.parameters) {
+      return PyErr_Format(PyExc_TypeError, "%s() takes %u arguments", function.name.c_str(),
+                          function.parameters);
+    }
+    if (Py_EnterRecursiveCall("") != 0) return nullptr;
+    Frame frame;
+    frame.registers.resize(function.registers);
+    for (size_t i = 0; i < arguments.size(); ++i) {
+      frame.registers[i] = py::reinterpret_borrow<py::object>(arguments[i]);
+    }
+    Flow flow = Flow::kRaise;
+    try {
+      flow = run(body_of(index), frame);
+    } catch (...) {
+      thrown_ = std::current_exception();
+      PyErr_SetNone(interruption().ptr());
+    }
+    Py_LeaveRecursiveCall();
+    if (flow == Flow::kRaise) return nullptr;
+    return frame.result ? frame.result.release().ptr() : Py_NewRef(Py_None);
+  }
+
+  Flow run(const std::vector<Node>& block, Frame& frame) {
+    Arguments arguments;
+    for (const Node& node : block) {
+      arguments.clear();
+      for (const Register argument : node.arguments) {
+        arguments.push_back(frame.registers[argument].ptr());
+        if (arguments.back() == nullptr) {
+          return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
+        }
+      }
+      if (const Flow flow = step(node, arguments, frame); flow != Flow::kNext) return flow;
+    }
+    return Flow::kNext;
+  }
+
+  Flow step(const Node& node, const Arguments& arguments, Frame& frame) {
+    const auto give = [&](py::object value) { return assign(frame, node, value.release().ptr()); };
+    switch (node.op) {
+      case Op::kConstant:
+        if (node.result != kNoRegister) frame.registers[node.result] = node.object;
+        return Flow::kNext;
+      case Op::kField:
+        return give(field_to_python(program_.schema.columns[node.index].type,
+                                    batch->columns[node.index], row));
+      case Op::kRecord:
+        return give(definitions_.records->make(*batch, row, nullptr));
+      case Op::kLoad:
+        if (variables_[node.index]) return give(variables_[node.index]);
+        return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
+      case Op::kStore:
+        variables_[node.index] =
+            py::reinterpret_borrow<py::object>(arguments.empty() ? nullptr : arguments[0]);
+        return Flow::kNext;
+      case Op::kIsBound:
+        return give(py::bool_(static_cast<bool>(variables_[node.index])));
+      case Op::kMakeFunction: {
+        py::list captures;
+        for (PyObject* capture : arguments) {
+          captures.append(capture);
+        }
+        return give(make_closure(node.index, captures));
+      }
+      case Op::kCallFunction:
+        return assign(frame, node, invoke(node.index, arguments));
+      case Op::kEmit:
+        emit_(node.index, arguments);
+        return Flow::kNext;
+      case Op::kAddAll:
+        return give(add_all(arguments.size() == 2 ? arguments[0] : nullptr, arguments.back()));
+      default:
+        if (node.op >= Op::kIf) return control(node, arguments, frame);
+        return assign(frame, node, apply(node, arguments.data(), definitions_));
+    }
+  }
+
+  Flow control(const Node& node, const Arguments& arguments, Frame& frame) {
+    switch (node.op) {
+      case Op::kIf: {
+        const int truth = PyObject_IsTrue(arguments[0]);
+        return truth < 0 ? Flow::kRaise : run(node.blocks[truth != 0 ? 0 : 1], frame);
+      }
+      case Op::kBlock:
+      case Op::kLoop:
+      case Op::kForEach:
+        return repeat(node, arguments, frame);
+      case Op::kLeave:
+      case Op::kContinue:
+        frame.label = node.index;
+        return node.op == Op::kLeave ? Flow::kLeave : Flow::kContinue;
+      case Op::kReturn:
+        if (!arguments.empty()) frame.result = py::reinterpret_borrow<py::object>(arguments[0]);
+        return Flow::kReturn;
+      case Op::kTry:
+        return attempt(node, arguments, frame);
+      case Op::kRaise:
+        if (PyExceptionClass_Check(arguments[0])) {
+          PyErr_SetNone(arguments[0]);
+        } else if (PyExceptionInstance_Check(arguments[0])) {
+          PyErr_SetObject(PyExceptionInstance_Class(arguments[0]), arguments[0]);
+        } else {
+          return raise(PyExc_TypeError, "exceptions must derive from BaseException");
+        }
+        return Flow::kRaise;
+      default:
+        PyErr_SetNone(interruption().ptr());
+        return Flow::kRaise;
+    }
+  }
+
+  Flow repeat(const Node& node, const Arguments& arguments, Frame& frame) {
+    py::object iterator;
+    if (node.op == Op::kForEach) {
+      iterator = py::reinterpret_steal<py::object>(PyObject_GetIter(arguments[0]));
+      if (!iterator) return Flow::kRaise;
+    }
+    do {
+      if (iterator && assign(frame, node, PyIter_Next(iterator.ptr())) == Flow::kRaise) {
+        return PyErr_Occurred() != nullptr ? Flow::kRaise : Flow::kNext;
+      }
+      const Flow flow = run(node.blocks[0], frame);
+      if (flow == Flow::kNext) continue;
+      if (flow >= Flow::kReturn || frame.label != node.index) return flow;
+      if (flow == Flow::kLeave) break;
+    } while (node.op != Op::kBlock);
+    return Flow::kNext;
+  }
+
+  Flow attempt(const Node& node, const Arguments& arguments, Frame& frame) {
+    py::list types;
+    for (PyObject* type : arguments) {
+      types.append(type);
+    }
+    const Flow flow = run(node.blocks[0], frame);
+    if (flow != Flow::kRaise) return flow;
+    // Only an Exception is the job's own; these two also depend on where the code runs.
+    const auto is = [](py::handle type) { return PyErr_ExceptionMatches(type.ptr()) != 0; };
+    if (!is(PyExc_Exception) || is(PyExc_MemoryError) || is(PyExc_RecursionError) ||
+        std::none_of(types.begin(), types.end(), is)) {
+      return flow;
+    }
+    const py::error_already_set error;
+    assign(frame, node, error.value().inc_ref().ptr());
+    return run(node.blocks[1], frame);
+  }
+
+  static PyObject* call_closure(PyObject* self, PyObject* const* given, Py_ssize_t count) {
+    const auto& closure = *static_cast<Closure*>(PyCapsule_GetPointer(self, nullptr));
+    const auto machine = closure.machine.lock();
+    if (!machine) return PyErr_Format(interruption().ptr(), "a function outlived its pass");
+    Arguments arguments;
+    for (const py::handle capture : closure.captures) {
+      arguments.push_back(capture.ptr());
+    }
+    arguments.insert(arguments.end(), given, given + count);
+    return machine->invoke(closure.function, arguments);
+  }
+
+  static PyCFunction closure_entry() {
+    return reinterpret_cast<PyCFunction>(reinterpret_cast<void*>(call_closure));
+  }
+
+  py::object make_closure(uint64_t function, py::tuple captures) {
+    static PyMethodDef method{"function", closure_entry(), METH_FASTCALL};
+    if (function >= program_.functions.size()) throw NotPlainData("an unknown function");
+    if (function < definitions_.functions.size() && definitions_.functions[function]) {
+      return definitions_.functions[function];
+    }
+    const py::capsule closure(new Closure{weak_from_this(), static_cast<FunctionIndex>(function),
+                                          std::move(captures), live_closures},
+                              [](void* pointer) { delete static_cast<Closure*>(pointer); });
+    return checked(PyCFunction_New(&method, closure.ptr()));
+  }
+
+  Value read_closure(py::handle object) {
+    if (!PyCFunction_Check(object.ptr()) ||
+        PyCFunction_GetFunction(object.ptr()) != closure_entry()) {
+      return {};
+    }
+    const auto& closure =
+        *static_cast<Closure*>(PyCapsule_GetPointer(PyCFunction_GetSelf(object.ptr()), nullptr));
+    const Value captures = to_value(closure.captures, definitions_);
+    return Value::of_items(Kind::kFunction, {captures.items().begin(), captures.items().end()},
+                           closure.function);
+  }
+
+  const Program& program_;
+  Definitions& definitions_;
+  std::vector<py::object>& variables_;
+  Emit emit_;
+  std::vector<std::optional<std::vector<Node>>> bodies_;
+  decltype(Definitions::make_function) outer_make_;
+  decltype(Definitions::read_function) outer_read_;
+  std::exception_ptr thrown_;
+};
+
+Interpreter::Interpreter(const Program& program, Definitions& definitions,
+                         std::vector<py::object>& variables, Emit emit)
+    : machine_(std::make_shared<Machine>(program, definitions, variables, std::move(emit))) {}
+
+Interpreter::~Interpreter() {
+  machine_->detach();
+}
+
+void Interpreter::set_record(const ColumnBatch& batch, size_t row) {
+  machine_->batch = &batch;
+  machine_->row = row;
+}
+
+void Interpreter::set_add_all(AddAll add_all) {
+  machine_->add_all = std::move(add_all);
+}
+
+py::object Interpreter::call(FunctionIndex function, std::span<const py::object> arguments) {
+  Arguments raw;
+  for (const py::object& argument : arguments) {
+    raw.push_back(argument.ptr());
+  }
+  return machine_->call(function, raw);
+}
+
+py::object Interpreter::evaluate(const Instruction& instruction,
+                                 std::span<const py::object> arguments) {
+  Node node = resolve(instruction, machine_->definitions());
+  node.arguments.resize(arguments.size());
+  Arguments raw;
+  for (const py::object& argument : arguments) {
+    raw.push_back(argument.ptr());
+  }
+  return checked(apply(node, raw.data(), machine_->definitions()));
+}
+
+bool Interpreter::has_escaped_closures() const {
+  return machine_->live_closures.use_count() > 1;
+}
+
+}  // namespace chunkwise

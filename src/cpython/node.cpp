@@ -1,0 +1,216 @@
+#include "cpython/node.h"
+
+#include <map>
+
+#include "base/error.h"
+#include "cpython/objects.h"
+
+namespace chunkwise {
+namespace {
+
+PyObject* from_status(int truth, bool negate = false) {
+  return truth < 0 ? nullptr : Py_NewRef((truth != 0) != negate ? Py_True : Py_False);
+}
+
+PyObject* none_unless_failed(int status) {
+  return status < 0 ? nullptr : Py_NewRef(Py_None);
+}
+
+template <int kOperator>
+PyObject* rich_compare(PyObject* left, PyObject* right) {
+  return PyObject_RichCompare(left, right, kOperator);
+}
+
+unaryfunc unary_named(const std::string& name) {
+  static const std::map<std::string, unaryfunc> kOperators = {
+      {"-", PyNumber_Negative},
+      {"+", PyNumber_Positive},
+      {"~", PyNumber_Invert},
+      {"not", [](PyObject* value) { return from_status(PyObject_Not(value)); }},
+      {"bool", [](PyObject* value) { return from_status(PyObject_IsTrue(value)); }},
+      {"", [](PyObject* value) { return Py_NewRef(value); }},
+      {"r", PyObject_Repr},
+      {"s", PyObject_Str},
+      {"a", PyObject_ASCII}};
+  return kOperators.at(name);
+}
+
+binaryfunc binary_named(const std::string& name, bool in_place) {
+  static const std::map<std::string, std::pair<binaryfunc, binaryfunc>> kOperators = {
+      {"+", {PyNumber_Add, PyNumber_InPlaceAdd}},
+      {"-", {PyNumber_Subtract, PyNumber_InPlaceSubtract}},
+      {"*", {PyNumber_Multiply, PyNumber_InPlaceMultiply}},
+      {"/", {PyNumber_TrueDivide, PyNumber_InPlaceTrueDivide}},
+      {"//", {PyNumber_FloorDivide, PyNumber_InPlaceFloorDivide}},
+      {"%", {PyNumber_Remainder, PyNumber_InPlaceRemainder}},
+      {"**",
+       {[](PyObject* a, PyObject* b) { return PyNumber_Power(a, b, Py_None); },
+        [](PyObject* a, PyObject* b) { return PyNumber_InPlacePower(a, b, Py_None); }}},
+      {"<<", {PyNumber_Lshift, PyNumber_InPlaceLshift}},
+      {">>", {PyNumber_Rshift, PyNumber_InPlaceRshift}},
+      {"&", {PyNumber_And, PyNumber_InPlaceAnd}},
+      {"|", {PyNumber_Or, PyNumber_InPlaceOr}},
+      {"^", {PyNumber_Xor, PyNumber_InPlaceXor}}};
+  return in_place ? kOperators.at(name).second : kOperators.at(name).first;
+}
+
+binaryfunc comparison_named(const std::string& name) {
+  static const std::map<std::string, binaryfunc> kComparisons = {
+      {"==", rich_compare<Py_EQ>},
+      {"!=", rich_compare<Py_NE>},
+      {"<", rich_compare<Py_LT>},
+      {"<=", rich_compare<Py_LE>},
+      {">", rich_compare<Py_GT>},
+      {">=", rich_compare<Py_GE>},
+      {"is", [](PyObject* a, PyObject* b) { return from_status(a == b ? 1 : 0); }},
+      {"is not", [](PyObject* a, PyObject* b) { return from_status(a != b ? 1 : 0); }},
+      {"in", [](PyObject* a, PyObject* b) { return from_status(PySequence_Contains(b, a)); }},
+      {"not in",
+       [](PyObject* a, PyObject* b) { return from_status(PySequence_Contains(b, a), true); }}};
+  return kComparisons.at(name);
+}
+
+py::tuple tuple_of(PyObject* const* items, size_t count) {
+  py::tuple tuple(count);
+  for (size_t i = 0; i < count; ++i) {
+    PyTuple_SET_ITEM(tuple.ptr(), i, Py_NewRef(items[i]));
+  }
+  return tuple;
+}
+
+py::object unpack(PyObject* iterable, size_t count) {
+  py::object items = checked(PySequence_Tuple(iterable));
+  const size_t size = PyTuple_GET_SIZE(items.ptr());
+  if (size == count) return items;
+  const std::string message =
+      size > count ? fmt::format("too many values to unpack (expected {})", count)
+                   : fmt::format("not enough values to unpack (expected {}, got {})", count, size);
+  PyErr_SetString(PyExc_ValueError, message.c_str());
+  throw py::error_already_set();
+}
+
+py::object build(const Node& node, PyObject* const* arguments, const Definitions& definitions) {
+  const size_t count = node.arguments.size();
+  switch (node.op) {
+    case Op::kUnpack:
+      return unpack(arguments[0], node.index);
+    case Op::kMakeTuple:
+      return tuple_of(arguments, count);
+    case Op::kMakeList:
+      return checked(PySequence_List(tuple_of(arguments, count).ptr()));
+    case Op::kMakeSet:
+      return checked(PySet_New(tuple_of(arguments, count).ptr()));
+    case Op::kMakeDict: {
+      py::dict dict;
+      for (size_t i = 0; i < count; i += 2) {
+        checked(PyDict_SetItem(dict.ptr(), arguments[i], arguments[i + 1]));
+      }
+      return std::move(dict);
+    }
+    case Op::kMakeObject: {
+      std::vector<py::handle> names;
+      for (size_t i = 0; i < count; ++i) {
+        names.emplace_back(PyTuple_GET_ITEM(node.keywords.ptr(), i));
+      }
+      const std::vector<py::handle> attributes(arguments, arguments + count);
+      return make_instance(definitions.classes.at(node.index), names, attributes);
+    }
+    case Op::kFormat:
+      return checked(PyObject_Format(checked(node.unary(arguments[0])).ptr(), arguments[1]));
+    case Op::kConcatenate:
+      return checked(PyUnicode_Join(py::str().ptr(), tuple_of(arguments, count).ptr()));
+    default:
+      throw Error(ErrorCode::kInternal, "an instruction cannot run outside its function");
+  }
+}
+
+}  // namespace
+
+Node resolve(const Instruction& instruction, Definitions& definitions) {
+  Node node{instruction.op, instruction.result, instruction.arguments, instruction.index};
+  for (const Block& block : instruction.blocks) {
+    auto& nodes = node.blocks.emplace_back();
+    for (const Instruction& inner : block) {
+      nodes.push_back(resolve(inner, definitions));
+    }
+  }
+  if (!instruction.keywords.empty()) {
+    py::list names;
+    for (const std::string& keyword : instruction.keywords) {
+      names.append(interned(keyword));
+    }
+    node.keywords = py::tuple(names);
+  }
+  switch (instruction.op) {
+    case Op::kConstant:
+      node.object = to_python(instruction.constant, definitions);
+      break;
+    case Op::kUnary:
+    case Op::kFormat:
+      node.unary = unary_named(instruction.name);
+      break;
+    case Op::kBinary:
+    case Op::kInPlace:
+      node.binary = binary_named(instruction.name, instruction.op == Op::kInPlace);
+      break;
+    case Op::kCompare:
+      node.binary = comparison_named(instruction.name);
+      break;
+    case Op::kGetAttribute:
+    case Op::kSetAttribute:
+    case Op::kCallMethod:
+      node.object = interned(instruction.name);
+      break;
+    case Op::kCallLibrary:
+      node.object = library_object(instruction.name);
+      break;
+    default:
+      break;
+  }
+  return node;
+}
+
+PyObject* apply(const Node& node, PyObject* const* arguments, const Definitions& definitions) {
+  const auto positional = [&] {
+    return node.arguments.size() - (node.keywords ? PyTuple_GET_SIZE(node.keywords.ptr()) : 0);
+  };
+  switch (node.op) {
+    case Op::kMove:
+      return Py_NewRef(arguments[0]);
+    case Op::kUnary:
+      return node.unary(arguments[0]);
+    case Op::kBinary:
+    case Op::kInPlace:
+    case Op::kCompare:
+      return node.binary(arguments[0], arguments[1]);
+    case Op::kGetItem:
+      return PyObject_GetItem(arguments[0], arguments[1]);
+    case Op::kSetItem:
+      return none_unless_failed(PyObject_SetItem(arguments[0], arguments[1], arguments[2]));
+    case Op::kDeleteItem:
+      return none_unless_failed(PyObject_DelItem(arguments[0], arguments[1]));
+    case Op::kGetAttribute:
+      return PyObject_GetAttr(arguments[0], node.object.ptr());
+    case Op::kSetAttribute:
+      return none_unless_failed(PyObject_SetAttr(arguments[0], node.object.ptr(), arguments[1]));
+    case Op::kMakeSlice:
+      return PySlice_New(arguments[0], arguments[1], arguments[2]);
+    case Op::kCallLibrary:
+      return PyObject_Vectorcall(node.object.ptr(), arguments, positional(), node.keywords.ptr());
+    case Op::kCallMethod:
+      return PyObject_VectorcallMethod(node.object.ptr(), arguments, positional(),
+                                       node.keywords.ptr());
+    case Op::kCall:
+      return PyObject_Vectorcall(arguments[0], arguments + 1, positional() - 1,
+                                 node.keywords.ptr());
+    default:
+      try {
+        return build(node, arguments, definitions).release().ptr();
+      } catch (py::error_already_set& error) {
+        error.restore();
+        return nullptr;
+      }
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,31 @@
+// Instructions with their names, constants and operators resolved, ready to interpret.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <vector>
+
+#include "cpython/convert.h"
+#include "program/ir.h"
+
+namespace chunkwise {
+
+struct Node {
+  Op op = Op::kMove;
+  Register result = kNoRegister;
+  std::vector<Register> arguments;
+  uint32_t index = 0;
+  std::vector<std::vector<Node>> blocks;
+
+  py::object object;            // The constant, the attribute's or method's name, or the callee.
+  py::object keywords;          // A tuple of names; null if there are none.
+  unaryfunc unary = nullptr;    // Also the conversion of a kFormat.
+  binaryfunc binary = nullptr;  // Also a comparison.
+};
+
+Node resolve(const Instruction& instruction, Definitions& definitions);
+
+// Runs a node that needs nothing but its arguments. Returns a new reference, or null if it raised.
+PyObject* apply(const Node& node, PyObject* const* arguments, const Definitions& definitions);
+
+}  // namespace chunkwise

@@ -1,0 +1,117 @@
+#include "cpython/python_engine.h"
+
+#include <algorithm>
+
+#include "cpython/classes.h"
+
+namespace chunkwise {
+
+PythonEngine::PythonEngine(const Program& program)
+    : program_(program),
+      carried_(program.carry()),
+      records_(program.schema, program.record_columns),
+      definitions_{.records = &records_},
+      variables_(program.variables.size()),
+      interpreter_(program, definitions_, variables_,
+                   [this](SinkIndex sink, auto arguments) { emit(sink, arguments); }) {}
+
+template <class Body>
+bool PythonEngine::attempt(Body body) {
+  last_raised_.clear();
+  try {
+    if (definitions_.classes.size() != program_.classes.size()) {
+      rebuild_classes(program_, definitions_);
+    }
+    body();
+    return true;
+  } catch (const py::error_already_set& error) {
+    if (error.matches(PyExc_MemoryError)) throw std::bad_alloc();
+    const auto* type = reinterpret_cast<PyTypeObject*>(error.type().ptr());
+    if (std::string_view(type->tp_name).find('.') == std::string_view::npos &&
+        (type->tp_flags & Py_TPFLAGS_HEAPTYPE) == 0) {
+      last_raised_ = type->tp_name;
+    }
+    return false;
+  } catch (const StopRequested&) {
+    return false;
+  } catch (const NotPlainData&) {
+    return false;
+  }
+}
+
+void PythonEngine::set_inputs(const EngineInputs& inputs) {
+  inputs_ = &inputs;
+  constants_set_ = false;
+  std::ranges::fill(variables_, py::object());
+}
+
+bool PythonEngine::start(std::span<const Value> carry) {
+  collectors_.clear();
+  for (SinkIndex i = 0; i < program_.sinks.size(); ++i) {
+    collectors_.emplace_back(program_.sinks[i], i, inputs_->sinks.at(i), program_.classes);
+  }
+  tick_ = 0;
+  return attempt([&] {
+    for (VariableIndex i = 0; !constants_set_ && i < variables_.size(); ++i) {
+      if (program_.variables[i].role != Role::kConstant) continue;
+      variables_[i] = to_python(inputs_->values.at(i), definitions_);
+    }
+    constants_set_ = true;
+    for (size_t i = 0; i < carried_.size(); ++i) {
+      variables_[carried_[i]] = to_python(carry[i], definitions_);
+    }
+  });
+}
+
+size_t PythonEngine::run(const ColumnBatch& batch, size_t begin, size_t end) {
+  size_t row = begin;
+  attempt([&] {
+    for (; row < end; ++row) {
+      interpreter_.set_record(batch, row);
+      interpreter_.call(program_.body);
+    }
+  });
+  return row;
+}
+
+std::optional<Stretch> PythonEngine::take() {
+  Stretch stretch;
+  std::vector<const void*> mutables;
+  const bool taken = attempt([&] {
+    if (program_.finish) interpreter_.call(*program_.finish);
+    for (const VariableIndex index : carried_) {
+      stretch.carry.push_back(to_value(variables_[index], definitions_, &mutables));
+    }
+  });
+  // Values are trees, so a carry that holds one object twice would come back as two.
+  std::ranges::sort(mutables);
+  if (!taken || std::ranges::adjacent_find(mutables) != mutables.end()) return std::nullopt;
+  for (Collector& collector : collectors_) {
+    stretch.calls.push_back(collector.take());
+  }
+  return stretch;
+}
+
+void PythonEngine::emit(SinkIndex sink, std::span<PyObject* const> arguments) {
+  emitted_.clear();
+  for (PyObject* argument : arguments) {
+    emitted_.push_back(to_value(argument, definitions_));
+  }
+  collectors_[sink].emit(tick_++, emitted_);
+}
+
+std::optional<Value> PythonEngine::evaluate(const Instruction& call,
+                                            std::span<const Value> arguments) {
+  std::optional<Value> result;
+  attempt([&] {
+    std::vector<py::object> objects;
+    for (const Value& argument : arguments) {
+      objects.push_back(to_python(argument, definitions_));
+      if (!objects.back()) throw StopRequested{};
+    }
+    result = to_value(interpreter_.evaluate(call, objects), definitions_);
+  });
+  return result;
+}
+
+}  // namespace chunkwise

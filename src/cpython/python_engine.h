@@ -1,0 +1,49 @@
+// The Python engine: runs a piece program on CPython's own objects, in a worker. It also answers
+// native code's calls to the library.
+#pragma once
+
+#include <vector>
+
+#include "cpython/interpreter.h"
+#include "runtime/engine.h"
+
+namespace chunkwise {
+
+class PythonEngine : public Engine, public Library {
+ public:
+  // `program` must outlive the engine.
+  explicit PythonEngine(const Program& program);
+
+  // Comes before start(). `inputs` must stay valid until the next call. They are converted only if
+  // the engine is started, which for a compiled program is rare.
+  void set_inputs(const EngineInputs& inputs);
+
+  bool start(std::span<const Value> carry) override;
+  size_t run(const ColumnBatch& batch, size_t begin, size_t end) override;
+  std::optional<Stretch> take() override;
+
+  std::optional<Value> evaluate(const Instruction& call, std::span<const Value> arguments) override;
+  std::string last_raised() const override { return last_raised_; }
+
+ private:
+  // False if `body` met something that the driver must deal with.
+  template <class Body>
+  bool attempt(Body body);
+  void emit(SinkIndex sink, std::span<PyObject* const> arguments);
+
+  const Program& program_;
+  const std::vector<VariableIndex> carried_;
+  const RecordClass records_;
+  Definitions definitions_;
+  std::vector<py::object> variables_;
+  Interpreter interpreter_;
+
+  const EngineInputs* inputs_ = nullptr;
+  bool constants_set_ = false;
+  std::vector<Collector> collectors_;
+  std::vector<Value> emitted_;
+  uint64_t tick_ = 0;
+  std::string last_raised_;
+};
+
+}  // namespace chunkwise

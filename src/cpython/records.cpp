@@ -1,0 +1,274 @@
+#include "cpython/records.h"
+
+#include <structmember.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "cpython/convert.h"
+#include "cpython/objects.h"
+#include "cpython/scalars.h"
+
+namespace chunkwise {
+
+// CPython's type points into this, so it is kept for as long as the process.
+struct RecordClass::State {
+  struct LazyColumn {
+    const State* state;
+    ColumnIndex index;
+  };
+
+  Schema schema;
+  std::vector<ColumnIndex> eager;
+  Fetch fetch;
+  std::vector<PyMemberDef> members;
+  std::vector<LazyColumn> lazy;
+  std::vector<PyGetSetDef> getters;
+  py::object type;
+};
+
+namespace {
+
+using State = RecordClass::State;
+
+struct RecordObject {
+  PyObject base;
+  const State* state;
+  std::shared_ptr<RecordOrigin> origin;
+  size_t row;
+
+  PyObject** slots() { return reinterpret_cast<PyObject**>(this + 1); }
+};
+
+RecordObject& as_record(PyObject* object) {
+  return *reinterpret_cast<RecordObject*>(object);
+}
+
+class ValueOrigin : public RecordOrigin {
+ public:
+  ValueOrigin(const State& state, Value record) : state_(state), record_(std::move(record)) {}
+
+  py::object field(size_t /*row*/, ColumnIndex column) override {
+    if (py::object known = scalar_to_python(record_.items()[column])) return known;
+    if (!state_.fetch) throw NotPlainData("a column that the pass did not read");
+    return state_.fetch(record_, column);
+  }
+
+  const Value* value() const override { return &record_; }
+
+ private:
+  const State& state_;
+  Value record_;
+};
+
+py::object field_of(RecordObject& record, ColumnIndex column) {
+  const auto& eager = record.state->eager;
+  if (const auto slot = std::ranges::find(eager, column); slot != eager.end()) {
+    if (PyObject* field = record.slots()[slot - eager.begin()]) {
+      return py::reinterpret_borrow<py::object>(field);
+    }
+  }
+  if (!record.origin) throw NotPlainData("a column that the pass did not read");
+  return record.origin->field(record.row, column);
+}
+
+py::tuple key_of(PyObject* object) {
+  RecordObject& record = as_record(object);
+  py::list key;
+  for (const ColumnIndex column : record.state->schema.key) {
+    key.append(field_of(record, column));
+  }
+  return key;
+}
+
+py::dict fields_of(PyObject* object) {
+  RecordObject& record = as_record(object);
+  py::dict fields;
+  for (ColumnIndex i = 0; i < record.state->schema.columns.size(); ++i) {
+    fields[py::str(record.state->schema.columns[i].name)] = field_of(record, i);
+  }
+  return fields;
+}
+
+// Runs the body of a slot of the type, which must not throw.
+template <class Body>
+PyObject* guarded(Body body) {
+  try {
+    return py::object(body()).release().ptr();
+  } catch (py::error_already_set& error) {
+    error.restore();
+  } catch (const std::exception& error) {
+    // Not an Exception, so that `except Exception` in a job does not go on without the field.
+    PyErr_SetString(PyExc_BaseException, error.what());
+  }
+  return nullptr;
+}
+
+void deallocate(PyObject* object) {
+  RecordObject& record = as_record(object);
+  for (size_t i = 0; i < record.state->eager.size(); ++i) {
+    Py_XDECREF(record.slots()[i]);
+  }
+  std::destroy_at(&record.origin);
+  PyTypeObject* type = Py_TYPE(object);
+  PyObject_Free(object);
+  Py_DECREF(type);
+}
+
+PyObject* get_lazy(PyObject* object, void* column) {
+  return guarded(
+      [&] { return field_of(as_record(object), static_cast<State::LazyColumn*>(column)->index); });
+}
+
+PyObject* compare_records(PyObject* left, PyObject* right, int op) {
+  if (Py_TYPE(left) != Py_TYPE(right) || (op != Py_EQ && op != Py_NE)) Py_RETURN_NOTIMPLEMENTED;
+  return guarded([&] { return py::bool_(key_of(left).equal(key_of(right)) == (op == Py_EQ)); });
+}
+
+Py_hash_t hash_record(PyObject* object) {
+  const auto key = py::reinterpret_steal<py::object>(guarded([&] { return key_of(object); }));
+  return key ? PyObject_Hash(key.ptr()) : -1;
+}
+
+PyObject* describe_record(PyObject* object) {
+  return guarded([&] {
+    py::list parts;
+    for (const auto [name, value] : fields_of(object)) {
+      parts.append(py::str("{}={!r}").format(name, value));
+    }
+    return py::str("Record({})").format(py::str(", ").attr("join")(parts));
+  });
+}
+
+// A record leaves the cluster as a plain namespace, which every client has.
+PyObject* reduce_record(PyObject* object, PyObject* /*unused*/) {
+  return guarded([&] {
+    return py::make_tuple(library_object("types.SimpleNamespace"), py::tuple(), fields_of(object));
+  });
+}
+
+PyObject* copy_record(PyObject* object, PyObject* /*memo*/) {
+  return Py_NewRef(object);
+}
+
+py::object make_type(State& state) {
+  static PyMethodDef methods[] = {{"__reduce__", reduce_record, METH_NOARGS},
+                                  {"__copy__", copy_record, METH_NOARGS},
+                                  {"__deepcopy__", copy_record, METH_O},
+                                  {}};
+  const auto& columns = state.schema.columns;
+  state.lazy.reserve(columns.size());
+  for (ColumnIndex i = 0; i < columns.size(); ++i) {
+    const char* name = columns[i].name.c_str();
+    if (const auto slot = std::ranges::find(state.eager, i); slot != state.eager.end()) {
+      const auto offset = sizeof(RecordObject) + (slot - state.eager.begin()) * sizeof(PyObject*);
+      state.members.push_back({name, T_OBJECT_EX, static_cast<Py_ssize_t>(offset), READONLY});
+    } else {
+      state.getters.push_back(
+          {name, get_lazy, nullptr, nullptr, &state.lazy.emplace_back(&state, i)});
+    }
+  }
+  state.members.emplace_back();
+  state.getters.emplace_back();
+  PyType_Slot slots[] = {{Py_tp_dealloc, reinterpret_cast<void*>(deallocate)},
+                         {Py_tp_richcompare, reinterpret_cast<void*>(compare_records)},
+                         {Py_tp_hash, reinterpret_cast<void*>(hash_record)},
+                         {Py_tp_repr, reinterpret_cast<void*>(describe_record)},
+                         {Py_tp_methods, methods},
+                         {Py_tp_members, state.members.data()},
+                         {Py_tp_getset, state.getters.data()},
+                         {}};
+  PyType_Spec spec{
+      .name = "chunkwise.Record",
+      .basicsize = static_cast<int>(sizeof(RecordObject) + state.eager.size() * sizeof(PyObject*)),
+      .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION | Py_TPFLAGS_IMMUTABLETYPE,
+      .slots = slots};
+  return checked(PyType_FromSpec(&spec));
+}
+
+py::object allocate(const State& state, std::shared_ptr<RecordOrigin> origin, size_t row) {
+  py::object object =
+      checked(PyType_GenericAlloc(reinterpret_cast<PyTypeObject*>(state.type.ptr()), 0));
+  RecordObject& record = as_record(object.ptr());
+  record.state = &state;
+  std::construct_at(&record.origin, std::move(origin));
+  record.row = row;
+  return object;
+}
+
+}  // namespace
+
+py::object field_to_python(ColumnType type, const ColumnView& column, size_t row) {
+  if (column.nulls != nullptr && column.nulls[row] != 0) return py::none();
+  switch (type) {
+    case ColumnType::kInt:
+      return checked(PyLong_FromLongLong(static_cast<const int64_t*>(column.values)[row]));
+    case ColumnType::kFloat:
+      return checked(PyFloat_FromDouble(static_cast<const double*>(column.values)[row]));
+    case ColumnType::kBool:
+      return py::bool_(static_cast<const uint8_t*>(column.values)[row] != 0);
+    case ColumnType::kStr: {
+      const std::string_view text = column.entry(static_cast<const uint32_t*>(column.values)[row]);
+      return py::str(text.data(), text.size());
+    }
+    default:
+      return scalar_to_python(Value::of_field(type, column.field(type, row)));
+  }
+}
+
+RecordClass::RecordClass(Schema schema, std::vector<ColumnIndex> eager, Fetch fetch) {
+  static auto* const kept = new std::vector<std::shared_ptr<State>>;
+  state_ = kept->emplace_back(
+      std::make_shared<State>(std::move(schema), std::move(eager), std::move(fetch)));
+  state_->type = make_type(*state_);
+}
+
+const Schema& RecordClass::schema() const {
+  return state_->schema;
+}
+
+const std::vector<ColumnIndex>& RecordClass::eager() const {
+  return state_->eager;
+}
+
+py::handle RecordClass::type() const {
+  return state_->type;
+}
+
+py::object RecordClass::make(const ColumnBatch& batch, size_t row,
+                             const std::shared_ptr<RecordOrigin>& origin) const {
+  py::object object = allocate(*state_, origin, row);
+  PyObject** slot = as_record(object.ptr()).slots();
+  for (const ColumnIndex column : state_->eager) {
+    const ColumnType type = state_->schema.columns[column].type;
+    *slot++ = field_to_python(type, batch.columns[column], row).release().ptr();
+  }
+  return object;
+}
+
+py::object RecordClass::make(const Value& record) const {
+  if (record.items().size() != state_->schema.columns.size()) {
+    throw NotPlainData("a record of another table");
+  }
+  const auto origin = std::make_shared<ValueOrigin>(*state_, record);
+  py::object object = allocate(*state_, origin, 0);
+  PyObject** slot = as_record(object.ptr()).slots();
+  for (const ColumnIndex column : state_->eager) {
+    *slot++ = origin->field(0, column).release().ptr();
+  }
+  return object;
+}
+
+Value RecordClass::to_value(py::handle object) const {
+  RecordObject& record = as_record(object.ptr());
+  if (record.origin && record.origin->value() != nullptr) return *record.origin->value();
+  std::vector<Value> items(state_->schema.columns.size());
+  for (const auto* columns : {&state_->eager, &state_->schema.key}) {
+    for (const ColumnIndex column : *columns) {
+      if (!items[column].bound()) items[column] = scalar_to_value(field_of(record, column));
+    }
+  }
+  return Value::of_items(Kind::kRecord, std::move(items));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,220 @@
+#include <algorithm>
+
+#include "base/error.h"
+#include "cpython/convert.h"
+#include "cpython/objects.h"
+#include "cpython/scalars.h"
+
+namespace chunkwise {
+namespace {
+
+struct KnownTypes {
+  py::handle deque = for_ever(library_object("collections.deque"));
+  py::handle counter = for_ever(library_object("collections.Counter"));
+  py::handle ordered_dict = for_ever(library_object("collections.OrderedDict"));
+  py::handle default_dict = for_ever(library_object("collections.defaultdict"));
+  py::handle enumeration = for_ever(library_object("enum.Enum"));
+  py::handle slot_names = for_ever(library_object("copyreg._slotnames"));
+};
+
+const KnownTypes& known() {
+  static const KnownTypes kTypes;
+  return kTypes;
+}
+
+[[noreturn]] void refuse(py::handle object) {
+  throw NotPlainData(fmt::format("a {}", Py_TYPE(object.ptr())->tp_name));
+}
+
+std::optional<uint32_t> index_in(const std::vector<py::object>& objects, py::handle object) {
+  const auto found = std::ranges::find(objects, object.ptr(), [](auto& o) { return o.ptr(); });
+  if (found == objects.end()) return std::nullopt;
+  return found - objects.begin();
+}
+
+class ValueReader {
+ public:
+  ValueReader(Definitions& definitions, std::vector<const void*>* mutables)
+      : definitions_(definitions), mutables_(mutables) {}
+
+  Value read(py::handle object) {
+    if (!object) return {};
+    if (Value scalar = scalar_to_value(object); scalar.bound()) return scalar;
+    constexpr int kMaxDepth = 60;
+    if (++depth_ > kMaxDepth) throw NotPlainData("a structure that holds itself or nests deeply");
+    Value value = read_compound(object);
+    --depth_;
+    return value;
+  }
+
+ private:
+  Value read_compound(py::handle object) {
+    PyObject* raw = object.ptr();
+    const py::handle type = object.get_type();
+    if (PyTuple_CheckExact(raw)) return Value::tuple(items_of(object));
+    if (PyFrozenSet_CheckExact(raw)) return Value::of_items(Kind::kFrozenSet, items_of(object));
+    if (definitions_.records != nullptr && type.is(definitions_.records->type())) {
+      return definitions_.records->to_value(object);
+    }
+    if (Value container = read_container(object); container.bound()) {
+      note_mutable(object);
+      return container;
+    }
+    if (const auto index = index_in(definitions_.classes, type))
+      return read_instance(object, *index);
+    if (const auto index = index_in(definitions_.functions, object)) {
+      return Value::of_items(Kind::kFunction, {}, *index);
+    }
+    if (definitions_.read_function) {
+      if (Value function = definitions_.read_function(object); function.bound()) return function;
+    }
+    if (const auto name = library_name(object)) return Value::library(*name);
+    if (PyType_Check(raw)) {
+      return Value::of_text(Kind::kBuilt, std::string(kClassValue),
+                            {Value::integer(class_index(object))});
+    }
+    if (PyFunction_Check(raw) && definitions_.add_function) {
+      return Value::of_items(Kind::kFunction, {}, definitions_.add_function(object));
+    }
+    if (const auto name = library_name(type)) return read_built(object, *name);
+    if (!PyType_HasFeature(Py_TYPE(raw), Py_TPFLAGS_HEAPTYPE) || !has_plain_layout(object)) {
+      refuse(object);
+    }
+    return read_instance(object, class_index(type));
+  }
+
+  Value read_container(py::handle object) {
+    PyObject* raw = object.ptr();
+    const py::handle type = object.get_type();
+    if (PyList_CheckExact(raw)) return Value::of_items(Kind::kList, items_of(object));
+    if (PySet_CheckExact(raw)) return Value::of_items(Kind::kSet, items_of(object));
+    if (PyDict_CheckExact(raw)) return Value::of_items(Kind::kDict, entries_of(object));
+    if (type.is(known().counter)) return Value::of_items(Kind::kCounter, entries_of(object));
+    if (type.is(known().ordered_dict)) {
+      return Value::of_items(Kind::kOrderedDict, entries_of(py::dict(object.attr("items")())));
+    }
+    if (type.is(known().default_dict)) {
+      std::vector<Value> items = entries_of(object);
+      items.push_back(read(object.attr("default_factory")));
+      return Value::of_items(Kind::kDefaultDict, std::move(items));
+    }
+    if (type.is(known().deque)) {
+      const py::object limit = object.attr("maxlen");
+      return Value::of_items(Kind::kDeque, items_of(object),
+                             limit.is_none() ? -1 : limit.cast<int64_t>());
+    }
+    return {};
+  }
+
+  Value read_built(py::handle object, const std::string& type) {
+    const auto built = [&](const py::tuple& arguments, const std::string& maker) {
+      return Value::of_text(Kind::kBuilt, maker, items_of(arguments));
+    };
+    if (type == "re.Pattern") {
+      return built(py::make_tuple(object.attr("pattern"), object.attr("flags")), "re.compile");
+    }
+    if (type == "zoneinfo.ZoneInfo") return built(py::make_tuple(object.attr("key")), type);
+    if (type == "builtins.complex") {
+      return built(py::make_tuple(object.attr("real"), object.attr("imag")), type);
+    }
+    for (const char* immutable :
+         {"builtins.range", "builtins.slice", "fractions.Fraction", "datetime.timezone",
+          "datetime.datetime", "datetime.time", "datetime.timedelta", "operator.itemgetter",
+          "operator.attrgetter"}) {
+      // Protocol 4 keeps a datetime's fold.
+      if (type == immutable) return built(object.attr("__reduce_ex__")(4)[py::int_(1)], type);
+    }
+    // Flags such as re.IGNORECASE.
+    if (py::isinstance(object, known().enumeration)) {
+      return built(py::make_tuple(object.attr("value")), type);
+    }
+    refuse(object);
+  }
+
+  // Whether all that the object holds is in its attributes.
+  static bool has_plain_layout(py::handle object) {
+    if (py::isinstance(object, known().enumeration)) return true;
+    if (PyTuple_Check(object.ptr())) return py::hasattr(object, "_fields");
+    const py::tuple bases = object.get_type().attr("__mro__");
+    return std::all_of(bases.begin(), bases.end(), [](py::handle base) {
+      const auto name = library_name(base);
+      return !name || *name == "builtins.object" || *name == "abc.ABC" ||
+             name->starts_with("typing.");
+    });
+  }
+
+  Value read_instance(py::handle object, uint32_t type) {
+    std::vector<Value> items;
+    const auto add = [&](py::handle name, py::handle value) {
+      items.push_back(read(name));
+      items.push_back(read(value));
+    };
+    if (py::isinstance(object, known().enumeration)) {
+      add(py::str("name"), object.attr("_name_"));
+      add(py::str("value"), object.attr("_value_"));
+    } else if (PyTuple_Check(object.ptr())) {
+      Py_ssize_t position = 0;
+      for (const py::handle name : object.attr("_fields")) {
+        add(name, PyTuple_GET_ITEM(object.ptr(), position++));
+      }
+    } else if (PyExceptionInstance_Check(object.ptr())) {
+      refuse(object);
+    } else {
+      for (const py::handle name : known().slot_names(object.get_type())) {
+        if (py::hasattr(object, name)) add(name, object.attr(name));
+      }
+      for (const auto [name, value] : py::dict(py::getattr(object, "__dict__", py::dict()))) {
+        add(name, value);
+      }
+      if (!is_frozen(object)) note_mutable(object);
+    }
+    return Value::of_items(Kind::kObject, std::move(items), type);
+  }
+
+  static bool is_frozen(py::handle object) {
+    const py::object options = py::getattr(object.get_type(), "__dataclass_params__", py::none());
+    return !options.is_none() && options.attr("frozen").cast<bool>() &&
+           options.attr("eq").cast<bool>();
+  }
+
+  uint32_t class_index(py::handle type) {
+    if (const auto index = index_in(definitions_.classes, type)) return *index;
+    if (!definitions_.add_class) throw NotPlainData("a class that the loop does not know");
+    return definitions_.add_class(type);
+  }
+
+  std::vector<Value> items_of(py::handle iterable) {
+    std::vector<Value> items;
+    items.reserve(py::len_hint(iterable));
+    for (const py::handle item : iterable) {
+      items.push_back(read(item));
+    }
+    return items;
+  }
+
+  std::vector<Value> entries_of(py::handle dict) {
+    std::vector<Value> items;
+    items.reserve(2 * PyDict_GET_SIZE(dict.ptr()) + 1);
+    for (const auto [key, value] : py::reinterpret_borrow<py::dict>(dict)) {
+      items.push_back(read(key));
+      items.push_back(read(value));
+    }
+    return items;
+  }
+
+  void note_mutable(py::handle object) {
+    if (mutables_ != nullptr) mutables_->push_back(object.ptr());
+  }
+
+  Definitions& definitions_;
+  std::vector<const void*>* mutables_;
+  int depth_ = 0;
+};
+
+}  // namespace
+
+Value to_value(py::handle object, Definitions& definitions, std::vector<const void*>* mutables) {
+  return ValueReader(definitions, mutables).read(object);
+}
+
+}  // namespace chunkwise
