@@ -14,7 +14,7 @@
 namespace chunkwise {
 
 // How much of the effect log a pass may compress.
-enum class Caution : uint8_t { kNone, kListAddends, kSequential };
+enum class Caution : uint8_t { kNone, kOrderAddends, kListAddends, kSequential };
 
 // The pass cannot be finished as planned. If `spoiled`, the replay had begun to change the job's
 // objects: run the job again from the top, which is right because it is deterministic and reads one

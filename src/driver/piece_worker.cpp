@@ -1,0 +1,102 @@
+#include "driver/piece_worker.h"
+
+#include <algorithm>
+#include <list>
+
+#include "base/codec.h"
+#include "codegen/native_engine.h"
+#include "cpython/decimal_context.h"
+#include "cpython/python_engine.h"
+#include "runtime/piece_runner.h"
+
+namespace chunkwise {
+namespace {
+
+// A program with its engines, set up for the round that last used it.
+class LoadedProgram {
+ public:
+  LoadedProgram(Bytes bytes, std::string_view object)
+      : bytes_(std::move(bytes)), program_(load_program(bytes_)), python_(program_) {
+    if (!object.empty()) code_.emplace(program_, object);
+  }
+
+  bool is(const PieceCode& code, std::string_view object) const {
+    return code_.has_value() != object.empty() && code.program == bytes_;
+  }
+
+  void prepare(const Bytes& arguments) {
+    if (arguments == argument_bytes_) return;
+    native_.reset();
+    argument_bytes_.clear();
+    arguments_ = decode<RoundArguments>(arguments);
+    if (arguments_.inputs.values.size() != program_.variables.size() ||
+        arguments_.inputs.sinks.size() != program_.sinks.size()) {
+      throw Error(ErrorCode::kCorrupt, "a round's arguments do not fit its program");
+    }
+    python_.set_inputs(arguments_.inputs);
+    if (code_) native_ = code_->make_engine(arguments_.inputs, python_);
+    argument_bytes_ = arguments;
+  }
+
+  const Value& decimal_context() const { return arguments_.decimal_context; }
+
+  PartialResult run(const Piece& piece, RecordSource& source) {
+    return run_piece(program_, arguments_, {native_.get(), python_}, piece, source);
+  }
+
+ private:
+  const Bytes bytes_;
+  const Program program_;
+  Bytes argument_bytes_;
+  RoundArguments arguments_;
+  PythonEngine python_;
+  std::optional<NativeCode> code_;
+  std::unique_ptr<Engine> native_;
+};
+
+}  // namespace
+
+class PieceWorker::Cache {
+ public:
+  LoadedProgram& load(const PieceCode& code, std::string_view object) {
+    const auto found = std::ranges::find_if(
+        programs_, [&](const auto& loaded) { return loaded.is(code, object); });
+    if (found == programs_.end()) {
+      programs_.emplace_front(code.program, object);
+      if (programs_.size() > kMaxPrograms) programs_.pop_back();
+    } else {
+      programs_.splice(programs_.begin(), programs_, found);
+    }
+    LoadedProgram& loaded = programs_.front();
+    loaded.prepare(code.arguments);
+    if (loaded.decimal_context() != decimal_context_) {
+      decimal_context_ = loaded.decimal_context();
+      set_decimal_context(decimal_context_);
+    }
+    return loaded;
+  }
+
+  void clear() { programs_.clear(); }
+
+ private:
+  static constexpr size_t kMaxPrograms = 64;
+
+  std::list<LoadedProgram> programs_;  // The most recently used first.
+  Value decimal_context_;
+};
+
+PieceWorker::PieceWorker() : cache_(std::make_unique<Cache>()) {}
+PieceWorker::~PieceWorker() = default;
+
+PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
+                               RecordSource& source) {
+  try {
+    return cache_->load(code, object).run(piece, source);
+  } catch (const std::bad_alloc&) {
+    cache_->clear();
+    throw Error(ErrorCode::kLimitExceeded,
+                "a piece of the job ran out of memory; keep less state, or raise job_memory_bytes");
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,171 @@
+"""Runs a job through the code splitter under random cuts, and compares it with plain CPython.
+
+    run = check('''
+        def job(txns, floor):
+            return sum(t.amount_usd for t in txns if t.amount_usd > floor)
+    ''', floor=10.0)
+    assert run.modes == {"parallel"} and run.engines == {"native"}
+"""
+
+import atexit
+import contextlib
+import dataclasses
+import decimal
+import io
+import math
+import os
+import pathlib
+import pickle
+import select
+import struct
+import subprocess
+import sys
+import textwrap
+import types
+
+import tables
+from canonical import canonical
+
+BUILD = pathlib.Path(os.environ.get("CHUNKWISE_BUILD", tables.ROOT / "build"))
+ANSWER_SECONDS = 300
+
+
+@dataclasses.dataclass
+class Run:
+    """One run through the splitter."""
+
+    value: bytes
+    printed: str
+    passes: list
+    programs: list
+    probes: dict
+    exception: tuple = None  # type, message, traceback
+    failure: tuple = None  # the error's name, message
+
+    @property
+    def modes(self):
+        return {p["mode"] for p in self.passes}
+
+    @property
+    def engines(self):
+        return {p["engine"] for p in self.passes}
+
+    @property
+    def reasons(self):
+        return " | ".join(p["reason"] for p in self.passes if p["reason"])
+
+
+class Runner:
+    """The differential_runner process, started again after a crash."""
+
+    def __init__(self):
+        self.process = self.table = None
+        atexit.register(self.stop)
+
+    def ask(self, table, request):
+        if self.process is None:
+            self.process = subprocess.Popen(
+                [BUILD / "bin" / "differential_runner"],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                env={**os.environ, "ASAN_OPTIONS": "detect_leaks=0"},
+            )
+        if table is not self.table:
+            request, self.table = {**request, "table": table.message()}, table
+        data = pickle.dumps(request)
+        self.process.stdin.write(struct.pack("<Q", len(data)) + data)
+        self.process.stdin.flush()
+        ready = select.select([self.process.stdout], [], [], ANSWER_SECONDS)[0]
+        header = self.process.stdout.read(8) if ready else b""
+        if not header:
+            self.stop()
+            raise AssertionError("the runner crashed or hung on:\n" + request["source"])
+        return pickle.loads(self.process.stdout.read(*struct.unpack("<Q", header)))
+
+    def stop(self):
+        if self.process is not None:
+            self.process.kill()
+            self.process.wait()
+        self.process = self.table = None
+
+
+RUNNER = Runner()
+
+
+class Literal(str):
+    """A parameter given as source text, which may name the job's own classes."""
+
+    def __repr__(self):
+        return str(self)
+
+
+def to_source(value):
+    if isinstance(value, float) and not math.isfinite(value):
+        return f"float('{value}')"
+    return repr(value)
+
+
+def parameters_source(parameters):
+    return "{" + ", ".join(f"{k!r}: {to_source(v)}" for k, v in parameters.items()) + "}"
+
+
+def split(source, table=None, function="job", parameters=None, **options):
+    """One run. Options: native, piece_records, seed, explain, python_minor."""
+    request = dict(native=True, piece_records=100, seed=1, explain=False, python_minor=0)
+    request.update(
+        options,
+        source=textwrap.dedent(source),
+        function=function,
+        parameters=parameters_source(parameters or {}),
+    )
+    return Run(**RUNNER.ask(table or tables.transactions(), request))
+
+
+@contextlib.contextmanager
+def job_module():
+    """A module for the reference run, in which the splitter's answers are unpickled too."""
+    module = sys.modules["job"] = types.ModuleType("job")
+    try:
+        with decimal.localcontext(decimal.DefaultContext):
+            yield module
+    finally:
+        del sys.modules["job"]
+
+
+def reference(module, source, table, function, parameters):
+    """What plain CPython returns or raises, and prints."""
+    with contextlib.redirect_stdout(io.StringIO()) as printed:
+        try:
+            exec(compile(source, "job.py", "exec"), vars(module))
+            arguments = eval(parameters_source(parameters), vars(module))
+            answer = canonical(getattr(module, function)(table.records(), **arguments))
+        except Exception as error:
+            message = str(error).replace("'Record'", "'chunkwise.Record'")
+            answer = "raised", type(error).__qualname__, message
+    return answer, printed.getvalue()
+
+
+def answer_of(run):
+    assert run.failure is None, run.failure
+    if run.exception:
+        return ("raised", run.exception[0].split(".", 1)[-1], run.exception[1]), run.printed
+    return canonical(pickle.loads(run.value)), run.printed
+
+
+def check(source, table=None, function="job", parameters=None, *, seed=1, cuts=None, **more):
+    """Asserts CPython's answer in both engines, under each mean piece size in `cuts`.
+
+    Other keywords are parameters too. Returns the native run with the largest pieces.
+    """
+    source, table = textwrap.dedent(source), table or tables.transactions()
+    parameters = {**(parameters or {}), **more}
+    with job_module() as module:
+        expected = reference(module, source, table, function, parameters)
+        for size in sorted(cuts or (1, 7, max(8, len(table.rows) // 5))):
+            for native in (False, True):
+                seed += 1
+                options = dict(native=native, piece_records=size, seed=seed)
+                run = split(source, table, function, parameters, **options)
+                context = "\n".join([source, str(options), str(run.passes[:5]), *run.programs[:3]])
+                assert answer_of(run) == expected, context
+    return run

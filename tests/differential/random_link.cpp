@@ -1,0 +1,91 @@
+#include "random_link.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "runtime/link.h"
+#include "runtime/partial.h"
+
+namespace chunkwise {
+
+RoundResult RandomLink::run_round(const RoundRequest& request) {
+  const std::string text = to_string(load_program(request.code.program));
+  if (std::ranges::find(programs_, text) == programs_.end()) programs_.push_back(text);
+  const CompiledProgram& machine_code = compiled(request.code.program);
+
+  // Small tables must take the path of large ones.
+  PieceCode code = request.code;
+  auto arguments = decode<RoundArguments>(code.arguments);
+  if (arguments.min_summarised != UINT64_MAX) arguments.min_summarised = 1;
+  code.arguments = encode(arguments);
+
+  RoundResult result{.statistics = {.nodes = {1}, .not_native = machine_code.reason}};
+  const std::set<Key> cuts = choose_cuts(request);
+  table_.skip_outside(one_in(4) ? std::span<const ColumnBounds>() : request.bounds);
+  for (auto cut = cuts.begin(); cut != cuts.end(); ++cut) {
+    Piece piece{.interval = {*cut}};
+    if (std::next(cut) != cuts.end()) piece.interval.end = *std::next(cut);
+    piece.keys = request.keys.intersect(piece.interval);
+    if (piece.keys.empty()) continue;
+    if (request.seeds.contains(*cut)) piece.seed = request.seeds.at(*cut);
+    result.partials.push_back(worker_.run(code, machine_code.object, piece, table_));
+  }
+  table_.skip_outside({});
+  result.statistics.pieces = result.partials.size();
+  if (request.merge) merge_at_random(code, result.partials);
+  return result;
+}
+
+std::set<Key> RandomLink::choose_cuts(const RoundRequest& request) {
+  std::set<Key> cuts{Key{}};
+  for (const auto& [key, seed] : request.seeds) {
+    cuts.insert(key);
+  }
+  // Now and then a range splits between two rounds.
+  if (request.keep_cuts && !one_in(8)) return cuts;
+  const size_t odds = options_.piece_records * (request.keep_cuts ? 4 : 1);
+  for (const size_t row : table_.rows_in(request.keys)) {
+    if (!one_in(odds)) continue;
+    cuts.insert(table_.key_at(row, odds > 1 && one_in(3) ? 1 : schema().key.size()));
+  }
+  return cuts;
+}
+
+void RandomLink::merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials) {
+  for (size_t level = table_.random() % 4; level > 0; --level) {
+    std::vector<PartialResult> merged;
+    for (size_t next = 0; next < partials.size();) {
+      PartialResult& group = merged.emplace_back(partials[next].interval);
+      std::vector<std::string_view> bodies;
+      do {
+        group.interval.end = partials[next].interval.end;
+        group.records += partials[next].records;
+        bodies.emplace_back(partials[next++].body);
+      } while (next < partials.size() && !one_in(4));
+      group.body = merge_partials(code, bodies);
+    }
+    partials = std::move(merged);
+  }
+}
+
+const CompiledProgram& RandomLink::compiled(const Bytes& program) {
+  static const CompiledProgram kSwitchedOff{.reason = "native code is switched off"};
+  static std::map<Bytes, CompiledProgram> cache;
+  constexpr size_t kMaxCached = 256;
+  if (!options_.native) return kSwitchedOff;
+  if (!cache.contains(program)) {
+    if (cache.size() == kMaxCached) cache.clear();
+    cache[program] = compile(program, host_cpu_level());
+  }
+  return cache[program];
+}
+
+Page RandomLink::read_page(const PageRequest& request) {
+  const std::vector<size_t> rows = table_.rows_in(request.keys);
+  const size_t count = std::min({rows.size(), request.max_records, 1 + table_.random() % 700});
+  Page page{table_.copy(std::span(rows).first(count), request.columns)};
+  if (count < rows.size()) page.resume = table_.key_at(rows[count], schema().key.size());
+  return page;
+}
+
+}  // namespace chunkwise

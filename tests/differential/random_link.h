@@ -1,0 +1,41 @@
+// Stands where the cluster would, and cuts, merges and pages at random.
+#pragma once
+
+#include <set>
+
+#include "codegen/compile.h"
+#include "driver/piece_worker.h"
+#include "memory_table.h"
+
+namespace chunkwise {
+
+struct CutOptions {
+  size_t piece_records = 1;  // On average.
+  bool native = true;
+};
+
+class RandomLink : public TableLink {
+ public:
+  RandomLink(MemoryTable& table, PieceWorker& worker, CutOptions options)
+      : table_(table), worker_(worker), options_(options) {}
+
+  const Schema& schema() const override { return table_.schema(); }
+  RoundResult run_round(const RoundRequest& request) override;
+  Page read_page(const PageRequest& request) override;
+
+  // The text of each distinct program that ran.
+  const std::vector<std::string>& programs() const { return programs_; }
+
+ private:
+  bool one_in(size_t odds) { return table_.random() % odds == 0; }
+  std::set<Key> choose_cuts(const RoundRequest& request);
+  void merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials);
+  const CompiledProgram& compiled(const Bytes& program);
+
+  MemoryTable& table_;
+  PieceWorker& worker_;
+  CutOptions options_;
+  std::vector<std::string> programs_;
+};
+
+}  // namespace chunkwise

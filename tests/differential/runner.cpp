@@ -1,0 +1,94 @@
+// Runs jobs for harness.py on a table in memory. Requests and replies are pickled dicts on the
+// standard streams, each after its length.
+#include <pybind11/stl.h>
+
+#include <cstdio>
+
+#include "base/probe.h"
+#include "cpython/convert.h"
+#include "cpython/embed.h"
+#include "cpython/scalars.h"
+#include "driver/driver.h"
+#include "random_link.h"
+
+namespace chunkwise {
+namespace {
+
+using namespace pybind11::literals;
+
+std::unique_ptr<MemoryTable> make_table(const py::dict& table) {
+  Schema schema;
+  for (const py::handle column : table["columns"]) {
+    const auto [name, type, nullable] = column.cast<std::tuple<std::string, int, bool>>();
+    schema.columns.push_back({name, static_cast<ColumnType>(type), nullable});
+  }
+  schema.key = table["key"].cast<std::vector<ColumnIndex>>();
+  RecordBatch records = RecordBatch::with_all_columns(schema);
+  for (const py::handle row : table["rows"]) {
+    auto column = records.columns.begin();
+    for (const py::handle field : row) {
+      (column++)->append(scalar_to_value(field).as_field());
+    }
+    ++records.size;
+  }
+  return std::make_unique<MemoryTable>(std::move(schema), std::move(records));
+}
+
+py::dict describe(const JobOutcome& outcome) {
+  py::list passes;
+  for (const PassReceipt& pass : outcome.passes) {
+    passes.append(py::dict("line"_a = pass.line, "mode"_a = pass.mode, "engine"_a = pass.engine,
+                           "reason"_a = pass.reason, "records"_a = pass.records,
+                           "rounds"_a = pass.rounds, "pieces"_a = pass.statistics.pieces));
+  }
+  py::dict reply("value"_a = py::bytes(outcome.value), "printed"_a = outcome.printed,
+                 "passes"_a = passes, "probes"_a = probe_counts());
+  if (const auto& raised = outcome.exception) {
+    reply["exception"] = py::make_tuple(raised->type, raised->message, raised->traceback);
+  }
+  if (const auto& failure = outcome.failure) {
+    reply["failure"] = py::make_tuple(std::string(name_of(failure->code)), failure->message);
+  }
+  return reply;
+}
+
+py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
+  const JobRequest job{.sources = {{"job", "job.py", request["source"].cast<std::string>()}},
+                       .function = request["function"].cast<std::string>(),
+                       .parameters = request["parameters"].cast<std::string>(),
+                       .parameter_format = ParameterFormat::kPython,
+                       .result_format = ResultFormat::kPickle,
+                       .explain = request["explain"].cast<bool>(),
+                       .python_minor = request["python_minor"].cast<uint32_t>()};
+  table.random.seed(request["seed"].cast<uint64_t>());
+  RandomLink link(table, worker,
+                  {request["piece_records"].cast<size_t>(), request["native"].cast<bool>()});
+  py::dict reply = describe(run_job(job, link));
+  reply["programs"] = link.programs();
+  return reply;
+}
+
+void serve() {
+  start_python();
+  PieceWorker worker;
+  std::unique_ptr<MemoryTable> table;
+  const py::object loads = library_object("pickle.loads");
+  const py::object dumps = library_object("pickle.dumps");
+  for (uint64_t size = 0; std::fread(&size, sizeof size, 1, stdin) == 1;) {
+    Bytes bytes(size, '\0');
+    CW_CHECK(std::fread(bytes.data(), 1, size, stdin) == size);
+    const py::dict request = loads(py::bytes(bytes));
+    if (request.contains("table")) table = make_table(request["table"]);
+    bytes = dumps(run(request, *table, worker)).cast<Bytes>();
+    size = bytes.size();
+    CW_CHECK(std::fwrite(&size, sizeof size, 1, stdout) == 1 &&
+             std::fwrite(bytes.data(), 1, size, stdout) == size && std::fflush(stdout) == 0);
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise
+
+int main() {
+  chunkwise::serve();
+}
