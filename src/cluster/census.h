@@ -21,7 +21,7 @@ struct ReplicaReport {
 struct NodeReport {
   NodeId node;
   Incarnation incarnation;
-  Epoch epoch;   // Of the node's view.
+  Epoch epoch;  // Of the node's view.
   // All that the view gives it, and all that it is copying, is durable this far.
   Epoch synced;
   bool disk_failing = false;            // Its disk is full or failing: give it nothing new.

@@ -180,8 +180,8 @@ struct AdvanceRetention {
 };
 
 using Command = std::variant<JoinNode, DrainNode, RemoveNode, CreateTable, PresplitTable, DropTable,
-                             SplitRange, MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad, RehomeChunks, Trim,
-                             RenewLease, AdvanceRetention>;
+                             SplitRange, MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad,
+                             AbandonLoad, RehomeChunks, Trim, RenewLease, AdvanceRetention>;
 
 inline Error table_dropped_error() {
   return {ErrorCode::kInvalidInput, "the table has been dropped"};

@@ -1,5 +1,7 @@
 #include "cluster/loads.h"
 
+#include <utility>
+
 namespace chunkwise {
 namespace {
 
@@ -13,9 +15,9 @@ Error abandoned_error() {
 }  // namespace
 
 void Loads::stage(const StagePage& stage, Epoch epoch) {
-  if (!loads_.contains(stage.load) &&
-      std::ranges::count_if(loads_, [](const auto& entry) { return !entry.second.closed; }) >=
-          std::ptrdiff_t{kMaxOpenLoads}) {
+  if (!loads_.contains(stage.load) && std::ranges::count_if(loads_, [](const auto& entry) {
+                                        return !entry.second.closed;
+                                      }) >= std::ptrdiff_t{kMaxOpenLoads}) {
     throw Error(ErrorCode::kLimitExceeded, "{} loads are already under way; wait for one to finish",
                 kMaxOpenLoads);
   }

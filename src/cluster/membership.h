@@ -12,7 +12,12 @@ class Membership {
  public:
   Membership(Env& env, LogClient& log, MemberLink& members, ClusterClient& client,
              ClusterView& view, const ClusterSettings& settings)
-      : env_(env), log_(log), members_(members), client_(client), view_(view), settings_(settings) {}
+      : env_(env),
+        log_(log),
+        members_(members),
+        client_(client),
+        view_(view),
+        settings_(settings) {}
 
   // These try until they succeed.
   Task<> join();

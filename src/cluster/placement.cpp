@@ -71,19 +71,14 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
 std::vector<Nodes> spread_ranges(const Layout& layout, size_t count, std::span<const NodeId> avoid,
                                  uint64_t turn) {
   std::vector<Nodes> sets;
-  std::vector<size_t> cell_starts;
   for (const Nodes& cell : usable_cells(layout, avoid)) {
-    cell_starts.push_back(sets.size());
     std::ranges::move(holder_sets(layout, cell, layout.copies()), std::back_inserter(sets));
   }
-  cell_starts.push_back(sets.size());
-
-  // Ranges are dealt to cells by position, and inside a cell in turn, so that neighbours differ.
+  // Neighbours share a set, so that a node can merge their partial results before it sends them.
   std::vector<Nodes> spread;
-  const size_t shift = count < sets.size() ? turn % (sets.size() / count) : 0;
+  const size_t shift = count < sets.size() ? turn % sets.size() : 0;
   for (size_t index = 0; index < count; ++index) {
-    auto cell = std::ranges::upper_bound(cell_starts, index * sets.size() / count + shift) - 1;
-    spread.push_back(sets[cell[0] + (index + turn) % (cell[1] - cell[0])]);
+    spread.push_back(sets[(index * sets.size() / count + shift) % sets.size()]);
   }
   return spread;
 }

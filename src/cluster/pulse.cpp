@@ -31,7 +31,8 @@ Pulse::Pulse(Env& env, ClusterView& view, MemberLink& members, const ClusterSett
       make_report_(std::move(make_report)),
       monitor_(env.address()),
       service_(env.rpc()) {
-  service_.serve<Heartbeat>([this](Heartbeat beat) { return on_heartbeat(std::move(beat.report)); });
+  service_.serve<Heartbeat>(
+      [this](Heartbeat beat) { return on_heartbeat(std::move(beat.report)); });
   tasks_.spawn(beat_forever());
   tasks_.spawn(report_forever());
 }
@@ -87,9 +88,8 @@ std::optional<std::set<NodeId>> Pulse::on_heartbeat(NodeReport report) {
 Task<> Pulse::report_forever() {
   const Duration interval = settings_.heartbeat_interval;
   while (true) {
-    std::erase_if(heard_, [&](const auto& entry) {
-      return env_.now() - entry.second.time > 2 * interval;
-    });
+    std::erase_if(heard_,
+                  [&](const auto& entry) { return env_.now() - entry.second.time > 2 * interval; });
     if (heard_.empty()) {
       failed_reports_ = 0;
       co_await newcomer_.wait();

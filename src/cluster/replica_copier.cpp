@@ -209,7 +209,8 @@ Bytes ReplicaCopier::on_read(const ReadCopy& request) {
     throw Error(ErrorCode::kStale, "{} has ended the copy", env_.address());
   }
   found->second.last_read = env_.now();
-  const std::string_view image = found->second.state.layers[request.layer].segment->image()->bytes();
+  const std::string_view image =
+      found->second.state.layers[request.layer].segment->image()->bytes();
   return Bytes(image.substr(std::min<uint64_t>(request.offset, image.size()), request.size));
 }
 

@@ -83,8 +83,9 @@ void ReplicaHost::split_at_ranges() {
     if (std::ranges::none_of(ranges, [&](const Range* range) { return wants(*range); })) continue;
     for (size_t next = 1; next < ranges.size(); ++next) {
       CW_PROBE("cluster.replica_split");
-      replica = store_.split(replica, ranges[next]->keys.begin, ranges[next - 1]->id, ranges[next]->id)
-                    .second;
+      replica =
+          store_.split(replica, ranges[next]->keys.begin, ranges[next - 1]->id, ranges[next]->id)
+              .second;
     }
   }
 }
@@ -108,7 +109,8 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates)
     return;
   }
   // Every write to the table is still in the intake chunks, so no peer is needed.
-  const Epoch empty_through = table.first_write ? Epoch{table.first_write.value - 1} : view_.epoch();
+  const Epoch empty_through =
+      table.first_write ? Epoch{table.first_write.value - 1} : view_.epoch();
   for (const KeyInterval& gap : gaps.intervals()) {
     use(store_.create({table.id, range.id, table.schema, gap}, empty_through), range);
   }
@@ -220,8 +222,7 @@ Epoch ReplicaHost::synced(const Range& range) const {
 }
 
 NodeReport ReplicaHost::report() const {
-  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), kLastEpoch,
-                    disk_failing_};
+  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), kLastEpoch, disk_failing_};
   for (const Range* range : view_.layout().ranges_on(view_.self())) {
     report.synced = std::min(report.synced, synced(*range));
     if (!missing(range->table, range->keys).empty()) continue;
@@ -246,7 +247,8 @@ Task<> ReplicaHost::sync_forever() {
   while (true) {
     co_await env_.sleep(std::min(settings_.flush_interval, 2 * settings_.heartbeat_interval));
     // Compaction and scans find damage too.
-    if (std::ranges::any_of(in_use_, [](const auto& entry) { return entry.second.replica->damaged(); })) {
+    if (std::ranges::any_of(in_use_,
+                            [](const auto& entry) { return entry.second.replica->damaged(); })) {
       unsettled_ = true;
     }
     follow_view();

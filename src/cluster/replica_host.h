@@ -74,7 +74,9 @@ class ReplicaHost {
   void split_at_ranges();
   void settle(const Range& range, std::vector<ReplicaPtr> candidates);
   void merge_neighbours(const Range& range);
-  bool usable(const Replica& replica) const { return !replica.damaged() && replica.complete() >= view_.trim(); }
+  bool usable(const Replica& replica) const {
+    return !replica.damaged() && replica.complete() >= view_.trim();
+  }
   void use(ReplicaPtr replica, const Range& range);
   void drop(const ReplicaPtr& replica);
   Epoch synced(const Range& range) const;

@@ -24,8 +24,8 @@ std::optional<BatchOutcome> Writers::recall(const BatchId& id) const {
 }
 
 void Writers::remember(const BatchId& id, Epoch epoch, size_t max_writers) {
-  Writer& writer =
-      writers_.try_emplace(id.writer, Writer{.forgotten_through = forgotten_through_}).first->second;
+  Writer& writer = writers_.try_emplace(id.writer, Writer{.forgotten_through = forgotten_through_})
+                       .first->second;
   by_age_.erase({writer.last_write, id.writer});
   by_age_.emplace(epoch, id.writer);
   writer.last_write = epoch;

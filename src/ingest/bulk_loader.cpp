@@ -26,7 +26,8 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
     auto staged = co_await attempt(client_.submit(std::move(command), deadline));
     if (staged) co_return;
     const ErrorCode code = staged.error().code();
-    if (code == ErrorCode::kOutcomeUnknown || (code == ErrorCode::kStale && env_.now() >= deadline)) {
+    if (code == ErrorCode::kOutcomeUnknown ||
+        (code == ErrorCode::kStale && env_.now() >= deadline)) {
       // Staging writes nothing that anybody can see.
       throw Error(ErrorCode::kUnavailable, "{}", staged.error().what());
     }

@@ -13,7 +13,12 @@ class BulkLoader {
  public:
   BulkLoader(Env& env, ClusterView& view, ClusterClient& client, Intake& intake, SlowNodes& slow,
              const StorageSettings& settings)
-      : env_(env), view_(view), client_(client), intake_(intake), slow_(slow), settings_(settings) {}
+      : env_(env),
+        view_(view),
+        client_(client),
+        intake_(intake),
+        slow_(slow),
+        settings_(settings) {}
 
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline);
   Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline);

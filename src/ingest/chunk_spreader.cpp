@@ -95,7 +95,8 @@ size_t ChunkSpreader::count(Progress progress) const {
 
 ChunkInfo ChunkSpreader::with_holders() const {
   ChunkInfo info = chunk_.info;
-  for (Progress progress : {Progress::kSynced, Progress::kSent, Progress::kSlow, Progress::kFailed}) {
+  for (Progress progress :
+       {Progress::kSynced, Progress::kSent, Progress::kSlow, Progress::kFailed}) {
     for (const Copy& copy : copies_) {
       if (copy.progress == progress && info.holders.size() < wanted_ && !info.held_by(copy.node)) {
         info.holders.push_back(copy.node);
@@ -106,8 +107,11 @@ ChunkInfo ChunkSpreader::with_holders() const {
 }
 
 Error ChunkSpreader::unavailable_error() const {
-  return {ErrorCode::kUnavailable, "only {} of the {} nodes needed could store the write in time{}{}",
-          count(Progress::kSynced), majority_of(wanted_), last_failure_.empty() ? "" : ": ",
+  return {ErrorCode::kUnavailable,
+          "only {} of the {} nodes needed could store the write in time{}{}",
+          count(Progress::kSynced),
+          majority_of(wanted_),
+          last_failure_.empty() ? "" : ": ",
           last_failure_};
 }
 

@@ -18,7 +18,7 @@ struct DeliveredWrite {
 struct Delivery {
   Horizon horizon;
   std::vector<LayoutChange> changes;
-  std::vector<DeliveredWrite> writes;                // In commit order.
+  std::vector<DeliveredWrite> writes;                 // In commit order.
   std::map<NodeId, std::vector<ChunkRef>> committed;  // The chunks that each node holds.
 
   uint64_t byte_size() const;

@@ -50,9 +50,9 @@ Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
                   "the batch is too old for the log to tell whether it has it; read its keys to "
                   "find out");
     }
-    const Error failure =
-        outcome ? Error(ErrorCode::kUnavailable, "the write took too long to store")
-                : outcome.error();
+    const Error failure = outcome
+                              ? Error(ErrorCode::kUnavailable, "the write took too long to store")
+                              : outcome.error();
     may_have_committed = may_have_committed || failure.code() != ErrorCode::kUnavailable;
     if (env_.now() < deadline) continue;
     if (!may_have_committed) throw Error(failure);

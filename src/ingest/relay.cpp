@@ -46,14 +46,14 @@ Task<Pull::Reply> Relay::on_pull(Pull pull) {
     CW_PROBE("ingest.relay_miss");
     throw Error(ErrorCode::kStale, "the relay does not have those keys after epoch {}", pull.after);
   }
-  co_return co_await offload_if_large(
-      env_, bytes, [rounds = std::move(rounds), pull = std::move(pull)] {
-        Delivery delivery;
-        for (const auto& whole : rounds) {
-          delivery.append(*whole, pull.after, pull.node, pull.keys);
-        }
-        return delivery;
-      });
+  co_return co_await offload_if_large(env_, bytes,
+                                      [rounds = std::move(rounds), pull = std::move(pull)] {
+                                        Delivery delivery;
+                                        for (const auto& whole : rounds) {
+                                          delivery.append(*whole, pull.after, pull.node, pull.keys);
+                                        }
+                                        return delivery;
+                                      });
 }
 
 Task<> Relay::wait_for_news(Epoch after) {

@@ -7,8 +7,8 @@
 #include "cluster/census.h"
 #include "cluster/cluster_client.h"
 #include "cluster/snapshots.h"
-#include "ingest/settings.h"
 #include "ingest/local_read.h"
+#include "ingest/settings.h"
 #include "log/member.h"
 #include "storage/replica_store.h"
 

@@ -105,7 +105,8 @@ Task<> Subscriber::catch_up_forever() {
     }
     const TableKeys keys = position.keys;
     const Epoch target = node_.view.epoch();
-    auto reached = co_await attempt(catch_up(std::move(position), kLastEpoch, /*fetch_parts=*/true));
+    auto reached =
+        co_await attempt(catch_up(std::move(position), kLastEpoch, /*fetch_parts=*/true));
     if (!reached) {
       co_await env_.sleep(kRetryDelay);
     } else if (*reached >= target) {
@@ -173,9 +174,10 @@ Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot
 Task<> Subscriber::wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot) {
   while (true) {
     const bool has_keys = node_.host.missing(table, keys).empty();
-    if (has_keys ? std::ranges::all_of(node_.host.replicas_in(table, keys),
-                                       [&](const auto& part) { return part->complete() >= snapshot; })
-                 : node_.view.epoch() >= snapshot) {
+    if (has_keys
+            ? std::ranges::all_of(node_.host.replicas_in(table, keys),
+                                  [&](const auto& part) { return part->complete() >= snapshot; })
+            : node_.view.epoch() >= snapshot) {
       co_return;
     }
     node_.view.want(snapshot);

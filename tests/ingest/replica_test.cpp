@@ -1,0 +1,138 @@
+#include "cluster/replica_calls.h"
+#include "ingest/test_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+class Replicas : public TestCluster {
+ protected:
+  CommandResult submit(Command command) {
+    return on(0, [&](StoreNode& store, Time end) { return store.client().submit(command, end); });
+  }
+  Range range_of(int64_t number) { return layout().range_at(table, key(number)); }
+  size_t outsider(const Range& range) {
+    size_t index = layout().nodes().size() - 1;
+    while (range.holder(id_of(index)) != nullptr) {
+      --index;
+    }
+    return index;
+  }
+  ReplicaTicket prepare(size_t index, const Range& range) {
+    return simulator.run(
+        simulator.env().rpc().call(address(index), PrepareReplica{range.id, range.version}, 30s));
+  }
+  void restart_on(size_t index, const DiskCopy& disk) {
+    machine(index).crash();
+    machine(index).restore_disk(disk);
+    machine(index).start();
+    simulator.run_for(5s);
+  }
+};
+
+TEST_F(Replicas, SplitAndMergeKeepOldSnapshots) {
+  start(3);
+  create_table();
+  const Epoch first = write(0, {{1, 1}, {9, 1}});
+  submit(SplitRange{range_of(1).id, range_of(1).version, {key(5)}});
+  const Epoch second = write(0, {{1, 2}, {8, 2}});
+  EXPECT_EQ(read(1, second), (Pairs{{1, 2}, {8, 2}, {9, 1}}));
+  EXPECT_EQ(node(1).replicas().replicas().size(), 2);
+  submit(MergeRanges{range_of(1).id, range_of(1).version, range_of(9).id, range_of(9).version});
+  expect_everywhere(write(0, {{9, 3}}), {{1, 2}, {8, 2}, {9, 3}});
+  EXPECT_EQ(node(1).replicas().replicas().size(), 1);
+  expect_everywhere(first, {{1, 1}, {9, 1}});
+}
+
+TEST_F(Replicas, AMoveToAnotherCellMissesNoWrite) {
+  settings.cluster.cell_size = 3;
+  start(6);
+  create_table();
+  wait_for_trim(write(0, {{1, 1}}));
+  const Range range = range_of(1);
+  const ReplicaTicket ticket = prepare(outsider(range), range);
+  write(0, {{2, 2}});
+  const NodeId old = range.holders[1].node;
+  submit(MoveRange{range.id, range.version, {old}, {ticket}});
+  const Epoch last = write(0, {{3, 3}});
+  expect_everywhere(last, {{1, 1}, {2, 2}, {3, 3}});
+  EXPECT_EQ(error_of([&] { read(index_of(old), last); }).code(), ErrorCode::kStale);
+}
+
+TEST_F(Replicas, ATicketDiesWithItsNodeOrWithTheTrim) {
+  start(4);
+  create_table();
+  write(0, {{1, 1}});
+  const Range range = range_of(1);
+  const size_t target = outsider(range);
+  auto move = [&](const ReplicaTicket& ticket) {
+    return error_of([&] { submit(MoveRange{range.id, range.version, {}, {ticket}}); }).code();
+  };
+  const ReplicaTicket before_restart = prepare(target, range);
+  restart_on(target, {});
+  EXPECT_EQ(move(before_restart), ErrorCode::kStale);
+
+  const ReplicaTicket before_trim = prepare(target, range);
+  wait_for_trim(write(0, {{2, 2}}));
+  EXPECT_EQ(move(before_trim), ErrorCode::kStale);
+  simulator.run_for(2s);
+  EXPECT_TRUE(node(target).replicas().replicas().empty());
+}
+
+TEST_F(Replicas, OldAndEmptyDisksAreRefilledFromPeers) {
+  start(3);
+  create_table({5});
+  wait_for_trim(write(0, {{1, 1}, {9, 1}}));
+  const DiskCopy old = machine(1).copy_disk();
+  const Epoch last = write(0, {{1, 2}, {8, 2}});
+  wait_for_trim(last);
+  restart_on(1, old);
+  restart_on(2, {});
+  expect_everywhere(last, {{1, 2}, {8, 2}, {9, 1}});
+}
+
+TEST_F(Replicas, AllNodesComeBackFromACrash) {
+  start(3);
+  create_table();
+  const Epoch epoch = write(1, {{1, 1}});
+  for (size_t index = 0; index < 3; ++index) {
+    machine(index).crash();
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    machine(index).start();
+  }
+  simulator.run_for(5s);
+  expect_everywhere(epoch, {{1, 1}});
+}
+
+TEST_F(Replicas, ALaggingOneIsCompletedFromIntakeChunks) {
+  start(3);
+  create_table();
+  EXPECT_FALSE(read_view(1, {}, write(0, {{1, 1}})).completed_from_intake);
+  machine(2).pause();  // The relay.
+  const Epoch epoch = write(0, {{2, 2}});
+  const Time started = simulator.now();
+  EXPECT_TRUE(read_view(1, {}, epoch).completed_from_intake);
+  EXPECT_LT(simulator.now() - started, 500ms);
+  EXPECT_EQ(read(1, epoch), (Pairs{{1, 1}, {2, 2}}));
+}
+
+TEST_F(Replicas, ALeaseKeepsASnapshotUntilItIsReleased) {
+  start(3);
+  create_table();
+  write(0, {{1, 1}});
+  Snapshot held = on(1, [](StoreNode& store, Time end) { return store.snapshots().latest(end); });
+  const Epoch epoch = held.epoch;
+  write(0, {{1, 2}});
+  simulator.run_for(5 * settings.cluster.snapshot_retention);
+  expect_everywhere(epoch, {{1, 1}});
+
+  held = {};
+  simulator.run_for(2 * settings.cluster.snapshot_retention);
+  EXPECT_EQ(error_of([&] { read(1, epoch); }).code(), ErrorCode::kSnapshotExpired);
+  const Error error = error_of(
+      [&] { on(2, [&](StoreNode& store, Time end) { return store.snapshots().at(epoch, end); }); });
+  EXPECT_EQ(error.code(), ErrorCode::kSnapshotExpired);
+}
+
+}  // namespace
+}  // namespace chunkwise

@@ -1,0 +1,173 @@
+#include <gmock/gmock.h>
+
+#include "ingest/test_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using Writes = TestCluster;
+using testing::HasSubstr;
+
+TEST_F(Writes, OneNodeIsACluster) {
+  start(1);
+  create_table();
+  EXPECT_EQ(read(0, write(0, {{1, 10}})), (Pairs{{1, 10}}));
+}
+
+TEST_F(Writes, EachSnapshotHasExactlyItsBatchesInEveryCell) {
+  settings.cluster.cell_size = 3;
+  start(9);
+  create_table({10, 20, 30});
+  const Epoch first = write(1, {{5, 1}, {15, 1}, {35, 1}});
+  const Epoch second = write(7, {{5, 2}, {25, 2}});
+  EXPECT_EQ(layout().cells().size(), 3);
+  expect_everywhere(first, {{5, 1}, {15, 1}, {35, 1}});
+  expect_everywhere(second, {{5, 2}, {15, 1}, {25, 2}, {35, 1}});
+}
+
+TEST_F(Writes, ARetryOnAnotherNodeAppliesOnce) {
+  start(3);
+  create_table();
+  const BatchId id{WriterId{9}, 1};
+  const Epoch first = write(0, {{1, 1}}, id);
+  write(1, {{1, 2}});
+  EXPECT_EQ(write(2, {{1, 1}}, id), first);
+  expect_everywhere(write(0, {{2, 2}}), {{1, 2}, {2, 2}});
+}
+
+TEST_F(Writes, AForgottenWritersRetryIsOutcomeUnknown) {
+  settings.ingest.max_writers = 1;
+  start(3);
+  create_table();
+  const BatchId id{WriterId{9}, 1, node(0).view().epoch()};
+  write(0, {{1, 1}}, id);
+  write(0, {{1, 2}});
+  EXPECT_EQ(error_of([&] { write(0, {{1, 1}}, id); }).code(), ErrorCode::kOutcomeUnknown);
+  expect_everywhere(write(0, {{2, 2}}), {{1, 2}, {2, 2}});
+}
+
+TEST_F(Writes, ADroppedTableRefusesThem) {
+  start(3);
+  create_table();
+  write(1, {{1, 1}});
+  on(0,
+     [&](StoreNode& store, Time deadline) { return store.client().drop_table(table, deadline); });
+  EXPECT_THAT(error_of([&] { write(1, {{1, 2}}); }).what(), HasSubstr("dropped"));
+  simulator.run_for(1s);
+  EXPECT_TRUE(node(1).replicas().replicas().empty());
+}
+
+TEST_F(Writes, TwoPausedHoldersAddLessThanASecond) {
+  start(5);
+  create_table();
+  machine(2).pause();
+  machine(3).pause();
+  const Time started = simulator.now();
+  write(1, {{1, 1}});
+  EXPECT_LT(simulator.now() - started, 1s);
+}
+
+TEST_F(Writes, ARangeWithoutAMajorityIsNamedAndOthersKeepWorking) {
+  start(6);
+  create_table({100});
+  const Range& low = layout().range_at(table, key(1));
+  const int64_t stuck = low.holder(id_of(5)) != nullptr ? 1 : 101;
+  machine(4).crash();
+  machine(5).crash();
+  simulator.run_for(5s);
+  const Error error = error_of([&] { write(1, {{stuck, 1}}); });
+  EXPECT_EQ(error.code(), ErrorCode::kUnavailable);
+  EXPECT_THAT(error.what(), testing::AllOf(HasSubstr("of pairs"), HasSubstr("n4 and n5")));
+  write(1, {{102 - stuck, 2}});
+
+  machine(4).start();
+  machine(5).start();
+  simulator.run_for(2s);
+  expect_everywhere(write(1, {{stuck + 1, 3}}), {{102 - stuck, 2}, {stuck + 1, 3}});
+}
+
+TEST_F(Writes, TheyWaitWhileTooMuchIsUntrimmed) {
+  settings.cluster.max_untrimmed_bytes = 1;
+  start(3);
+  create_table();
+  const Epoch first = write(0, {{1, 1}});
+  simulator.run_for(100ms);
+  write(0, {{2, 2}});
+  EXPECT_GE(node(0).view().trim(), first);
+}
+
+TEST_F(Writes, ChunksGoOnceEveryReplicaHasSynced) {
+  start(3);
+  create_table();
+  machine(2).pause();
+  const Epoch epoch = write(0, {{1, 1}});
+  simulator.run_for(2min);
+  EXPECT_LT(node(0).view().trim(), epoch);
+  EXPECT_EQ(files_in(0, "intake"), 1);
+  machine(2).resume();
+  wait_for_trim(epoch);
+  simulator.run_for(2s);
+  EXPECT_EQ(files_in(0, "intake") + files_in(1, "intake"), 0);
+  expect_everywhere(epoch, {{1, 1}});
+}
+
+TEST_F(Writes, AnIdleClusterCommitsNothingAndSaysLittle) {
+  settings.cluster.cell_size = 8;
+  start(24);
+  create_table({10, 20, 30});
+  write(3, {{1, 1}});
+  simulator.run_for(10min);
+  const Epoch epoch = node(0).view().epoch();
+  const uint64_t sent = machine(10).env().rpc().statistics().messages_sent;
+  simulator.run_for(100s);
+  EXPECT_EQ(node(0).view().epoch(), epoch);
+  EXPECT_LE(machine(10).env().rpc().statistics().messages_sent - sent, 230);
+}
+
+TEST_F(Writes, ALoadAppearsWholeInOneEpoch) {
+  start(5);
+  create_table();
+  const LoadId load{7};
+  auto stage = [&](size_t index, uint64_t page, const Pairs& pairs) {
+    on(index, [&](StoreNode& store, Time deadline) {
+      return store.stage_load(load, table, page, records(pairs), deadline);
+    });
+  };
+  auto commit = [&](uint64_t pages) {
+    return on(2, [&](StoreNode& store, Time end) { return store.commit_load(load, pages, end); });
+  };
+  stage(1, 1, {{15, 2}, {25, 2}});
+  // The first page's holders are then no longer those of its ranges.
+  on(0, [&](StoreNode& store, Time deadline) {
+    return store.client().presplit(table, {key(10), key(20)}, deadline);
+  });
+  stage(3, 0, {{5, 1}, {15, 1}});
+  EXPECT_THAT(error_of([&] { commit(3); }).what(), HasSubstr("2 pages staged, not 3"));
+  const Epoch epoch = commit(2);
+  EXPECT_EQ(commit(2), epoch);
+  expect_everywhere(Epoch{epoch.value - 1}, {});
+  expect_everywhere(epoch, {{5, 1}, {15, 2}, {25, 2}});
+  wait_for_trim(epoch);
+  simulator.run_for(3s);
+  for (size_t index = 0; index < 5; ++index) {
+    EXPECT_TRUE(node(index).replicas().staged().empty());
+  }
+}
+
+TEST_F(Writes, AnIdleLoadIsAbandonedAndItsPartsDropped) {
+  start(3);
+  create_table();
+  on(1, [&](StoreNode& store, Time deadline) {
+    return store.stage_load(LoadId{7}, table, 0, records({{1, 1}}), deadline);
+  });
+  EXPECT_EQ(node(2).replicas().staged().size(), 1);
+  simulator.run_for(settings.cluster.load_timeout + 1min);
+  EXPECT_TRUE(node(2).replicas().staged().empty());
+  const Error error = error_of([&] {
+    on(1, [&](StoreNode& store, Time end) { return store.commit_load(LoadId{7}, 1, end); });
+  });
+  EXPECT_THAT(error.what(), HasSubstr("abandoned"));
+}
+
+}  // namespace
+}  // namespace chunkwise
