@@ -122,7 +122,8 @@ class Catalog::Builder {
     Entry run{.keys = {parts.front().keys.begin, parts.back().keys.end},
               .group = parts.front().group,
               .size = ChunkSize::kBlock,
-              .chunks = 0};
+              .chunks = 0,
+              .synthetic = true};
     for (const Entry& part : parts) {
       run.cost += part.cost;
       run.chunks += part.chunks;

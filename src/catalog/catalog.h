@@ -24,8 +24,9 @@ class Catalog {
     uint32_t first_part = 0;
     uint32_t part_count = 0;
     ChunkSize size = ChunkSize::kSpan;
-    uint32_t chunks = 1;  // How many chunks of that size it stands for.
-    bool mixed = false;   // Some part of it has other holders.
+    uint32_t chunks = 1;     // How many chunks of that size it stands for.
+    bool mixed = false;      // Some part of it has other holders.
+    bool synthetic = false;  // A run of neighbours, which the catalog joined by itself.
   };
 
   explicit Catalog(std::vector<Chunk> chunks);

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "base/probe.h"
-#include "catalog/planner.h"
+#include "catalog/intervals.h"
 
 namespace chunkwise::catalog {
 
@@ -78,6 +78,10 @@ std::vector<KeyInterval> Ledger::gaps(std::span<const KeyInterval> expected) con
 
 std::vector<Tile> Ledger::finish() && {
   CW_CHECK(complete());
+  return std::move(*this).take_tiles();
+}
+
+std::vector<Tile> Ledger::take_tiles() && {
   std::vector<Tile> tiles;
   for (auto& [begin, tile] : tiles_) {
     CW_CHECK(tiles.empty() || !tiles.back().partial.interval.overlaps(tile.partial.interval));

@@ -44,6 +44,8 @@ class Ledger {
 
   // The tiles in key order. The ledger must be complete.
   std::vector<Tile> finish() &&;
+  // The same, for a combiner that passes on what it has to another.
+  std::vector<Tile> take_tiles() &&;
 
  private:
   using Tiles = std::map<Key, Tile>;  // By the start of their interval.

@@ -9,21 +9,11 @@ namespace chunkwise::catalog {
 namespace {
 
 using Entry = Catalog::Entry;
-using Intervals = std::span<const KeyInterval>;
 
 // Finding and reading a few records inside a chunk costs about as much as scanning this many.
 constexpr double kSeekCost = 200;
 // A piece may miss its fair share by this fraction, which saves refining down to single blocks.
 constexpr double kTolerance = 0.04;
-
-Intervals overlapping(Intervals sorted, const KeyInterval& keys) {
-  const auto first = std::ranges::partition_point(
-      sorted, [&](const KeyInterval& each) { return each.end && *each.end <= keys.begin; });
-  const auto last = std::partition_point(first, sorted.end(), [&](const KeyInterval& each) {
-    return !keys.end || each.begin < *keys.end;
-  });
-  return {first, last};
-}
 
 // A guess at reading part of a chunk that the catalog knows nothing finer about.
 double partial_cost(const Entry& entry, Intervals needed) {
@@ -73,10 +63,12 @@ class Chooser {
     if (needed.empty()) return;
     size_t group = usable_group(entry.group);
     if (group == kUnheld) group = enclosing_group;
-    const bool whole = needed.front().contains(entry.keys);
+    const bool kept = policy_.keep_whole && group != kUnheld && !entry.synthetic;
+    const bool whole = kept || needed.front().contains(entry.keys);
+    const bool only_wraps = entry.size == ChunkSize::kSpan && entry.part_count == 1;
     const bool parts_are_better =
         entry.mixed && (group == kUnheld || entry.cheapest < entry.cost || entry.cost > too_big_);
-    if (entry.part_count > 0 && (!whole || parts_are_better)) {
+    if (entry.part_count > 0 && !kept && (!whole || only_wraps || parts_are_better)) {
       for (const Entry& part : catalog_.parts(entry)) {
         visit(part, needed, group);
       }
@@ -135,7 +127,10 @@ Cover trimmed(Cover cover, const KeySet& needed) {
 class Dealer {
  public:
   Dealer(const Catalog& catalog, const Chooser& chooser, const CoverPolicy& policy)
-      : catalog_(catalog), nearest_(policy.nearest), demands_(number_holders(chooser)) {
+      : catalog_(catalog),
+        nearest_(policy.nearest),
+        keep_whole_(policy.keep_whole),
+        demands_(number_holders(chooser)) {
     const double fair_share = chooser.total / std::max<double>(1, holders_.size());
     slack_ = std::max(policy.least_share, kTolerance * fair_share);
     std::vector<double> backlog;
@@ -149,7 +144,8 @@ class Dealer {
 
   void deal(const Entry& entry, double cost, size_t group) {
     if (group == Chooser::kUnheld) return append(entry, cost, std::nullopt);
-    const bool divisible = entry.part_count > 0 && cost > slack_;
+    const bool divisible =
+        entry.part_count > 0 && cost > slack_ && (!keep_whole_ || entry.synthetic);
     const size_t holder = pick(group, divisible ? slack_ : cost);
     if (divisible && cost > quotas_->room(group, holder)) {
       return refine(catalog_, entry, cost,
@@ -198,6 +194,7 @@ class Dealer {
 
   const Catalog& catalog_;
   std::optional<Holder> nearest_;
+  bool keep_whole_;
   Holders holders_;  // Numbered from zero for the quotas.
   std::vector<Quotas::Demand> demands_;
   double slack_ = 0;
@@ -208,18 +205,27 @@ class Dealer {
 // Walks the chosen chunks in key order, and ends a piece at each multiple of the fair share.
 class Cutter {
  public:
-  Cutter(const Catalog& catalog, double total, size_t count)
-      : catalog_(catalog), share_(total / static_cast<double>(count)), count_(count) {}
+  Cutter(const Catalog& catalog, double total, size_t count, std::span<const Key> barriers)
+      : catalog_(catalog),
+        share_(total / static_cast<double>(count)),
+        count_(count),
+        barriers_(barriers) {}
 
   void add(const Entry& entry, double cost) {
+    for (; !barriers_.empty() && barriers_[0] <= entry.keys.begin;
+         barriers_ = barriers_.subspan(1)) {
+      current_.reset();
+    }
     const double slack = kTolerance * share_;
     const size_t first = piece_at(position_ + std::min(slack, cost / 2));
-    if (entry.part_count > 0 && cost > 2 * slack && piece_at(position_ + cost - slack) != first) {
+    const bool straddles = cost > 2 * slack && piece_at(position_ + cost - slack) != first;
+    const bool barred = !barriers_.empty() && entry.keys.contains(barriers_[0]);
+    if (entry.part_count > 0 && (straddles || barred)) {
       return refine(catalog_, entry, cost,
                     [&](const Entry& part, double share) { add(part, share); });
     }
     const size_t piece = piece_at(position_ + cost / 2);
-    if (cover.empty() || piece != current_) cover.push_back({.keys = entry.keys});
+    if (piece != current_) cover.push_back({.keys = entry.keys});
     extend(cover.back(), entry, cost);
     current_ = piece;
     position_ += cost;
@@ -235,8 +241,9 @@ class Cutter {
   const Catalog& catalog_;
   double share_;
   size_t count_;
+  std::span<const Key> barriers_;
   double position_ = 0;
-  size_t current_ = 0;
+  std::optional<size_t> current_;
 };
 
 constexpr double kNoLimit = std::numeric_limits<double>::infinity();
@@ -259,21 +266,22 @@ Cover plan_cover(const Catalog& catalog, const KeySet& needed, const CoverPolicy
 }
 
 Cover cut_evenly(const Catalog& catalog, const KeySet& needed,
-                 const std::function<size_t(double)>& count) {
+                 const std::function<size_t(double)>& count, std::span<const Key> barriers) {
   const CoverPolicy anybody;
   Chooser chooser(catalog, anybody);
   chooser.choose(needed, kNoLimit);
-  Cutter cutter(catalog, chooser.total, std::max<size_t>(1, count(chooser.total)));
+  Cutter cutter(catalog, chooser.total, std::max<size_t>(1, count(chooser.total)), barriers);
   for (const Choice& choice : chooser.choices) {
     cutter.add(*choice.entry, choice.cost);
   }
   return trimmed(std::move(cutter.cover), needed);
 }
 
-KeyInterval trim(const KeyInterval& interval, const KeySet& keys) {
-  const Intervals inside = overlapping(keys.intervals(), interval);
-  if (inside.empty() || interval.empty()) return {interval.begin, interval.begin};
-  return interval.intersect({inside.front().begin, inside.back().end});
+double predict_cost(const Catalog& catalog, const KeySet& needed) {
+  const CoverPolicy anybody;
+  Chooser chooser(catalog, anybody);
+  chooser.choose(needed, kNoLimit);
+  return chooser.total;
 }
 
 }  // namespace chunkwise::catalog

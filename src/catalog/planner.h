@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/intervals.h"
 
 namespace chunkwise::catalog {
 
@@ -33,6 +34,8 @@ struct CoverPolicy {
   double least_share = 0;
   // The holder that is cheapest to ask.
   std::optional<Holder> nearest;
+  // Never cut a chunk that somebody can serve, however big it is or however little is needed.
+  bool keep_whole = false;
 };
 
 // Divides `needed` among holders, so that each gets about the same work, in long runs of keys.
@@ -40,10 +43,11 @@ Cover plan_cover(const Catalog& catalog, const KeySet& needed, const CoverPolicy
 
 // Cuts `needed` into pieces of about equal cost, whoever holds them. `count` is given the total
 // cost and says how many pieces are wanted; there are fewer if the chunks are too coarse.
+// A piece also ends at each of the sorted `barriers`, which must be where chunks begin.
 Cover cut_evenly(const Catalog& catalog, const KeySet& needed,
-                 const std::function<size_t(double)>& count);
+                 const std::function<size_t(double)>& count, std::span<const Key> barriers = {});
 
-// The smallest interval that holds all of `keys` inside `interval`; empty if there are none.
-KeyInterval trim(const KeyInterval& interval, const KeySet& keys);
+// The cost of the cheapest cover of `needed`.
+double predict_cost(const Catalog& catalog, const KeySet& needed);
 
 }  // namespace chunkwise::catalog

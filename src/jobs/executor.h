@@ -8,10 +8,9 @@
 
 #include "base/job.h"
 #include "io/task.h"
+#include "storage/view.h"
 
 namespace chunkwise {
-
-class ReplicaView;
 
 // One table at one snapshot, as a node offers it to a driver.
 class JobLink {
@@ -37,18 +36,15 @@ struct RoundCode {
   std::string user;
   PieceCode code;
   Bytes object;
-};
+  std::vector<ColumnBounds> bounds;
 
-// A local replica at the job's snapshot.
-struct ViewPart {
-  KeyInterval keys;
-  std::shared_ptr<const ReplicaView> view;
+  CW_FIELDS(code, object, bounds)
 };
 
 struct PieceTask {
   std::shared_ptr<const RoundCode> round;
   Piece piece;
-  std::vector<ViewPart> views;  // In key order and disjoint; they hold all of the piece's keys.
+  std::vector<View> views;  // In key order and disjoint; they hold all of the piece's keys.
 };
 
 class Executor {
@@ -66,6 +62,8 @@ class Executor {
   virtual Task<PartialResult> run_piece(PieceTask task) = 0;
 
   virtual const std::string& cpu_level() const = 0;
+  // Names the CPython and the libm that answers depend on. All pieces of a job must agree on it.
+  virtual const std::string& libraries() const = 0;
 
   // These two take a while, and any thread may call them. Both throw kCorrupt for bad bytes.
   virtual MachineCode compile(std::string_view program) const = 0;

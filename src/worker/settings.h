@@ -13,6 +13,7 @@ struct WorkerSettings {
   uint32_t workers = 0;  // 0: one for each core that the node may use.
   uint64_t job_memory_bytes = uint64_t{4} << 30;
   Duration worker_idle_time = 5min;
+  bool portable_math = false;
 
   void declare(Settings& settings);
 };

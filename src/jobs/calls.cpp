@@ -1,0 +1,39 @@
+#include "jobs/calls.h"
+
+namespace chunkwise::jobs {
+
+Share Share::narrow(std::vector<KeyInterval> part) const {
+  Share share{.keys = keys.intersect(KeySet(part))};
+  for (const KeyInterval& run : part) {
+    share.seeds.insert(seeds.lower_bound(run.begin),
+                       run.end ? seeds.lower_bound(*run.end) : seeds.end());
+  }
+  share.runs = std::move(part);
+  return share;
+}
+
+SentOrder SentOrder::of(Order order, Time now) {
+  const Duration left = order.deadline - now;
+  return {std::move(order), left.count()};
+}
+
+Order SentOrder::open(Time now) && {
+  order.deadline = now + Duration(nanoseconds_left);
+  return std::move(order);
+}
+
+void SentOrder::save(Encoder& encoder) const {
+  encoder(*order.round, order.share, order.layout, order.silent, nanoseconds_left);
+}
+
+void SentOrder::load(Decoder& decoder) {
+  Round round;
+  decoder(round, order.share, order.layout, order.silent, nanoseconds_left);
+  order.round = std::make_shared<const Round>(std::move(round));
+}
+
+bool is_transient(ErrorCode code) {
+  return code >= ErrorCode::kTimeout || code == ErrorCode::kUnavailable;
+}
+
+}  // namespace chunkwise::jobs

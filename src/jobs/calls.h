@@ -1,0 +1,126 @@
+// What nodes ask of each other to run a round: the driver's node asks one head in each cell, and a
+// head asks the holders in its cell. Plain values.
+#pragma once
+
+#include "catalog/ledger.h"
+#include "io/rpc.h"
+#include "jobs/executor.h"
+
+namespace chunkwise::jobs {
+
+// What all parts of a round have in common.
+struct Round {
+  std::string user;
+  TableId table;
+  Epoch snapshot;
+  PieceCode code;
+  MachineCode machine_code;
+  std::string libraries;
+  std::vector<ColumnBounds> bounds;
+  bool keep_cuts = false;
+  bool merge = false;
+  // If not 0 there is no program, and each body is a Page of at most this many records.
+  uint64_t page_records = 0;
+
+  CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge,
+            page_records)
+};
+
+using RoundPtr = std::shared_ptr<const Round>;
+
+// The part of a round that one node is asked for.
+struct Share {
+  // In key order. Inside a run, `keys` are all of the round's keys, so results there can be merged.
+  std::vector<KeyInterval> runs;
+  KeySet keys;
+  std::map<Key, Bytes> seeds;
+
+  // `part` is in key order, and each of its runs is inside one of this share's.
+  Share narrow(std::vector<KeyInterval> part) const;
+
+  CW_FIELDS(runs, keys, seeds)
+};
+
+struct Order {
+  RoundPtr round;
+  Share share;
+  Time deadline;
+  Epoch layout;                // The version that the sender planned with.
+  std::vector<NodeId> silent;  // Nodes that the sender has given up on.
+};
+
+// An Order between nodes, whose clocks differ.
+struct SentOrder {
+  Order order;
+  int64_t nanoseconds_left = 0;
+
+  static SentOrder of(Order order, Time now);
+  Order open(Time now) &&;
+
+  void save(Encoder& encoder) const;
+  void load(Decoder& decoder);
+};
+
+// Keys that a node could not serve just now.
+struct Refusal {
+  KeyInterval keys;
+  ErrorCode code = ErrorCode::kStale;
+  std::string cause;
+
+  CW_FIELDS(keys, code, cause)
+};
+
+struct Answer {
+  std::vector<catalog::Tile> tiles;  // In key order.
+  std::vector<Refusal> refusals;
+  uint64_t dropped = 0;
+  double plan_seconds = 0;
+  double backlog_seconds = 0;  // Of predicted work, waiting for a holder's workers.
+
+  CW_FIELDS(tiles, refusals, dropped, plan_seconds, backlog_seconds)
+};
+
+struct RunInCell {
+  static constexpr std::string_view kMethod = "jobs.run_in_cell";
+  static constexpr bool kCancellable = true;
+  using Reply = Answer;
+
+  SentOrder sent;
+
+  CW_FIELDS(sent)
+};
+
+struct RunOnHolder {
+  static constexpr std::string_view kMethod = "jobs.run_on_holder";
+  static constexpr bool kCancellable = true;
+  using Reply = Answer;
+
+  SentOrder sent;
+
+  CW_FIELDS(sent)
+};
+
+// Where a range can be cut, and the cost from each such key to the next.
+using Outline = std::vector<std::pair<Key, double>>;
+
+struct DescribeRanges {
+  static constexpr std::string_view kMethod = "jobs.describe_ranges";
+  static constexpr bool kCancellable = true;
+  using Reply = std::vector<Outline>;  // Empty for a range that the node cannot serve.
+
+  TableId table;
+  Epoch snapshot;
+  std::vector<KeyInterval> ranges;
+
+  CW_FIELDS(table, snapshot, ranges)
+};
+
+struct Ping : Empty {
+  static constexpr std::string_view kMethod = "jobs.ping";
+  using Reply = Empty;
+};
+
+// Whether another node, or a later try, may do better. Any other error ends the job.
+bool is_transient(ErrorCode code);
+
+}  // namespace chunkwise::jobs

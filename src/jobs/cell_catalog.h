@@ -1,0 +1,43 @@
+// A head's catalog of one table's ranges in its own cell. The layout says who holds them; their
+// sizes and places to cut are asked of the holders now and then. For the node's thread only.
+#pragma once
+
+#include "catalog/catalog.h"
+#include "jobs/context.h"
+
+namespace chunkwise::jobs {
+
+catalog::Holders holders_of(const Range& range);
+
+class CellCatalog {
+ public:
+  CellCatalog(Context& context, TableId table) : context_(context), table_(table) {}
+
+  // Has outlines fetched if they are old, and waits a moment for them if they are missing.
+  Task<> prepare(Epoch snapshot);
+
+  // As of the current layout. Valid until the caller next suspends.
+  const catalog::Catalog& get();
+
+ private:
+  struct Known {
+    Outline outline;  // Empty if no holder has given one.
+    std::optional<Time> asked;
+  };
+
+  void follow_layout();
+  Task<> fetch(NodeId node, std::vector<RangeId> ranges, DescribeRanges request);
+
+  Context& context_;
+  TableId table_;
+  std::optional<Epoch> layout_version_;
+  Epoch last_load_;
+  std::vector<RangeId> order_;  // By key.
+  std::map<RangeId, Known> known_;
+  Time next_look_;
+  Time wait_until_;
+  std::optional<catalog::Catalog> catalog_;
+  TaskGroup fetches_;
+};
+
+}  // namespace chunkwise::jobs

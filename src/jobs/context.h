@@ -1,0 +1,38 @@
+// What a node's three roles in a job (driver's node, head and holder) share. For its thread only.
+#pragma once
+
+#include "ingest/store_node.h"
+#include "jobs/peers.h"
+#include "jobs/programs.h"
+#include "jobs/settings.h"
+
+namespace chunkwise::jobs {
+
+struct Context {
+  Env& env;
+  StoreNode& store;
+  Executor& executor;
+  JobSettings settings;
+  ClusterView& view = store.view();
+  Peers peers{env, view, settings.silence_limit};
+  Programs programs{env, executor};
+
+  // A peer that has just been told of a change, or a replica a little behind, gets this long.
+  Duration lag_limit() const { return settings.silence_limit * 3 / 4; }
+
+  // Waits a little for this node's layout to reach `epoch`.
+  Task<> catch_up(Epoch epoch) const {
+    if (view.epoch() < epoch) co_await within(lag_limit(), view.reach(epoch));
+  }
+
+  // Sends an order that lasts until its own deadline.
+  template <class Call>
+  Task<Answer> send(NodeId node, Order order) const {
+    const Time now = env.now();
+    const Duration timeout = order.deadline - now + 1s;
+    co_return co_await env.rpc().call(view.address_of(node),
+                                      Call{SentOrder::of(std::move(order), now)}, timeout);
+  }
+};
+
+}  // namespace chunkwise::jobs

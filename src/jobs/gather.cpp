@@ -1,0 +1,226 @@
+#include "jobs/gather.h"
+
+#include "base/probe.h"
+#include "catalog/intervals.h"
+#include "cluster/state.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+constexpr Duration kFirstBackoff = 5ms;
+constexpr Duration kLongestBackoff = 200ms;
+// A node is slow when it has taken this much longer than half of the others did.
+constexpr int kSlowFactor = 3;
+constexpr Duration kSlowMargin = 100ms;
+// Work that gets its worker killed this often is taken to be the cause.
+constexpr int kMostLostWorkers = 4;
+
+class Gathering {
+ public:
+  Gathering(Env& env, const ClusterView& view, Peers& peers, Order order, Route route)
+      : env_(env),
+        view_(view),
+        peers_(peers),
+        order_(std::move(order)),
+        route_(std::move(route)),
+        ledger_(order_.share.keys) {}
+
+  Task<Answer> run() {
+    while (!ledger_.complete()) {
+      if (plan_at_ && *plan_at_ <= env_.now()) send_gaps();
+      if (route_.obstacle == nullptr && !is_hopeful()) break;
+      const Time check_at = env_.now() + peers_.check_interval();
+      if (auto reply =
+              co_await replies_.next_until(std::min(check_at, plan_at_.value_or(check_at)))) {
+        receive(requests_[reply->index], std::move(reply->result));
+      }
+      check_open_requests();
+    }
+    co_return finish();
+  }
+
+ private:
+  struct Request {
+    NodeId node;
+    std::vector<KeyInterval> runs;
+    Time sent;
+    bool open = true;
+    bool overdue = false;  // Its keys are being asked for elsewhere too.
+  };
+
+  // Uncovered keys that no request is expected to bring, each within one run of the share.
+  std::vector<KeyInterval> gaps(bool expect_overdue) const {
+    std::vector<KeyInterval> expected;
+    for (const Request& request : requests_) {
+      if (!request.open || (request.overdue && !expect_overdue)) continue;
+      expected.insert(expected.end(), request.runs.begin(), request.runs.end());
+    }
+    return catalog::cut_along(ledger_.gaps(expected), order_.share.runs, order_.share.keys);
+  }
+
+  void send_gaps() {
+    const Time started = env_.now();
+    plan_at_.reset();
+    const std::vector<KeyInterval> missing = gaps(false);
+    if (missing.empty()) return;
+    if (!requests_.empty()) CW_PROBE("jobs.retried");
+    Assignments assignments = route_.plan(missing, avoid_);
+    answer_.plan_seconds += to_seconds(env_.now() - started);
+    for (auto& [node, runs] : assignments) {
+      send(node, std::move(runs));
+    }
+    if (const auto unrouted = gaps(false); !unrouted.empty()) wait_for_route(unrouted.front());
+  }
+
+  void send(NodeId node, std::vector<KeyInterval> runs) {
+    Order order{order_.round, order_.share.narrow(runs), order_.deadline, view_.layout().version(),
+                peers_.silent()};
+    requests_.push_back({node, std::move(runs), env_.now()});
+    replies_.add(route_.ask(node, std::move(order)));
+    peers_.earn_hedge();
+  }
+
+  void wait_for_route(const KeyInterval& keys) {
+    CW_PROBE("jobs.no_route");
+    back_off();
+    if (route_.obstacle == nullptr) return;
+    if (gaps(true).empty()) return;
+    *route_.obstacle = {refusal_of(keys), env_.now()};
+    avoid_.clear();
+  }
+
+  void back_off() {
+    plan_at_ = env_.now() + backoff_;
+    backoff_ = std::min(2 * backoff_, kLongestBackoff);
+  }
+
+  // Whether a request is open that may yet bring something new.
+  bool is_hopeful() const {
+    return std::ranges::any_of(requests_, [&](const Request& request) {
+      if (!request.open || (request.overdue && view_.is_suspect(request.node))) return false;
+      return std::ranges::any_of(request.runs, [&](const auto& run) { return ledger_.lacks(run); });
+    });
+  }
+
+  void receive(Request& request, Result<Answer> reply) {
+    request.open = false;
+    if (reply.ok()) {
+      accept(request, std::move(*reply));
+    } else {
+      fail(request, reply.error());
+    }
+    if (std::ranges::none_of(request.runs, [&](const auto& run) { return ledger_.lacks(run); })) {
+      return;
+    }
+    // A head that refuses has already tried every holder, so asking again at once would spin.
+    route_.obstacle != nullptr&& reply.ok() ? back_off() : plan_now();
+  }
+
+  void plan_now() { plan_at_ = env_.now(); }
+
+  void accept(const Request& request, Answer answer) {
+    peers_.heard(request.node, answer.backlog_seconds);
+    durations_.push_back(env_.now() - request.sent);
+    answer_.dropped += answer.dropped;
+    slowest_plan_ = std::max(slowest_plan_, answer.plan_seconds);
+    for (catalog::Tile& tile : answer.tiles) {
+      const auto run = catalog::overlapping(request.runs, tile.partial.interval);
+      CW_CHECK(run.size() == 1 && run[0].contains(tile.partial.interval));
+      ledger_.offer(std::move(tile));
+    }
+    if (!answer.refusals.empty()) note(request.node, std::move(answer.refusals.front()));
+  }
+
+  void fail(const Request& request, const Error& error) {
+    if (!is_transient(error.code())) throw error;
+    if (error.code() == ErrorCode::kUnreachable) peers_.lost(request.node);
+    note(request.node, {request.runs.front(), ErrorCode::kUnavailable, error.what()});
+  }
+
+  void note(NodeId node, Refusal refusal) {
+    CW_PROBE("jobs.refused");
+    avoid_.insert(node);
+    if (refusal.code == ErrorCode::kTimeout) peers_.shun(node);
+    if (refusal.code == ErrorCode::kUnreachable && ++lost_workers_ >= kMostLostWorkers) {
+      throw Error(ErrorCode::kLimitExceeded, "{}", refusal.cause);
+    }
+    if (refusal.code == ErrorCode::kSnapshotExpired && order_.round->snapshot < view_.retention()) {
+      throw snapshot_expired_error(order_.round->snapshot, view_.retention());
+    }
+    if (route_.obstacle != nullptr) *route_.obstacle = {refusal, env_.now()};
+    last_refusal_ = std::move(refusal);
+  }
+
+  void check_open_requests() {
+    if (env_.now() < next_check_) return;
+    next_check_ = env_.now() + peers_.check_interval();
+    for (Request& request : requests_) {
+      if (!request.open || request.overdue) continue;
+      peers_.check(request.node, request.sent);
+      if (peers_.is_silent(request.node)) {
+        CW_PROBE("jobs.hedged_silent");
+      } else if (is_slow(request) && peers_.spend_hedge()) {
+        CW_PROBE("jobs.hedged_slow");
+        hedged_ = true;
+      } else {
+        continue;
+      }
+      request.overdue = true;
+      avoid_.insert(request.node);
+      plan_now();
+    }
+  }
+
+  bool is_slow(const Request& request) const {
+    const size_t half = (requests_.size() + 1) / 2;
+    if (!route_.hedge_slow_nodes || hedged_ || durations_.size() < half) return false;
+    return env_.now() - request.sent > kSlowFactor * durations_[half - 1] + kSlowMargin;
+  }
+
+  Refusal refusal_of(const KeyInterval& keys) const {
+    if (!last_refusal_) return {keys, ErrorCode::kUnavailable, "too few of its holders answer"};
+    // Lag is the holder's fault, and should not count against the head that passes it on.
+    const bool lags = last_refusal_->code == ErrorCode::kTimeout;
+    return {keys, lags ? ErrorCode::kUnavailable : last_refusal_->code, last_refusal_->cause};
+  }
+
+  Answer finish() {
+    for (const KeyInterval& gap : ledger_.gaps()) {
+      answer_.refusals.push_back(refusal_of(gap));
+    }
+    answer_.dropped += ledger_.dropped();
+    answer_.plan_seconds += slowest_plan_;
+    const bool must_tile = route_.obstacle != nullptr;
+    answer_.tiles = must_tile ? std::move(ledger_).finish() : std::move(ledger_).take_tiles();
+    return std::move(answer_);
+  }
+
+  Env& env_;
+  const ClusterView& view_;
+  Peers& peers_;
+  Order order_;
+  Route route_;
+  catalog::Ledger ledger_;
+  Answer answer_;
+
+  std::vector<Request> requests_;  // Numbered as in `replies_`.
+  std::vector<Duration> durations_;
+  std::set<NodeId> avoid_;
+  std::optional<Refusal> last_refusal_;
+  std::optional<Time> plan_at_ = Time{};
+  Time next_check_ = env_.now() + peers_.check_interval();
+  Duration backoff_ = kFirstBackoff;
+  double slowest_plan_ = 0;
+  int lost_workers_ = 0;
+  bool hedged_ = false;
+  Completions<Answer> replies_;
+};
+
+}  // namespace
+
+Task<Answer> gather(Env& env, const ClusterView& view, Peers& peers, Order order, Route route) {
+  Gathering gathering(env, view, peers, std::move(order), std::move(route));
+  co_return co_await gathering.run();
+}
+
+}  // namespace chunkwise::jobs

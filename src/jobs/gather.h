@@ -1,0 +1,37 @@
+// Sends out the parts of a share and collects results until they tile it. Keys that a node refuses,
+// or that it has been silent or very slow about, are planned afresh without it, so a retry may be
+// cut differently; the first request stays open, and the ledger keeps whichever fits. The driver's
+// node gathers from heads, and a head from holders. For the node's thread only.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "jobs/calls.h"
+#include "jobs/peers.h"
+
+namespace chunkwise::jobs {
+
+// Runs of keys, by the node to ask. Keys that are left out have nobody just now.
+using Assignments = std::map<NodeId, std::vector<KeyInterval>>;
+
+// The latest keys that a round could get from nobody.
+struct Obstacle {
+  Refusal refusal;
+  Time seen;
+};
+
+struct Route {
+  std::function<Assignments(const std::vector<KeyInterval>& runs, const std::set<NodeId>& avoid)>
+      plan;
+  std::function<Task<Answer>(NodeId, Order)> ask;
+  bool hedge_slow_nodes = false;
+  // If set, the gathering never gives up, and notes here what it is waiting for. Otherwise it asks
+  // each node once, and answers with refusals for the rest.
+  std::optional<Obstacle>* obstacle = nullptr;
+};
+
+// Throws any error that is not transient.
+Task<Answer> gather(Env& env, const ClusterView& view, Peers& peers, Order order, Route route);
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,154 @@
+#include "jobs/head.h"
+
+#include "jobs/merge.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+using catalog::Chunk;
+using catalog::ChunkSize;
+
+// Every head sees the same stale backlogs, so acting on them in full would make the load swing.
+constexpr double kTrustInBacklog = 0.25;
+
+using Weigh = std::function<double(const KeyInterval&)>;
+
+// One chunk for `keys`, held by the nodes that hold all of it, and under it one for each range.
+void add_uncut(std::vector<Chunk>& chunks, const std::vector<const Range*>& ranges,
+               const KeyInterval& keys, const Weigh& weigh) {
+  if (ranges.size() > 1) {
+    catalog::Holders common = holders_of(*ranges.front());
+    for (const Range* range : ranges) {
+      std::erase_if(common, [&](auto node) { return range->holder(NodeId{node}) == nullptr; });
+    }
+    chunks.push_back({ChunkSize::kSpan, keys, weigh(keys), std::move(common)});
+  }
+  for (const Range* range : ranges) {
+    const KeyInterval part = range->keys.intersect(keys);
+    chunks.push_back({ChunkSize::kRange, part, weigh(part), holders_of(*range)});
+  }
+}
+
+// A catalog whose chunks are the stretches from one seed to the next.
+catalog::Catalog catalog_between_seeds(const Layout& layout, const Order& order,
+                                       const std::vector<KeyInterval>& runs, const Weigh& weigh) {
+  std::vector<Chunk> chunks;
+  const auto add = [&](const KeyInterval& keys) {
+    add_uncut(chunks, layout.ranges_in(order.round->table, keys), keys, weigh);
+  };
+  const auto& seeds = order.share.seeds;
+  for (KeyInterval rest : runs) {
+    for (auto seed = seeds.upper_bound(rest.begin);
+         seed != seeds.end() && rest.contains(seed->first); ++seed) {
+      add({rest.begin, seed->first});
+      rest.begin = seed->first;
+    }
+    add(rest);
+  }
+  return catalog::Catalog(std::move(chunks));
+}
+
+}  // namespace
+
+Assignments assign(const catalog::Cover& cover, const std::vector<KeyInterval>& runs,
+                   const KeySet& keys, const std::function<NodeId(catalog::Holder)>& node_of) {
+  Assignments assignments;
+  for (const catalog::CoverPiece& piece : cover) {
+    if (piece.holder) assignments[node_of(*piece.holder)].push_back(piece.keys);
+  }
+  for (auto& [node, intervals] : assignments) {
+    intervals = catalog::cut_along(intervals, runs, keys);
+  }
+  return assignments;
+}
+
+HeadRole::HeadRole(Context& context, HolderRole& holder)
+    : context_(context), holder_(holder), service_(context.env.rpc()) {
+  service_.serve<RunInCell>([this](RunInCell call) {
+    const Duration left(call.sent.nanoseconds_left);
+    return with_timeout(left, serve(std::move(call.sent).open(context_.env.now())));
+  });
+}
+
+Task<Answer> HeadRole::serve(Order order) {
+  for (const NodeId node : order.silent) {
+    const NodeInfo* info = context_.view.layout().node(node);
+    if (info != nullptr && info->cell == context_.view.cell()) context_.peers.lost(node);
+  }
+  co_await context_.catch_up(order.layout);
+  Answer answer = co_await run(order);
+  answer.tiles = co_await merge_neighbours(context_, order, std::move(answer.tiles));
+  co_return answer;
+}
+
+Task<Answer> HeadRole::run(Order order) {
+  co_await prepare(order.round->table, order.round->snapshot);
+  co_return co_await gather(context_.env, context_.view, context_.peers, order,
+                            route_to_holders(order));
+}
+
+Task<> HeadRole::prepare(TableId table, Epoch snapshot) {
+  const std::shared_ptr<CellCatalog> catalog = catalog_of(table);
+  co_await catalog->prepare(snapshot);
+}
+
+Route HeadRole::route_to_holders(const Order& order) {
+  return {.plan = [this, &order](const auto& runs,
+                                 const auto& avoid) { return plan(order, runs, avoid); },
+          .ask =
+              [this](NodeId node, Order part) {
+                if (node == context_.view.self()) return holder_.run(std::move(part));
+                return context_.send<RunOnHolder>(node, std::move(part));
+              },
+          .hedge_slow_nodes = true};
+}
+
+Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& runs,
+                           const std::set<NodeId>& avoid) {
+  const Round& round = *order.round;
+  const double records_a_second = 1 / context_.programs.seconds_per_record(round);
+  catalog::CoverPolicy policy{
+      .usable = [&](const catalog::Holders& holders) { return usable(holders, avoid); },
+      .least_share = to_seconds(context_.settings.least_piece_time) * records_a_second,
+      .nearest = context_.view.self().value,
+      .keep_whole = round.keep_cuts};
+  for (const auto& [node, seconds] : context_.peers.backlogs()) {
+    policy.backlog[node.value] = kTrustInBacklog * seconds * records_a_second;
+  }
+  const KeySet keys = order.share.keys.intersect(KeySet(runs));
+  catalog::Cover cover;
+  if (round.keep_cuts) {
+    const Weigh weigh = [&](const KeyInterval& stretch) {
+      if (round.page_records > 0) return 0.0;
+      return predict_cost(catalog_of(round.table)->get(), keys.intersect(stretch));
+    };
+    cover =
+        plan_cover(catalog_between_seeds(context_.view.layout(), order, runs, weigh), keys, policy);
+  } else {
+    cover = plan_cover(catalog_of(round.table)->get(), keys, policy);
+  }
+  return assign(cover, runs, keys, [](catalog::Holder holder) { return NodeId{holder}; });
+}
+
+catalog::Holders HeadRole::usable(const catalog::Holders& holders,
+                                  const std::set<NodeId>& avoid) const {
+  const Peers& peers = context_.peers;
+  catalog::Holders up = holders;
+  std::erase_if(up, [&](auto node) { return peers.is_down(NodeId{node}); });
+  if (up.size() < majority_of(holders.size())) return {};
+  std::erase_if(up, [&](auto node) { return avoid.contains(NodeId{node}); });
+  catalog::Holders prompt = up;
+  std::erase_if(prompt, [&](auto node) { return peers.is_shunned(NodeId{node}); });
+  return prompt.empty() ? up : prompt;
+}
+
+std::shared_ptr<CellCatalog> HeadRole::catalog_of(TableId table) {
+  if (!catalogs_.contains(table)) {
+    const Layout& layout = context_.view.layout();
+    std::erase_if(catalogs_, [&](const auto& entry) { return !layout.table(entry.first); });
+    catalogs_[table] = std::make_shared<CellCatalog>(context_, table);
+  }
+  return catalogs_[table];
+}
+
+}  // namespace chunkwise::jobs

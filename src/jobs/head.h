@@ -1,0 +1,44 @@
+// A node as the head of its cell for one round: it divides the cell's share among the holders, one
+// message each, and sees it through. It keeps nothing that cannot be worked out again. For the
+// node's thread only.
+#pragma once
+
+#include "catalog/planner.h"
+#include "jobs/cell_catalog.h"
+#include "jobs/gather.h"
+#include "jobs/holder.h"
+
+namespace chunkwise::jobs {
+
+// The runs of `cover` that have a holder, cut along `runs` and grouped by `node_of` the holder.
+Assignments assign(const catalog::Cover& cover, const std::vector<KeyInterval>& runs,
+                   const KeySet& keys, const std::function<NodeId(catalog::Holder)>& node_of);
+
+class HeadRole {
+ public:
+  HeadRole(Context& context, HolderRole& holder);
+
+  // The tiles are not merged here: a driver on this node would only have to read them again.
+  Task<Answer> run(Order order);
+
+  // How to reach the holders of `order`, which must outlive the route. An order for a page may be
+  // for any cell.
+  Route route_to_holders(const Order& order);
+
+  // Gets the catalog ready for a job's first round.
+  Task<> prepare(TableId table, Epoch snapshot);
+
+ private:
+  Task<Answer> serve(Order order);
+  Assignments plan(const Order& order, const std::vector<KeyInterval>& runs,
+                   const std::set<NodeId>& avoid);
+  catalog::Holders usable(const catalog::Holders& holders, const std::set<NodeId>& avoid) const;
+  std::shared_ptr<CellCatalog> catalog_of(TableId table);
+
+  Context& context_;
+  HolderRole& holder_;
+  std::map<TableId, std::shared_ptr<CellCatalog>> catalogs_;
+  Service service_;
+};
+
+}  // namespace chunkwise::jobs

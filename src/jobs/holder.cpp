@@ -1,0 +1,240 @@
+#include "jobs/holder.h"
+
+#include <cmath>
+
+#include "base/probe.h"
+#include "catalog/intervals.h"
+#include "jobs/merge.h"
+#include "jobs/outline.h"
+#include "storage/scanner.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+// Enough for a head to share one range evenly among its holders.
+constexpr size_t kStepsForHeads = 48;
+constexpr double kMostPieces = 4096;
+// Pages of a few keys are read on the node's thread, which is quicker than a trip to another.
+constexpr uint64_t kReadInPlaceRecords = 16;
+
+struct Wanted {
+  KeyInterval keys;
+  bool whole_range = false;
+  bool begins_run = false;
+};
+
+// The share's keys, cut at the ends of ranges and runs.
+std::vector<Wanted> cut_by_range(const Layout& layout, const Order& order) {
+  std::vector<Wanted> wanted;
+  for (const KeyInterval& run : order.share.runs) {
+    bool first = true;
+    for (const Range* range : layout.ranges_in(order.round->table, run)) {
+      const KeyInterval keys = catalog::trim(range->keys.intersect(run), order.share.keys);
+      if (!keys.empty()) wanted.push_back({keys, keys == range->keys, std::exchange(first, false)});
+    }
+  }
+  return wanted;
+}
+
+void add_cut_at_seeds(std::vector<LocalPart>& parts, LocalPart part, const Share& share) {
+  for (auto seed = share.seeds.lower_bound(part.view.keys.begin);
+       seed != share.seeds.end() && part.view.keys.contains(seed->first); ++seed) {
+    if (seed->first != part.view.keys.begin) {
+      parts.push_back({part.view.narrow({part.view.keys.begin, seed->first}), false,
+                       part.from_intake, part.begins_piece});
+      part = {part.view.narrow({seed->first, part.view.keys.end})};
+    }
+    part.begins_piece = true;
+  }
+  parts.push_back(std::move(part));
+}
+
+}  // namespace
+
+// One share's pieces. A few lanes take them in turn, so a round never has more of them running or
+// queued than the node has slots.
+struct HolderRole::Work {
+  const Round& round;
+  Answer& answer;
+  Time arrival;
+  std::shared_ptr<const RoundCode> code;
+  std::vector<PlannedPiece> pieces;  // The cheapest first, and taken from the back.
+  Duration started{};
+};
+
+HolderRole::HolderRole(Context& context)
+    : context_(context),
+      queue_(context.env, context.executor.slots(), context.settings.waiting_pieces),
+      service_(context.env.rpc()) {
+  service_.serve<RunOnHolder>([this](RunOnHolder call) {
+    const Duration left(call.sent.nanoseconds_left);
+    return with_timeout(left, run(std::move(call.sent).open(context_.env.now())));
+  });
+  service_.serve<DescribeRanges>([this](DescribeRanges call) { return describe(std::move(call)); });
+  service_.serve<Ping>([](Ping) { return Empty{}; });
+}
+
+Task<Answer> HolderRole::run(Order order) {
+  Answer answer;
+  std::vector<LocalPart> parts = co_await open_replicas(order, answer);
+  if (order.round->page_records > 0) {
+    co_await read_pages(order, std::move(parts), answer);
+  } else if (!parts.empty()) {
+    co_await run_pieces(order, std::move(parts), answer);
+  }
+  answer.backlog_seconds = to_seconds(queue_.backlog());
+  co_return answer;
+}
+
+Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answer& answer) {
+  const Round& round = *order.round;
+  const Time deadline = context_.env.now() + context_.lag_limit();
+  co_await context_.catch_up(order.layout);
+  if (context_.view.layout().table(round.table) == nullptr) {
+    throw Error(ErrorCode::kStale, "{} does not know the table", context_.env.address());
+  }
+  std::vector<LocalPart> parts;
+  bool after_hole = false;
+  for (const Wanted& wanted : cut_by_range(context_.view.layout(), order)) {
+    auto read =
+        co_await attempt(context_.store.read(round.table, wanted.keys, round.snapshot, deadline));
+    if (read.ok()) {
+      CW_CHECK(read->view.keys == wanted.keys);
+      const bool begins = wanted.begins_run || after_hole || !context_.settings.cut_ranges;
+      add_cut_at_seeds(
+          parts, {std::move(read->view), wanted.whole_range, read->completed_from_intake, begins},
+          order.share);
+    } else {
+      answer.refusals.push_back(refuse(round, wanted.keys, read.error()));
+    }
+    after_hole = !read.ok();
+  }
+  co_return parts;
+}
+
+Refusal HolderRole::refuse(const Round& round, const KeyInterval& keys, const Error& error) {
+  // Another replica may still have the versions that this one has let go of.
+  if (!is_transient(error.code()) && error.code() != ErrorCode::kSnapshotExpired) throw error;
+  if (error.code() == ErrorCode::kCorrupt) {
+    CW_PROBE("jobs.corrupt_replica");
+    for (const Range* range : context_.view.layout().ranges_in(round.table, keys)) {
+      context_.store.report_corrupt(round.table, range->keys.intersect(keys));
+    }
+  }
+  return {keys, error.code(), fmt::format("{} says: {}", context_.env.address(), error.what())};
+}
+
+Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, Answer& answer) {
+  const Round& round = *order.round;
+  for (LocalPart& part : parts) {
+    const KeyInterval keys = part.view.keys;
+    auto read = [view = std::move(part.view),
+                 request = PageRequest{order.share.keys.intersect(keys), round.code.columns,
+                                       round.page_records}] {
+      return encode(read_page(view, request));
+    };
+    Result<Bytes> page;
+    if (round.page_records <= kReadInPlaceRecords && order.share.keys.intervals().size() == 1) {
+      page = capture(read);
+    } else {
+      page = co_await attempt(context_.env.offload(std::move(read)));
+    }
+    if (page.ok()) {
+      answer.tiles.push_back({.partial = {.interval = keys, .body = page.take()}});
+    } else {
+      answer.refusals.push_back(refuse(round, keys, page.error()));
+    }
+  }
+}
+
+Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, Answer& answer) {
+  const Round& round = *order.round;
+  Work work{round, answer, context_.env.now(), co_await load_code(round)};
+  const Time planning = context_.env.now();
+  work.pieces =
+      plan_pieces(round, order.share, parts, [&](double cost) { return piece_count(round, cost); });
+  std::ranges::sort(work.pieces, [](const PlannedPiece& a, const PlannedPiece& b) {
+    return std::tie(a.cost, b.piece.interval.begin) < std::tie(b.cost, a.piece.interval.begin);
+  });
+  answer.plan_seconds = to_seconds(context_.env.now() - planning);
+
+  std::vector<Task<>> lanes;
+  while (lanes.size() < std::min(work.pieces.size(), context_.executor.slots())) {
+    lanes.push_back(run_lane(work));
+  }
+  co_await when_all(std::move(lanes));
+  std::ranges::sort(answer.tiles, {},
+                    [](const auto& tile) -> const Key& { return tile.partial.interval.begin; });
+  answer.tiles = co_await merge_neighbours(context_, order, std::move(answer.tiles));
+}
+
+Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round) {
+  if (round.libraries != context_.executor.libraries()) {
+    throw Error(ErrorCode::kUnavailable,
+                "{} has {}, which may give other answers than the driver's {}; install the same "
+                "versions everywhere, or set portable_math if processors differ",
+                context_.env.address(), context_.executor.libraries(), round.libraries);
+  }
+  RoundCode code{++rounds_, round.user, round.code, round.machine_code.object, round.bounds};
+  if (!code.object.empty() && round.machine_code.cpu_level != context_.executor.cpu_level()) {
+    CW_PROBE("jobs.compiled_for_own_processor");
+    code.object = (co_await context_.programs.machine_code(round.code.program)).object;
+  }
+  co_return std::make_shared<const RoundCode>(std::move(code));
+}
+
+size_t HolderRole::piece_count(const Round& round, double cost) const {
+  const JobSettings& settings = context_.settings;
+  if (round.keep_cuts || !settings.cut_ranges) return 1;
+  const double seconds = cost * context_.programs.seconds_per_record(round);
+  // While other rounds keep every worker busy, more pieces would only add their fixed costs.
+  const size_t slots = context_.executor.slots();
+  const auto width = static_cast<double>(queue_.waiting() > slots ? 1 : slots);
+  const double waves = std::ceil(seconds / width / to_seconds(settings.longest_piece_time));
+  const double worthwhile = seconds / to_seconds(settings.least_piece_time);
+  return static_cast<size_t>(std::min({kMostPieces, waves * width, worthwhile}));
+}
+
+Task<> HolderRole::run_lane(Work& work) {
+  while (!work.pieces.empty()) {
+    PlannedPiece planned = std::move(work.pieces.back());
+    work.pieces.pop_back();
+    const KeyInterval keys = planned.piece.interval;
+    Result<PartialResult> result = co_await attempt(run_piece(work, planned));
+    if (!result.ok()) {
+      work.answer.refusals.push_back(refuse(work.round, keys, result.error()));
+      continue;
+    }
+    // Which keys a result covers is for the node to say, not the worker.
+    work.answer.tiles.push_back({{keys, result->records, std::move(result->body)},
+                                 1,
+                                 {context_.view.self().value},
+                                 std::move(planned.chunks)});
+  }
+}
+
+Task<PartialResult> HolderRole::run_piece(Work& work, const PlannedPiece& planned) {
+  const Duration predicted =
+      from_seconds(planned.cost * context_.programs.seconds_per_record(work.round));
+  work.started += predicted;
+  const auto turn =
+      co_await queue_.enter({work.round.user, queue_.due(work.arrival, work.started), predicted});
+  const Time began = context_.env.now();
+  PartialResult result =
+      co_await context_.executor.run_piece({work.code, planned.piece, planned.views});
+  context_.programs.observe(work.round, planned.cost, context_.env.now() - began);
+  co_return result;
+}
+
+Task<std::vector<Outline>> HolderRole::describe(DescribeRanges request) {
+  const Time deadline = context_.env.now() + context_.lag_limit();
+  std::vector<Outline> outlines;
+  for (const KeyInterval& keys : request.ranges) {
+    auto read =
+        co_await attempt(context_.store.read(request.table, keys, request.snapshot, deadline));
+    outlines.push_back(read.ok() ? outline_of(read->view, {}, kStepsForHeads) : Outline{});
+  }
+  co_return outlines;
+}
+
+}  // namespace chunkwise::jobs

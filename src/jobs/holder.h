@@ -1,0 +1,36 @@
+// A node as a holder of replicas: it runs its share of a round on its own workers, and refuses the
+// keys that it cannot serve whole at the snapshot. For the node's thread only.
+#pragma once
+
+#include "jobs/context.h"
+#include "jobs/piece_queue.h"
+#include "jobs/pieces.h"
+
+namespace chunkwise::jobs {
+
+class HolderRole {
+ public:
+  explicit HolderRole(Context& context);
+
+  Task<Answer> run(Order order);
+
+ private:
+  struct Work;
+
+  Task<std::vector<LocalPart>> open_replicas(const Order& order, Answer& answer);
+  Task<> read_pages(const Order& order, std::vector<LocalPart> parts, Answer& answer);
+  Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, Answer& answer);
+  Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
+  size_t piece_count(const Round& round, double cost) const;
+  Task<> run_lane(Work& work);
+  Task<PartialResult> run_piece(Work& work, const PlannedPiece& planned);
+  Refusal refuse(const Round& round, const KeyInterval& keys, const Error& error);
+  Task<std::vector<Outline>> describe(DescribeRanges request);
+
+  Context& context_;
+  PieceQueue queue_;
+  uint64_t rounds_ = 0;
+  Service service_;
+};
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,114 @@
+#include "jobs/job_service.h"
+
+#include "base/probe.h"
+#include "jobs/reader.h"
+
+namespace chunkwise {
+namespace {
+
+// Leaves room to add to a time without overflow.
+constexpr Duration kLongestTimeout = 24h * 365;
+
+Error timeout_error(const ReadPoint& point, const jobs::Reader& reader) {
+  if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
+  return {
+      ErrorCode::kLimitExceeded,
+      "the work on table {} did not finish within its timeout of {:.3g} s; give it a longer one",
+      point.table.name, to_seconds(point.deadline - point.started)};
+}
+
+// Clients know nothing of the codes that nodes use among themselves.
+JobFailure failure_of(const Error& error) {
+  if (error.code() == ErrorCode::kCorrupt) return {ErrorCode::kInternal, error.what()};
+  return {jobs::is_transient(error.code()) ? ErrorCode::kUnavailable : error.code(), error.what()};
+}
+
+}  // namespace
+
+struct JobService::Parts {
+  Parts(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
+      : context{env, store, executor, settings}, running(settings.running_jobs) {}
+
+  Task<JobOutcome> drive(const ReadPoint& point, const JobRequest& request, jobs::Reader& reader,
+                         JobReport& report) {
+    if (running.available() == 0 && running.waiting() >= context.settings.waiting_jobs) {
+      CW_PROBE("jobs.turned_away");
+      throw Error(ErrorCode::kLimitExceeded,
+                  "node {} already has {} jobs running and {} waiting; submit this one later",
+                  context.env.address(), context.settings.running_jobs, running.waiting());
+    }
+    const Time queued = context.env.now();
+    const Semaphore::Permit permit = co_await running.acquire();
+    report.queue_seconds = to_seconds(context.env.now() - queued);
+    // The catalog is brought up to date while the driver reads the job's source.
+    TaskGroup warming;
+    warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
+    co_return co_await context.executor.drive(request, reader);
+  }
+
+  jobs::Context context;
+  Semaphore running;
+  jobs::Spans spans;
+  jobs::HolderRole holder{context};
+  jobs::HeadRole head{context, holder};
+};
+
+JobService::JobService(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
+    : parts_(std::make_unique<Parts>(env, store, executor, settings)) {}
+
+JobService::~JobService() = default;
+
+Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
+  StoreNode& store = parts_->context.store;
+  ReadPoint point{.started = parts_->context.env.now()};
+  point.deadline = point.started + std::min(options.timeout, kLongestTimeout);
+  // The log is never behind a client unless it has lost history, which must not go unnoticed.
+  Completions<> verified;
+  verified.add(store.log().verify(options.seen, point.deadline));
+  if (options.snapshot) {
+    point.snapshot = co_await store.snapshots().at(*options.snapshot, point.deadline);
+  } else {
+    point.snapshot = co_await store.snapshots().latest(point.deadline);
+  }
+  (co_await verified.next()).result.take();
+  if (point.snapshot.stamp.epoch < options.seen.epoch) {
+    throw Error(ErrorCode::kInternal, "the client has seen epoch {}, but the log ends at {}",
+                options.seen.epoch, point.snapshot.stamp.epoch);
+  }
+  // Otherwise the name could still mean a table that has been dropped and made again.
+  co_await parts_->context.catch_up(point.snapshot.stamp.epoch);
+  point.table = co_await store.client().find_table(std::move(table), point.deadline);
+  co_return point;
+}
+
+Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest request) {
+  jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, std::move(user));
+  JobReport report;
+  auto outcome =
+      co_await attempt(until(point.deadline, parts_->drive(point, request, reader, report)));
+  if (outcome.ok() && *outcome) {
+    report.outcome = std::move(**outcome);
+  } else {
+    report.outcome.failure =
+        failure_of(outcome.ok() ? timeout_error(point, reader) : outcome.error());
+  }
+  report.plan_seconds = reader.plan_seconds();
+  report.compile_seconds = reader.compile_seconds();
+  report.total_seconds = to_seconds(parts_->context.env.now() - point.started);
+  co_return report;
+}
+
+Task<Page> JobService::read_page(ReadPoint point, PageRequest request) {
+  jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, "");
+  std::optional<Page> page = co_await until(point.deadline, reader.read_page(std::move(request)));
+  if (!page) throw timeout_error(point, reader);
+  co_return std::move(*page);
+}
+
+Task<RecordBatch> JobService::get(ReadPoint point, Key key) {
+  PageRequest request{KeySet(KeyInterval{key, key.successor()}), point.table.schema.all_columns(),
+                      1};
+  co_return (co_await read_page(std::move(point), std::move(request))).records;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,90 @@
+#include "jobs/piece_queue.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/probe.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+// A long round keeps about one part in this many of a node that short rounds could fill.
+constexpr int kYieldFactor = 8;
+constexpr int kOverrunFactor = 4;
+constexpr Duration kLeastPatience = 250ms;
+constexpr Duration kMostPatience = 1s;
+constexpr size_t kAsidePerSlot = 4;
+
+}  // namespace
+
+PieceQueue::Turn::Turn(PieceQueue& queue, Duration patience) : queue_(queue) {
+  ++queue_.running_;
+  timer_.spawn(step_aside(patience));
+}
+
+PieceQueue::Turn::~Turn() {
+  --(aside_ ? queue_.aside_ : queue_.running_);
+  if (aside_) queue_.stepped_back_.wake_all();
+  queue_.wake_next();
+}
+
+Task<> PieceQueue::Turn::step_aside(Duration patience) {
+  co_await queue_.env_.sleep(patience);
+  while (queue_.aside_ >= kAsidePerSlot * queue_.slots_) {
+    co_await queue_.stepped_back_.wait();
+  }
+  CW_PROBE("jobs.piece_overran");
+  aside_ = true;
+  ++queue_.aside_;
+  --queue_.running_;
+  queue_.wake_next();
+}
+
+Time PieceQueue::due(Time arrival, Duration work) const {
+  return arrival + kYieldFactor * work / slots_;
+}
+
+Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
+  if (waiting_ >= capacity_) {
+    throw Error(ErrorCode::kOverloaded, "{} pieces are waiting on {}", waiting_, env_.address());
+  }
+  std::erase_if(users_, [&](const auto& entry) {
+    return entry.second.waiting.empty() && entry.second.served <= clock_;
+  });
+  User& user = users_[ticket.user];
+  user.served = std::max(user.served, clock_);
+  WaitList called;
+  const auto place = user.waiting.emplace(Place(ticket.due, ++arrivals_), &called).first;
+  ++waiting_;
+  backlog_ += ticket.predicted;
+  const absl::Cleanup leave = [&] {
+    user.waiting.erase(place);
+    --waiting_;
+    backlog_ -= ticket.predicted;
+    wake_next();
+  };
+  while (next() != &called) {
+    wake_next();
+    co_await called.wait();
+  }
+  clock_ = user.served;
+  user.served += ticket.predicted;
+  co_return std::make_unique<Turn>(*this, std::clamp<Duration>(kOverrunFactor * ticket.predicted,
+                                                               kLeastPatience, kMostPatience));
+}
+
+WaitList* PieceQueue::next() const {
+  if (running_ >= slots_) return nullptr;
+  const User* poorest = nullptr;
+  for (const auto& [name, user] : users_) {
+    if (!user.waiting.empty() && (poorest == nullptr || user.served < poorest->served)) {
+      poorest = &user;
+    }
+  }
+  return poorest == nullptr ? nullptr : poorest->waiting.begin()->second;
+}
+
+void PieceQueue::wake_next() const {
+  if (WaitList* waiter = next()) waiter->wake_all();
+}
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,74 @@
+// Decides whose piece a node's workers run next. Users get equal shares. Within a user's share the
+// piece that is due first runs first, and a piece is due later the more work its round has already
+// had: short rounds pass long ones, and nothing starves. For the node's thread only.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "io/env.h"
+
+namespace chunkwise::jobs {
+
+class PieceQueue {
+ public:
+  struct Ticket {
+    std::string user;
+    Time due;
+    Duration predicted;
+  };
+
+  // The right to run one piece. A piece that runs far longer than predicted gives its place up and
+  // runs on beside the others, so that an endless loop does not hold up other jobs.
+  class Turn {
+   public:
+    Turn(PieceQueue& queue, Duration patience);
+    Turn(const Turn&) = delete;
+    ~Turn();
+
+   private:
+    Task<> step_aside(Duration patience);
+
+    PieceQueue& queue_;
+    bool aside_ = false;
+    TaskGroup timer_;
+  };
+
+  PieceQueue(Env& env, size_t slots, size_t capacity)
+      : env_(env), slots_(slots), capacity_(capacity) {}
+
+  // When a piece is due, if its round arrived at `arrival` and has `work` up to and including it.
+  Time due(Time arrival, Duration work) const;
+
+  // Throws kOverloaded if the queue is full.
+  Task<std::unique_ptr<Turn>> enter(Ticket ticket);
+
+  size_t waiting() const { return waiting_; }
+  // How long the waiting pieces should take.
+  Duration backlog() const { return backlog_ / slots_; }
+
+ private:
+  using Place = std::pair<Time, uint64_t>;
+  struct User {
+    Duration served{};
+    std::map<Place, WaitList*> waiting;
+  };
+
+  // Null if nobody waits, or no slot is free.
+  WaitList* next() const;
+  void wake_next() const;
+
+  Env& env_;
+  size_t slots_;
+  size_t capacity_;
+  size_t running_ = 0;
+  size_t aside_ = 0;
+  size_t waiting_ = 0;
+  uint64_t arrivals_ = 0;
+  Duration backlog_{};
+  Duration clock_{};  // How much the user served last had had. Newcomers start from there.
+  std::map<std::string, User> users_;
+  WaitList stepped_back_;
+};
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,71 @@
+#include "jobs/pieces.h"
+
+#include "catalog/planner.h"
+#include "jobs/outline.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+using catalog::ChunkSize;
+
+constexpr size_t kMostSteps = 1024;
+
+ChunkSize size_of(const LocalPart& part) {
+  if (!part.whole_range) return ChunkSize::kBlock;
+  return part.view.layers.size() == 1 ? ChunkSize::kSegment : ChunkSize::kRange;
+}
+
+catalog::Catalog catalog_of(const Round& round, std::span<const LocalPart> parts) {
+  std::vector<catalog::Chunk> chunks;
+  for (const LocalPart& part : parts) {
+    add_outlined(chunks, {size_of(part), part.view.keys},
+                 outline_of(part.view, round.bounds, kMostSteps));
+  }
+  return catalog::Catalog(std::move(chunks));
+}
+
+// Drops the leading `parts` that no later piece can need.
+PlannedPiece fill_in(const catalog::CoverPiece& chosen, const Share& share,
+                     std::span<const LocalPart>& parts) {
+  PlannedPiece planned{.piece = {chosen.keys, share.keys.intersect(chosen.keys)},
+                       .cost = chosen.cost};
+  if (const auto seed = share.seeds.find(chosen.keys.begin); seed != share.seeds.end()) {
+    planned.piece.seed = seed->second;
+  }
+  auto counts = chosen.chunks;
+  while (!parts.front().view.keys.overlaps(chosen.keys)) {
+    parts = parts.subspan(1);
+  }
+  for (const LocalPart& part : parts) {
+    if (!part.view.keys.overlaps(chosen.keys)) break;
+    planned.views.push_back(part.view);
+    const bool first_use = chosen.keys.begin <= part.view.keys.begin;
+    if (part.from_intake && first_use) ++counts[static_cast<size_t>(ChunkSize::kIntake)];
+  }
+  for (size_t size = 0; size < counts.size(); ++size) {
+    if (counts[size] > 0) planned.chunks[std::string(name_of(ChunkSize(size)))] = counts[size];
+  }
+  return planned;
+}
+
+}  // namespace
+
+std::vector<PlannedPiece> plan_pieces(const Round& round, const Share& share,
+                                      std::span<const LocalPart> parts,
+                                      const std::function<size_t(double)>& count) {
+  std::vector<KeyInterval> held;
+  std::vector<Key> barriers;
+  for (const LocalPart& part : parts) {
+    held.push_back(part.view.keys);
+    if (part.begins_piece) barriers.push_back(part.view.keys.begin);
+  }
+  const KeySet needed = share.keys.intersect(KeySet(std::move(held)));
+  std::vector<PlannedPiece> pieces;
+  for (const auto& chosen :
+       catalog::cut_evenly(catalog_of(round, parts), needed, count, barriers)) {
+    pieces.push_back(fill_in(chosen, share, parts));
+  }
+  return pieces;
+}
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,48 @@
+// What a node remembers about piece programs: their machine code, and how fast they have run. Both
+// are bounded caches. For the node's thread only.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "io/env.h"
+#include "jobs/calls.h"
+
+namespace chunkwise::jobs {
+
+class Programs {
+ public:
+  Programs(Env& env, const Executor& executor) : env_(env), executor_(executor) {}
+
+  // Compiles off the node's thread, once however many ask. Throws kInternal for a bad program.
+  Task<MachineCode> machine_code(const Bytes& program);
+
+  // The predicted time of one unit of a chunk's cost.
+  double seconds_per_record(const Round& round) const;
+  void observe(const Round& round, double cost, Duration time);
+
+ private:
+  struct Compiled {
+    Promise<MachineCode> code;
+    uint64_t last_use = 0;
+  };
+  struct Speed {
+    double seconds = 0;
+    double cost = 0;
+  };
+
+  Task<> compile(Bytes program);
+  void evict();
+  Speed speed_of(const Round& round) const;
+
+  Env& env_;
+  const Executor& executor_;
+  // By the whole program, since another user could choose one with the same hash.
+  std::map<Bytes, Compiled> compiled_;
+  size_t program_bytes_ = 0;
+  uint64_t uses_ = 0;
+  std::map<uint64_t, Speed> speeds_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,188 @@
+#include "jobs/reader.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+// An obstacle that has not been met again for this long has gone.
+constexpr Duration kObstacleLifetime = 2s;
+
+// Pieces begin at keys of the round, so a seed moves up to the first such key.
+std::map<Key, Bytes> place_seeds(std::map<Key, Bytes> seeds, const KeySet& keys) {
+  std::map<Key, Bytes> placed;
+  for (auto& [key, seed] : seeds) {
+    const KeyInterval rest = catalog::trim({key, std::nullopt}, keys);
+    if (!rest.empty()) placed[rest.begin] = std::move(seed);
+  }
+  return placed;
+}
+
+RoundResult result_of(Answer answer) {
+  RoundResult result;
+  catalog::Tile all;
+  for (catalog::Tile& tile : answer.tiles) {
+    all.absorb(tile);
+    result.partials.push_back(std::move(tile.partial));
+  }
+  result.statistics = {.pieces = all.pieces,
+                       .dropped = answer.dropped,
+                       .nodes = std::move(all.nodes),
+                       .chunks = std::move(all.chunks),
+                       .plan_seconds = answer.plan_seconds};
+  return result;
+}
+
+}  // namespace
+
+const catalog::Catalog& Spans::of(const Layout& layout, TableId table) {
+  if (std::exchange(version_, layout.version()) != layout.version()) catalogs_.clear();
+  if (const auto found = catalogs_.find(table); found != catalogs_.end()) return found->second;
+  std::vector<catalog::Chunk> spans;
+  for (const Range* range : layout.ranges_in(table)) {
+    const catalog::Holders cell{layout.cell_of(*range).value};
+    if (spans.empty() || spans.back().holders != cell) {
+      spans.push_back({catalog::ChunkSize::kSpan, range->keys, 0, cell});
+    }
+    spans.back().keys.end = range->keys.end;
+    spans.back().cost += 1;
+  }
+  return catalogs_.emplace(table, std::move(spans)).first->second;
+}
+
+Reader::Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, std::string user)
+    : context_(context),
+      head_(head),
+      spans_(spans),
+      point_(std::move(point)),
+      user_(std::move(user)),
+      lot_(context.env.random().below(UINT32_MAX)) {}
+
+Task<RoundResult> Reader::run_round(RoundRequest request) {
+  check_columns(request.code.columns);
+  for (const ColumnBounds& bounds : request.bounds) {
+    check_columns({&bounds.column, 1});
+  }
+  const Time started = context_.env.now();
+  MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
+  const double compile_seconds = to_seconds(context_.env.now() - started);
+
+  Order order = order_for({.code = std::move(request.code),
+                           .machine_code = std::move(machine_code),
+                           .libraries = context_.executor.libraries(),
+                           .bounds = std::move(request.bounds),
+                           .keep_cuts = request.keep_cuts,
+                           .merge = request.merge},
+                          request.keys);
+  order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
+  Route to_heads{
+      .plan = [&](const auto& runs, const auto& avoid) { return plan(request.keys, runs, avoid); },
+      .ask =
+          [this](NodeId node, Order part) {
+            if (node == context_.view.self()) return head_.run(std::move(part));
+            return context_.send<RunInCell>(node, std::move(part));
+          }};
+  RoundResult result = result_of(co_await gather_all(order, std::move(to_heads)));
+  result.statistics.compile_seconds = compile_seconds;
+  result.statistics.not_native = order.round->machine_code.reason;
+  plan_seconds_ += result.statistics.plan_seconds;
+  compile_seconds_ += compile_seconds;
+  co_return result;
+}
+
+Task<Page> Reader::read_page(PageRequest request) {
+  check_columns(request.columns);
+  if (request.keys.empty()) co_return Page{RecordBatch::with_columns(schema(), request.columns)};
+  const Key& first = request.keys.intervals().front().begin;
+  const Order order =
+      order_for({.code = {.columns = std::move(request.columns)},
+                 .keep_cuts = true,
+                 .page_records = std::max<uint64_t>(request.max_records, 1)},
+                request.keys.intersect(layout_with_table().range_at(point_.table.id, first).keys));
+  Route route = head_.route_to_holders(order);
+  route.plan = [this, plan = std::move(route.plan)](const auto& runs, const auto& avoid) {
+    layout_with_table();
+    return plan(runs, avoid);
+  };
+  // There are several only if the range has just been split.
+  const PartialResult read = std::move((co_await gather_all(order, route)).tiles.front().partial);
+  Page page = decode<Page>(read.body);
+  if (!page.resume && read.interval.end) {
+    const KeyInterval rest = catalog::trim({*read.interval.end, std::nullopt}, request.keys);
+    if (!rest.empty()) page.resume = rest.begin;
+  }
+  co_return page;
+}
+
+std::optional<Error> Reader::obstacle() const {
+  const ClusterView& view = context_.view;
+  for (const Range* range : view.ranges_without_majority()) {
+    if (range->table == point_.table.id && reading_.overlaps(range->keys)) {
+      return view.no_majority_error(*range);
+    }
+  }
+  const bool recent = obstacle_ && context_.env.now() - obstacle_->seen < kObstacleLifetime;
+  if (!recent || view.layout().table(point_.table.id) == nullptr) return std::nullopt;
+  const Range& range = view.layout().range_at(point_.table.id, obstacle_->refusal.keys.begin);
+  return Error(ErrorCode::kUnavailable,
+               "{} could not be read before the timeout ({}); check its nodes and try again",
+               view.layout().describe(range), obstacle_->refusal.cause);
+}
+
+void Reader::check_columns(std::span<const ColumnIndex> columns) const {
+  const size_t count = schema().columns.size();
+  if (columns.size() > count || std::ranges::any_of(columns, [&](auto i) { return i >= count; })) {
+    throw Error(ErrorCode::kInvalidInput, "table {} has only {} columns", point_.table.name, count);
+  }
+}
+
+const Layout& Reader::layout_with_table() const {
+  if (context_.view.layout().table(point_.table.id) == nullptr) {
+    throw Error(ErrorCode::kInvalidInput, "table {} was dropped while it was being read",
+                point_.table.name);
+  }
+  return context_.view.layout();
+}
+
+Order Reader::order_for(Round round, const KeySet& keys) const {
+  round.user = user_;
+  round.table = point_.table.id;
+  round.snapshot = point_.snapshot.epoch;
+  return {std::make_shared<const Round>(std::move(round)),
+          {.runs = {KeyInterval{}}, .keys = keys},
+          point_.deadline};
+}
+
+Task<Answer> Reader::gather_all(const Order& order, Route route) {
+  reading_ = order.share.keys;
+  route.obstacle = &obstacle_;
+  Answer answer =
+      co_await gather(context_.env, context_.view, context_.peers, order, std::move(route));
+  reading_ = {};
+  obstacle_.reset();
+  co_return answer;
+}
+
+Assignments Reader::plan(const KeySet& keys, const std::vector<KeyInterval>& runs,
+                         const std::set<NodeId>& avoid) {
+  const KeySet wanted = keys.intersect(KeySet(runs));
+  const catalog::Cover cover =
+      plan_cover(spans_.of(layout_with_table(), point_.table.id), wanted, {});
+  Assignments assignments = assign(
+      cover, runs, wanted, [&](catalog::Holder cell) { return choose_head(CellId{cell}, avoid); });
+  assignments.erase(NodeId{});
+  return assignments;
+}
+
+NodeId Reader::choose_head(CellId cell, const std::set<NodeId>& avoid) const {
+  const ClusterView& view = context_.view;
+  if (cell == view.cell() && !avoid.contains(view.self())) return view.self();
+  const auto found = view.layout().cells().find(cell);
+  if (found == view.layout().cells().end()) return {};
+  const std::vector<NodeId>& nodes = found->second;
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    const NodeId node = nodes[(lot_ + i) % nodes.size()];
+    if (!avoid.contains(node) && !context_.peers.is_down(node)) return node;
+  }
+  return {};
+}
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,57 @@
+// One table at one snapshot, on the node of the job or client that reads it. A round is divided
+// among cells by their spans, and each cell's share goes to one head. Calls keep trying for as long
+// as they are awaited. For the node's thread only.
+#pragma once
+
+#include "jobs/head.h"
+#include "jobs/job_service.h"
+
+namespace chunkwise::jobs {
+
+// Each table's runs of neighbouring ranges, with the cell that holds them.
+class Spans {
+ public:
+  // Valid until the caller next suspends.
+  const catalog::Catalog& of(const Layout& layout, TableId table);
+
+ private:
+  Epoch version_;
+  std::map<TableId, catalog::Catalog> catalogs_;
+};
+
+class Reader final : public JobLink {
+ public:
+  Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, std::string user);
+
+  const Schema& schema() const override { return point_.table.schema; }
+  Task<RoundResult> run_round(RoundRequest request) override;
+  Task<Page> read_page(PageRequest request) override;
+
+  // If a call was lately waiting for a range, the kUnavailable that names it.
+  std::optional<Error> obstacle() const;
+
+  double plan_seconds() const { return plan_seconds_; }
+  double compile_seconds() const { return compile_seconds_; }
+
+ private:
+  void check_columns(std::span<const ColumnIndex> columns) const;
+  const Layout& layout_with_table() const;
+  Order order_for(Round round, const KeySet& keys) const;
+  Task<Answer> gather_all(const Order& order, Route route);
+  Assignments plan(const KeySet& keys, const std::vector<KeyInterval>& runs,
+                   const std::set<NodeId>& avoid);
+  NodeId choose_head(CellId cell, const std::set<NodeId>& avoid) const;
+
+  Context& context_;
+  HeadRole& head_;
+  Spans& spans_;
+  ReadPoint point_;
+  std::string user_;
+  uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
+  KeySet reading_;
+  std::optional<Obstacle> obstacle_;
+  double plan_seconds_ = 0;
+  double compile_seconds_ = 0;
+};
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,21 @@
+#include "jobs/settings.h"
+
+#include "io/settings.h"
+
+namespace chunkwise {
+
+void JobSettings::declare(Settings& settings) {
+  settings.add("running_jobs", running_jobs, "Jobs that one node drives at once.", 1);
+  settings.add("waiting_jobs", waiting_jobs, "Jobs that may wait for their turn on one node.");
+  settings.add("waiting_pieces", waiting_pieces, "Pieces that may wait for a node's workers.", 1);
+  settings.add("least_piece_time", least_piece_time,
+               "Less predicted work than this is not given a piece of its own.");
+  settings.add("longest_piece_time", longest_piece_time,
+               "More predicted work than this is cut, so that other jobs get their turn.");
+  settings.add("silence_limit", silence_limit,
+               "How long a node may leave a ping unanswered before its work is sent elsewhere.");
+  settings.add("cut_ranges", cut_ranges,
+               "Off gives every range exactly one piece, to measure what the planner gains.");
+}
+
+}  // namespace chunkwise

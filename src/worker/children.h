@@ -1,0 +1,14 @@
+// What the zygote's children do once they are in the sandbox. Single-threaded.
+#pragma once
+
+#include "worker/pipe.h"
+
+namespace chunkwise::worker {
+
+// Runs one job.
+void serve_as_driver(Pipe& node);
+
+// Runs pieces until the node hangs up.
+void serve_as_worker(Pipe& node);
+
+}  // namespace chunkwise::worker

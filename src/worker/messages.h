@@ -1,0 +1,81 @@
+// What a node says to its zygote, drivers and workers, and what they answer. Both ends are the same
+// build, so there are no versions. The node believes only the zygote, which runs no job code.
+#pragma once
+
+#include <variant>
+
+#include "base/codec.h"
+#include "base/job.h"
+#include "jobs/executor.h"
+
+namespace chunkwise::worker {
+
+inline constexpr std::string_view kZygoteArgument = "--zygote";
+inline constexpr int kPipeDescriptor = 3;
+inline constexpr int kExitNoSandbox = 97;
+inline constexpr int kExitNoMemory = 98;
+
+enum class Role : uint8_t { kDriver, kWorker };
+
+// Comes with two descriptors: the child's pipe and its standard error.
+struct Fork {
+  uint64_t child = 0;
+  Role role = Role::kDriver;
+  uint64_t memory_bytes = 0;
+
+  CW_FIELDS(child, role, memory_bytes)
+};
+
+struct Kill {
+  uint64_t child = 0;
+
+  CW_FIELDS(child)
+};
+
+using ToZygote = std::variant<Fork, Kill>;
+
+struct Exited {
+  uint64_t child = 0;
+  int32_t status = 0;  // As waitpid gives it.
+
+  CW_FIELDS(child, status)
+};
+
+// A driver is sent this, and then a ToDriver for each request that it makes.
+struct StartJob {
+  JobRequest request;
+  Schema schema;
+
+  CW_FIELDS(request, schema)
+};
+
+using FromDriver = std::variant<RoundRequest, PageRequest, JobOutcome>;
+using ToDriver = std::variant<RoundResult, Page, JobFailure>;
+
+// Comes with one descriptor for each added image.
+struct ChangeImages {
+  std::vector<uint64_t> added;
+  std::vector<uint64_t> removed;
+
+  CW_FIELDS(added, removed)
+};
+
+// The code of the pieces that follow.
+struct SetRound {
+  Bytes encoded;  // A RoundCode.
+
+  CW_FIELDS(encoded)
+};
+
+struct RunPiece {
+  Piece piece;
+  std::vector<View> views;
+  std::vector<uint64_t> images;  // Of each layer of each view.
+
+  CW_FIELDS(piece, views, images)
+};
+
+using ToWorker = std::variant<ChangeImages, SetRound, RunPiece>;
+using FromWorker = std::variant<PartialResult, JobFailure>;
+
+}  // namespace chunkwise::worker

@@ -1,0 +1,174 @@
+#include "worker/nursery.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+
+#include "base/probe.h"
+
+namespace chunkwise::worker {
+namespace {
+
+constexpr Duration kExitWait = 2s;
+
+// The zygote inherits nothing but its pipe and the node's standard error.
+pid_t spawn_zygote(const Descriptor& pipe, bool portable_math) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  const absl::Cleanup release = [&] { posix_spawn_file_actions_destroy(&actions); };
+  posix_spawn_file_actions_adddup2(&actions, pipe.get(), kPipeDescriptor);
+  posix_spawn_file_actions_addclosefrom_np(&actions, kPipeDescriptor + 1);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  posix_spawn_file_actions_addchdir_np(&actions, "/");
+
+  const std::array<const char*, 3> arguments{"chunkwise", kZygoteArgument.data(), nullptr};
+  const std::array<const char*, 4> environment{
+      "PYTHONHASHSEED=0", "TZ=UTC0",
+      portable_math ? "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX,-AVX2,-FMA,-FMA4" : nullptr, nullptr};
+  pid_t pid = 0;
+  errno = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr,
+                      const_cast<char**>(arguments.data()), const_cast<char**>(environment.data()));
+  check_call(errno == 0 ? 0 : -1, "start the process that runs jobs");
+  return pid;
+}
+
+// The start of what a child wrote to its standard error, made safe to show.
+std::string last_words(const Descriptor& errors) {
+  std::string text(400, '\0');
+  text.resize(std::max<ssize_t>(0, read(errors.get(), text.data(), text.size())));
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, ' ');
+  return text;
+}
+
+}  // namespace
+
+Nursery::Child::Child(Nursery& nursery, uint64_t id, Descriptor pipe, Descriptor errors)
+    : nursery_(nursery), id_(id), pipe_(std::move(pipe)), errors_(std::move(errors)) {
+  nursery_.children_[id_] = this;
+}
+
+Nursery::Child::~Child() {
+  nursery_.children_.erase(id_);
+  if (ended()) return;
+  nursery_.orders_.push_back({encode(ToZygote(Kill{id_}))});
+  nursery_.ordered_.notify();
+}
+
+template <class T>
+Task<T> Nursery::Child::explain_failure(Task<T> step) {
+  Result<T> result = co_await step.outcome();
+  if (result.ok() || result.error().code() != ErrorCode::kUnreachable) co_return result.take();
+  const std::optional<int> status = co_await within(kExitWait, exit_status_.future());
+  throw cause_of(status.value_or(0));
+}
+
+Task<> Nursery::Child::send(Bytes message, std::vector<Descriptor> descriptors) {
+  return explain_failure(pipe_.send(nursery_.env_, std::move(message), std::move(descriptors)));
+}
+
+Task<Bytes> Nursery::Child::receive() {
+  return explain_failure(pipe_.receive(nursery_.env_));
+}
+
+Error Nursery::Child::cause_of(int status) const {
+  const Address& node = nursery_.env_.address();
+  const std::string words = last_words(errors_);
+  if (WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM)) {
+    CW_PROBE("worker.killed");
+    return {ErrorCode::kUnreachable,
+            "the job's process on node {} was killed, perhaps because the machine is out of "
+            "memory; submit the job again",
+            node};
+  }
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kExitNoSandbox) {
+    return {ErrorCode::kRefused, "node {} runs no jobs, because it cannot set up their sandbox: {}",
+            node, words};
+  }
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kExitNoMemory) {
+    return {ErrorCode::kLimitExceeded,
+            "the job needs more than job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
+            nursery_.settings_.job_memory_bytes >> 20, node};
+  }
+  CW_PROBE("worker.crashed");
+  return {ErrorCode::kInternal,
+          "the job's process on node {} crashed ({}){}{}",
+          node,
+          WIFSIGNALED(status) ? std::string(sigdescr_np(WTERMSIG(status)) ?: "a signal")
+                              : fmt::format("exit status {}", WEXITSTATUS(status)),
+          words.empty() ? "" : ": ",
+          words};
+}
+
+Nursery::~Nursery() {
+  CW_CHECK(children_.empty());
+  stop_zygote();
+}
+
+std::unique_ptr<Nursery::Child> Nursery::fork(Role role) {
+  if (zygote_ == 0) start_zygote();
+  auto [ours, theirs] = Pipe::connect();
+  std::array<int, 2> errors{};
+  check_call(pipe2(errors.data(), O_CLOEXEC | O_NONBLOCK), "make a pipe");
+  Order& order = orders_.emplace_back();
+  order.message = encode(ToZygote(Fork{++last_child_, role, settings_.job_memory_bytes}));
+  order.descriptors.push_back(std::move(theirs));
+  order.descriptors.emplace_back(errors[1]);
+  ordered_.notify();
+  return std::make_unique<Child>(*this, last_child_, std::move(ours), Descriptor(errors[0]));
+}
+
+void Nursery::start_zygote() {
+  tasks_.cancel();
+  auto [ours, theirs] = Pipe::connect();
+  zygote_ = spawn_zygote(theirs, settings_.portable_math);
+  pipe_.emplace(std::move(ours));
+  tasks_.spawn(supervise(send_orders()));
+  tasks_.spawn(supervise(receive_exits()));
+}
+
+// Its children die with it.
+void Nursery::stop_zygote() {
+  if (zygote_ == 0) return;
+  tasks_.cancel();
+  kill(zygote_, SIGKILL);
+  waitpid(std::exchange(zygote_, 0), nullptr, 0);
+  orders_.clear();
+  for (const auto& [id, child] : children_) {
+    child->exit_status_.set(SIGKILL);
+  }
+}
+
+Task<> Nursery::supervise(Task<> loop) {
+  co_await loop.outcome();
+  CW_PROBE("worker.zygote_lost");
+  stop_zygote();
+}
+
+Task<> Nursery::send_orders() {
+  while (true) {
+    co_await ordered_.wait();
+    while (!orders_.empty()) {
+      Order order = std::move(orders_.front());
+      orders_.pop_front();
+      co_await pipe_->send(env_, std::move(order.message), std::move(order.descriptors));
+    }
+  }
+}
+
+Task<> Nursery::receive_exits() {
+  while (true) {
+    const auto exited = decode<Exited>(co_await pipe_->receive(env_));
+    if (const auto child = children_.find(exited.child); child != children_.end()) {
+      child->second->exit_status_.set(exited.status);
+    }
+  }
+}
+
+}  // namespace chunkwise::worker

@@ -1,0 +1,75 @@
+// The node's side of the zygote: it has children forked, and says why one ended. The zygote starts
+// with the first child, and again if it is lost. For the node's thread only.
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <memory>
+
+#include "io/env.h"
+#include "worker/messages.h"
+#include "worker/pipe.h"
+#include "worker/settings.h"
+
+namespace chunkwise::worker {
+
+class Nursery {
+ public:
+  // A sandboxed process, which is killed when this is destroyed. It must not outlive the nursery.
+  class Child {
+   public:
+    Child(Nursery& nursery, uint64_t id, Descriptor pipe, Descriptor errors);
+    ~Child();
+
+    // These two throw an error that says why the child ended: kUnreachable if something outside
+    // killed it, so that its work can be tried again.
+    Task<> send(Bytes message, std::vector<Descriptor> descriptors = {});
+    Task<Bytes> receive();
+
+    bool ended() const { return exit_status_.done(); }
+
+   private:
+    friend class Nursery;
+
+    template <class T>
+    Task<T> explain_failure(Task<T> step);
+    Error cause_of(int status) const;
+
+    Nursery& nursery_;
+    uint64_t id_;
+    Pipe pipe_;
+    Descriptor errors_;
+    Promise<int> exit_status_;
+  };
+
+  Nursery(Env& env, const WorkerSettings& settings) : env_(env), settings_(settings) {}
+  ~Nursery();
+
+  // The child can be written to at once, before it exists. Throws kUnreachable.
+  std::unique_ptr<Child> fork(Role role);
+
+ private:
+  struct Order {
+    Bytes message;
+    std::vector<Descriptor> descriptors;
+  };
+
+  void start_zygote();
+  void stop_zygote();
+  Task<> send_orders();
+  Task<> receive_exits();
+  Task<> supervise(Task<> loop);
+
+  Env& env_;
+  const WorkerSettings& settings_;
+  pid_t zygote_ = 0;
+  std::optional<Pipe> pipe_;
+  std::deque<Order> orders_;  // At most two for each child.
+  Signal ordered_;
+  uint64_t last_child_ = 0;
+  std::map<uint64_t, Child*> children_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise::worker

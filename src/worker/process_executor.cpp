@@ -1,0 +1,118 @@
+#include "worker/process_executor.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <gnu/libc-version.h>
+
+#include "codegen/compile.h"
+#include "io/real/real_env.h"
+#include "runtime/partial.h"
+#include "worker/worker_pool.h"
+
+namespace chunkwise {
+namespace worker {
+namespace {
+
+constexpr size_t kSpareDrivers = 4;
+// Idle workers are kept beyond the slots so that a few users can take turns without forking.
+constexpr size_t kIdleWorkersPerSlot = 4;
+
+// glibc picks among variants of exp, log and others by what the processor has, and their last bits
+// differ.
+std::string_view libm_variant(const WorkerSettings& settings) {
+#ifdef __x86_64__
+  if (settings.portable_math) return "portable";
+  const bool fused = __builtin_cpu_supports("fma") && __builtin_cpu_supports("avx2");
+  return fused ? "x86-64 FMA" : "x86-64 without FMA";
+#else
+  std::ignore = settings;
+  return CHUNKWISE_SYSTEM_LIBRARIES;
+#endif
+}
+
+template <class Reply>
+ToDriver reply_of(Result<Reply> result) {
+  if (result.ok()) return result.take();
+  const Error error = result.error();
+  return JobFailure{error.code(), error.what()};
+}
+
+class ProcessExecutor final : public Executor {
+ public:
+  ProcessExecutor(Env& env, WorkerSettings settings)
+      : settings_(settings),
+        slots_(settings.workers != 0 ? settings.workers : usable_cores()),
+        libraries_(fmt::format("CPython {} with glibc {} ({})", CHUNKWISE_PYTHON_VERSION,
+                               gnu_get_libc_version(), libm_variant(settings))),
+        nursery_(env, settings_),
+        workers_(env, nursery_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time) {}
+
+  size_t slots() const override { return slots_; }
+  const std::string& cpu_level() const override { return cpu_level_; }
+  const std::string& libraries() const override { return libraries_; }
+
+  Task<JobOutcome> drive(const JobRequest& request, JobLink& link) override {
+    const std::unique_ptr<Nursery::Child> driver = take_driver();
+    // Forking the next driver afterwards keeps it from competing with this job for a core.
+    const absl::Cleanup restock = [this] { add_spare_driver(); };
+    co_await driver->send(encode(StartJob{request, link.schema()}));
+    while (true) {
+      auto message = decode<FromDriver>(co_await driver->receive());
+      ToDriver reply;
+      if (auto* round = std::get_if<RoundRequest>(&message)) {
+        reply = reply_of(co_await attempt(link.run_round(std::move(*round))));
+      } else if (auto* page = std::get_if<PageRequest>(&message)) {
+        reply = reply_of(co_await attempt(link.read_page(std::move(*page))));
+      } else {
+        co_return std::get<JobOutcome>(std::move(message));
+      }
+      co_await driver->send(encode(std::exchange(reply, {})));
+    }
+  }
+
+  Task<PartialResult> run_piece(PieceTask task) override { return workers_.run(std::move(task)); }
+
+  MachineCode compile(std::string_view program) const override {
+    CompiledProgram compiled = chunkwise::compile(program, cpu_level_);
+    return {cpu_level_, std::move(compiled.object), std::move(compiled.reason)};
+  }
+
+  Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies) const override {
+    return merge_partials(code, bodies);
+  }
+
+ private:
+  std::unique_ptr<Nursery::Child> take_driver() {
+    std::erase_if(spare_drivers_, [](const auto& driver) { return driver->ended(); });
+    if (spare_drivers_.empty()) return nursery_.fork(Role::kDriver);
+    auto driver = std::move(spare_drivers_.front());
+    spare_drivers_.pop_front();
+    return driver;
+  }
+
+  // Two are kept even for one client, whose next job may come before the newest is ready.
+  void add_spare_driver() {
+    const size_t wanted = std::clamp<size_t>(spare_drivers_.size() + 1, 2, kSpareDrivers);
+    while (spare_drivers_.size() < wanted) {
+      auto driver = capture([this] { return nursery_.fork(Role::kDriver); });
+      if (!driver.ok()) return;
+      spare_drivers_.push_back(driver.take());
+    }
+  }
+
+  WorkerSettings settings_;
+  size_t slots_;
+  std::string cpu_level_ = host_cpu_level();
+  std::string libraries_;
+  Nursery nursery_;
+  std::deque<std::unique_ptr<Nursery::Child>> spare_drivers_;
+  WorkerPool workers_;
+};
+
+}  // namespace
+}  // namespace worker
+
+std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings) {
+  return std::make_unique<worker::ProcessExecutor>(env, settings);
+}
+
+}  // namespace chunkwise

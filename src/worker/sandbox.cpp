@@ -1,0 +1,132 @@
+#include "worker/sandbox.h"
+
+#include <fcntl.h>
+#include <linux/landlock.h>
+#include <linux/seccomp.h>
+#include <seccomp.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdio>
+#include <memory>
+
+#include "worker/pipe.h"
+
+namespace chunkwise::worker {
+namespace {
+
+// Extension modules of the standard library load shared libraries when they are imported.
+constexpr std::array kReadableFolders{CHUNKWISE_PYTHON_STDLIB, CHUNKWISE_SYSTEM_LIBRARIES,
+                                      "/usr/share/zoneinfo"};
+
+constexpr std::array kFreeCalls{
+    "access",          "brk",          "clock_getres",   "clock_gettime", "clock_nanosleep",
+    "close",           "close_range",  "exit",           "exit_group",    "faccessat",
+    "fstat",           "futex",        "getcwd",         "getdents64",    "getegid",
+    "geteuid",         "getgid",       "getpid",         "getrandom",     "gettid",
+    "gettimeofday",    "getuid",       "lseek",          "mprotect",      "mremap",
+    "munmap",          "newfstatat",   "pread64",        "read",          "recvmsg",
+    "restart_syscall", "rt_sigaction", "rt_sigprocmask", "rt_sigreturn",  "sched_yield",
+    "sendmsg",         "sigaltstack",  "sysinfo",        "uname",         "write",
+    "writev"};
+
+Descriptor make_file_rules() {
+  // Every right of Landlock's first version. Later ones concern calls that seccomp denies.
+  const landlock_ruleset_attr handled{.handled_access_fs = (LANDLOCK_ACCESS_FS_MAKE_SYM << 1) - 1};
+  Descriptor rules(check_call(
+      syscall(SYS_landlock_create_ruleset, &handled, sizeof handled.handled_access_fs, 0),
+      "use Landlock (it needs Linux 5.13 or later, with landlock in the lsm= boot option)"));
+  for (const char* path : kReadableFolders) {
+    const Descriptor folder(open(path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (!folder) continue;
+    const landlock_path_beneath_attr rule{
+        .allowed_access = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR,
+        .parent_fd = folder.get()};
+    check_call(syscall(SYS_landlock_add_rule, rules.get(), LANDLOCK_RULE_PATH_BENEATH, &rule, 0),
+               "add a Landlock rule");
+  }
+  return rules;
+}
+
+scmp_arg_cmp masked(unsigned argument, uint64_t mask, uint64_t value) {
+  return {argument, SCMP_CMP_MASKED_EQ, mask, value};
+}
+
+void add_call_rules(scmp_filter_ctx filter) {
+  const auto allow = [&](const char* name, std::vector<scmp_arg_cmp> conditions = {}) {
+    CW_CHECK(seccomp_rule_add_array(filter, SCMP_ACT_ALLOW, seccomp_syscall_resolve_name(name),
+                                    conditions.size(), conditions.data()) == 0);
+  };
+  for (const char* name : kFreeCalls) {
+    allow(name);
+  }
+  allow("openat", {masked(2, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY)});
+  // Shared anonymous memory and stacks would escape the memory limit.
+  allow("mmap", {masked(3, MAP_SHARED | MAP_GROWSDOWN, 0)});
+  allow("mmap", {masked(3, MAP_ANONYMOUS | MAP_GROWSDOWN, 0)});
+  for (const int advice : {MADV_DONTNEED, MADV_FREE, MADV_HUGEPAGE, MADV_SEQUENTIAL, MADV_WILLNEED,
+                           MADV_POPULATE_READ}) {
+    allow("madvise", {masked(2, UINT32_MAX, advice)});
+  }
+  // Other commands can signal a process or lock a file.
+  for (const int command : {F_GETFD, F_SETFD, F_GETFL}) {
+    allow("fcntl", {masked(1, UINT32_MAX, command)});
+  }
+  allow("prlimit64", {masked(0, UINT32_MAX, 0), masked(2, UINT64_MAX, 0)});
+}
+
+std::vector<sock_filter> make_call_filter() {
+  const std::unique_ptr<void, decltype(&seccomp_release)> filter(
+      seccomp_init(SCMP_ACT_ERRNO(EPERM)), seccomp_release);
+  CW_CHECK(filter != nullptr);
+  add_call_rules(filter.get());
+  const Descriptor file(check_call(memfd_create("filter", MFD_CLOEXEC), "make a memory file"));
+  CW_CHECK(seccomp_export_bpf(filter.get(), file.get()) == 0);
+  const int size = check_call(lseek(file.get(), 0, SEEK_END), "size the seccomp filter");
+  std::vector<sock_filter> program(size / sizeof(sock_filter));
+  CW_CHECK(pread(file.get(), program.data(), size, 0) == size);
+  return program;
+}
+
+void set_limit(__rlimit_resource resource, uint64_t value) {
+  rlimit limit{};
+  check_call(getrlimit(resource, &limit), "read a limit");
+  limit.rlim_cur = limit.rlim_max = std::min<uint64_t>(value, limit.rlim_max);
+  check_call(setrlimit(resource, &limit), "set a limit");
+}
+
+void limit_memory(MemoryLimit limit) {
+  const Descriptor file(check_call(open("/proc/self/statm", O_RDONLY | O_CLOEXEC), "open statm"));
+  std::array<char, 256> text{};
+  check_call(read(file.get(), text.data(), text.size() - 1), "read statm");
+  std::array<uint64_t, 6> pages{};  // The first is all memory, and the last is writable memory.
+  char* position = text.data();
+  for (uint64_t& number : pages) {
+    number = std::strtoull(position, &position, 10);
+  }
+  const auto page_bytes = static_cast<uint64_t>(getpagesize());
+  set_limit(RLIMIT_DATA, pages.back() * page_bytes + limit.bytes);
+  if (!limit.maps_data) set_limit(RLIMIT_AS, pages.front() * page_bytes + limit.bytes);
+}
+
+}  // namespace
+
+Sandbox::Sandbox() : file_rules_(make_file_rules()), call_filter_(make_call_filter()) {}
+
+void Sandbox::enter(MemoryLimit limit) const {
+  limit_memory(limit);
+  set_limit(RLIMIT_CORE, 0);
+  set_limit(RLIMIT_FSIZE, 0);
+  set_limit(RLIMIT_NOFILE, 2 * kMaxDescriptorsPerMessage);
+  check_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up privileges");
+  check_call(syscall(SYS_landlock_restrict_self, file_rules_.get(), 0), "enter Landlock");
+  const sock_fprog program{static_cast<uint16_t>(call_filter_.size()),
+                           const_cast<sock_filter*>(call_filter_.data())};
+  check_call(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program), "enter seccomp");
+}
+
+}  // namespace chunkwise::worker

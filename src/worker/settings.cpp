@@ -1,0 +1,18 @@
+#include "worker/settings.h"
+
+#include "io/settings.h"
+
+namespace chunkwise {
+
+void WorkerSettings::declare(Settings& settings) {
+  settings.add("workers", workers, "Pieces that a node runs at once; 0 is one for each core.");
+  settings.add("job_memory_bytes", job_memory_bytes,
+               "The most memory that a job's driver, or a worker running its piece, may use.",
+               1 << 20);
+  settings.add("worker_idle_time", worker_idle_time, "How long an unused worker process is kept.");
+  settings.add(
+      "portable_math", portable_math,
+      "Use the libm variant that needs no FMA instructions. Set it on every node or none.");
+}
+
+}  // namespace chunkwise

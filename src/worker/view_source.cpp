@@ -1,0 +1,95 @@
+#include "worker/view_source.h"
+
+#include <map>
+
+#include "base/error.h"
+#include "storage/scanner.h"
+
+namespace chunkwise::worker {
+namespace {
+
+class JoinedViews final : public RecordSource {
+ public:
+  JoinedViews(std::vector<View> views, std::vector<ColumnBounds> bounds)
+      : views_(std::move(views)), bounds_(std::move(bounds)) {
+    std::vector<KeyInterval> intervals;
+    for (const View& view : views_) {
+      intervals.push_back(view.keys);
+    }
+    held_ = KeySet(std::move(intervals));
+  }
+
+  std::unique_ptr<BatchCursor> scan(const KeySet& keys,
+                                    std::span<const ColumnIndex> columns) override {
+    if (held_.intersect(keys) != keys) {
+      throw Error(ErrorCode::kStale, "a piece asked for keys outside its replicas");
+    }
+    return std::make_unique<Cursor>(*this, keys, columns);
+  }
+
+ private:
+  class Cursor final : public BatchCursor {
+   public:
+    Cursor(const JoinedViews& source, KeySet keys, std::span<const ColumnIndex> columns)
+        : source_(source), keys_(std::move(keys)), columns_(columns.begin(), columns.end()) {}
+
+    const ColumnBatch* next() override {
+      do {
+        if (const ColumnBatch* batch = cursor_ ? cursor_->next() : nullptr) return renumber(*batch);
+      } while (open_next_view());
+      return nullptr;
+    }
+
+    Key key_at(size_t row) override { return cursor_->key_at(row); }
+
+   private:
+    bool open_next_view() {
+      cursor_.reset();
+      dictionary_ids_.clear();
+      while (!cursor_ && next_view_ < source_.views_.size()) {
+        const View& view = source_.views_[next_view_++];
+        if (!keys_.overlaps(view.keys)) continue;
+        scanner_ = std::make_unique<Scanner>(view, source_.bounds_);
+        cursor_ = scanner_->scan(keys_.intersect(view.keys), columns_);
+      }
+      return cursor_ != nullptr;
+    }
+
+    // Two scanners may use one id for different dictionaries.
+    const ColumnBatch* renumber(const ColumnBatch& batch) {
+      batch_.size = batch.size;
+      batch_.columns.resize(batch.columns.size());
+      for (const ColumnIndex index : columns_) {
+        ColumnView& column = batch_.columns[index] = batch.columns[index];
+        if (column.dictionary_id == 0) continue;
+        uint64_t& id = dictionary_ids_[column.dictionary_id];
+        if (id == 0) id = ++last_dictionary_id_;
+        column.dictionary_id = id;
+      }
+      return &batch_;
+    }
+
+    const JoinedViews& source_;
+    KeySet keys_;
+    std::vector<ColumnIndex> columns_;
+    size_t next_view_ = 0;
+    std::unique_ptr<Scanner> scanner_;
+    std::unique_ptr<BatchCursor> cursor_;
+    ColumnBatch batch_;
+    std::map<uint64_t, uint64_t> dictionary_ids_;
+    uint64_t last_dictionary_id_ = 0;
+  };
+
+  std::vector<View> views_;
+  std::vector<ColumnBounds> bounds_;
+  KeySet held_;
+};
+
+}  // namespace
+
+std::unique_ptr<RecordSource> join_views(std::vector<View> views,
+                                         std::vector<ColumnBounds> bounds) {
+  return std::make_unique<JoinedViews>(std::move(views), std::move(bounds));
+}
+
+}  // namespace chunkwise::worker

@@ -1,0 +1,158 @@
+#include "worker/worker_pool.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <unordered_map>
+
+#include "base/probe.h"
+
+namespace chunkwise::worker {
+namespace {
+
+// An unwanted piece may finish, which is cheaper than warming another worker, but not run on.
+constexpr Duration kDrainTime = 100ms;
+constexpr Duration kTidyInterval = 2s;
+// Linux allows a process 65,530 mappings by default.
+constexpr size_t kMaxMappings = 30'000;
+
+// A worker may fail a piece only in ways that a piece can fail.
+Error believable(const JobFailure& failure) {
+  const bool known = failure.code == ErrorCode::kCorrupt || failure.code == ErrorCode::kRefused ||
+                     failure.code == ErrorCode::kLimitExceeded;
+  return {known ? failure.code : ErrorCode::kInternal, "{:.2000}", failure.message};
+}
+
+}  // namespace
+
+class WorkerPool::Worker {
+ public:
+  Worker(std::unique_ptr<Nursery::Child> child, std::string user)
+      : child(std::move(child)), user(std::move(user)) {}
+
+  Task<> start(PieceTask task) {
+    RunPiece request{std::move(task.piece), std::move(task.views)};
+    std::vector<ImagePtr> unsent;
+    for (const View& view : request.views) {
+      for (const Layer& layer : view.layers) {
+        const ImagePtr& image = layer.segment->image();
+        request.images.push_back(image->id());
+        if (images_.emplace(image->id(), image).second) unsent.push_back(image);
+      }
+    }
+    co_await send_images(unsent);
+    if (std::exchange(round, task.round->id) != task.round->id) {
+      co_await child->send(encode(ToWorker(SetRound{encode(*task.round)})));
+    }
+    co_await child->send(encode(ToWorker(std::move(request))));
+  }
+
+  // Unmaps what the node no longer has, so that deleted files give their space back.
+  Task<> forget_dead_images() {
+    ChangeImages change;
+    std::erase_if(images_, [&](const auto& entry) {
+      if (entry.second.expired()) change.removed.push_back(entry.first);
+      return entry.second.expired();
+    });
+    if (!change.removed.empty()) co_await child->send(encode(ToWorker(std::move(change))));
+  }
+
+  bool reusable() const { return !child->ended() && images_.size() < kMaxMappings; }
+
+  std::unique_ptr<Nursery::Child> child;
+  std::string user;
+  uint64_t round = 0;
+  Time used;
+  Time tidied;
+
+ private:
+  Task<> send_images(std::span<const ImagePtr> images) {
+    while (!images.empty()) {
+      ChangeImages change;
+      std::vector<Descriptor> descriptors;
+      for (const ImagePtr& image :
+           images.first(std::min(images.size(), kMaxDescriptorsPerMessage))) {
+        change.added.push_back(image->id());
+        descriptors.push_back(image->open_descriptor());
+      }
+      images = images.subspan(descriptors.size());
+      co_await child->send(encode(ToWorker(std::move(change))), std::move(descriptors));
+    }
+  }
+
+  std::unordered_map<uint64_t, std::weak_ptr<const Image>> images_;
+};
+
+WorkerPool::WorkerPool(Env& env, Nursery& nursery, size_t idle_limit, Duration idle_time)
+    : env_(env), nursery_(nursery), idle_limit_(idle_limit), idle_time_(idle_time) {}
+
+WorkerPool::~WorkerPool() = default;
+
+Task<PartialResult> WorkerPool::run(PieceTask task) {
+  WorkerPtr worker = acquire(*task.round);
+  if (env_.now() - worker->tidied > kTidyInterval) {
+    worker->tidied = env_.now();
+    co_await worker->forget_dead_images();
+  }
+  co_await worker->start(std::move(task));
+
+  absl::Cleanup if_cancelled = [&] { tasks_.spawn(drain(std::move(worker))); };
+  Result<Bytes> message = co_await attempt(worker->child->receive());
+  std::move(if_cancelled).Cancel();
+
+  auto reply = capture([&] { return decode<FromWorker>(*message); });
+  if (message.ok() && !reply.ok()) throw Error(ErrorCode::kInternal, "a worker talked nonsense");
+  // A worker whose piece failed may be left bloated or with a damaged mapping, so it is not kept.
+  if (const auto* failure = std::get_if<JobFailure>(&*reply)) throw believable(*failure);
+  worker->used = env_.now();
+  release(std::move(worker));
+  co_return std::get<PartialResult>(std::move(*reply));
+}
+
+WorkerPool::WorkerPtr WorkerPool::acquire(const RoundCode& round) {
+  idle_.remove_if([](const WorkerPtr& worker) { return !worker->reusable(); });
+  auto found = std::ranges::find(idle_, round.id, &Worker::round);
+  if (found == idle_.end()) found = std::ranges::find(idle_, round.user, &Worker::user);
+  if (found == idle_.end())
+    return std::make_unique<Worker>(nursery_.fork(Role::kWorker), round.user);
+  WorkerPtr worker = std::move(*found);
+  idle_.erase(found);
+  return worker;
+}
+
+void WorkerPool::release(WorkerPtr worker) {
+  const auto place = std::ranges::find_if(
+      idle_, [&](const WorkerPtr& other) { return other->used <= worker->used; });
+  idle_.insert(place, std::move(worker));
+  if (idle_.size() > idle_limit_) idle_.pop_back();
+  if (!std::exchange(tidying_, true)) tasks_.spawn(tidy());
+}
+
+Task<> WorkerPool::drain(WorkerPtr worker) {
+  auto reply = co_await attempt(with_timeout(kDrainTime, worker->child->receive()));
+  if (reply.ok() && capture([&] { std::get<PartialResult>(decode<FromWorker>(*reply)); }).ok()) {
+    release(std::move(worker));
+  } else {
+    CW_PROBE("worker.stopped_mid_piece");
+  }
+}
+
+Task<> WorkerPool::tidy() {
+  while (!idle_.empty()) {
+    co_await env_.sleep(kTidyInterval);
+    const Time now = env_.now();
+    idle_.remove_if([&](const WorkerPtr& worker) { return now - worker->used > idle_time_; });
+    const auto is_due = [&](const WorkerPtr& worker) { return worker->tidied < now; };
+    for (auto found = idle_.begin();
+         (found = std::ranges::find_if(idle_, is_due)) != idle_.end();) {
+      WorkerPtr worker = std::move(*found);
+      idle_.erase(found);
+      worker->tidied = now;
+      if (co_await attempt(with_timeout(kDrainTime, worker->forget_dead_images()))) {
+        release(std::move(worker));
+      }
+    }
+  }
+  tidying_ = false;
+}
+
+}  // namespace chunkwise::worker

@@ -1,0 +1,38 @@
+// The node's piece workers. Each serves one user, and keeps segments mapped and code loaded between
+// pieces. The caller limits how many pieces run at once. For the node's thread only.
+#pragma once
+
+#include <list>
+
+#include "worker/nursery.h"
+
+namespace chunkwise::worker {
+
+class WorkerPool {
+ public:
+  // It keeps at most `idle_limit` workers that have nothing to do.
+  WorkerPool(Env& env, Nursery& nursery, size_t idle_limit, Duration idle_time);
+  ~WorkerPool();
+
+  // As Executor::run_piece.
+  Task<PartialResult> run(PieceTask task);
+
+ private:
+  class Worker;
+  using WorkerPtr = std::unique_ptr<Worker>;
+
+  WorkerPtr acquire(const RoundCode& round);
+  void release(WorkerPtr worker);
+  Task<> drain(WorkerPtr worker);
+  Task<> tidy();
+
+  Env& env_;
+  Nursery& nursery_;
+  size_t idle_limit_;
+  Duration idle_time_;
+  std::list<WorkerPtr> idle_;  // The most recently used first.
+  bool tidying_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise::worker

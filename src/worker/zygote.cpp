@@ -1,0 +1,146 @@
+#include "worker/zygote.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <fstream>
+#include <map>
+
+#include "cpython/embed.h"
+#include "worker/children.h"
+#include "worker/messages.h"
+#include "worker/sandbox.h"
+
+namespace chunkwise {
+namespace worker {
+namespace {
+
+// Writes and heartbeats come first, then drivers, which do little but hold up whole rounds.
+constexpr int kDriverNiceness = 3;
+constexpr int kWorkerExtraNiceness = 3;
+
+[[noreturn]] void die(int status, std::string_view last_words) {
+  std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
+  _exit(status);
+}
+
+Descriptor watch_children() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGCHLD);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return Descriptor(check_call(signalfd(-1, &signals, SFD_NONBLOCK), "watch children"));
+}
+
+class Zygote {
+ public:
+  // Returns by throwing, when the node hangs up.
+  void serve() {
+    std::array<pollfd, 2> sources{{{node_.descriptor(), POLLIN}, {exits_.get(), POLLIN}}};
+    while (true) {
+      if (!node_.has_message()) {
+        if (poll(sources.data(), sources.size(), -1) < 0) continue;
+        if (sources[1].revents != 0) reap();
+        if (sources[0].revents == 0) continue;
+      }
+      std::visit([this](const auto& order) { obey(order); }, decode<ToZygote>(node_.receive_now()));
+    }
+  }
+
+ private:
+  void obey(const Fork& order) {
+    const Descriptor pipe = node_.take_descriptor();
+    const Descriptor errors = node_.take_descriptor();
+    before_fork();
+    const pid_t pid = fork();
+    if (pid == 0) run_child(order, pipe, errors);
+    after_fork_in_parent();
+    if (pid > 0) {
+      children_[order.child] = pid;
+    } else {
+      node_.send_now(encode(Exited{order.child, SIGKILL}));
+    }
+  }
+
+  // A child that is listed has not been reaped, so its pid is still its own.
+  void obey(const Kill& order) {
+    if (const auto child = children_.find(order.child); child != children_.end()) {
+      kill(child->second, SIGKILL);
+    }
+  }
+
+  void reap() {
+    signalfd_siginfo signal{};
+    std::ignore = read(exits_.get(), &signal, sizeof signal);
+    int status = 0;
+    for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+      const auto child =
+          std::ranges::find(children_, pid, &decltype(children_)::value_type::second);
+      node_.send_now(encode(Exited{child->first, status}));
+      children_.erase(child);
+    }
+  }
+
+  [[noreturn]] void run_child(const Fork& order, const Descriptor& pipe, const Descriptor& errors) {
+    dup2(errors.get(), STDERR_FILENO);
+    dup2(pipe.get(), kPipeDescriptor);
+    try {
+      confine(order);
+    } catch (const Error& error) {
+      die(kExitNoSandbox, error.what());
+    }
+    after_fork_in_child();
+    try {
+      Pipe node{Descriptor(kPipeDescriptor)};
+      order.role == Role::kDriver ? serve_as_driver(node) : serve_as_worker(node);
+      _exit(0);
+    } catch (const std::bad_alloc&) {
+      _exit(kExitNoMemory);
+    } catch (const std::exception& error) {
+      die(1, error.what());
+    }
+  }
+
+  void confine(const Fork& order) {
+    const bool is_worker = order.role == Role::kWorker;
+    prctl(PR_SET_NAME, is_worker ? "cw-worker" : "cw-driver");
+    if (is_worker) std::ignore = nice(kWorkerExtraNiceness);
+    check_call(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the process to its parent");
+    if (getppid() != pid_) _exit(1);
+    // The sandbox's own descriptor goes last; the others may be other jobs' pipes.
+    sandbox_->enter({.bytes = order.memory_bytes, .maps_data = is_worker});
+    check_call(close_range(kPipeDescriptor + 1, ~0U, 0), "close descriptors");
+  }
+
+  pid_t pid_ = getpid();
+  Pipe node_{Descriptor(kPipeDescriptor)};
+  Descriptor exits_ = watch_children();
+  Result<Sandbox> sandbox_ = capture([] { return Sandbox(); });  // A failure is told to each job.
+  std::map<uint64_t, pid_t> children_;
+};
+
+}  // namespace
+}  // namespace worker
+
+void run_zygote_if_asked(int argc, char** argv) {
+  if (argc != 2 || argv[1] != worker::kZygoteArgument) return;
+  prctl(PR_SET_NAME, "cw-zygote");
+  std::ignore = nice(worker::kDriverNiceness);
+  // When the machine runs out of memory, job code goes before any node.
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  try {
+    start_python();
+    worker::Zygote().serve();
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kUnreachable) worker::die(1, error.what());
+  }
+  _exit(0);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,97 @@
+// Stands in for drivers and workers in the simulator. A job is a list of rounds, and a piece lists
+// its records as text, a line each, so an answer shows any record that is missing, repeated or out
+// of order.
+#pragma once
+
+#include "base/codec.h"
+#include "io/env.h"
+#include "jobs/executor.h"
+#include "storage/scanner.h"
+
+namespace chunkwise {
+
+class FakeExecutor final : public Executor {
+ public:
+  explicit FakeExecutor(Env& env) : env_(env) {}
+
+  // The job's value is an encoded std::vector<RoundResult>.
+  static JobRequest job_of(const std::vector<RoundRequest>& rounds) {
+    return {.parameters = encode(rounds)};
+  }
+
+  static std::string text_of(const RoundResult& result) {
+    std::string text;
+    for (const PartialResult& partial : result.partials) {
+      text += partial.body;
+    }
+    return text;
+  }
+
+  size_t slots() const override { return slot_count; }
+  const std::string& cpu_level() const override { return processor; }
+  const std::string& libraries() const override { return library_names; }
+
+  Task<JobOutcome> drive(const JobRequest& request, JobLink& link) override {
+    std::vector<RoundResult> results;
+    for (RoundRequest& round : decode<std::vector<RoundRequest>>(request.parameters)) {
+      results.push_back(co_await link.run_round(std::move(round)));
+    }
+    co_return JobOutcome{.value = encode(results)};
+  }
+
+  Task<PartialResult> run_piece(PieceTask task) override {
+    CW_CHECK(task.round->object == processor);
+    ++pieces_started;
+    PartialResult result{.body = task.piece.seed.value_or("")};
+    for (const View& view : task.views) {
+      list_records(view, task.piece.keys.intersect(view.keys), task.round->code.columns, result);
+    }
+    co_await env_.sleep(time_per_record * result.records);
+    if (before_result) co_await before_result(task.piece);
+    co_return result;
+  }
+
+  MachineCode compile(std::string_view /*program*/) const override {
+    ++compilations;
+    return {processor, processor};
+  }
+
+  Bytes merge(const PieceCode& /*code*/, std::span<const std::string_view> bodies) const override {
+    return fmt::format("{}", fmt::join(bodies, ""));
+  }
+
+  size_t slot_count = 2;
+  std::string processor = "fake";
+  std::string library_names = "fake";
+  Duration time_per_record = 10us;
+  std::function<Task<>(const Piece&)> before_result;  // May delay a piece, or fail it.
+  uint64_t pieces_started = 0;
+  mutable uint64_t compilations = 0;
+
+ private:
+  static void list_records(const View& view, const KeySet& keys,
+                           std::span<const ColumnIndex> columns, PartialResult& result) {
+    const auto show = []<class T>(const T& field) {
+      if constexpr (std::is_same_v<T, std::monostate>) {
+        return std::string("None");
+      } else {
+        return fmt::format("{}", field);
+      }
+    };
+    Scanner scanner(view);
+    const auto cursor = scanner.scan(keys, columns);
+    while (const ColumnBatch* batch = cursor->next()) {
+      for (size_t row = 0; row < batch->size; ++row, ++result.records) {
+        for (const ColumnIndex column : columns) {
+          const ColumnType type = view.schema.columns[column].type;
+          result.body += std::visit(show, batch->columns[column].field(type, row));
+          result.body += column == columns.back() ? '\n' : ' ';
+        }
+      }
+    }
+  }
+
+  Env& env_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,227 @@
+// Rounds while nodes fail and the layout changes. Times are simulated, so they can be asserted.
+#include <gmock/gmock.h>
+
+#include "cluster/replica_calls.h"
+#include "jobs/job_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using testing::HasSubstr;
+
+enum class Fault : uint8_t { kKill, kPause, kCutOff };
+
+void inject(JobCluster& cluster, size_t victim, Fault fault) {
+  if (fault == Fault::kKill) cluster.machine(victim).kill();
+  if (fault == Fault::kPause) cluster.machine(victim).pause();
+  if (fault == Fault::kCutOff) cluster.simulator.partition({cluster.machine(victim).address()});
+}
+
+void warm(JobCluster& cluster) {
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.scan(i);
+  }
+}
+
+class OneFault : public testing::TestWithParam<Fault> {};
+INSTANTIATE_TEST_SUITE_P(Retries, OneFault,
+                         testing::Values(Fault::kKill, Fault::kPause, Fault::kCutOff));
+
+// In three cells of three, the victims are by turns holders and heads.
+TEST_P(OneFault, AddsAtMostOneSecondToAJobOfManyRounds) {
+  for (size_t victim = 1; victim < 9; ++victim) {
+    JobCluster cluster({.seed = victim, .nodes = 9, .cell_size = 3, .ranges = 18});
+    warm(cluster);
+    const std::vector rounds(5, JobCluster::round());
+    const Duration usual = cluster.wait(cluster.start(0, rounds)).time;
+    const auto running = cluster.start(0, rounds);
+    cluster.simulator.run_for(usual / 3);
+    inject(cluster, victim, GetParam());
+    const auto job = cluster.wait(running);
+    cluster.check(job);
+    for (const RoundResult& round : job.rounds) {
+      EXPECT_TRUE(FakeExecutor::text_of(round) == cluster.expected());
+    }
+    EXPECT_LT(job.time, usual + 1s) << "victim " << victim;
+  }
+}
+
+TEST(Retries, APausedNodesLateResultIsDroppedAndCounted) {
+  JobCluster cluster({});
+  warm(cluster);
+  const Range& last = *cluster.layout().ranges_in(cluster.table).back();
+  size_t victim = 1;
+  while (last.holder(cluster.node(victim).store.view().self()) != nullptr) {
+    ++victim;
+  }
+  // The last piece keeps the round open until the victim has woken and answered.
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.before_result = [&, i](const Piece& piece) -> Task<> {
+      if (!piece.interval.end) co_await cluster.machine(i).env().sleep(3s);
+    };
+  }
+  const uint64_t started = cluster.node(victim).executor.pieces_started;
+  const auto job = cluster.start(0, {JobCluster::round()});
+  cluster.simulator.run_until(
+      [&] { return cluster.node(victim).executor.pieces_started > started; }, 1s);
+  cluster.machine(victim).pause();
+  cluster.simulator.run_for(1500ms);
+  cluster.machine(victim).resume();
+  EXPECT_GE(cluster.check(cluster.wait(job)).statistics.dropped, 1);
+}
+
+TEST(Retries, BusyNodesAreNotHedged) {
+  JobCluster cluster({.ranges = 20});
+  cluster.set_time_per_record(200us);
+  warm(cluster);
+  const ProbeCount silent("jobs.hedged_silent");
+  const ProbeCount slow("jobs.hedged_slow");
+  std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> jobs;
+  for (size_t i = 0; i < 40; ++i) {
+    jobs.push_back(cluster.start(i % 5, {JobCluster::round()}));
+  }
+  for (const auto& job : jobs) {
+    cluster.check(cluster.wait(job));
+  }
+  EXPECT_GT((*jobs.back())->time, 2s);
+  EXPECT_EQ(silent(), 0);
+  EXPECT_LE(slow(), 5);
+}
+
+TEST(Retries, ANodeThatAnswersPingsButHardlyWorksIsHedged) {
+  JobCluster cluster({});
+  warm(cluster);
+  cluster.node(2).executor.time_per_record = 10ms;
+  const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}));
+  cluster.check(job);
+  EXPECT_LT(job.time, 500ms);
+}
+
+TEST(Retries, ADamagedBlockOrALostWorkerIsRetriedElsewhere) {
+  for (const ErrorCode code : {ErrorCode::kCorrupt, ErrorCode::kUnreachable}) {
+    JobCluster cluster({});
+    warm(cluster);
+    const ProbeCount reported("jobs.corrupt_replica");
+    cluster.node(3).executor.before_result = [&](const Piece&) -> Task<> {
+      throw Error(code, "bad luck");
+      co_return;
+    };
+    EXPECT_EQ(cluster.scan(0).statistics.nodes.size(), 4);
+    EXPECT_EQ(reported() > 0, code == ErrorCode::kCorrupt);
+  }
+}
+
+TEST(Retries, APieceThatKillsEveryWorkerEndsItsJob) {
+  JobCluster cluster({});
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.before_result = [](const Piece& piece) -> Task<> {
+      if (!piece.interval.end) throw Error(ErrorCode::kUnreachable, "killed");
+      co_return;
+    };
+  }
+  const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}));
+  EXPECT_EQ(job.report.outcome.failure.value().code, ErrorCode::kLimitExceeded);
+  EXPECT_LT(job.time, 2s);
+}
+
+TEST(Retries, ARangeWithoutAMajorityIsNamedWhileOthersWorkAndItRecovers) {
+  JobCluster cluster({.nodes = 9, .cell_size = 3, .ranges = 9});
+  const CellId home = cluster.node(0).store.view().cell();
+  const Range range = **std::ranges::find_if(
+      cluster.layout().ranges_in(cluster.table),
+      [&](const Range* each) { return cluster.layout().cell_of(*each) != home; });
+  const std::vector victims{cluster.index_of(range.holders[0].node),
+                            cluster.index_of(range.holders[1].node)};
+  for (const size_t victim : victims) {
+    cluster.machine(victim).pause();
+  }
+  cluster.simulator.run_for(4s);
+  const KeySet keys(range.keys);
+  const auto failed = cluster.wait(cluster.start(0, {JobCluster::round(keys)}, {.timeout = 3s}));
+  const JobFailure failure = failed.report.outcome.failure.value();
+  EXPECT_EQ(failure.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(failure.message, HasSubstr(cluster.layout().describe(range)));
+  cluster.scan(0,
+               KeySet(cluster.layout().ranges_on(cluster.node(0).store.view().self()).at(0)->keys));
+
+  const auto waiting = cluster.start(0, {JobCluster::round()});
+  cluster.simulator.run_for(2s);
+  cluster.machine(victims[0]).resume();
+  cluster.check(cluster.wait(waiting));
+}
+
+// One split, merge or move of a random range. It may be refused.
+Task<> change_layout(JobCluster& cluster, Random& random) {
+  const auto ranges = cluster.layout().ranges_in(cluster.table);
+  const size_t index = random.below(ranges.size());
+  const Range range = *ranges[index];
+  Command command =
+      SplitRange{range.id, range.version, {cluster.key(random.below(200), random.below(50))}};
+  if (random.chance(0.4) && index + 1 < ranges.size()) {
+    command =
+        MergeRanges{range.id, range.version, ranges[index + 1]->id, ranges[index + 1]->version};
+  } else if (random.chance(0.4)) {
+    const Address& to = cluster.machine(random.below(cluster.size)).address();
+    const ReplicaTicket ticket = co_await cluster.machine(0).env().rpc().call(
+        to, PrepareReplica{range.id, range.version}, 2s);
+    command = MoveRange{range.id, range.version, {random.pick(range.holders).node}, {ticket}};
+  }
+  co_await cluster.node(0).store.client().submit(command, cluster.soon(0));
+}
+
+RoundRequest random_round(const JobCluster& cluster, Random& random) {
+  if (random.chance(0.5)) return JobCluster::round();
+  std::vector<KeyInterval> intervals;
+  for (uint64_t count = random.below(20); count > 0; --count) {
+    const auto account = static_cast<int64_t>(random.below(200));
+    intervals.push_back(
+        {cluster.key(account, random.below(50)), cluster.key(account + random.below(9))});
+  }
+  RoundRequest round = JobCluster::round(KeySet(intervals));
+  round.merge = random.chance(0.5);
+  round.keep_cuts = random.chance(0.3);
+  for (uint64_t count = random.below(6); count > 0; --count) {
+    round.seeds[cluster.key(random.below(200), random.below(50))] = "";
+  }
+  return round;
+}
+
+void run_chaos(uint64_t seed) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  JobCluster cluster({.seed = seed, .nodes = 6, .cell_size = seed % 2 == 0 ? 3U : 32U});
+  Random& random = cluster.simulator.random();
+  cluster.simulator.network_faults() = {.duplicate = 0.02, .straggle = 0.005, .straggle_delay = 1s};
+  cluster.simulator.spawn_on(cluster.machine(0), [&]() -> Task<> {
+    while (true) {
+      co_await attempt(change_layout(cluster, random));
+      co_await cluster.machine(0).env().sleep(random.between(0ms, 100ms));
+    }
+  });
+  for (int step = 0; step < 8; ++step) {
+    const auto account = static_cast<int64_t>(random.below(200));
+    cluster.write(account, account + 20, 55);
+    const RoundRequest round = random_round(cluster, random);
+    const size_t victim = 2 + random.below(4);
+    const auto job = cluster.start(random.below(2), {round}, {.timeout = 2min});
+    cluster.simulator.run_for(random.between(0ms, 20ms));
+    inject(cluster, victim, static_cast<Fault>(random.below(3)));
+    cluster.simulator.run_for(random.between(0ms, 1500ms));
+    cluster.simulator.heal();
+    cluster.machine(victim).running() ? cluster.machine(victim).resume()
+                                      : cluster.machine(victim).start();
+    cluster.check(cluster.wait(job), round.keys);
+  }
+}
+
+// CHUNKWISE_SEEDS sets how many.
+TEST(Retries, EveryAnswerIsExactWhileRangesSplitMergeAndMoveAndNodesFail) {
+  const char* seeds = std::getenv("CHUNKWISE_SEEDS");
+  const ProbeCount retried("jobs.retried");
+  for (uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoull(seeds) : 20); ++seed) {
+    run_chaos(seed);
+  }
+  EXPECT_GT(retried(), 0);
+}
+
+}  // namespace
+}  // namespace chunkwise

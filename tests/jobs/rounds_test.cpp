@@ -1,0 +1,199 @@
+// Rounds, pages and scheduling, with nothing failing.
+#include <gmock/gmock.h>
+
+#include "jobs/job_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using testing::HasSubstr;
+
+// The first round teaches every node how slow the program is.
+RoundResult scan_twice(JobCluster& cluster) {
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.scan(i);
+  }
+  return cluster.scan(0);
+}
+
+TEST(Rounds, ABigScanUsesEveryNodeAndCompilesOnce) {
+  JobCluster cluster({});
+  const RoundResult result = scan_twice(cluster);
+  EXPECT_EQ(result.statistics.nodes.size(), 5);
+  EXPECT_EQ(result.statistics.dropped, 0);
+  EXPECT_EQ(cluster.node(0).executor.compilations, 1);
+}
+
+TEST(Rounds, EachCellAnswersThroughOneHeadWithItsResultsMerged) {
+  JobCluster cluster({.nodes = 12, .cell_size = 3, .ranges = 24});
+  const RoundResult result = scan_twice(cluster);
+  EXPECT_EQ(result.statistics.nodes.size(), 12);
+  EXPECT_GE(result.statistics.pieces, 12);
+  EXPECT_LE(result.partials.size(), 3 + 3 + 1);  // Three other cells, and the driver's own nodes.
+}
+
+TEST(Rounds, AFewAccountsNeedFewPieces) {
+  JobCluster cluster({.nodes = 3});
+  const KeySet keys({KeyInterval::with_prefix(cluster.key(7)),
+                     KeyInterval::with_prefix(cluster.key(90)),
+                     KeyInterval::with_prefix(cluster.key(199))});
+  EXPECT_EQ(cluster.scan(1, keys).statistics.pieces, 1);
+  EXPECT_TRUE(cluster.scan(1, KeySet()).partials.empty());
+}
+
+TEST(Rounds, AHotAccountIsCutAmongItsHoldersButOtherAccountsAreKeptWhole) {
+  JobCluster cluster({.ranges = 2, .accounts = 2000});
+  cluster.write(1500, 1501, 200'000);
+  cluster.simulator.run_for(1min);
+  scan_twice(cluster);
+  RoundRequest round = JobCluster::round();
+  round.merge = false;
+  const RoundResult result = cluster.check(cluster.wait(cluster.start(0, {round})));
+  size_t inside_hot = 0;
+  for (const PartialResult& partial : result.partials) {
+    EXPECT_LT(partial.records, 50'000);
+    if (!may_straddle(cluster.schema, partial.interval.begin)) continue;
+    EXPECT_TRUE(KeyInterval::with_prefix(cluster.key(1500)).contains(partial.interval.begin));
+    ++inside_hot;
+  }
+  EXPECT_GE(inside_hot, 3);
+  EXPECT_GT(result.statistics.chunks.at("block"), 0);
+}
+
+TEST(Rounds, ASeededRoundKeepsTheCutsOfTheOneBefore) {
+  JobCluster cluster({.ranges = 17, .accounts = 2000});
+  RoundRequest round = JobCluster::round();
+  round.merge = false;
+  const RoundResult first = cluster.check(cluster.wait(cluster.start(0, {round})));
+  ASSERT_GT(first.partials.size(), 5);
+  round.keep_cuts = true;
+  for (const PartialResult& partial : first.partials) {
+    round.seeds[partial.interval.begin] = "seed " + partial.interval.begin.bytes;
+  }
+  const RoundResult second = cluster.wait(cluster.start(3, {round})).rounds.at(0);
+  ASSERT_EQ(second.partials.size(), first.partials.size());
+  for (size_t i = 0; i < first.partials.size(); ++i) {
+    const PartialResult& before = first.partials[i];
+    EXPECT_EQ(second.partials[i].interval, before.interval);
+    EXPECT_TRUE(second.partials[i].body == round.seeds[before.interval.begin] + before.body);
+  }
+  EXPECT_EQ(second.statistics.nodes.size(), 5);
+}
+
+TEST(Rounds, ANodeWithAnotherProcessorCompilesAndOneWithOtherLibrariesStandsAside) {
+  JobCluster cluster({.ranges = 20, .accounts = 1000});
+  cluster.node(1).executor.processor = "other";
+  cluster.node(2).executor.library_names = "other";
+  cluster.scan(0);
+  EXPECT_EQ(cluster.node(1).executor.compilations, 1);
+  EXPECT_EQ(cluster.node(3).executor.compilations, 0);
+  EXPECT_EQ(cluster.node(2).executor.pieces_started, 0);
+}
+
+TEST(Rounds, AJobReadsTheSnapshotThatItNames) {
+  JobCluster cluster({});
+  const Epoch snapshot = cluster.write(0, 100, 60);
+  const std::string then = cluster.expected();
+  cluster.write(50, 200, 70);
+  const auto job = cluster.wait(cluster.start(4, {JobCluster::round()}, {.snapshot = snapshot}));
+  EXPECT_TRUE(FakeExecutor::text_of(job.rounds.at(0)) == then);
+  cluster.scan(4);
+}
+
+TEST(Rounds, AClientThatHasSeenMoreThanTheLogHoldsIsStopped) {
+  JobCluster cluster({});
+  const auto job = cluster.wait(cluster.start(1, {}, {.seen = {Epoch{1'000'000}, 7}}));
+  ASSERT_TRUE(job.report.outcome.failure);
+  EXPECT_EQ(job.report.outcome.failure->code, ErrorCode::kInternal);
+}
+
+TEST(Pages, AScanAndAGetSeeEveryRecordOnce) {
+  JobCluster cluster({.nodes = 6, .cell_size = 3});
+  cluster.simulator.run_on(cluster.machine(2), [&]() -> Task<> {
+    JobService& jobs = cluster.node(2).jobs;
+    const ReadPoint point = co_await jobs.open("t", {});
+    std::string text;
+    for (std::optional<Key> from = Key{}; from;) {
+      const Page page = co_await jobs.read_page(point, {KeySet(KeyInterval{*from}), {0, 1}, 333});
+      EXPECT_LE(page.records.size, 333);
+      for (size_t row = 0; row < page.records.size; ++row) {
+        const auto field = [&](size_t column) {
+          return std::get<int64_t>(
+              page.records.columns[column].view().field(ColumnType::kInt, row));
+        };
+        text += fmt::format("{} {} 1\n", field(0), field(1));
+      }
+      from = page.resume;
+    }
+    EXPECT_TRUE(text == cluster.expected());
+    EXPECT_EQ((co_await jobs.get(point, cluster.key(150, 3))).size, 1);
+    EXPECT_EQ((co_await jobs.get(point, cluster.key(150, 50))).size, 0);
+  });
+}
+
+TEST(Scheduling, AShortJobPassesLongOnes) {
+  JobCluster cluster({.nodes = 3, .ranges = 100, .accounts = 1000});
+  cluster.set_time_per_record(100us);
+  const Duration alone = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
+  std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> long_jobs;
+  for (size_t i = 0; i < 9; ++i) {
+    long_jobs.push_back(cluster.start(i % 3, {JobCluster::round()}));
+  }
+  cluster.simulator.run_for(100ms);
+  const KeySet one(KeyInterval::with_prefix(cluster.key(7)));
+  const auto job = cluster.wait(cluster.start(1, {JobCluster::round(one)}));
+  cluster.check(job, one);
+  EXPECT_LT(job.time, alone / 2);
+  for (const auto& long_job : long_jobs) {
+    cluster.check(cluster.wait(long_job));
+  }
+}
+
+TEST(Scheduling, OneUsersManyJobsAtMostDoubleAnothersWait) {
+  JobCluster cluster({.nodes = 3, .ranges = 100, .accounts = 1000});
+  cluster.set_time_per_record(100us);
+  scan_twice(cluster);
+  const Duration alone = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
+  for (size_t i = 0; i < 30; ++i) {
+    cluster.start(i % 3, {JobCluster::round()}, {}, "greedy");
+  }
+  cluster.simulator.run_for(3s);
+  EXPECT_LT(cluster.wait(cluster.start(0, {JobCluster::round()})).time, 2.3 * alone);
+}
+
+TEST(Scheduling, AnEndlessPieceHoldsUpNobodyAndEndsAtTheTimeout) {
+  JobCluster cluster({.nodes = 3});
+  auto endless = std::make_shared<int>();
+  for (size_t i = 0; i < 3; ++i) {
+    cluster.node(i).executor.before_result = [&, i](const Piece& piece) -> Task<> {
+      const auto running = endless;
+      if (piece.seed) co_await cluster.machine(i).env().sleep(100h);
+    };
+  }
+  RoundRequest round = JobCluster::round();
+  for (int64_t account = 0; account < 200; account += 5) {
+    round.seeds[cluster.key(account)] = "loop";
+  }
+  const auto stuck = cluster.start(0, {round}, {.timeout = 10s});
+  cluster.simulator.run_for(2s);
+  EXPECT_LT(cluster.wait(cluster.start(0, {JobCluster::round()})).time, 200ms);
+  const JobFailure failure = cluster.wait(stuck).report.outcome.failure.value();
+  EXPECT_EQ(failure.code, ErrorCode::kLimitExceeded);
+  EXPECT_THAT(failure.message, HasSubstr("timeout of 10 s"));
+  cluster.simulator.run_for(10ms);
+  EXPECT_EQ(endless.use_count(), 1);
+}
+
+TEST(Scheduling, JobsPastTheQueuesBoundAreTurnedAway) {
+  JobCluster cluster({.nodes = 3, .jobs = {.running_jobs = 1, .waiting_jobs = 1}});
+  const auto first = cluster.start(0, {JobCluster::round()});
+  const auto second = cluster.start(0, {JobCluster::round()});
+  cluster.simulator.run_for(8ms);
+  const auto third = cluster.wait(cluster.start(0, {JobCluster::round()}));
+  EXPECT_EQ(third.report.outcome.failure.value().code, ErrorCode::kLimitExceeded);
+  cluster.check(cluster.wait(first));
+  cluster.check(cluster.wait(second));
+}
+
+}  // namespace
+}  // namespace chunkwise

@@ -1,0 +1,144 @@
+// Real drivers, with a table that is never read.
+#include <gmock/gmock.h>
+#include <seccomp.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "io/real/real_env.h"
+#include "worker/process_executor.h"
+
+namespace chunkwise {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class NoRecords final : public JobLink {
+ public:
+  const Schema& schema() const override { return schema_; }
+  Task<RoundResult> run_round(RoundRequest /*request*/) override { co_return RoundResult{}; }
+  Task<Page> read_page(PageRequest request) override {
+    co_return Page{RecordBatch::with_columns(schema_, request.columns)};
+  }
+
+ private:
+  Schema schema_ = Schema::make({{"id"}}, {"id"});
+};
+
+std::vector<pid_t> children_of(pid_t pid) {
+  std::ifstream list(fmt::format("/proc/{0}/task/{0}/children", pid));
+  return {std::istream_iterator<pid_t>(list), {}};
+}
+
+class ExecutorTest : public testing::Test {
+ protected:
+  ExecutorTest() {
+    Credentials::create(folder / "keys");
+    env = std::make_unique<RealEnv>("node", listen_on("127.0.0.1:0"), folder / "node",
+                                    Credentials(folder / "keys"));
+  }
+  ~ExecutorTest() override {
+    env.reset();
+    fs::remove_all(folder);
+  }
+
+  void with_executor(const std::function<Task<>()>& test) {
+    env->run(as_task([&]() -> Task<> {
+      const auto owned = make_process_executor(*env, {.job_memory_bytes = 100 << 20});
+      executor = owned.get();
+      co_await test();
+    }));
+  }
+
+  // The repr of what `body` returns, or the failure.
+  Task<std::string> run(std::string body) {
+    const JobRequest request{.sources = {{"job", "job.py", "def job(table):\n " + body + "\n"}},
+                             .function = "job",
+                             .result_format = ResultFormat::kRepr};
+    NoRecords link;
+    auto outcome = co_await attempt(executor->drive(request, link));
+    const auto failure = outcome.ok() ? outcome->failure
+                                      : JobFailure{outcome.error().code(), outcome.error().what()};
+    if (failure) co_return fmt::format("{}: {}", name_of(failure->code), failure->message);
+    co_return outcome->exception ? outcome->exception->traceback : outcome->value;
+  }
+
+  fs::path folder = fs::temp_directory_path() / fmt::format("chunkwise-executor-{}", getpid());
+  std::unique_ptr<RealEnv> env;
+  Executor* executor = nullptr;
+};
+
+TEST_F(ExecutorTest, StartsNothingUntilAJobComesAndLeavesNothingBehind) {
+  with_executor([&]() -> Task<> {
+    EXPECT_TRUE(children_of(getpid()).empty());
+    EXPECT_EQ(co_await run("return 6 * 7"), "42");
+    EXPECT_EQ(children_of(getpid()).size(), 1);
+  });
+  EXPECT_TRUE(children_of(getpid()).empty());
+}
+
+TEST_F(ExecutorTest, HashesWithSeedZeroAndImportsTheStandardLibrary) {
+  with_executor([&]() -> Task<> {
+    EXPECT_EQ(co_await run("return hash('a')"), "4644417185603328019");
+    EXPECT_EQ(co_await run("import zlib, difflib; return zlib.crc32(b'a')"), "3904355907");
+    EXPECT_EQ(co_await run("import zoneinfo; return zoneinfo.ZoneInfo('Asia/Tokyo').key"),
+              "'Asia/Tokyo'");
+  });
+}
+
+TEST_F(ExecutorTest, AJobLeavesNoTraceForTheNext) {
+  with_executor([&]() -> Task<> {
+    EXPECT_EQ(co_await run("import math; math.pi = 3; return math.pi"), "3");
+    EXPECT_EQ(co_await run("import math; return math.pi"), "3.141592653589793");
+  });
+}
+
+TEST_F(ExecutorTest, RunawayMemoryAndEndlessLoopsEndOnlyTheirJob) {
+  with_executor([&]() -> Task<> {
+    EXPECT_THAT(co_await run("return len([b'x' * (i + 10**7) for i in range(100)])"),
+                HasSubstr("LimitExceeded"));
+    EXPECT_FALSE(co_await within(200ms, run("while True: pass")));
+    EXPECT_EQ(co_await run("return len(b'x' * 10**7)"), "10000000");
+  });
+}
+
+TEST_F(ExecutorTest, SaysHowADriverEndedAndOutlivesItsZygote) {
+  with_executor([&]() -> Task<> {
+    co_await run("pass");
+    const pid_t zygote = children_of(getpid()).at(0);
+    for (const auto& [signal, words] : {std::pair(SIGXCPU, "crashed"), {SIGKILL, "was killed"}}) {
+      Completions<std::string> job;
+      job.add(run("while True: pass"));
+      while (job.pending() > 0) {
+        for (const pid_t driver : children_of(zygote)) {
+          kill(driver, signal);
+        }
+        if (auto ended = co_await job.next_within(100ms))
+          EXPECT_THAT(*ended->result, HasSubstr(words));
+      }
+    }
+    kill(zygote, SIGKILL);
+    while (!children_of(getpid()).empty()) {
+      co_await env->sleep(1ms);
+    }
+    EXPECT_EQ(co_await run("return 1"), "1");
+  });
+}
+
+TEST_F(ExecutorTest, RefusesJobsOnAKernelWithoutLandlock) {
+  const auto without_landlock = [&] {
+    scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
+    seccomp_rule_add(filter, SCMP_ACT_ERRNO(ENOSYS), SCMP_SYS(landlock_create_ruleset), 0);
+    seccomp_load(filter);
+    with_executor([&]() -> Task<> { std::cerr << co_await run("return 1"); });
+    fs::remove_all(folder);
+    _exit(0);
+  };
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(without_landlock(), testing::ExitedWithCode(0), "Refused.*sandbox.*Landlock");
+}
+
+}  // namespace
+}  // namespace chunkwise
