@@ -1,5 +1,7 @@
 #include "jobs/programs.h"
 
+#include <cmath>
+
 #include "base/checksum.h"
 
 namespace chunkwise::jobs {
@@ -12,10 +14,10 @@ constexpr size_t kLargestProgram = size_t{8} << 20;
 // Until a program has run, it is taken to be typical of its engine.
 constexpr double kNativeSecondsPerRecord = 10e-9;
 constexpr double kPythonSecondsPerRecord = 500e-9;
-constexpr double kWeightOfGuess = 2e-3;  // As many seconds of observation.
-constexpr double kRememberedSeconds = 0.2;
-// A piece this short says more about its fixed costs than about its program.
-constexpr Duration kShortestObservation = 1ms;
+// How far one piece moves the estimate towards what it showed, on a logarithmic scale.
+constexpr double kWeightOfPiece = 0.5;
+// A shorter piece may have been slow only because of its fixed costs, and counts for less.
+constexpr Duration kTellingTime = 10ms;
 
 }  // namespace
 
@@ -58,28 +60,22 @@ void Programs::evict() {
   }
 }
 
-Programs::Speed Programs::speed_of(const Round& round) const {
-  if (const auto known = speeds_.find(checksum(round.code.program)); known != speeds_.end()) {
-    return known->second;
-  }
-  const bool native = !round.machine_code.object.empty();
-  return {kWeightOfGuess,
-          kWeightOfGuess / (native ? kNativeSecondsPerRecord : kPythonSecondsPerRecord)};
-}
-
 double Programs::seconds_per_record(const Round& round) const {
-  const Speed speed = speed_of(round);
-  return speed.seconds / speed.cost;
+  const auto known = seconds_per_record_.find(checksum(round.code.program));
+  if (known != seconds_per_record_.end()) return known->second;
+  return round.machine_code.object.empty() ? kPythonSecondsPerRecord : kNativeSecondsPerRecord;
 }
 
 void Programs::observe(const Round& round, double cost, Duration time) {
-  Speed speed = speed_of(round);
-  const double predicted = cost * speed.seconds / speed.cost;
-  if (time < kShortestObservation && predicted < to_seconds(time)) return;
-  const double kept = std::min(1.0, kRememberedSeconds / speed.seconds);
-  if (speeds_.size() >= kMostPrograms) speeds_.erase(speeds_.begin());
-  speeds_[checksum(round.code.program)] = {kept * speed.seconds + to_seconds(time),
-                                           kept * speed.cost + cost};
+  if (cost <= 0 || time <= 0s) return;
+  const double estimate = seconds_per_record(round);
+  const double ratio = to_seconds(time) / cost / estimate;
+  const double trust = ratio < 1 ? 1 : std::min(1.0, to_seconds(time) / to_seconds(kTellingTime));
+  if (seconds_per_record_.size() >= kMostPrograms) {
+    seconds_per_record_.erase(seconds_per_record_.begin());
+  }
+  seconds_per_record_[checksum(round.code.program)] =
+      estimate * std::pow(ratio, kWeightOfPiece * trust);
 }
 
 }  // namespace chunkwise::jobs

@@ -26,14 +26,9 @@ class Programs {
     Promise<MachineCode> code;
     uint64_t last_use = 0;
   };
-  struct Speed {
-    double seconds = 0;
-    double cost = 0;
-  };
 
   Task<> compile(Bytes program);
   void evict();
-  Speed speed_of(const Round& round) const;
 
   Env& env_;
   const Executor& executor_;
@@ -41,7 +36,7 @@ class Programs {
   std::map<Bytes, Compiled> compiled_;
   size_t program_bytes_ = 0;
   uint64_t uses_ = 0;
-  std::map<uint64_t, Speed> speeds_;
+  std::map<uint64_t, double> seconds_per_record_;
   TaskGroup tasks_;
 };
 

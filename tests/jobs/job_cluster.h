@@ -3,6 +3,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include "base/probe.h"
 #include "io/sim/simulator.h"
@@ -13,7 +14,7 @@ namespace chunkwise {
 
 struct JobNode {
   JobNode(Env& env, const StoreSettings& settings, const JobSettings& job_settings)
-      : store(env, {"n0", "n1", "n2"}, settings, env.address() == "n0"),
+      : store(env, {"n0"}, settings, env.address() == "n0"),
         executor(env),
         jobs(env, store, executor, job_settings) {}
 
@@ -41,6 +42,7 @@ class JobCluster {
   };
 
   explicit JobCluster(const Options& options) : simulator(options.seed), size(options.nodes) {
+    spdlog::set_level(spdlog::level::err);
     StoreSettings settings;
     settings.cluster.cell_size = options.cell_size;
     for (size_t i = 0; i < size; ++i) {

@@ -127,9 +127,9 @@ TEST(Retries, APieceThatKillsEveryWorkerEndsItsJob) {
 TEST(Retries, ARangeWithoutAMajorityIsNamedWhileOthersWorkAndItRecovers) {
   JobCluster cluster({.nodes = 9, .cell_size = 3, .ranges = 9});
   const CellId home = cluster.node(0).store.view().cell();
+  const auto ranges = cluster.layout().ranges_in(cluster.table);
   const Range range = **std::ranges::find_if(
-      cluster.layout().ranges_in(cluster.table),
-      [&](const Range* each) { return cluster.layout().cell_of(*each) != home; });
+      ranges, [&](const Range* each) { return cluster.layout().cell_of(*each) != home; });
   const std::vector victims{cluster.index_of(range.holders[0].node),
                             cluster.index_of(range.holders[1].node)};
   for (const size_t victim : victims) {

@@ -62,6 +62,7 @@ TEST(Rounds, AHotAccountIsCutAmongItsHoldersButOtherAccountsAreKeptWhole) {
 
 TEST(Rounds, ASeededRoundKeepsTheCutsOfTheOneBefore) {
   JobCluster cluster({.ranges = 17, .accounts = 2000});
+  scan_twice(cluster);
   RoundRequest round = JobCluster::round();
   round.merge = false;
   const RoundResult first = cluster.check(cluster.wait(cluster.start(0, {round})));
