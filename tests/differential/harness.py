@@ -167,5 +167,6 @@ def check(source, table=None, function="job", parameters=None, *, seed=1, cuts=N
                 options = dict(native=native, piece_records=size, seed=seed)
                 run = split(source, table, function, parameters, **options)
                 context = "\n".join([source, str(options), str(run.passes[:5]), *run.programs[:3]])
-                assert answer_of(run) == expected, context
+                answer = answer_of(run)
+                assert answer == expected, f"{context}\ngot  {answer}\nwant {expected}"
     return run

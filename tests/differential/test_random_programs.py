@@ -1,0 +1,11 @@
+import pytest
+from random_programs import check_seed
+
+BATCH = 100
+
+
+@pytest.mark.parametrize("first", range(0, 10 * BATCH, BATCH))
+def test_random_programs_give_cpythons_answer(first):
+    outcomes = [check_seed(seed) for seed in range(first, first + BATCH)]
+    # A fallback passes trivially, so most of them must really have been split.
+    assert sum(kind.startswith("parallel") for kind in outcomes) >= BATCH / 2

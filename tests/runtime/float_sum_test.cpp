@@ -1,0 +1,94 @@
+#include "runtime/float_sum.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+#include <random>
+
+namespace chunkwise {
+namespace {
+
+struct SplitSum {
+  double sum = 0;
+  size_t listed = 0;
+};
+
+SplitSum sum_in_pieces(const std::vector<double>& addends, size_t piece) {
+  SplitSum result;
+  double guess = 0;
+  for (size_t first = 0; first < addends.size(); first += piece) {
+    CallTable table{.ticks = {0}, .addend_rows = std::vector<uint32_t>(piece)};
+    table.addends =
+        ValueColumn(std::vector<double>(addends.begin() + first, addends.begin() + first + piece));
+    CallTable rough = table;
+    make_rough(rough);
+    summarise(table, std::span(&guess, 1));
+    guess += rough.rough.at(0);
+
+    auto run = table.runs.begin();
+    for (size_t i = 0; i < table.addends.size(); ++i) {
+      if (run != table.runs.end() && run->position == i) {
+        result.sum = advance(result.sum, *run++).value();
+      } else {
+        result.sum += table.addends.at(i).as_float();
+      }
+    }
+    result.listed += table.addends.size();
+  }
+  return result;
+}
+
+void expect_exact_and_small(const std::function<double(std::mt19937_64&)>& draw) {
+  std::mt19937_64 random(7);
+  std::vector<double> addends(400'000);
+  double expected = 0;
+  for (double& addend : addends) {
+    addend = draw(random);
+    expected += addend;
+  }
+  const SplitSum split = sum_in_pieces(addends, 4000);
+  EXPECT_EQ(Value::real(split.sum), Value::real(expected));
+  EXPECT_LT(split.listed, addends.size() / 10);
+}
+
+TEST(FloatSum, Amounts) {
+  expect_exact_and_small(
+      [](auto& random) { return std::floor(std::lognormal_distribution(7.8, 1.3)(random)) / 100; });
+}
+
+TEST(FloatSum, AddendsThatTie) {
+  expect_exact_and_small(
+      [](auto& random) { return std::ldexp(static_cast<double>(random() >> 24), -30); });
+}
+
+TEST(FloatSum, ZeroMean) {
+  expect_exact_and_small([](auto& random) { return std::normal_distribution()(random); });
+}
+
+TEST(FloatSum, EveryMagnitude) {
+  expect_exact_and_small([](auto& random) {
+    return std::ldexp(std::normal_distribution()(random), static_cast<int>(random() % 120) - 60);
+  });
+}
+
+TEST(FloatSum, ZerosCollapse) {
+  expect_exact_and_small([](auto& random) { return random() % 2 == 0 ? 0.0 : -0.0; });
+}
+
+TEST(FloatSum, NansCollapse) {
+  expect_exact_and_small([](auto& random) { return random() % 1000 == 0 ? NAN : 1.5; });
+}
+
+TEST(FloatSum, RefusesAStartInAnotherPowerOfTwo) {
+  CallTable table{.ticks = {0}, .addend_rows = {0, 0}};
+  table.addends = ValueColumn(std::vector{0.1, 0.2});
+  const double guess = 100;
+  summarise(table, std::span(&guess, 1));
+  EXPECT_EQ(advance(101, table.runs.at(0)), 101 + 0.1 + 0.2);
+  EXPECT_EQ(advance(127.9, table.runs.at(0)), std::nullopt);
+  EXPECT_EQ(advance(-100, table.runs.at(0)), std::nullopt);
+}
+
+}  // namespace
+}  // namespace chunkwise
