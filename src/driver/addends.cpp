@@ -132,8 +132,6 @@ py::object Addends::add_run(const py::object& sum, uint32_t position) const {
 }
 
 double Addends::through_run(double sum, uint32_t position) const {
-  // Finite addends change neither an infinity nor a NaN.
-  if (!std::isfinite(sum)) return sum;
   const FloatRun& run = *std::ranges::lower_bound(table_.runs, position, {}, &FloatRun::position);
   if (const auto after = advance(sum, run)) return *after;
   CW_PROBE("a float sum strayed from its guess");

@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kMantissaBits = 52;
 constexpr uint64_t kBinadeSize = uint64_t{1} << kMantissaBits;
+constexpr uint64_t kNanBinade = UINT64_MAX;
 // A guess may be off by this many ulps. Nearer than that to a power of two, addends stay listed.
 constexpr uint64_t kMargin = uint64_t{1} << 30;
 // The sums from the two last bits, and the true one, each keep within an ulp or two of one shape.
@@ -19,6 +20,10 @@ constexpr double kLargestInteger = 0x1p50;
 
 uint64_t bits_of(double value) {
   return std::bit_cast<uint64_t>(value);
+}
+
+uint64_t binade_of(double value) {
+  return bits_of(value) >> kMantissaBits;
 }
 
 std::optional<double> as_addend(const Value& value) {
@@ -59,7 +64,6 @@ struct Track {
   bool any = false;
   bool has_float = false;
   bool listed_zero = false;
-  bool listed_nan = false;
 };
 
 class Summariser {
@@ -95,6 +99,10 @@ class Summariser {
 
  private:
   static void open(Track& track, double guess) {
+    if (!std::isfinite(guess)) {
+      track = {.even = guess, .floor = bits_of(guess), .span = 1, .start = bits_of(guess)};
+      return;
+    }
     const uint64_t start = bits_of(guess) & ~uint64_t{1};
     const uint64_t floor = (start & ~(kBinadeSize - 1)) + kMargin;
     const uint64_t span = kBinadeSize - 2 * kMargin;
@@ -121,6 +129,9 @@ class Summariser {
          .delta = {from_start(bits_of(track.even)), from_start(bits_of(track.odd)) - 1},
          .low = from_start(track.low) - kSlack,
          .high = from_start(track.high) + kSlack});
+    if (!std::isfinite(track.even)) {
+      output_.runs.back().binade = std::isnan(track.even) ? kNanBinade : binade_of(track.even);
+    }
     output_.addend_rows.push_back(row);
     output_.addends.push_back(track.has_float ? Value::real(0) : Value::integer(0));
   }
@@ -130,15 +141,12 @@ class Summariser {
     const Value value = input_.addends.at(position);
     // Once 0.0 has been added the sum is a float other than -0.0, which no further zero changes.
     if (addend == 0 && track.listed_zero) return;
-    // Nor does anything change a NaN.
-    if (track.listed_nan) return;
     close(row);
     output_.addend_rows.push_back(row);
     output_.addends.push_back(value);
     const bool listed_zero = track.listed_zero || value == Value::real(0);
     open(track, next);
     track.listed_zero = listed_zero;
-    track.listed_nan = std::isnan(addend);
   }
 
   const CallTable& input_;
@@ -185,6 +193,12 @@ void summarise(CallTable& table, std::span<const double> guesses) {
 }
 
 std::optional<double> advance(double sum, const FloatRun& run) {
+  if (std::isnan(sum)) return sum;
+  // A run made from a finite guess has only finite addends, and those do not change an infinity.
+  if (run.binade == kNanBinade || std::isinf(std::bit_cast<double>(run.binade << kMantissaBits))) {
+    return run.binade == binade_of(sum) ? std::optional(sum) : std::nullopt;
+  }
+  if (std::isinf(sum)) return sum;
   const uint64_t bits = bits_of(sum);
   for (const int64_t distance : {int64_t{0}, run.low, run.high}) {
     if ((bits + distance) >> kMantissaBits != run.binade) return std::nullopt;

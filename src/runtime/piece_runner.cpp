@@ -1,7 +1,6 @@
 #include "runtime/piece_runner.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/codec.h"
 #include "base/probe.h"
@@ -201,8 +200,7 @@ class PieceRunner {
     groups.insert_all(starts);
     std::vector<double> guesses;
     for (const uint32_t group : groups.insert_all(table)) {
-      // With a NaN for a guess the addends stay listed.
-      guesses.push_back(group < starts.rough.size() ? starts.rough[group] : NAN);
+      guesses.push_back(group < starts.rough.size() ? starts.rough[group] : 0);
     }
     return guesses;
   }

@@ -130,8 +130,8 @@ def heap(e, v):
         push + f"elif {r} > {h}[0]:\n    heapq.heapreplace({h}, {r})",
         push + f"else:\n    heapq.heappushpop({h}, {r})",
         f"heapq.heappush({h}, {r})\nif len({h}) > {size}:\n    heapq.heappop({h})",
-        push.replace(r, "(t.small, t.seq)")
-        + f"elif t.small > {h}[0][0]:\n    heapq.heapreplace({h}, (t.small, t.seq))",
+        f"if len({h}) < {size}:\n    heapq.heappush({h}, (t.small, t.seq))\n"
+        f"elif t.small > {h}[0][0]:\n    heapq.heapreplace({h}, (t.small, t.seq))",
     )
     if h != v:
         return State(f"{v} = defaultdict(list)", body)
