@@ -1,0 +1,200 @@
+#include "server/api/cells.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/time/time.h>
+
+#include <charconv>
+#include <cmath>
+
+#include "base/error.h"
+#include "base/text.h"
+
+namespace chunkwise {
+namespace {
+
+using Kind = Cell::Kind;
+
+constexpr size_t kQuotedBytes = 60;
+
+template <class Number>
+std::optional<Field> parse_number(std::string_view text) {
+  Number number{};
+  const auto [rest, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || rest != text.end()) return std::nullopt;
+  return number;
+}
+
+std::optional<Field> parse_bool(std::string_view text) {
+  const std::string word(text);
+  if (word == "1" || absl::EqualsIgnoreCase(word, "true")) return true;
+  if (word == "0" || absl::EqualsIgnoreCase(word, "false")) return false;
+  return std::nullopt;
+}
+
+std::optional<Field> parse_timestamp(std::string_view text) {
+  constexpr size_t kDateSize = std::string_view("2026-01-31").size();
+  // The library would take any year, and words such as "infinite-future".
+  if (text.size() < kDateSize || text[4] != '-' || !is_digit(text[0]) || text.starts_with("0000")) {
+    return std::nullopt;
+  }
+  std::string spelling(text);
+  if (spelling.size() > kDateSize && spelling[kDateSize] == ' ') spelling[kDateSize] = 'T';
+  for (const char* format : {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d"}) {
+    absl::Time time;
+    if (absl::ParseTime(format, spelling, &time, nullptr)) return absl::ToUnixMicros(time);
+  }
+  return std::nullopt;
+}
+
+bool is_special_float(std::string_view text) {
+  return text == "NaN" || text == "Infinity" || text == "-Infinity";
+}
+
+bool kind_fits(const Cell& cell, ColumnType type) {
+  switch (cell.kind) {
+    case Kind::kBare:
+      return true;
+    case Kind::kBool:
+      return type == ColumnType::kBool;
+    case Kind::kNumber:
+      return type == ColumnType::kInt || type == ColumnType::kFloat || type == ColumnType::kDecimal;
+    case Kind::kString:
+      if (type == ColumnType::kFloat) return is_special_float(cell.text);
+      return is_text(type) || type == ColumnType::kTimestamp;
+    default:
+      return false;
+  }
+}
+
+std::string describe(const Cell& cell) {
+  if (cell.kind == Kind::kNull) return "None";
+  if (cell.kind == Kind::kNested) return "an array or object";
+  if (cell.kind == Kind::kBare && cell.text.empty()) return "an empty field";
+  if (!is_utf8(cell.text)) return "text that is not UTF-8";
+  const char* quote = cell.kind == Kind::kBare || cell.kind == Kind::kString ? "\"" : "";
+  return fmt::format("{0}{1:.{2}}{0}", quote, cell.text, kQuotedBytes);
+}
+
+void append_json_string(Bytes& out, std::string_view text) {
+  out += '"';
+  for (const char c : text) {
+    if (c == '"' || c == '\\') out += '\\';
+    if (static_cast<uint8_t>(c) < ' ') {
+      fmt::format_to(std::back_inserter(out), "\\u{:04x}", static_cast<int>(c));
+    } else {
+      out += c;
+    }
+  }
+  out += '"';
+}
+
+std::string float_as_json(double number) {
+  if (std::isnan(number)) return "\"NaN\"";
+  if (std::isinf(number)) return number > 0 ? "\"Infinity\"" : "\"-Infinity\"";
+  const std::string text = fmt::format("{}", number);
+  return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
+}
+
+}  // namespace
+
+std::optional<Field> parse_cell(const Cell& cell, ColumnType type, Bytes& scratch) {
+  if (!kind_fits(cell, type)) return std::nullopt;
+  const auto text_if = [](bool valid, std::string_view text) {
+    return valid ? std::optional<Field>(text) : std::nullopt;
+  };
+  switch (type) {
+    case ColumnType::kInt:
+      return parse_number<int64_t>(cell.text);
+    case ColumnType::kFloat:
+      return parse_number<double>(cell.text);
+    case ColumnType::kBool:
+      return parse_bool(cell.text);
+    case ColumnType::kTimestamp:
+      return parse_timestamp(cell.text);
+    case ColumnType::kStr:
+      return text_if(is_utf8(cell.text), cell.text);
+    case ColumnType::kDecimal:
+      return text_if(parse_decimal(cell.text).has_value(), cell.text);
+    case ColumnType::kBytes:
+      const bool valid = absl::Base64Unescape({cell.text.data(), cell.text.size()}, &scratch);
+      return text_if(valid, scratch);
+  }
+  return std::nullopt;
+}
+
+Field to_field(const Cell& cell, const Column& column, Bytes& scratch) {
+  const bool blank = cell.kind == Kind::kNull || (cell.kind == Kind::kBare && cell.text.empty());
+  if (blank && column.nullable) return {};
+  if (const std::optional<Field> field = parse_cell(cell, column.type, scratch)) return *field;
+  throw Error(ErrorCode::kInvalidInput, "column '{}' takes values of type {}, not {}", column.name,
+              column.type_name(), describe(cell));
+}
+
+void append_json(Bytes& out, ColumnType type, const Field& field) {
+  if (std::holds_alternative<std::monostate>(field)) {
+    out += "null";
+  } else if (type == ColumnType::kInt) {
+    out += fmt::to_string(std::get<int64_t>(field));
+  } else if (type == ColumnType::kFloat) {
+    out += float_as_json(std::get<double>(field));
+  } else if (type == ColumnType::kBool) {
+    out += std::get<bool>(field) ? "true" : "false";
+  } else if (type == ColumnType::kTimestamp) {
+    const absl::Time time = absl::FromUnixMicros(std::get<int64_t>(field));
+    out += absl::FormatTime("\"%E4Y-%m-%dT%H:%M:%E*SZ\"", time, absl::UTCTimeZone());
+  } else if (type == ColumnType::kBytes) {
+    append_json_string(out, absl::Base64Escape(std::string(std::get<std::string_view>(field))));
+  } else {
+    append_json_string(out, std::get<std::string_view>(field));
+  }
+}
+
+RecordBuilder::RecordBuilder(const Schema& schema, std::vector<ColumnIndex> columns)
+    : schema_(schema),
+      columns_(std::move(columns)),
+      records_(RecordBatch::with_columns(schema, columns_)) {}
+
+void RecordBuilder::add(Row row) {
+  given_.assign(columns_.size(), false);
+  for (size_t place = 0; place < row.size(); ++place) {
+    const size_t position = position_of(row[place], place);
+    const Column& column = schema_.columns[columns_[position]];
+    if (given_[position])
+      throw Error(ErrorCode::kInvalidInput, "column '{}' is given twice", column.name);
+    given_[position] = true;
+    records_.columns[position].append(to_field(row[place], column, scratch_));
+  }
+  for (size_t position = 0; position < columns_.size(); ++position) {
+    if (given_[position]) continue;
+    const Column& column = schema_.columns[columns_[position]];
+    if (!column.nullable) {
+      const bool in_key = std::ranges::count(schema_.key, columns_[position]) > 0;
+      throw Error(ErrorCode::kInvalidInput, "{}column '{}' is missing", in_key ? "key " : "",
+                  column.name);
+    }
+    records_.columns[position].append_blank();
+  }
+  ++records_.size;
+}
+
+RecordBatch RecordBuilder::take() {
+  return std::exchange(records_, RecordBatch::with_columns(schema_, columns_));
+}
+
+size_t RecordBuilder::position_of(const Cell& cell, size_t place_in_row) const {
+  const bool within = place_in_row < columns_.size();
+  if (within && schema_.columns[columns_[place_in_row]].name == cell.column) return place_in_row;
+  if (!cell.column) {
+    if (within && columns_ == schema_.key) return place_in_row;
+    throw Error(ErrorCode::kInvalidInput, "only a key of {} values may be an array",
+                schema_.key.size());
+  }
+  const auto found = std::ranges::find(columns_, schema_.index_of(*cell.column));
+  if (found == columns_.end()) {
+    throw Error(ErrorCode::kInvalidInput, "column '{}' is not part of the key", *cell.column);
+  }
+  return found - columns_.begin();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,60 @@
+// Values as CSV and JSON spell them, and how they become typed fields. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "base/record_batch.h"
+
+namespace chunkwise {
+
+struct Cell {
+  enum class Kind : uint8_t {
+    kBare,  // From CSV, where only the column's type says what the text means.
+    kNull,
+    kBool,
+    kNumber,
+    kString,
+    kNested,
+  };
+
+  // None in an array, whose values are those of the key columns.
+  std::optional<std::string_view> column;
+  Kind kind = Kind::kBare;
+  std::string_view text;
+};
+
+using Row = std::span<const Cell>;
+using RowSink = std::function<void(Row)>;
+
+// The cell as a value of `type`, if it is one. Decoded bytes are kept in `scratch`.
+std::optional<Field> parse_cell(const Cell& cell, ColumnType type, Bytes& scratch);
+
+// Also reads None, and throws kInvalidInput for what does not fit.
+Field to_field(const Cell& cell, const Column& column, Bytes& scratch);
+
+// Appends a field as JSON.
+void append_json(Bytes& out, ColumnType type, const Field& field);
+
+// Gathers rows into a batch.
+class RecordBuilder {
+ public:
+  // Rows may name only `columns`. `schema` must outlive the builder.
+  RecordBuilder(const Schema& schema, std::vector<ColumnIndex> columns);
+
+  // Throws kInvalidInput, after which the builder is of no more use.
+  void add(Row row);
+  const RecordBatch& records() const { return records_; }
+  RecordBatch take();
+
+ private:
+  size_t position_of(const Cell& cell, size_t place_in_row) const;
+
+  const Schema& schema_;
+  std::vector<ColumnIndex> columns_;
+  RecordBatch records_;
+  std::vector<bool> given_;
+  Bytes scratch_;
+};
+
+}  // namespace chunkwise

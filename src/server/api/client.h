@@ -1,0 +1,47 @@
+// A blocking client of the HTTP API, for the command line and tools. It moves on to another node
+// when one fails. For one thread.
+#pragma once
+
+#include "io/real/credentials.h"
+#include "server/api/json.h"
+
+namespace chunkwise {
+
+class ApiClient {
+ public:
+  // A call keeps trying for as long as `patience`.
+  ApiClient(std::vector<Address> nodes, ClientCredentials credentials, Duration patience = 30s);
+
+  // These throw the error that the node answers with, or kUnavailable if none answers. A request
+  // may be sent more than once.
+  Json get(const std::string& target);
+  Json post(const std::string& target, const Json& body);
+  // Gives up on a node that sends nothing for as long as `silence`.
+  HttpResponse send(std::string method, std::string target, Bytes body, std::string_view type,
+                    std::optional<Duration> silence = std::nullopt);
+
+  // Posts a write, delete or commit so that it is applied once. May throw kOutcomeUnknown.
+  Json post_once(const std::string& path, Bytes body, std::string_view type);
+
+  // Whether the first node answers that it has joined the cluster. It asks only once.
+  bool is_healthy();
+
+ private:
+  HttpRequest make_request(std::string method, std::string target) const;
+  // After a failure, the next call goes to the next node.
+  Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
+  Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
+  HttpResponse persist(HttpRequest request, Duration silence, std::string_view retry_suffix);
+
+  std::vector<Address> nodes_;
+  ClientCredentials credentials_;
+  Duration patience_;
+  uint64_t writer_ = secure_random_number() | 1;
+  uint64_t sequence_ = 0;
+  size_t current_ = 0;
+  SteadyScheduler scheduler_;
+  Reactor reactor_;
+  std::optional<HttpConnection> connection_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,66 @@
+// HTTP/1.1 on one stream, for either side. A stream that fails throws kUnreachable, and a malformed
+// message kInvalidInput. For the reactor's thread only.
+#pragma once
+
+#include <map>
+
+#include "io/real/stream.h"
+
+namespace chunkwise {
+
+inline constexpr uint64_t kMaxRequestBytes = uint64_t{160} << 20;
+inline constexpr std::string_view kJsonType = "application/json";
+
+struct HttpMessage {
+  std::map<std::string, std::string> headers;  // Names are in lower case.
+  Bytes body;
+
+  // Empty if it is absent.
+  std::string_view header(const std::string& name) const;
+};
+
+struct HttpRequest : HttpMessage {
+  std::string method;
+  std::string target;
+};
+
+struct HttpResponse : HttpMessage {
+  unsigned status = 200;
+};
+
+class HttpConnection {
+ public:
+  explicit HttpConnection(Stream stream);
+  ~HttpConnection();
+
+  // The server's side. A body is read apart from its head, so that it can be refused unread.
+  Task<HttpRequest> read_head();
+  // What the head announced; the limit if it does not say.
+  uint64_t body_size() const;
+  Task<Bytes> read_body();
+  // Whether another request may follow this one.
+  bool reusable() const;
+  // Sends the status and headers ahead of a body whose length is not known yet.
+  Task<> begin_response(const HttpResponse& head);
+  Task<> send_part(std::string_view part);
+  // After begin_response, only the body counts.
+  Task<> respond(HttpResponse response);
+  // Ends when the other side has closed the connection.
+  Task<> closed();
+  // Reads and drops what is still coming: closing with input unread could destroy our response.
+  Task<> discard_input();
+
+  // The client's side. Throws kTimeout if the server sends nothing for as long as `silence`.
+  Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
+
+ private:
+  struct Incoming;
+  template <class Parser>
+  Task<> feed(Parser& parser, bool head_only, Duration silence);
+
+  Stream stream_;
+  Bytes unparsed_;
+  std::unique_ptr<Incoming> incoming_;
+};
+
+}  // namespace chunkwise
