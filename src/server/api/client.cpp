@@ -41,15 +41,19 @@ HttpResponse ApiClient::send(std::string method, std::string target, Bytes body,
   HttpRequest request = make_request(std::move(method), std::move(target));
   request.headers["content-type"] = type;
   request.body = std::move(body);
-  return persist(std::move(request), silence.value_or(kDefaultSilence), "");
+  return persist(std::move(request), silence.value_or(kDefaultSilence), std::nullopt);
 }
 
-Json ApiClient::post_once(const std::string& path, Bytes body, std::string_view type) {
+Json ApiClient::write(const std::string& path, Bytes body, std::string_view type) {
   HttpRequest request =
       make_request("POST", fmt::format("{}?writer={}&sequence={}", path, writer_, ++sequence_));
   request.headers["content-type"] = type;
   request.body = std::move(body);
   return Json::parse(persist(std::move(request), kDefaultSilence, "&first_tried_after=0").body);
+}
+
+Json ApiClient::commit(const std::string& target) {
+  return Json::parse(persist(make_request("POST", target), kDefaultSilence, "").body);
 }
 
 bool ApiClient::is_healthy() {
@@ -90,9 +94,9 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
 }
 
 HttpResponse ApiClient::persist(HttpRequest request, Duration silence,
-                                std::string_view retry_suffix) {
+                                std::optional<std::string_view> retry_suffix) {
   const Time deadline = scheduler_.now() + patience_;
-  const bool is_write = !retry_suffix.empty();
+  const bool is_write = retry_suffix.has_value();
   bool maybe_applied = false;
   for (size_t unreached_in_a_row = 0;; current_ = (current_ + 1) % nodes_.size()) {
     Result<HttpResponse> response = try_once(request, silence);
@@ -104,7 +108,7 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence,
                             code == ErrorCode::kOutcomeUnknown;
     const bool unreached = code == ErrorCode::kStale;
     if (!unanswered && !unreached && code != ErrorCode::kUnavailable) return response.take();
-    if (unanswered && !std::exchange(maybe_applied, true)) request.target += retry_suffix;
+    if (unanswered && !std::exchange(maybe_applied, true)) request.target += retry_suffix.value_or("");
 
     unreached_in_a_row = unreached ? unreached_in_a_row + 1 : 0;
     const bool all_down = unreached_in_a_row == nodes_.size();

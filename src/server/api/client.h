@@ -20,8 +20,9 @@ class ApiClient {
   HttpResponse send(std::string method, std::string target, Bytes body, std::string_view type,
                     std::optional<Duration> silence = std::nullopt);
 
-  // Posts a write, delete or commit so that it is applied once. May throw kOutcomeUnknown.
-  Json post_once(const std::string& path, Bytes body, std::string_view type);
+  // These two may throw kOutcomeUnknown. A write or delete gets this client's writer id.
+  Json write(const std::string& path, Bytes body, std::string_view type);
+  Json commit(const std::string& target);
 
   // Whether the first node answers that it has joined the cluster. It asks only once.
   bool is_healthy();
@@ -31,7 +32,8 @@ class ApiClient {
   // After a failure, the next call goes to the next node.
   Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
-  HttpResponse persist(HttpRequest request, Duration silence, std::string_view retry_suffix);
+  // Only a write has a `retry_suffix`, which its target gets once it may have been applied.
+HttpResponse persist(HttpRequest request, Duration silence, std::optional<std::string_view> retry_suffix);
 
   std::vector<Address> nodes_;
   ClientCredentials credentials_;

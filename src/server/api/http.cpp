@@ -101,6 +101,10 @@ Task<HttpRequest> HttpConnection::read_head() {
   co_return request;
 }
 
+bool HttpConnection::request_begun() const {
+  return incoming_->parser.got_some();
+}
+
 uint64_t HttpConnection::body_size() const {
   if (incoming_->parser.is_done()) return 0;
   return incoming_->parser.content_length().value_or(kMaxRequestBytes);

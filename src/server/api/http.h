@@ -35,6 +35,8 @@ class HttpConnection {
 
   // The server's side. A body is read apart from its head, so that it can be refused unread.
   Task<HttpRequest> read_head();
+  // Whether read_head has received anything.
+  bool request_begun() const;
   // What the head announced; the limit if it does not say.
   uint64_t body_size() const;
   Task<Bytes> read_body();

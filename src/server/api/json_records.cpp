@@ -162,8 +162,9 @@ std::string raw_json_member(std::string_view object, std::string_view name) {
   for (ondemand::field field : document.get_object()) {
     if (field.unescaped_key().value() != name) continue;
     ondemand::value& value = field.value();
-    if (value.type() == json_type::array) return std::string(value.get_array().raw_json().value());
-    return std::string(value.get_object().raw_json().value());
+    if (value.type() == json_type::array)
+      return std::string(value.get_array().value().raw_json().value());
+    return std::string(value.get_object().value().raw_json().value());
   }
   throw Error(ErrorCode::kInvalidInput, "the member '{}' is missing", name);
 }
