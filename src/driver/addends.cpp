@@ -30,7 +30,7 @@ bool decimals_add_exactly(const Value& start, const Value& total, double magnitu
   int exponent = 0;
   for (const Value* value : {&start, &total}) {
     if (value->kind() != Kind::kDecimal) continue;
-    exponent = std::min(exponent, parse_decimal(value->text()).value().exponent);
+    exponent = std::min(exponent, split_decimal(value->text()).value().exponent);
   }
   return std::log10(*size + magnitude + 1) - exponent < context.attr("prec").cast<double>() - 0.1;
 }

@@ -31,7 +31,7 @@ std::optional<cpp_rational> exact(const Value& number) {
     if (!std::isfinite(number.as_float())) return std::nullopt;
     return cpp_rational(number.as_float());
   }
-  const auto parts = parse_decimal(number.text());
+  const auto parts = split_decimal(number.text());
   if (!parts) return std::nullopt;
   cpp_rational value(parts->digits.empty() ? cpp_int(0) : cpp_int(parts->digits));
   const cpp_rational scale(cpp_int(pow(cpp_int(10), std::abs(parts->exponent))));

@@ -5,7 +5,7 @@
 
 namespace chunkwise {
 
-std::optional<DecimalParts> parse_decimal(std::string_view text) {
+std::optional<DecimalParts> split_decimal(std::string_view text) {
   constexpr int kMaxExponent = 1000;
   if (text.size() > kMaxExponent) return std::nullopt;
   DecimalParts parts{.negative = text.starts_with('-')};

@@ -15,6 +15,6 @@ struct DecimalParts {
 };
 
 // None for NaN, the infinities, and exponents too large to work with.
-std::optional<DecimalParts> parse_decimal(std::string_view text);
+std::optional<DecimalParts> split_decimal(std::string_view text);
 
 }  // namespace chunkwise

@@ -28,7 +28,7 @@ bool is_small_integer(const Value& value) {
 std::optional<Scaled> scaled(const Value& number) {
   if (is_small_integer(number)) return Scaled{number.number()};
   if (number.kind() != Kind::kBigInt && number.kind() != Kind::kDecimal) return std::nullopt;
-  const auto parts = parse_decimal(number.text());
+  const auto parts = split_decimal(number.text());
   // Whether a zero sum is negative would depend on every addend.
   if (!parts || (parts->negative && parts->digits.empty())) return std::nullopt;
   const cpp_int size = parts->digits.empty() ? cpp_int(0) : cpp_int(parts->digits);
