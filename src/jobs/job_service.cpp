@@ -1,6 +1,7 @@
 #include "jobs/job_service.h"
 
 #include "base/probe.h"
+#include "jobs/read_ahead.h"
 #include "jobs/reader.h"
 
 namespace chunkwise {
@@ -43,7 +44,8 @@ struct JobService::Parts {
     // The catalog is brought up to date while the driver reads the job's source.
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
-    co_return co_await context.executor.drive(request, reader);
+    jobs::ReadAhead link(reader);
+    co_return co_await context.executor.drive(request, link);
   }
 
   jobs::Context context;

@@ -1,0 +1,28 @@
+// Reads a sequential loop's next page while the driver works through the current one. For the
+// node's thread only.
+#pragma once
+
+#include "io/env.h"
+#include "jobs/executor.h"
+
+namespace chunkwise::jobs {
+
+class ReadAhead final : public JobLink {
+ public:
+  explicit ReadAhead(JobLink& link) : link_(link) {}
+
+  const Schema& schema() const override { return link_.schema(); }
+  Task<RoundResult> run_round(RoundRequest request) override {
+    return link_.run_round(std::move(request));
+  }
+  Task<Page> read_page(PageRequest request) override;
+
+ private:
+  bool is_expected(const PageRequest& request) const;
+
+  JobLink& link_;
+  PageRequest expected_;
+  std::optional<Completions<Page>> ahead_;
+};
+
+}  // namespace chunkwise::jobs
