@@ -1,0 +1,139 @@
+"""A connection to a cluster. Thread-safe."""
+
+import json
+import os
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from types import TracebackType
+from typing import Any
+
+from .errors import Denied, InvalidInput
+from .table import Table, table_path
+from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport
+from .writers import Writers
+
+SCHEMA_CHANGE_SHARE = 3.0  # Seconds. These changes are rare, and repeating one is ambiguous.
+
+
+class Database:
+    def __init__(self, transport: Transport, folder: Path | None = None) -> None:
+        self.folder = folder
+        self._transport = transport
+        self._writers = Writers(transport)
+        self._on_close: list[Callable[[], None]] = [transport.close]
+
+    def create_table(
+        self,
+        name: str,
+        columns: Mapping[str, str],
+        key: str | Sequence[str],
+        *,
+        exist_ok: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Table:
+        """`columns` maps names to types such as "int" or "str?". `key` names the primary key."""
+        if not isinstance(columns, Mapping) or not all(
+            isinstance(text, str) for pair in columns.items() for text in pair
+        ):
+            raise InvalidInput('columns must map names to type names, as in {"id": "int"}')
+        table_path(name)
+        wanted = {"name": name, "columns": dict(columns)}
+        key_columns = [key] if isinstance(key, str) else list(key)
+
+        def send(attempt: Attempt) -> bytes:
+            may_exist = exist_ok or attempt.unanswered_before
+            body = json.dumps({**wanted, "key": key_columns, "exist_ok": may_exist})
+            return self._transport.send(attempt, Request("POST", "/v1/tables", body.encode()))[0]
+
+        reply = self._transport.fail_over(send, timeout, SCHEMA_CHANGE_SHARE, changes_data=True)
+        return self._open(json.loads(reply))
+
+    def table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> Table:
+        return self._open(self._transport.get_json(table_path(name), timeout))
+
+    def tables(self) -> list[Table]:
+        return [self._open(table) for table in self._transport.get_json("/v1/tables")["tables"]]
+
+    def drop_table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> None:
+        def send(attempt: Attempt) -> None:
+            try:
+                self._transport.send(attempt, Request("DELETE", table_path(name)))
+            except InvalidInput:
+                if not attempt.unanswered_before:
+                    raise
+
+        self._transport.fail_over(send, timeout, SCHEMA_CHANGE_SHARE, changes_data=True)
+
+    def status(self) -> Any:
+        """What `chunkwise status --json` prints."""
+        return self._transport.get_json("/v1/status")
+
+    def on_close(self, action: Callable[[], None]) -> None:
+        self._on_close.append(action)
+
+    def close(self) -> None:
+        while self._on_close:
+            self._on_close.pop(0)()
+
+    def __enter__(self) -> "Database":
+        return self
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self.close()
+
+    def _open(self, description: Mapping[str, Any]) -> Table:
+        return Table(self._transport, self._writers, description)
+
+
+def connect(
+    where: str | os.PathLike[str] | Sequence[str],
+    *,
+    token: str | None = None,
+    ca_file: str | os.PathLike[str] | None = None,
+    timeout: float = DEFAULT_TIMEOUT,
+) -> Database:
+    """Connects to a cluster by its folder, or by the "host:port" of one or more of its nodes.
+
+    With addresses, `token` defaults to $CHUNKWISE_TOKEN, and `ca_file` turns on TLS.
+    """
+    if isinstance(where, os.PathLike) or (
+        isinstance(where, str) and (":" not in where or os.path.isdir(where))
+    ):
+        folder = Path(where)
+        _addresses_in(folder)
+        if ca_file is None and (folder / "ca.pem").exists():
+            ca_file = folder / "ca.pem"
+        token = token or _read_token(folder)
+        return Database(Transport(lambda: _addresses_in(folder), token, ca_file), folder)
+
+    addresses = [part.strip() for part in (where.split(",") if isinstance(where, str) else where)]
+    token = token or os.environ.get("CHUNKWISE_TOKEN")
+    if not addresses:
+        raise InvalidInput("connect needs a cluster's folder, or at least one address")
+    if not token:
+        raise Denied("pass token=, or set CHUNKWISE_TOKEN; it is in the cluster's file 'token'")
+    transport = Transport(lambda: addresses, token.strip(), ca_file)
+    transport.add_nodes(transport.get_json("/v1/nodes", timeout)["nodes"])
+    return Database(transport)
+
+
+def _addresses_in(folder: Path) -> list[str]:
+    try:
+        nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+        return [node["address"] for node in nodes]
+    except (OSError, ValueError, LookupError) as error:
+        raise InvalidInput(
+            f"{folder} holds no cluster ({error}); start one with `chunkwise up --dir {folder}`"
+        ) from error
+
+
+def _read_token(folder: Path) -> str:
+    try:
+        return (folder / "token").read_text().strip()
+    except OSError as error:
+        raise Denied(f"cannot read the cluster's credential: {error}") from error

@@ -1,0 +1,54 @@
+"""Every failure that is not a job's own exception. The names are the server's error codes."""
+
+import re
+from collections.abc import Mapping
+
+
+class Error(Exception):
+    """The base of all errors from Chunkwise."""
+
+
+class Refused(Error):
+    """The job uses something that cannot give a repeatable answer, or that the cluster lacks."""
+
+
+class InvalidInput(Error):
+    """The request is wrong. Nothing was written."""
+
+
+class Unavailable(Error):
+    """The cluster could not serve the request in time. Nothing was written."""
+
+
+class OutcomeUnknown(Error):
+    """The write may have been applied. It appears whole from some snapshot on, or never."""
+
+
+class SnapshotExpired(Error):
+    """The snapshot is older than any that the cluster keeps."""
+
+
+class LimitExceeded(Error):
+    """The job passed its limit on time or memory."""
+
+
+class Denied(Error):
+    """The credential is missing or wrong."""
+
+
+class Internal(Error):
+    """A fault in Chunkwise itself."""
+
+
+_BY_CODE = {kind.__name__: kind for kind in Error.__subclasses__()}
+
+
+def error_from(description: Mapping[str, str]) -> Error:
+    """The exception for the server's {"code": ..., "message": ...}."""
+    return _BY_CODE.get(description["code"], Internal)(description["message"])
+
+
+def error_named_in(report: str) -> Error | None:
+    """The exception for what the command line printed: a line with "Code: message"."""
+    found = re.search(rf"\b({'|'.join(_BY_CODE)}): (.*)", report, re.DOTALL)
+    return _BY_CODE[found[1]](found[2]) if found else None

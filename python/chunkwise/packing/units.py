@@ -1,0 +1,67 @@
+"""Lays statements out as the sources of a request: units that run in order, each in its module."""
+
+from dataclasses import dataclass, field
+
+from .snippets import Snippet
+
+VALUES_FILENAME = "<values>"
+
+
+@dataclass
+class _Unit:
+    module: str
+    filename: str
+    lines: dict[int, str] = field(default_factory=dict)
+
+    def add(self, first_line: int, text: str) -> None:
+        self.lines.update(enumerate(text.split("\n"), first_line))
+
+    def append(self, statement: str) -> None:
+        self.add(len(self.lines) + 1, statement)
+
+    def has_room_for(self, snippet: Snippet) -> bool:
+        """A unit runs from the top, so what runs code must come below all that it may need."""
+        if snippet.runs_code:
+            return snippet.first_line > max(self.lines)
+        wanted = range(snippet.first_line, snippet.first_line + snippet.text.count("\n") + 1)
+        return self.lines.keys().isdisjoint(wanted)
+
+    def to_json(self) -> dict[str, str]:
+        numbers = range(1, max(self.lines, default=0) + 1)
+        text = "".join(f"{self.lines.get(number, '')}\n" for number in numbers)
+        return {"module": self.module, "filename": self.filename, "text": text}
+
+
+class Units:
+    def __init__(self) -> None:
+        self._openings: dict[str, _Unit] = {}  # The first unit of each module.
+        self._rest: list[_Unit] = []
+
+    def open(self, module: str) -> None:
+        self._openings.setdefault(module, _Unit(module, VALUES_FILENAME))
+
+    def add_independent(self, module: str, statement: str) -> None:
+        """For a statement that needs nothing of the job's. These all run first."""
+        self.open(module)
+        self._openings[module].append(statement)
+
+    def add_statement(self, module: str, statement: str) -> None:
+        self.open(module)
+        if self._last() != (module, VALUES_FILENAME):
+            self._rest.append(_Unit(module, VALUES_FILENAME))
+        self._rest[-1].append(statement)
+
+    def add_definition(self, module: str, snippet: Snippet) -> None:
+        self.open(module)
+        if self._last() != (module, snippet.filename) or not self._rest[-1].has_room_for(snippet):
+            self._rest.append(_Unit(module, snippet.filename))
+        self._rest[-1].add(snippet.first_line, snippet.text)
+
+    def to_json(self, last_module: str) -> list[dict[str, str]]:
+        units = [*self._openings.values(), *self._rest]
+        if not units or units[-1].module != last_module:
+            units.append(_Unit(last_module, VALUES_FILENAME))
+        return [unit.to_json() for unit in units]
+
+    def _last(self) -> tuple[str, str] | None:
+        return (self._rest[-1].module, self._rest[-1].filename) if self._rest else None

@@ -1,0 +1,102 @@
+"""Records in the packed format of docs/http-api.md, a column at a time."""
+
+import itertools
+import struct
+from array import array
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from typing import Any
+
+from .errors import Internal
+
+CONTENT_TYPE = "application/x-chunkwise-packed"
+MAGIC = b"CWP1"
+UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+MICROSECOND = timedelta(microseconds=1)
+
+
+class Record(dict[str, Any]):
+    """A dict whose columns can also be read as attributes, as in a job."""
+
+    __slots__ = ()
+
+    def __getattr__(self, name: str) -> Any:
+        try:
+            return self[name]
+        except KeyError:
+            raise AttributeError(f"the record has no column {name!r}") from None
+
+
+@dataclass
+class PackedColumn:
+    name: str
+    type: str  # Without "?".
+    nulls: bytes = b""
+    values: bytes = b""
+    offsets: bytes = b""
+    text: bytes = b""
+
+    def to_list(self) -> list[Any]:
+        fields: list[Any]
+        if self.type == "bool":
+            fields = list(map(bool, self.values))
+        elif self.type == "float":
+            fields = array("d", self.values).tolist()
+        elif self.type == "int":
+            fields = array("q", self.values).tolist()
+        else:
+            return self._converted()
+        if 1 in self.nulls:
+            return [None if null else field for null, field in zip(self.nulls, fields)]
+        return fields
+
+    def _converted(self) -> list[Any]:
+        """For the types where the value that stands under a None may not convert."""
+        stored = array("q" if self.type == "timestamp" else "I", self.values)
+        offsets = array("I", self.offsets)
+
+        def convert(value: int) -> Any:
+            if self.type == "timestamp":
+                return UNIX_EPOCH + value * MICROSECOND
+            entry = self.text[offsets[value] : offsets[value + 1]]
+            if self.type == "bytes":
+                return entry
+            return entry.decode() if self.type == "str" else Decimal(entry.decode())
+
+        nulls = self.nulls or itertools.repeat(0)
+        return [None if null else convert(value) for null, value in zip(nulls, stored)]
+
+
+def pack(count: int, columns: Sequence[PackedColumn]) -> bytes:
+    blobs = [
+        blob
+        for c in columns
+        for blob in (c.name.encode(), c.type.encode(), c.nulls, c.values, c.offsets, c.text)
+    ]
+    parts = [MAGIC, struct.pack("<II", count, len(columns))]
+    for blob in [*blobs, b""]:  # The last is the marks of deletes.
+        parts += struct.pack("<I", len(blob)), blob
+    return b"".join(parts)
+
+
+def unpack(body: bytes) -> list[Record]:
+    if not body.startswith(MAGIC):
+        raise Internal("the node's answer is not packed records")
+    count, column_count = struct.unpack_from("<II", body, len(MAGIC))
+    blobs = _blobs(body, len(MAGIC) + 8)
+    columns = []
+    for _ in range(column_count):
+        name, type_name, *buffers = itertools.islice(blobs, 6)
+        columns.append(PackedColumn(name.decode(), type_name.decode().rstrip("?"), *buffers))
+    names = [column.name for column in columns]
+    rows = zip(*(column.to_list() for column in columns)) if columns else [()] * count
+    return [Record(zip(names, row)) for row in rows]
+
+
+def _blobs(body: bytes, position: int) -> Iterator[bytes]:
+    while position < len(body):
+        (size,) = struct.unpack_from("<I", body, position)
+        position += 4 + size
+        yield body[position - size : position]

@@ -1,0 +1,127 @@
+"""A job's value or exception, back in the client.
+
+A pickle can name any callable, so only plain data types and the job's own classes are let through.
+"""
+
+import enum
+import importlib
+import io
+import pickle
+import re
+import sys
+from collections.abc import Mapping
+from types import TracebackType
+from typing import Any
+
+from .errors import Refused
+
+Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
+
+_ALLOWED = {
+    "array": "array _array_reconstructor",
+    "builtins": "bool bytearray bytes complex dict float frozenset int list object range set slice "
+    "str tuple Ellipsis NotImplemented",
+    "collections": "ChainMap Counter OrderedDict UserDict UserList UserString defaultdict deque",
+    "copyreg": "_reconstructor __newobj__ __newobj_ex__",
+    "datetime": "date datetime time timedelta timezone",
+    "decimal": "Decimal DecimalTuple",
+    "fractions": "Fraction",
+    "ipaddress": "IPv4Address IPv4Network IPv6Address IPv6Network",
+    "statistics": "LinearRegression NormalDist",
+    "types": "SimpleNamespace",
+    "uuid": "SafeUUID UUID",
+}
+_EXCEPTION_MODULES = {
+    *_ALLOWED,
+    *"binascii dataclasses graphlib json.decoder pickle queue re struct zlib".split(),
+}
+_FRAME = re.compile(r'^  File "(.*)", line (\d+), in (.*)$', re.MULTILINE)
+_TRACEBACK_HEADING = "Traceback (most recent call last):"
+
+
+class JobTraceback(Exception):
+    """The traceback as the cluster printed it, when it holds more than one exception."""
+
+
+def _enum_member(kind: Any, name: str) -> Any:
+    """Stands in for getattr, through which some Pythons pickle the members of an Enum."""
+    if not isinstance(kind, enum.EnumMeta):
+        raise Refused(
+            f"the job's result holds the attribute {name!r} of {kind!r}; return its value"
+        )
+    return kind[name]
+
+
+def _find(module: str, name: str, definitions: Definitions) -> Any:
+    """None unless it is one of the job's definitions, a plain data type or a standard exception."""
+    outer, *inner = name.split(".")
+    if (found := definitions.get((module, outer))) is not None:
+        for part in inner:
+            found = vars(found).get(part) if isinstance(found, type) else None
+        return found if not inner or isinstance(found, type) else None
+    if (module, name) == ("builtins", "getattr"):
+        return _enum_member
+    if module not in _EXCEPTION_MODULES:
+        return None
+    found = getattr(importlib.import_module(module), name, None)
+    is_exception = isinstance(found, type) and issubclass(found, BaseException)
+    return found if is_exception or name in _ALLOWED.get(module, "").split() else None
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, pickled: bytes, definitions: Definitions) -> None:
+        super().__init__(io.BytesIO(pickled))
+        self._definitions = definitions
+
+    def find_class(self, module: str, name: str) -> Any:
+        if (found := _find(module, name, self._definitions)) is None:
+            raise Refused(
+                f"the job's result holds a {module}.{name}, which the client does not rebuild; "
+                "return plain data, or objects of the job's own classes"
+            )
+        return found
+
+
+def load_value(pickled: bytes, definitions: Definitions) -> Any:
+    return _Unpickler(pickled, definitions).load()
+
+
+def load_exception(
+    described: Mapping[str, str], pickled: bytes, definitions: Definitions
+) -> BaseException:
+    """The exception with its type, its message and frames for the analyst's lines."""
+    try:
+        error = load_value(pickled, definitions)
+        faithful = isinstance(error, BaseException) and str(error) == described["message"]
+    except Exception:
+        faithful = False  # Such as a class whose constructor takes other arguments than it passes.
+    rebuilt: BaseException = error if faithful else _from_description(described, definitions)
+    earlier, _, last = described["traceback"].rpartition(_TRACEBACK_HEADING)
+    if earlier.strip():
+        rebuilt.__cause__ = JobTraceback(f"\n{described['traceback']}")
+    return rebuilt.with_traceback(_frames(last))
+
+
+def _from_description(described: Mapping[str, str], definitions: Definitions) -> BaseException:
+    module, _, name = described["type"].rpartition(".")
+    base = _find(module or "builtins", name, definitions)
+    if not (isinstance(base, type) and issubclass(base, BaseException)):
+        base = Exception
+    # A subclass, as the class's own __str__ may need attributes that were lost.
+    members = {"__module__": module or "builtins", "__str__": lambda _: described["message"]}
+    kind: type[BaseException] = type(name, (base,), members)
+    error = kind.__new__(kind)
+    error.args = (described["message"],)
+    return error
+
+
+def _frames(text: str) -> TracebackType | None:
+    """Real traceback objects, so that debuggers and notebooks show the lines as usual."""
+    traceback = None
+    for filename, line, name in reversed(_FRAME.findall(text)):
+        code = compile("frames.append(current())", filename, "exec")
+        frames: list[Any] = []
+        code = code.replace(co_name=name, co_qualname=name, co_firstlineno=int(line))
+        exec(code, {"frames": frames, "current": sys._getframe})
+        traceback = TracebackType(traceback, frames[0], -1, int(line))
+    return traceback

@@ -1,0 +1,174 @@
+"""A table: write to it, read it, and run jobs on it. Thread-safe."""
+
+import base64
+import json
+import math
+import os
+import urllib.parse
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+from . import loading
+from .batches import is_arrow, is_frame, pack_batch
+from .columns import convert
+from .errors import InvalidInput
+from .job import JOB_TIMEOUT, Job
+from .packing import Source
+from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, unpack
+from .transport import DEFAULT_TIMEOUT, Request, Transport
+from .writers import Ack, Writers
+
+Function = Callable[..., Any] | Source
+
+PAGE_SHARE = 2.0  # Seconds.
+
+
+def table_path(name: str) -> str:
+    if not isinstance(name, str) or not name:
+        raise InvalidInput(f"a table's name must be a non-empty string, not {name!r}")
+    return f"/v1/tables/{urllib.parse.quote(name, safe='')}"
+
+
+class Table:
+    def __init__(self, transport: Transport, writers: Writers, described: Mapping[str, Any]):
+        self.name: str = described["name"]
+        self.columns: dict[str, str] = described["columns"]
+        self.key: tuple[str, ...] = tuple(described["key"])
+        self._transport = transport
+        self._writers = writers
+        self._path = table_path(self.name)
+
+    def __repr__(self) -> str:
+        return f"<Table {self.name} with {len(self.columns)} columns and key {self.key}>"
+
+    def write(self, rows: Any, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
+        """Puts dicts, a DataFrame or an Arrow table, as one atomic batch."""
+        return self._commit("write", pack_batch(self.columns, rows), timeout)
+
+    def delete(self, keys: Any, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
+        """Deletes the records with these keys, as one atomic batch. They need not exist."""
+        if not (is_frame(keys) or is_arrow(keys)):
+            if not isinstance(keys, Iterable) or isinstance(keys, str | bytes | Mapping):
+                raise InvalidInput("delete takes a list of keys; for one key, pass [key]")
+            keys = [dict(zip(self.key, self._key_fields(key))) for key in keys]
+        key_columns = {name: self.columns[name] for name in self.key}
+        return self._commit("delete", pack_batch(key_columns, keys), timeout)
+
+    def load(self, source: Any, *, timeout: float = 10 * DEFAULT_TIMEOUT) -> Ack:
+        """Adds any amount of data, all or nothing: one or more files (CSV, JSON Lines, Parquet),
+        or anything that `write` takes."""
+        if isinstance(source, str | os.PathLike):
+            source = [source]
+        sources: Iterable[Any] = [source]
+        if isinstance(source, Sequence) and source and isinstance(source[0], str | os.PathLike):
+            files = [os.fspath(file) for file in source]
+            if not any(file.lower().endswith(".parquet") for file in files):
+                return loading.load_text_files(self._transport, self.name, files)
+            sources = loading.read_parquet(files)
+        return self.load_pages(loading.paginate(self.columns, sources), timeout=timeout)
+
+    def load_pages(self, pages: Iterable[bytes], *, timeout: float = 10 * DEFAULT_TIMEOUT) -> Ack:
+        """`load` for records that are already in the HTTP API's packed format."""
+        return loading.load_pages(self._transport, self._writers, self._path, pages, timeout)
+
+    def presplit(self, sample: Any, total_bytes: int) -> int:
+        """Spreads an empty table over the cluster for a load of about `total_bytes`, whose keys
+        are like those of `sample`. Returns the number of ranges."""
+        body = pack_batch({name: self.columns[name] for name in self.key}, sample)
+        query: dict[str, object] = {"bytes": total_bytes}
+        headers = {"Content-Type": CONTENT_TYPE}
+        request = Request("POST", f"{self._path}/presplit", body, query, headers)
+        return int(json.loads(self._transport.call(request, first_share=PAGE_SHARE)[0])["ranges"])
+
+    def get(
+        self, key: Any, *, snapshot: int | None = None, timeout: float = DEFAULT_TIMEOUT
+    ) -> Record | None:
+        request = self._read_request("get", {"key": self._json_key(key)}, snapshot)
+        return next(iter(unpack(self._transport.call(request, timeout)[0])), None)
+
+    def scan(
+        self,
+        columns: Sequence[str] | None = None,
+        *,
+        prefix: Any = None,
+        start: Any = None,
+        before: Any = None,
+        snapshot: int | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Iterator[Record]:
+        """The records in key order, at one snapshot. `prefix`, `start` and `before` are values of
+        the first key columns. `timeout` is for each page."""
+        bounds = {"prefix": prefix, "from": start, "before": before}
+        members: dict[str, Any] = {
+            name: self._json_key(bound, whole=False)
+            for name, bound in bounds.items()
+            if bound is not None
+        }
+        if columns is not None:
+            members["columns"] = [columns] if isinstance(columns, str) else list(columns)
+
+        def fetch(at: int | None) -> tuple[bytes, Mapping[str, str]]:
+            request = self._read_request("scan", members, at)
+            return self._transport.call(request, timeout, PAGE_SHARE)
+
+        def records(body: bytes, headers: Mapping[str, str]) -> Iterator[Record]:
+            yield from unpack(body)
+            while "chunkwise-resume" in headers:
+                members["resume"] = headers["chunkwise-resume"]
+                body, headers = fetch(int(headers["chunkwise-snapshot"]))
+                yield from unpack(body)
+
+        # The first page is fetched now, so that the snapshot is that of this call.
+        return records(*fetch(snapshot))
+
+    def run(self, function: Function, /, **params: Any) -> Any:
+        """Returns what `function(records, **params)` returns, or raises what it raises."""
+        return Job(self._transport, self._path, function, params).run()
+
+    def submit(
+        self,
+        function: Function,
+        params: Mapping[str, Any] | None = None,
+        *,
+        snapshot: int | None = None,
+        timeout: float = JOB_TIMEOUT,
+    ) -> Job:
+        """Starts a job and returns at once. Without `snapshot` it reads the latest."""
+        return Job(self._transport, self._path, function, params or {}, snapshot, timeout).start()
+
+    def explain(self, function: Function, /, **params: Any) -> str:
+        """The function's own lines, marked with how each loop over the table is split, and why."""
+        return str(Job(self._transport, self._path, function, params, explain=True).run())
+
+    def _commit(self, verb: str, body: bytes, timeout: float) -> Ack:
+        headers = {"Content-Type": CONTENT_TYPE}
+        request = Request("POST", f"{self._path}/{verb}", body, headers=headers)
+        return self._writers.commit(request, timeout)
+
+    def _read_request(self, verb: str, members: Mapping[str, Any], snapshot: int | None) -> Request:
+        query: dict[str, object] = {} if snapshot is None else {"snapshot": snapshot}
+        body = json.dumps(members).encode()
+        return Request("POST", f"{self._path}/{verb}", body, query, {"Accept": CONTENT_TYPE})
+
+    def _key_fields(self, key: Any, whole: bool = True) -> Sequence[Any]:
+        """A key is a tuple, a dict or record with the key's columns, or a lone value."""
+        if isinstance(key, Mapping):
+            return [key.get(name) for name in self.key]
+        fields = key if isinstance(key, tuple | list) else [key]
+        if len(fields) > len(self.key) or (whole and len(fields) < len(self.key)):
+            raise InvalidInput(f"the key of {self.name} is ({', '.join(self.key)}), not {key!r}")
+        return fields
+
+    def _json_key(self, key: Any, whole: bool = True) -> list[Any]:
+        fields = zip(self.key, self._key_fields(key, whole))
+        return [_to_json(self.columns[n], convert(n, self.columns[n], v)) for n, v in fields]
+
+
+def _to_json(kind: str, stored: Any) -> Any:
+    if kind == "timestamp":
+        return (UNIX_EPOCH + stored * MICROSECOND).isoformat()
+    if kind == "float" and not math.isfinite(stored):
+        return json.dumps(stored)
+    if kind == "bytes":
+        stored = base64.b64encode(stored)
+    return stored.decode() if isinstance(stored, bytes) else stored

@@ -1,0 +1,281 @@
+"""HTTP to the nodes of one cluster: kept-alive connections, the choice of node, and fail-over.
+
+A paused or cut-off node looks like a slow one. So each attempt gets a share of the request's time,
+and the share doubles: a bad node costs little, and a slow request still gets long enough.
+Thread-safe.
+"""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import select
+import ssl
+import threading
+import time
+import urllib.parse
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from .errors import Denied, Error, Internal, InvalidInput, OutcomeUnknown, Unavailable, error_from
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT = 30.0
+MAX_BODY_BYTES = 160 << 20
+FIRST_SHARE = 0.6  # Seconds.
+SLOWEST_BYTES_PER_SECOND = 10e6
+REPLY_GRACE = 0.25  # For a node's own "time is up", which names the cause, to arrive.
+LAST_REPLY_GRACE = 2.0
+SUSPICION = 5.0  # How long a node that failed is tried last.
+MAX_PAUSE = 0.25
+MAX_IDLE_CONNECTIONS = 64  # For each node.
+
+
+@dataclass
+class Request:
+    method: str
+    path: str
+    body: bytes | None = None
+    query: dict[str, object] = field(default_factory=dict)
+    headers: dict[str, str] = field(default_factory=dict)
+
+    def transfer_seconds(self) -> float:
+        return len(self.body or b"") / SLOWEST_BYTES_PER_SECOND
+
+
+@dataclass(frozen=True)
+class Attempt:
+    address: str
+    share: float  # Seconds that this attempt may take.
+    remaining: float  # Seconds until the request's deadline.
+    unanswered_before: bool  # An earlier attempt may have been carried out.
+
+
+class NodeFailure(Exception):
+    """A node gave no answer. If the request was `sent`, it may have been carried out."""
+
+    def __init__(self, address: str, cause: Exception, sent: bool) -> None:
+        super().__init__(f"{address} did not answer ({str(cause) or type(cause).__name__})")
+        self.sent = sent
+
+
+@dataclass(frozen=True)
+class Exchange:
+    """A successful response whose body is still to be read."""
+
+    response: http.client.HTTPResponse
+    connection: http.client.HTTPConnection
+
+
+def check_timeout(timeout: float) -> None:
+    if not isinstance(timeout, int | float) or not 0 < timeout < 1e9:
+        raise InvalidInput(f"timeout must be a positive number of seconds, not {timeout!r}")
+
+
+def _is_closed(connection: http.client.HTTPConnection) -> bool:
+    """An idle connection is readable only if the node has closed it."""
+    poller = select.poll()
+    poller.register(connection.sock, select.POLLIN)
+    return bool(poller.poll(0))
+
+
+def _refusal(address: str, response: http.client.HTTPResponse) -> Error:
+    try:
+        return error_from(json.loads(response.read())["error"])
+    except (ValueError, LookupError, TypeError):
+        return Internal(f"{address} answered with HTTP status {response.status}; is it Chunkwise?")
+
+
+class Transport:
+    def __init__(
+        self,
+        addresses: Callable[[], Sequence[str]],
+        token: str,
+        ca_file: str | os.PathLike[str] | None,
+    ) -> None:
+        """`addresses` is asked again whenever every node has failed."""
+        self._find_addresses = addresses
+        self._token = token
+        self._ca_file = ca_file
+        self._tls = None if ca_file is None else ssl.create_default_context(cafile=ca_file)
+        self._lock = threading.Lock()
+        self._addresses: list[str] = []
+        self._turn = random.SystemRandom().randrange(1 << 16)
+        self._failed_at: dict[str, float] = {}
+        self._idle: dict[str, list[http.client.HTTPConnection]] = {}
+        self._process = os.getpid()
+        self._seen = (0, "")
+        self._closed = False
+        self.add_nodes(addresses())
+
+    @property
+    def seen_epoch(self) -> int:
+        return self._seen[0]
+
+    def add_nodes(self, addresses: Sequence[str]) -> None:
+        with self._lock:
+            self._addresses = list(dict.fromkeys([*self._addresses, *addresses]))
+
+    def command_options(self) -> tuple[list[str], dict[str, str]]:
+        """The options and environment with which the chunkwise program reaches this cluster."""
+        options = [f"--address={address}" for address in self._addresses]
+        if self._ca_file is not None:
+            options.append(f"--ca={os.fspath(self._ca_file)}")
+        return options, {"CHUNKWISE_TOKEN": self._token}
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            idle, self._idle = self._idle, {}
+        for connections in idle.values():
+            for connection in connections:
+                connection.close()
+
+    def fail_over(
+        self,
+        send: Callable[[Attempt], T],
+        timeout: float,
+        first_share: float = FIRST_SHARE,
+        changes_data: bool = False,
+    ) -> T:
+        """Calls `send` for one node after another, until one gives an answer or a final refusal."""
+        check_timeout(timeout)
+        deadline = time.monotonic() + timeout
+        share, pause, unanswered = first_share, 0.01, False
+        tried: set[str] = set()
+        cause: Exception | None = None
+        while (remaining := deadline - time.monotonic()) > 0 or cause is None:
+            remaining = max(remaining, 0.001)
+            attempt = Attempt(self._choose(tried), min(share, remaining), remaining, unanswered)
+            started = time.monotonic()
+            try:
+                return send(attempt)
+            except NodeFailure as failure:
+                unanswered |= failure.sent
+                cause = cause if isinstance(cause, Error) else failure  # A node's word says more.
+            except (Unavailable, OutcomeUnknown) as error:
+                unanswered |= isinstance(error, OutcomeUnknown)
+                cause = error
+            except Error as error:
+                if not (changes_data and (unanswered or isinstance(error, Internal))):
+                    raise
+                unanswered, cause = True, error
+                break
+            self._failed_at[attempt.address] = time.monotonic()
+            if time.monotonic() - started > share / 2:
+                share *= 2
+            tried.add(attempt.address)
+            if len(tried) >= len(self._addresses):
+                tried.clear()
+                time.sleep(max(0, min(pause, deadline - time.monotonic())))
+                pause = min(2 * pause, MAX_PAUSE)
+                with contextlib.suppress(Error):
+                    self.add_nodes(self._find_addresses())
+        if changes_data and unanswered:
+            raise OutcomeUnknown(f"the change may or may not have been applied: {cause}")
+        raise Unavailable(f"gave up after {timeout:g} s: {cause}")
+
+    def call(
+        self, request: Request, timeout: float = DEFAULT_TIMEOUT, first_share: float = FIRST_SHARE
+    ) -> tuple[bytes, Mapping[str, str]]:
+        """The body and headers of the answer to a request that may be repeated."""
+        first_share += request.transfer_seconds()
+        return self.fail_over(lambda attempt: self.send(attempt, request), timeout, first_share)
+
+    def get_json(self, path: str, timeout: float = DEFAULT_TIMEOUT) -> Any:
+        return json.loads(self.call(Request("GET", path), timeout)[0])
+
+    def send(self, attempt: Attempt, request: Request) -> tuple[bytes, Mapping[str, str]]:
+        with self.exchange(attempt, request, attempt.share) as exchange:
+            headers = {name.lower(): value for name, value in exchange.response.getheaders()}
+            return exchange.response.read(), headers
+
+    @contextlib.contextmanager
+    def exchange(self, attempt: Attempt, request: Request, time_limit: float) -> Iterator[Exchange]:
+        """One request to one node, which is given `time_limit` but may not stay silent for longer
+        than the attempt's share."""
+        if len(request.body or b"") > MAX_BODY_BYTES:
+            raise InvalidInput(
+                f"the request has {len(request.body or b'')} bytes and the limit is "
+                f"{MAX_BODY_BYTES}; split the batch, or use load"
+            )
+        last = attempt.share >= attempt.remaining
+        patience = attempt.share + (LAST_REPLY_GRACE if last else REPLY_GRACE)
+        connection = self._connect(attempt.address, patience)
+        query = urllib.parse.urlencode({**request.query, "timeout": f"{time_limit:.3f}"})
+        headers = {"Authorization": f"Bearer {self._token}", **request.headers}
+        if seen := self._seen[1]:
+            headers["Chunkwise-Seen"] = seen
+        response = None
+        try:
+            # A node that refuses a large body early closes the connection, but has answered.
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+                connection.request(request.method, f"{request.path}?{query}", request.body, headers)
+            response = connection.getresponse()
+            self._notice(response.getheader("Chunkwise-Seen"))
+            if response.status != http.HTTPStatus.OK:
+                raise _refusal(attempt.address, response)
+            yield Exchange(response, connection)
+        except (OSError, http.client.HTTPException) as error:
+            response = None
+            raise NodeFailure(attempt.address, error, sent=True) from error
+        finally:
+            self._release(attempt.address, connection, response is not None and response.isclosed())
+
+    def _choose(self, tried: set[str]) -> str:
+        """The next node in turn that has not failed lately, or else the one that failed first."""
+        with self._lock:
+            if self._closed:
+                raise InvalidInput("this connection has been closed")
+            self._turn += 1
+            start = self._turn % len(self._addresses)
+            in_turn = self._addresses[start:] + self._addresses[:start]
+        forgiven = time.monotonic() - SUSPICION
+        return min(
+            in_turn,
+            key=lambda node: (node in tried, max(self._failed_at.get(node, forgiven), forgiven)),
+        )
+
+    def _connect(self, address: str, patience: float) -> http.client.HTTPConnection:
+        with self._lock:
+            if self._process != os.getpid():  # A forked child must not share its parent's sockets.
+                self._process, self._idle = os.getpid(), {}
+            idle = self._idle.setdefault(address, [])
+            while idle:
+                connection = idle.pop()
+                if not _is_closed(connection):
+                    connection.sock.settimeout(patience)
+                    return connection
+                connection.close()
+        try:
+            if self._tls:
+                connection = http.client.HTTPSConnection(
+                    address, timeout=patience, context=self._tls
+                )
+            else:
+                connection = http.client.HTTPConnection(address, timeout=patience)
+            connection.connect()
+        except http.client.InvalidURL as error:
+            raise InvalidInput(f"{address!r} is not an address of the form host:port") from error
+        except ssl.SSLCertVerificationError as error:
+            raise Denied(f"{address} has no certificate of this cluster: {error}") from error
+        except OSError as error:
+            raise NodeFailure(address, error, sent=False) from error
+        return connection
+
+    def _release(self, address: str, connection: http.client.HTTPConnection, clean: bool) -> None:
+        with self._lock:
+            idle = self._idle.setdefault(address, [])
+            if clean and connection.sock and not self._closed and len(idle) < MAX_IDLE_CONNECTIONS:
+                idle.append(connection)
+                return
+        connection.close()
+
+    def _notice(self, seen: str | None) -> None:
+        """Remembers the newest epoch, so that no later read is older."""
+        if seen:
+            with self._lock:
+                self._seen = max(self._seen, (int(seen.partition(".")[0]), seen))

@@ -1,0 +1,56 @@
+"""Requests that must be applied exactly once, however often they are sent. Thread-safe."""
+
+import json
+import os
+import secrets
+from dataclasses import dataclass, field
+
+from .transport import FIRST_SHARE, Attempt, Request, Transport
+
+
+@dataclass(frozen=True)
+class Ack:
+    """A write is durable. It is in `snapshot` and every later one."""
+
+    snapshot: int
+    records: int
+
+
+@dataclass
+class _Writer:
+    id: int = field(default_factory=lambda: 1 + secrets.randbelow(2**64 - 1))
+    sequence: int = 0
+    process: int = field(default_factory=os.getpid)
+
+
+class Writers:
+    """A writer has one batch in flight, so there are as many as there are threads writing."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._idle: list[_Writer] = []
+
+    def commit(self, request: Request, timeout: float, first_share: float = FIRST_SHARE) -> Ack:
+        writer = self._take()
+        writer.sequence += 1
+        request.query.update(writer=writer.id, sequence=writer.sequence)
+
+        def send(attempt: Attempt) -> bytes:
+            if attempt.unanswered_before:
+                request.query["first_tried_after"] = seen
+            return self._transport.send(attempt, request)[0]
+
+        seen = self._transport.seen_epoch
+        first_share += request.transfer_seconds()
+        reply = json.loads(self._transport.fail_over(send, timeout, first_share, changes_data=True))
+        # After a failure the batch may still be in flight, so that writer is never used again.
+        self._idle.append(writer)
+        return Ack(reply["snapshot"], reply.get("records", 0))
+
+    def _take(self) -> _Writer:
+        try:
+            writer = self._idle.pop()
+        except IndexError:
+            return _Writer()
+        # A forked child that kept its parent's id would have its batches skipped as repeats.
+        return writer if writer.process == os.getpid() else _Writer()

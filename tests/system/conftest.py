@@ -1,0 +1,61 @@
+"""Fixtures for tests on real processes.
+
+`table` and `db` share one three-node cluster for the whole run: use them unless the test injects
+faults or needs settings. `start_cluster(nodes, **settings)` gives the test a cluster of its own.
+$CHUNKWISE_BIN chooses the program; the default is build/bin/chunkwise.
+"""
+
+import itertools
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+sys.path[:0] = [str(ROOT / "python"), str(ROOT / "bench"), str(ROOT / "bench" / "workload")]
+
+from local_cluster import LocalCluster  # noqa: E402
+
+_table_numbers = itertools.count()
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    clusters = []
+
+    def start(nodes=3, **settings):
+        clusters.append(LocalCluster(tmp_path_factory.mktemp("cluster"), nodes, settings))
+        clusters[-1].up()
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.destroy()
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    cluster = LocalCluster(tmp_path_factory.mktemp("shared"), 3, {"range_bytes": 256 << 10})
+    try:
+        cluster.up()
+        yield cluster
+    finally:
+        cluster.destroy()
+
+
+@pytest.fixture
+def db(shared_cluster):
+    return shared_cluster.connect()
+
+
+@pytest.fixture
+def table(db):
+    """`table(columns, key, rows=())` makes a table with a fresh name."""
+
+    def create(columns, key, rows=()):
+        created = db.create_table(f"t{next(_table_numbers)}", columns, key)
+        if len(rows):
+            created.write(rows)
+        return created
+
+    return create

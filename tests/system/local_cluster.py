@@ -1,0 +1,100 @@
+"""A cluster of real processes that a test can kill, pause and restart."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import chunkwise
+from chunkwise.command import find_program
+
+LOG_LINES_SHOWN = 30
+
+
+def wait_until(condition, seconds=60, what="the condition"):
+    """Returns the condition's first true value."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"{what} did not hold within {seconds} s"
+        time.sleep(0.05)
+    return value
+
+
+class LocalCluster:
+    """Nodes are numbered from 0, in the order of cluster.json."""
+
+    def __init__(self, folder, size, settings):
+        self.folder = Path(folder)
+        self.size = size
+        self.settings = settings
+        self._databases = []
+
+    def command(self, *arguments, check=True):
+        """Runs `chunkwise ARGUMENTS --dir FOLDER`, and returns the CompletedProcess."""
+        line = [find_program(), *map(str, arguments), "--dir", str(self.folder)]
+        finished = subprocess.run(line, capture_output=True, text=True, timeout=300)
+        assert not check or finished.returncode == 0, f"{line} failed: {finished.stderr}"
+        return finished
+
+    def up(self):
+        """Starts every node that is not running."""
+        settings = [f"--set={name}={value}" for name, value in self.settings.items()]
+        self.command("up", "--nodes", self.size, *settings)
+
+    def connect(self):
+        self._databases.append(chunkwise.connect(self.folder))
+        return self._databases[-1]
+
+    def status(self):
+        return json.loads(self.command("status", "--json").stdout)
+
+    @property
+    def nodes(self):
+        """Each has "pid", "dir" and "address"."""
+        return json.loads((self.folder / "cluster.json").read_text())["nodes"]
+
+    @property
+    def token(self):
+        return (self.folder / "token").read_text().strip()
+
+    def is_running(self, node):
+        """Checks the command line too, as a dead node's process id may have been reused."""
+        try:
+            line = Path(f"/proc/{self.nodes[node]['pid']}/cmdline").read_bytes()
+        except OSError:
+            return False
+        return os.fsencode(self.folder) in line
+
+    def kill(self, *nodes):
+        for node in nodes:
+            self._signal(node, signal.SIGKILL)
+        wait_until(lambda: not any(map(self.is_running, nodes)), what="the nodes' end")
+
+    def kill_all(self):
+        self.kill(*range(self.size))
+
+    def pause(self, node):
+        self._signal(node, signal.SIGSTOP)
+
+    def resume(self, node):
+        self._signal(node, signal.SIGCONT)
+
+    def destroy(self):
+        """Prints the end of each log, which pytest shows if the test failed."""
+        for database in self._databases:
+            database.close()
+        if (self.folder / "cluster.json").exists():
+            for node in range(len(self.nodes)):
+                self.resume(node)
+            self.command("down")
+        for log in sorted(self.folder.rglob("*.log")):
+            lines = log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
+            print(f"--- {log.relative_to(self.folder)}", *lines, sep="\n")
+        shutil.rmtree(self.folder)
+
+    def _signal(self, node, number):
+        if self.is_running(node):
+            os.kill(self.nodes[node]["pid"], number)
