@@ -85,6 +85,7 @@ Task<> Upkeep::tend_files() {
     const absl::Cleanup done = [&] { replica->compacting_ = false; };
     const uint64_t bytes = co_await rewrite(*replica, *range, Target::kFile);
     compacted_bytes_ += bytes;
+    CW_PROBE("storage.compacted");
     notice_files();
     unsaved_bytes_ += bytes;
     // The inputs' files stay until a save.
