@@ -67,8 +67,7 @@ class Pass {
 
     std::map<Key, Seed> seeds;
     for (const Link& link : rounds.run_apart()) {
-      Seed& seed =
-          seeds[seeds.empty() ? narrowing.keys.intervals().front().begin : link.interval.begin];
+      Seed& seed = seeds[seeds.empty() ? Key() : link.interval.begin];
       for (const VariableIndex index : carried) {
         const auto slot = std::ranges::find(carried_by_totals, index);
         seed.carry.push_back(slot != carried_by_totals.end()

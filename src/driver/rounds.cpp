@@ -116,12 +116,10 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
   code_.arguments = encode(arguments_);
   RoundRequest first{.keys = narrowing_.keys, .keep_cuts = !seeds.empty(), .merge = merge};
   for (const auto& [key, seed] : seeds) {
-    first.seeds[key] = encode(seed);
+    add_seed(first, key, seed);
   }
-  if (seeds.empty() && !entry_.empty()) {
-    first.seeds[first.keys.intervals().front().begin] = encode(Seed{entry_});
-  }
-  Chain chain(program_, entry_, run_round(std::move(first)));
+  if (seeds.empty() && !entry_.empty()) add_seed(first, {}, Seed{entry_});
+  Chain chain(program_, narrowing_.keys, entry_, run_round(std::move(first)));
 
   const Chain::Peek peeker = [this](SinkIndex sink, auto keys) { return peek(sink, keys); };
   for (auto reruns = chain.next_round(peeker); !reruns.empty(); reruns = chain.next_round(peeker)) {
@@ -129,13 +127,21 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
     std::vector<KeyInterval> intervals;
     for (const Rerun& rerun : reruns) {
       intervals.push_back(rerun.interval);
-      request.seeds[rerun.interval.begin] = encode(rerun.seed);
+      add_seed(request, rerun.interval.begin, rerun.seed);
     }
     request.keys = narrowing_.keys.intersect(KeySet(std::move(intervals)));
     chain.accept(reruns, run_round(std::move(request)));
   }
   serial_records_ = chain.serial_records();
   return chain.take_links();
+}
+
+// A piece's interval may be trimmed to the keys that it reads, so a seed goes to the first of them.
+void Rounds::add_seed(RoundRequest& request, const Key& from, const Seed& seed) const {
+  const auto& needed = narrowing_.keys.intervals();
+  const auto next = std::ranges::partition_point(
+      needed, [&](const KeyInterval& keys) { return keys.end && *keys.end <= from; });
+  if (next != needed.end()) request.seeds[std::max(from, next->begin)] = encode(seed);
 }
 
 std::vector<Link> Rounds::run_round(RoundRequest request) {

@@ -31,6 +31,7 @@ class Rounds {
   template <class Attempt>
   auto until_folds_hold(Attempt attempt);
   std::vector<Link> run_chain(const std::map<Key, Seed>& seeds, bool merge);
+  void add_seed(RoundRequest& request, const Key& from, const Seed& seed) const;
   std::vector<Link> run_round(RoundRequest request);
   uint64_t limit_of(const Sink& sink);
   double peek(SinkIndex sink, std::span<const Value> keys);

@@ -58,8 +58,9 @@ class RunningSums {
 
 }  // namespace
 
-Chain::Chain(const Program& program, std::vector<Value> entry, std::vector<Link> links)
-    : program_(program), entry_(std::move(entry)), links_(std::move(links)) {}
+Chain::Chain(const Program& program, const KeySet& keys, std::vector<Value> entry,
+             std::vector<Link> links)
+    : program_(program), keys_(keys), entry_(std::move(entry)), links_(std::move(links)) {}
 
 std::span<const Value> Chain::carry_before(size_t link) const {
   return link == 0 ? entry_ : links_[link - 1].carry_out;
@@ -141,14 +142,6 @@ void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
     fresh.push_back(std::move(link));
   }
 
-  // A rerun that met none of the round's keys has no piece, and so no link.
-  for (const Rerun& asked : reruns) {
-    const auto first = std::ranges::lower_bound(fresh, asked.interval.begin, {}, begin_of);
-    if (first == fresh.end() || !asked.interval.contains(first->interval.begin)) {
-      fresh.insert(first, Link{asked.interval});
-    }
-  }
-
   std::vector<Link> kept;
   auto next = fresh.begin();
   for (Link& old : links_) {
@@ -165,7 +158,7 @@ void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
       left = left.subtract(over->interval);
     }
     for (const KeyInterval& interval : left.intervals()) {
-      kept.push_back({interval, LinkEnd::kUnread});
+      if (keys_.overlaps(interval)) kept.push_back({interval, LinkEnd::kUnread});
     }
   }
   links_ = std::move(kept);

@@ -21,8 +21,9 @@ class Chain {
   // A group's sum at loop entry.
   using Peek = std::function<double(SinkIndex, std::span<const Value> keys)>;
 
-  // `links` are the first round's, and `entry` is the carry before them.
-  Chain(const Program& program, std::vector<Value> entry, std::vector<Link> links);
+  // `links` are the first round's over `keys`, and `entry` is the carry before them.
+  Chain(const Program& program, const KeySet& keys, std::vector<Value> entry,
+        std::vector<Link> links);
 
   // Empty once the links chain from the entry to the end or to a stop, and none is rough.
   std::vector<Rerun> next_round(const Peek& peek);
@@ -42,6 +43,7 @@ class Chain {
   std::vector<Rerun> second_round(const Peek& peek) const;
 
   const Program& program_;
+  const KeySet& keys_;
   std::vector<Value> entry_;
   std::vector<Link> links_;
   int repairs_ = 0;

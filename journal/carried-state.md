@@ -1,0 +1,43 @@
+# Carried state: guess, check, repair
+
+## The problem
+
+A piece that reads state from earlier records (the previous record, a streak, a window, a smoothed
+average, the current account's entry) does not know that state at its first record. A cut may fall
+inside one account, since one account holds 2% of the table.
+
+## Options
+
+Reasoned about, with only the last built.
+
+1. **Warm up on the records before the cut.** One round. But at a range's boundary those records are
+   on another node, and the piece cannot know how far back is enough.
+2. **Ship each piece's first records to the combiner.** The combiner would have to run job code,
+   which a node must never do.
+3. **Symbolic summaries.** One round, but each kind of state needs its own algebra, and a smoothed
+   average has none that is exact in floats.
+4. **Start from the loop's entry state and leave checkpoints.** A piece reports *links*, cut after
+   32, 1,024, 32,768, ... records, each with its carry in and out. Where a seam does not match, a
+   second round runs from the true carry and ends at the first checkpoint that it agrees with.
+
+## Why the fourth
+
+It needs no analysis of the state at all, and it cannot be wrong: an answer is a chain of links whose
+carries match in types and bits. Retries that are cut differently, a range that splits between
+rounds, prefix state (seeds from a first round) and the second round of a float sum all use the same
+check. State keyed by the leading key is the case where a link that starts on a new key matches any
+carry, so a cut between two accounts needs no second round.
+
+The price is a second, short round for truly carried state.
+
+## State that never forgets
+
+Repairing every seam at once would cost pieces² when no repair ever rejoins its guess, because each
+round changes the carry that the next seam was repaired from. After three such rounds only the
+first broken seam is repaired, so the work is linear, and the receipt says `partly`.
+
+## A wrong first design
+
+A stop (`break`, an exception) first ended its link at the stop's key, followed by an "unread" link.
+A stop at a piece's first record then gave a link with no keys, which nothing could overlap and so
+nothing could replace. A stopped link now covers the rest of its piece and names the key apart.
