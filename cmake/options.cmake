@@ -11,6 +11,9 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-c
                     -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
 # Debian's static libpython, the fast one, is not position independent.
 add_link_options(-fuse-ld=lld-19 -no-pie)
+# A copy of bin/ finds shared libraries in a lib/ beside it, on machines without the packages.
+set(CMAKE_BUILD_RPATH "$ORIGIN/../lib")
+add_link_options("LINKER:--disable-new-dtags" "LINKER:--as-needed")
 
 if(CHUNKWISE_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
