@@ -40,7 +40,11 @@ bool Ledger::offer(Tile tile) {
     return false;
   }
   if (first != last) CW_PROBE("ledger.replaced_smaller");
-  dropped_ += static_cast<uint64_t>(std::distance(first, last));
+  for (auto replaced = first; replaced != last; ++replaced) {
+    ++dropped_;
+    bytes_ -= replaced->second.partial.body.size();
+  }
+  bytes_ += tile.partial.body.size();
   tiles_.erase(first, last);
   tiles_.emplace(interval.begin, std::move(tile));
   return true;

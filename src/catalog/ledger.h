@@ -41,6 +41,7 @@ class Ledger {
   bool lacks(const KeyInterval& interval) const;
   bool complete() const { return !lacks(KeyInterval{}); }
   uint64_t dropped() const { return dropped_; }
+  uint64_t bytes() const { return bytes_; }  // Of the bodies that it keeps.
 
   // The tiles in key order. The ledger must be complete.
   std::vector<Tile> finish() &&;
@@ -55,6 +56,7 @@ class Ledger {
   KeySet needed_;
   Tiles tiles_;
   uint64_t dropped_ = 0;
+  uint64_t bytes_ = 0;
 };
 
 }  // namespace chunkwise::catalog

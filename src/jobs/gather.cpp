@@ -17,10 +17,8 @@ constexpr int kMostLostWorkers = 4;
 
 class Gathering {
  public:
-  Gathering(Env& env, const ClusterView& view, Peers& peers, Order order, Route route)
-      : env_(env),
-        view_(view),
-        peers_(peers),
+  Gathering(Context& context, Order order, Route route)
+      : context_(context),
         order_(std::move(order)),
         route_(std::move(route)),
         ledger_(order_.share.keys) {}
@@ -128,6 +126,7 @@ class Gathering {
       CW_CHECK(run.size() == 1 && run[0].contains(tile.partial.interval));
       ledger_.offer(std::move(tile));
     }
+    if (order_.round->page_records == 0) context_.check_results(ledger_.bytes());
     if (!answer.refusals.empty()) note(request.node, std::move(answer.refusals.front()));
   }
 
@@ -195,9 +194,10 @@ class Gathering {
     return std::move(answer_);
   }
 
-  Env& env_;
-  const ClusterView& view_;
-  Peers& peers_;
+  Context& context_;
+  Env& env_ = context_.env;
+  const ClusterView& view_ = context_.view;
+  Peers& peers_ = context_.peers;
   Order order_;
   Route route_;
   catalog::Ledger ledger_;
@@ -218,8 +218,8 @@ class Gathering {
 
 }  // namespace
 
-Task<Answer> gather(Env& env, const ClusterView& view, Peers& peers, Order order, Route route) {
-  Gathering gathering(env, view, peers, std::move(order), std::move(route));
+Task<Answer> gather(Context& context, Order order, Route route) {
+  Gathering gathering(context, std::move(order), std::move(route));
   co_return co_await gathering.run();
 }
 

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "jobs/calls.h"
-#include "jobs/peers.h"
+#include "jobs/context.h"
 
 namespace chunkwise::jobs {
 
@@ -32,6 +32,6 @@ struct Route {
 };
 
 // Throws any error that is not transient.
-Task<Answer> gather(Env& env, const ClusterView& view, Peers& peers, Order order, Route route);
+Task<Answer> gather(Context& context, Order order, Route route);
 
 }  // namespace chunkwise::jobs

@@ -83,8 +83,7 @@ Task<Answer> HeadRole::serve(Order order) {
 
 Task<Answer> HeadRole::run(Order order) {
   co_await prepare(order.round->table, order.round->snapshot);
-  co_return co_await gather(context_.env, context_.view, context_.peers, order,
-                            route_to_holders(order));
+  co_return co_await gather(context_, order, route_to_holders(order));
 }
 
 Task<> HeadRole::prepare(TableId table, Epoch snapshot) {

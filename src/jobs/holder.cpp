@@ -60,6 +60,7 @@ struct HolderRole::Work {
   std::shared_ptr<const RoundCode> code;
   std::vector<PlannedPiece> pieces;  // The cheapest first, and taken from the back.
   Duration started{};
+  uint64_t result_bytes = 0;
 };
 
 HolderRole::HolderRole(Context& context)
@@ -205,6 +206,7 @@ Task<> HolderRole::run_lane(Work& work) {
       work.answer.refusals.push_back(refuse(work.round, keys, result.error()));
       continue;
     }
+    context_.check_results(work.result_bytes += result->body.size());
     // Which keys a result covers is for the node to say, not the worker.
     work.answer.tiles.push_back({{keys, result->records, std::move(result->body)},
                                  1,

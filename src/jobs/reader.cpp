@@ -154,8 +154,7 @@ Order Reader::order_for(Round round, const KeySet& keys) const {
 Task<Answer> Reader::gather_all(const Order& order, Route route) {
   reading_ = order.share.keys;
   route.obstacle = &obstacle_;
-  Answer answer =
-      co_await gather(context_.env, context_.view, context_.peers, order, std::move(route));
+  Answer answer = co_await gather(context_, order, std::move(route));
   reading_ = {};
   obstacle_.reset();
   co_return answer;

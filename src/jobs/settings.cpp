@@ -14,6 +14,8 @@ void JobSettings::declare(Settings& settings) {
                "More predicted work than this is cut, so that other jobs get their turn.");
   settings.add("silence_limit", silence_limit,
                "How long a node may leave a ping unanswered before its work is sent elsewhere.");
+  settings.add("job_memory_bytes", job_memory_bytes,
+               "The most that a node holds of one round's results.", 1 << 20);
   settings.add("cut_ranges", cut_ranges,
                "Off gives every range exactly one piece, to measure what the planner gains.");
 }

@@ -9,6 +9,8 @@ namespace chunkwise {
 
 class Settings;
 
+inline constexpr uint64_t kDefaultJobMemoryBytes = uint64_t{4} << 30;
+
 struct JobSettings {
   uint32_t running_jobs = 64;
   uint32_t waiting_jobs = 1024;
@@ -17,6 +19,7 @@ struct JobSettings {
   Duration longest_piece_time = 50ms;
   Duration silence_limit = 400ms;
   bool cut_ranges = true;
+  uint64_t job_memory_bytes = kDefaultJobMemoryBytes;
 
   void declare(Settings& settings);
 };

@@ -4,14 +4,13 @@
 #include <cstdint>
 
 #include "io/clock.h"
+#include "jobs/settings.h"
 
 namespace chunkwise {
 
-class Settings;
-
 struct WorkerSettings {
   uint32_t workers = 0;  // 0: one for each core that the node may use.
-  uint64_t job_memory_bytes = uint64_t{4} << 30;
+  uint64_t job_memory_bytes = kDefaultJobMemoryBytes;
   Duration worker_idle_time = 5min;
   bool portable_math = false;
 

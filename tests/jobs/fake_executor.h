@@ -32,6 +32,7 @@ class FakeExecutor final : public Executor {
   const std::string& libraries() const override { return library_names; }
 
   Task<JobOutcome> drive(const JobRequest& request, JobLink& link) override {
+    if (before_rounds) co_await drive_instead(link);
     std::vector<RoundResult> results;
     for (RoundRequest& round : decode<std::vector<RoundRequest>>(request.parameters)) {
       results.push_back(co_await link.run_round(std::move(round)));
@@ -65,6 +66,7 @@ class FakeExecutor final : public Executor {
   std::string library_names = "fake";
   Duration time_per_record = 10us;
   std::function<Task<>(const Piece&)> before_result;  // May delay a piece, or fail it.
+  std::function<Task<>(JobLink&)> before_rounds;
   uint64_t pieces_started = 0;
   mutable uint64_t compilations = 0;
 

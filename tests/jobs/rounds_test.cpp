@@ -108,6 +108,34 @@ TEST(Rounds, AClientThatHasSeenMoreThanTheLogHoldsIsStopped) {
   EXPECT_EQ(job.report.outcome.failure->code, ErrorCode::kInternal);
 }
 
+TEST(Rounds, ResultsPastTheMemoryLimitEndTheJobAndNotTheNode) {
+  JobCluster cluster({.jobs = {.job_memory_bytes = 50'000}});
+  const JobFailure failure =
+      cluster.wait(cluster.start(0, {JobCluster::round()})).report.outcome.failure.value();
+  EXPECT_EQ(failure.code, ErrorCode::kLimitExceeded);
+  EXPECT_THAT(failure.message, HasSubstr("job_memory_bytes"));
+  cluster.scan(0, KeySet(KeyInterval{{}, cluster.key(50)}));
+}
+
+TEST(Pages, ReadingAheadGivesEveryRecordOnceDespiteOtherReads) {
+  JobCluster cluster({.ranges = 3, .accounts = 1000});
+  const ProbeCount read_ahead("jobs.page_read_ahead");
+  cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
+    uint64_t records = 0;
+    for (std::optional<Key> from = Key{}; from;) {
+      const Page page = co_await link.read_page({KeySet(KeyInterval{*from}), {0}, 5000});
+      EXPECT_EQ(std::get<int64_t>(page.records.columns[0].view().field(ColumnType::kInt, 0)),
+                records / 50);
+      records += page.records.size;
+      from = page.resume;
+      EXPECT_EQ((co_await link.read_page({KeySet::all(), {1}, 1})).records.size, 1);
+    }
+    EXPECT_EQ(records, 50'000);
+  };
+  EXPECT_FALSE(cluster.wait(cluster.start(0, {})).report.outcome.failure);
+  EXPECT_GE(read_ahead(), 9);
+}
+
 TEST(Pages, AScanAndAGetSeeEveryRecordOnce) {
   JobCluster cluster({.nodes = 6, .cell_size = 3});
   cluster.simulator.run_on(cluster.machine(2), [&]() -> Task<> {
