@@ -153,6 +153,14 @@ const std::vector<Nodes>& Draft::sets(DraftCell& cell) const {
   return cell.sets;
 }
 
+const Nodes& Draft::lightest_set(DraftCell& cell, const DraftTable& table,
+                                 const DraftRange& range) const {
+  return *std::ranges::min_element(sets(cell), {}, [&](const Nodes& set) {
+    const auto copies = static_cast<double>(without(set, range.holders).size());
+    return table.loads.sum(set) + copies * range.weight;
+  });
+}
+
 bool Draft::is_free(const DraftRange& range) const {
   return !range.busy && range.condition->bytes && range.holders.size() == layout_.copies() &&
          range.condition->whole.size() == range.holders.size();
@@ -161,9 +169,8 @@ bool Draft::is_free(const DraftRange& range) const {
 std::vector<Swap> Draft::swaps(const DraftRange& range, const Nodes& target) const {
   Nodes leaving = without(range.holders, target);
   Nodes coming = without(target, range.holders);
-  std::ranges::sort(leaving, {}, [&](NodeId node) {
-    return std::pair(has(range.condition->whole, node), node);
-  });
+  std::ranges::sort(
+      leaving, {}, [&](NodeId node) { return std::pair(has(range.condition->whole, node), node); });
   std::vector<Swap> steps;
   for (NodeId node : leaving) {
     Swap& step = steps.emplace_back(node);
@@ -213,8 +220,8 @@ bool Draft::move(DraftTable& table, DraftRange& range, const Nodes& target) {
   return add(table, range, {.swaps = swaps(range, target)});
 }
 
-std::vector<Action> plan(const Layout& layout, const Survey& survey, std::span<const Action> running,
-                         const BalanceSettings& settings) {
+std::vector<Action> plan(const Layout& layout, const Survey& survey,
+                         std::span<const Action> running, const BalanceSettings& settings) {
   Draft draft(layout, survey, running, settings);
   plan_repairs(draft);
   plan_splits_and_merges(draft);

@@ -2,6 +2,7 @@
 // read it and add to it in turn. Not thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "balance/plan.h"
@@ -9,6 +10,10 @@
 namespace chunkwise::balance {
 
 using Nodes = std::vector<NodeId>;
+
+// Sizes are estimates that change with every flush. A smaller gain, as a share of the mean load, is
+// not worth a copy.
+inline constexpr double kTolerance = 0.05;
 
 // Weight on each node, counting every copy.
 class Loads {
@@ -21,6 +26,8 @@ class Loads {
  private:
   std::map<NodeId, double> weights_;
 };
+
+struct DraftCell;
 
 struct DraftRange {
   const Range* range;
@@ -36,6 +43,7 @@ struct DraftTable {
   double bytes = 0;
   double growth = 0;
   Loads loads;
+  std::set<const DraftCell*> giving;  // They are about to lose ranges to other cells.
 };
 
 // The nodes of a cell that can take data. If no cell has enough, all of them count as one.
@@ -66,6 +74,9 @@ class Draft {
   DraftCell* cell_of(const Nodes& nodes);
   // The cell's few fixed sets of holders, each by rising id.
   const std::vector<Nodes>& sets(DraftCell& cell) const;
+  // The one that would be lightest with `range` on it.
+  const Nodes& lightest_set(DraftCell& cell, const DraftTable& table,
+                            const DraftRange& range) const;
   // Idle, fully copied and whole everywhere, so that it may be moved for convenience.
   bool is_free(const DraftRange& range) const;
 
@@ -105,5 +116,6 @@ Nodes without(Nodes nodes, const Nodes& others);
 void plan_repairs(Draft& draft);
 void plan_splits_and_merges(Draft& draft);
 void plan_moves(Draft& draft);
+void plan_cell_shares(Draft& draft, DraftTable& table);  // A part of plan_moves.
 
 }  // namespace chunkwise::balance

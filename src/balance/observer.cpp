@@ -1,6 +1,7 @@
 #include "balance/observer.h"
 
 #include <cmath>
+#include <utility>
 
 namespace chunkwise::balance {
 
@@ -31,7 +32,8 @@ Survey Observer::survey(const Layout& layout, const Census& census, Time now) {
                         shunned_until_.contains(id)};
   }
   for (const auto& [id, range] : layout.ranges()) {
-    survey.ranges.emplace_hint(survey.ranges.end(), id, examine(range, layout, census, survey, now));
+    survey.ranges.emplace_hint(survey.ranges.end(), id,
+                               examine(range, layout, census, survey, now));
   }
   return survey;
 }

@@ -124,6 +124,8 @@ class Repairs {
 
 }  // namespace
 
-void plan_repairs(Draft& draft) { Repairs(draft).plan(); }
+void plan_repairs(Draft& draft) {
+  Repairs(draft).plan();
+}
 
 }  // namespace chunkwise::balance

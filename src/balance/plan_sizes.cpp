@@ -61,7 +61,8 @@ bool may_merge(Draft& draft, const DraftRange& range) {
 }
 
 // The smaller of the two is brought to the other's holders first.
-void plan_merge(Draft& draft, DraftTable& table, DraftRange& left, DraftRange& right, double limit) {
+void plan_merge(Draft& draft, DraftTable& table, DraftRange& left, DraftRange& right,
+                double limit) {
   if (left.weight + right.weight > kSizeAfterMerge * limit) return;
   if (!may_merge(draft, left) || !may_merge(draft, right)) return;
   DraftRange& moving = left.weight < right.weight ? left : right;

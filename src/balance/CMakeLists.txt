@@ -1,0 +1,1 @@
+chunkwise_library(balance cw_ingest TEST_LIBRARIES cw_sim)

@@ -1,0 +1,285 @@
+#include <gmock/gmock.h>
+
+#include "balance/world.h"
+#include "io/random.h"
+
+namespace chunkwise::balance {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+constexpr uint64_t kMiB = uint64_t{1} << 20;
+constexpr uint64_t kGiB = uint64_t{1} << 30;
+
+size_t runs_of(const World& world, TableId table) {
+  size_t runs = 0;
+  CellId last;
+  for (const Range* range : world.layout.ranges_in(table)) {
+    runs += std::exchange(last, world.layout.cell_of(*range)) != last ? 1 : 0;
+  }
+  return runs;
+}
+
+TEST(Plan, OneRangeEndsUpEvenlyOnEveryNode) {
+  for (const size_t nodes : {4, 5, 7, 16, 32}) {
+    for (const uint64_t bytes : {nodes * 16 * kMiB, nodes * kGiB}) {
+      World world(nodes);
+      world.create(bytes);
+      ASSERT_TRUE(world.settle());
+      EXPECT_LT(world.imbalance(), 1.2) << nodes << " nodes, " << bytes;
+      EXPECT_LE(world.sets_in_use(), nodes);
+      EXPECT_LT(world.copied_bytes, 4 * bytes) << nodes;
+      for (const auto& [id, range] : world.layout.ranges()) {
+        EXPECT_LE(world.bytes(range), world.settings.range_bytes);
+      }
+    }
+  }
+}
+
+TEST(Plan, LeavesAloneATinyTableAnEvenOneAndOneCutForALoad) {
+  World world(5);
+  world.create(kMiB);
+  world.create(2 * kGiB, 50);
+  world.create(0, 50);
+  EXPECT_THAT(world.plan(), IsEmpty());
+}
+
+TEST(Plan, ManySmallTablesAreEvenInTotal) {
+  World world(3);
+  for (int i = 0; i < 60; ++i) {
+    world.create(kMiB);
+  }
+  world.join();
+  world.join();
+  ASSERT_TRUE(world.settle());
+  EXPECT_LT(world.imbalance(), 1.1);
+}
+
+TEST(Plan, ATableThatShrinksIsMerged) {
+  World world(5);
+  const TableId table = world.create(2 * kGiB, 50);
+  world.sizes[table] = kMiB;
+  ASSERT_TRUE(world.settle());
+  EXPECT_EQ(world.layout.ranges().size(), 1U);
+}
+
+TEST(Plan, ASilentNodeCausesNothingAndALostOneIsReplaced) {
+  World world(9, 3);
+  world.create(9 * kGiB, 270);
+  const uint64_t held = 3 * kGiB;
+  world.conditions[{4}].health = Health::kSilent;
+  EXPECT_THAT(world.plan(), IsEmpty());
+
+  world.conditions[{4}].health = Health::kLost;
+  ASSERT_TRUE(world.settle());
+  EXPECT_THAT(world.layout.ranges_on({4}), IsEmpty());
+  EXPECT_LT(world.copied_bytes, 3 * held);
+  for (const auto& [id, range] : world.layout.ranges()) {
+    EXPECT_EQ(world.distinct(range, &NodeInfo::domain), 3U);
+  }
+}
+
+TEST(Plan, RangesWithOneCopyLeftAreRepairedFirstAndThoseWithNoneAreLeft) {
+  World world(5);
+  world.settings.copies_per_node = 1;
+  world.create(2 * kGiB, 50);
+  world.conditions[{1}].health = world.conditions[{2}].health = Health::kLost;
+  const Survey survey = world.survey();
+  const std::vector<Action> actions = world.plan();
+  ASSERT_FALSE(actions.empty());
+  EXPECT_EQ(survey.ranges.at(actions.front().range.id).whole.size(), 1U);
+
+  world.conditions[{3}].health = Health::kLongLost;
+  ASSERT_TRUE(world.settle());
+  const Range& stranded = *world.layout.ranges_on({3}).front();
+  EXPECT_THAT(stranded.nodes(), UnorderedElementsAre(NodeId{1}, NodeId{2}, NodeId{3}));
+}
+
+TEST(Plan, WithNoSpareAHolderIsGivenUpLateAndTakenBackWhenItReturns) {
+  World world(3);
+  world.create(kMiB);
+  world.conditions[{3}].health = Health::kLost;
+  EXPECT_THAT(world.plan(), IsEmpty());
+  world.conditions[{3}].health = Health::kLongLost;
+  ASSERT_TRUE(world.settle());
+  EXPECT_THAT(world.layout.ranges_on({3}), IsEmpty());
+  world.conditions[{2}].health = Health::kLongLost;
+  EXPECT_THAT(world.plan(), IsEmpty());
+  world.conditions.clear();
+  ASSERT_TRUE(world.settle());
+  EXPECT_EQ(world.layout.ranges().begin()->second.holders.size(), 3U);
+}
+
+TEST(Plan, AHolderThatCannotMendItsCopyIsReplaced) {
+  World world(4);
+  world.create(kMiB);
+  Survey survey = world.survey();
+  RangeCondition& condition = survey.ranges.begin()->second;
+  const NodeId holder = condition.whole.back();
+  condition.whole.pop_back();
+  EXPECT_THAT(plan(world.layout, survey, {}, world.settings), IsEmpty());
+  condition.broken = {holder};
+  EXPECT_THAT(plan(world.layout, survey, {}, world.settings).at(0).swaps,
+              ElementsAre(Swap{holder, {4}}));
+}
+
+TEST(Plan, DrainingWaitsForRoomAndThenTheNodeLeaves) {
+  World world(3);
+  world.create(kGiB, 30);
+  world.commit(DrainNode{{1}});
+  EXPECT_THAT(world.plan(), IsEmpty());
+  std::vector<Address> voters = choose_voters(world.layout, world.survey(), {"n1", "n2", "n3"});
+  EXPECT_THAT(voters, ElementsAre("n1", "n2", "n3"));
+
+  world.join();
+  ASSERT_TRUE(world.settle());
+  EXPECT_THAT(nodes_to_remove(world.layout, world.survey(), voters), IsEmpty());
+  voters = choose_voters(world.layout, world.survey(), voters);
+  EXPECT_THAT(voters, UnorderedElementsAre("n2", "n3", "n4"));
+  EXPECT_THAT(nodes_to_remove(world.layout, world.survey(), voters), ElementsAre(NodeId{1}));
+}
+
+TEST(Plan, RunningActionsAreCountedAndNotRepeated) {
+  World world(3);
+  world.create(2 * kGiB, 50);
+  world.join();
+  const std::vector<Action> running = world.plan();
+  EXPECT_EQ(running.size(), world.settings.copies_per_node);
+  EXPECT_THAT(plan(world.layout, world.survey(), running, world.settings), IsEmpty());
+}
+
+TEST(Plan, AGrowingTailMovesOnAndOtherSplitsStay) {
+  World world(6);
+  const TableId table = world.create(6 * 70 * kMiB, 6);
+  Survey survey = world.survey();
+  const Range& tail = *world.layout.ranges_in(table).back();
+  survey.ranges[tail.id].growth = 1e6;
+  const std::vector<Action> actions = plan(world.layout, survey, {}, world.settings);
+  ASSERT_EQ(actions.size(), 6U);
+  for (const Action& action : actions) {
+    EXPECT_EQ(action.split->tail, action.range.id == tail.id);
+    EXPECT_EQ(action.swaps.size(), action.range.id == tail.id ? 3U : 0U);
+  }
+}
+
+TEST(Plan, WriteLoadCountsAsWellAsSize) {
+  World world(6);
+  world.create(kGiB, 60);
+  Survey survey = world.survey();
+  for (const Range* range : world.layout.ranges_on({1})) {
+    survey.ranges[range->id].growth = 1e6;
+  }
+  const std::vector<Action> actions = plan(world.layout, survey, {}, world.settings);
+  ASSERT_FALSE(actions.empty());
+  EXPECT_GT(survey.ranges[actions.front().range.id].growth, 0);
+}
+
+TEST(Plan, CellsEndUpWithEqualSharesInAFewLongRuns) {
+  World world(48, 3, 6);
+  const TableId table = world.create(20 * kGiB);
+  ASSERT_TRUE(world.settle());
+  EXPECT_LT(world.imbalance(), 1.3);
+  EXPECT_LE(runs_of(world, table), 3 * world.layout.cells().size());
+  RecordProperty("copied", fmt::format("{:.2f} of the table, {} runs, imbalance {:.2f}",
+                                       static_cast<double>(world.copied_bytes) / (20 * kGiB),
+                                       runs_of(world, table), world.imbalance()));
+  for (const auto& [id, range] : world.layout.ranges()) {
+    EXPECT_EQ(world.distinct(range, &NodeInfo::cell), 1U);
+  }
+}
+
+TEST(Plan, NewNodesTakeTheirShareWithLittleElseMoving) {
+  World world(32, 0, 8);
+  world.create(32 * kGiB, 800);
+  for (int i = 0; i < 8; ++i) {
+    world.join();
+  }
+  ASSERT_TRUE(world.settle());
+  const double least = 3.0 * 32 * kGiB * 8 / 40;
+  EXPECT_LT(world.imbalance(), 1.15);
+  EXPECT_LT(static_cast<double>(world.copied_bytes), 1.5 * least);
+  RecordProperty("copied",
+                 fmt::format("{:.2f} of the least, imbalance {:.2f}",
+                             static_cast<double>(world.copied_bytes) / least, world.imbalance()));
+}
+
+TEST(Voters, GrowWithTheClusterAcrossDomains) {
+  World world(0, 3);
+  std::vector<Address> voters{"n1"};
+  for (const size_t expected : {1, 1, 1, 3, 3, 5, 5, 5}) {
+    voters = choose_voters(world.layout, world.survey(), voters);
+    EXPECT_EQ(voters.size(), expected);
+    world.join();
+  }
+  EXPECT_THAT(choose_voters(world.layout, world.survey(), {"n1", "n4", "n7", "n2", "n5"}),
+              UnorderedElementsAre("n1", "n4", "n3", "n2", "n5"));
+}
+
+TEST(Voters, ALostOneIsReplacedOnlyByALiveSpare) {
+  World world(6);
+  const std::vector<Address> voters{"n1", "n2", "n3", "n4", "n5"};
+  world.conditions[{2}].health = Health::kSilent;
+  EXPECT_EQ(choose_voters(world.layout, world.survey(), voters), voters);
+  world.conditions[{2}].health = Health::kLost;
+  EXPECT_THAT(choose_voters(world.layout, world.survey(), voters),
+              ElementsAre("n1", "n6", "n3", "n4", "n5"));
+  world.conditions[{6}].health = Health::kSilent;
+  EXPECT_EQ(choose_voters(world.layout, world.survey(), voters), voters);
+}
+
+void disturb(World& world, Random& random) {
+  const NodeId node{static_cast<uint32_t>(1 + random.below(world.layout.nodes().size()))};
+  switch (random.below(7)) {
+    case 0:
+      world.join();
+      return;
+    case 1:
+      return world.commit(DrainNode{node, random.chance(0.5)});
+    case 2:
+      world.conditions[node].health = static_cast<Health>(random.below(4));
+      return;
+    case 3:
+      world.conditions[node].disk_failing = random.chance(0.5);
+      return;
+    case 4:
+      world.create(1 + random.below(kGiB), 1 + random.below(20));
+      return;
+    case 5:
+      world.sizes.begin()->second = 1 + random.below(random.chance(0.5) ? kGiB : 10 * kMiB);
+      return;
+    default:
+      world.conditions.clear();
+  }
+}
+
+// World checks every step on the way.
+TEST(Plan, AnyHistoryComesToRestInAGoodPlacement) {
+  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    World world(1 + random.below(20), random.below(5), 3 + random.below(10));
+    world.create(1 + random.below(kGiB));
+    for (int step = 0; step < 30; ++step) {
+      disturb(world, random);
+      if (random.chance(0.3)) ASSERT_TRUE(world.settle());
+      for (const Action& action : world.plan()) {
+        if (random.chance(0.7)) world.perform(action);
+      }
+    }
+    world.conditions.clear();
+    for (uint32_t node = 1; node <= world.layout.nodes().size(); ++node) {
+      world.commit(DrainNode{{node}, false});
+    }
+    ASSERT_TRUE(world.settle());
+    EXPECT_LE(world.sets_in_use(), 2 * world.layout.nodes().size());
+    for (const auto& [id, range] : world.layout.ranges()) {
+      EXPECT_EQ(range.holders.size(), world.layout.copies());
+      EXPECT_LE(world.bytes(range), world.settings.range_bytes);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise::balance
