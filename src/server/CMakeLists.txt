@@ -7,3 +7,7 @@ add_library(cw_api STATIC ${sources})
 target_link_libraries(cw_api PUBLIC cw_io nlohmann_json::nlohmann_json absl::strings
                       PRIVATE absl::time Boost::headers simdjson::simdjson)
 chunkwise_test(api cw_api)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_library(cw_server STATIC ${sources})
+target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker)

@@ -31,9 +31,6 @@ class RealEnv final : public Env {
   // Runs `handler` on each connection that is not from a node, until this task is cancelled.
   Task<> serve_clients(std::function<Task<>(Stream)> handler);
 
-  // Waits for offloaded work that has begun, and starts no more.
-  void stop_offloading() { cpu_pool_.stop(); }
-
   Reactor& reactor() { return reactor_; }
   const Credentials& credentials() const { return credentials_; }
   size_t peer_connections() const { return network_.connections(); }

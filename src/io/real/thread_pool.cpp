@@ -13,7 +13,7 @@ void ThreadPool::submit(std::function<void()> work, std::function<void()> done) 
   {
     const std::lock_guard lock(mutex_);
     jobs_.push_back({std::move(work), std::move(done)});
-    if (jobs_.size() > idle_ && threads_ < max_threads_ && !stopping_) {
+    if (jobs_.size() > idle_ && threads_ < max_threads_) {
       std::thread([this] { serve(); }).detach();
       ++threads_;
     }
@@ -21,7 +21,7 @@ void ThreadPool::submit(std::function<void()> work, std::function<void()> done) 
   job_added_.notify_one();
 }
 
-void ThreadPool::stop() {
+ThreadPool::~ThreadPool() {
   std::unique_lock lock(mutex_);
   stopping_ = true;
   job_added_.notify_all();

@@ -13,14 +13,12 @@ namespace chunkwise {
 class ThreadPool {
  public:
   ThreadPool(Reactor& reactor, size_t max_threads) : reactor_(reactor), max_threads_(max_threads) {}
-  ~ThreadPool() { stop(); }
+  // Waits for the work that has begun. The rest never runs.
+  ~ThreadPool();
 
   // Calls `work`, which must not throw, on one of the threads, and then `done` on the reactor's.
   // Both are destroyed on the reactor's.
   void submit(std::function<void()> work, std::function<void()> done);
-
-  // Waits for the work that has begun. The rest, and any that comes later, never runs.
-  void stop();
 
  private:
   struct Job {

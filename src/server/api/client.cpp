@@ -108,7 +108,8 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence,
                             code == ErrorCode::kOutcomeUnknown;
     const bool unreached = code == ErrorCode::kStale;
     if (!unanswered && !unreached && code != ErrorCode::kUnavailable) return response.take();
-    if (unanswered && !std::exchange(maybe_applied, true)) request.target += retry_suffix.value_or("");
+    if (unanswered && !std::exchange(maybe_applied, true))
+      request.target += retry_suffix.value_or("");
 
     unreached_in_a_row = unreached ? unreached_in_a_row + 1 : 0;
     const bool all_down = unreached_in_a_row == nodes_.size();

@@ -33,7 +33,8 @@ class ApiClient {
   Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
   // Only a write has a `retry_suffix`, which its target gets once it may have been applied.
-HttpResponse persist(HttpRequest request, Duration silence, std::optional<std::string_view> retry_suffix);
+  HttpResponse persist(HttpRequest request, Duration silence,
+                       std::optional<std::string_view> retry_suffix);
 
   std::vector<Address> nodes_;
   ClientCredentials credentials_;

@@ -1,0 +1,95 @@
+#include "cli/commands.h"
+#include "server/settings.h"
+
+namespace chunkwise {
+namespace {
+
+std::string text_of(const Json& json) {
+  return json.is_string() ? json.get<std::string>() : to_text(json);
+}
+
+void print_log(const Json& log) {
+  if (log["leader"].is_null()) fmt::print("The commit log has no leader.\n");
+  if (!text_of(log["waiting"]).empty()) fmt::print("{}\n", text_of(log["waiting"]));
+  for (const Json& member : log["members"]) {
+    if (member["standing"] == name_of(Standing::kSound) || member["term"] == 0) continue;
+    fmt::print("The log's member {} is recovering ({}).\n", text_of(member["address"]),
+               text_of(member["standing"]));
+  }
+}
+
+std::string_view role_in(const Json& log, const Json& address) {
+  if (log["leader"] == address) return "leader";
+  return std::count(log["voters"].begin(), log["voters"].end(), address) > 0 ? "voter" : "";
+}
+
+void print_nodes(const Json& status) {
+  constexpr std::string_view kRow = "{:>5}  {:<22} {:<9} {:>4} {:>7}  {}\n";
+  fmt::print(kRow, "node", "address", "state", "cell", "ranges", "log");
+  for (const Json& node : status["nodes"]) {
+    const char* state = node["up"] == false ? "down" : node["draining"] == true ? "draining" : "up";
+    fmt::print(kRow, text_of(node["id"]), text_of(node["address"]), state, text_of(node["cell"]),
+               text_of(node["ranges"]), role_in(status["log"], node["address"]));
+  }
+}
+
+}  // namespace
+
+void print_status(const Target& target, bool as_json) {
+  const Json status = target.connect()->get("/v1/status");
+  if (as_json) return fmt::print("{}\n", status.dump(2));
+
+  fmt::print("The cluster is {} at epoch {}.\n",
+             status["serving"] == true ? "serving" : "not serving", text_of(status["epoch"]));
+  print_log(status["log"]);
+  for (const Json& range : status["ranges_without_majority"]) {
+    fmt::print("No majority: {}.\n", text_of(range));
+  }
+  fmt::print("\n");
+  print_nodes(status);
+  if (!status["tables"].empty()) fmt::print("\n");
+  for (const Json& table : status["tables"]) {
+    fmt::print("table {}: {} columns, key ({}), ranges: {}\n", text_of(table["name"]),
+               table["columns"].size(),
+               fmt::join(table["key"].get<std::vector<std::string>>(), ", "),
+               text_of(table["ranges"]));
+  }
+}
+
+void print_settings() {
+  ServerSettings defaults;
+  Settings settings;
+  defaults.declare(settings);
+  std::string_view previous;
+  for (const auto& [name, entry] : settings.entries()) {
+    if (std::exchange(previous, name) != name)
+      fmt::print("{}={}\n    {}\n", name, entry.show(), entry.help);
+  }
+}
+
+void drain_node(const Target& target, const Address& node, bool cancel) {
+  target.connect()->post("/v1/drain", {{"address", node}, {"draining", !cancel}});
+  if (cancel) return fmt::print("{} takes data again.\n", node);
+  fmt::print("{} is draining. Stop it once `chunkwise status` no longer lists it.\n", node);
+}
+
+void trust_disks(const Target& target) {
+  const Json log = target.connect()->post("/v1/trust-disks", Json::object());
+  for (const Json& member : log["members"]) {
+    fmt::print("{}: {}, at epoch {}\n", text_of(member["address"]), text_of(member["standing"]),
+               text_of(member["epoch"]));
+  }
+}
+
+void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts) {
+  Credentials::create(folder);
+  Credentials::certify(folder, hosts);
+  fmt::print(
+      "Made credentials in {}.\n"
+      "  Each node needs secret, ca.pem and node.pem.\n"
+      "  Each client needs token and ca.pem.\n"
+      "  Keep ca.key to yourself, for adding hosts later.\n",
+      folder.string());
+}
+
+}  // namespace chunkwise

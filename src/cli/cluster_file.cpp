@@ -1,0 +1,66 @@
+#include "cli/cluster_file.h"
+
+#include "io/real/credentials.h"
+#include "io/real/real_disk.h"
+#include "server/api/json.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr const char* kName = "cluster.json";
+constexpr int kVersion = 1;
+
+}  // namespace
+
+std::optional<ClusterFile> ClusterFile::read(const std::filesystem::path& folder) {
+  const std::optional<Bytes> text = posix::read_file(folder / kName);
+  if (!text) return std::nullopt;
+  try {
+    const Json json = Json::parse(*text);
+    if (json.at("version") != kVersion || json.at("nodes").empty()) {
+      throw std::invalid_argument("it has another version, or no nodes");
+    }
+    ClusterFile file{canonical(folder), json.at("founded"), json.at("settings")};
+    for (const Json& node : json.at("nodes")) {
+      file.add_node(node.at("address"));
+      file.nodes.back().pid = node.at("pid");
+    }
+    return file;
+  } catch (const std::exception& error) {
+    throw Error(ErrorCode::kInvalidInput, "cannot read {}: {}", (folder / kName).string(),
+                error.what());
+  }
+}
+
+ClusterFile ClusterFile::require(const std::filesystem::path& folder) {
+  if (std::optional<ClusterFile> file = read(folder)) return *file;
+  throw Error(ErrorCode::kInvalidInput,
+              "{0} holds no cluster; start one with `chunkwise up --dir {0}`", folder.string());
+}
+
+void ClusterFile::write() const {
+  const ClusterId cluster = Credentials(folder).cluster_id();
+  Json json = {{"version", kVersion}, {"founded", founded}, {"settings", settings}};
+  for (const LocalNode& node : nodes) {
+    json["nodes"].push_back({{"pid", node.pid},
+                             {"dir", node.dir.string()},
+                             {"address", node.address},
+                             {"marks", RealMarks::folder_of(cluster, node.address).string()}});
+  }
+  posix::replace_file(folder / kName, json.dump(2) + '\n');
+}
+
+void ClusterFile::add_node(Address address) {
+  nodes.push_back({0, folder / fmt::format("node{}", nodes.size() + 1), std::move(address)});
+}
+
+std::vector<Address> ClusterFile::addresses() const {
+  std::vector<Address> all;
+  all.reserve(nodes.size());
+  for (const LocalNode& node : nodes) {
+    all.push_back(node.address);
+  }
+  return all;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,231 @@
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/node_process.h"
+#include "server/settings.h"
+
+namespace chunkwise {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+constexpr uint32_t kDefaultNodes = 3;
+constexpr size_t kSeeds = 5;
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kPortReleaseTimeout = 5s;
+constexpr Duration kExtraTimePerNode = 200ms;
+// Below the ports that Linux gives to outgoing connections, so a stopped node's port stays free.
+constexpr uint16_t kFirstPort = 10'240;
+constexpr uint16_t kPorts = 22'000;
+
+// Held while a command changes the cluster.
+Descriptor lock_folder(const fs::path& folder) {
+  Descriptor lock = posix::open(folder, O_RDONLY | O_DIRECTORY);
+  if (flock(lock.get(), LOCK_EX) != 0) posix::fail("lock", folder);
+  return lock;
+}
+
+// Marks must outlive `down`, so those of a cluster go only after its folder has.
+void tend_marks(const fs::path& folder) {
+  std::error_code raced_with_another_up;
+  for (const auto& entry : fs::directory_iterator(RealMarks::root())) {
+    const fs::path link = entry.path() / "cluster";
+    if (is_symlink(link, raced_with_another_up) && !exists(link, raced_with_another_up)) {
+      remove_all(entry.path(), raced_with_another_up);
+    }
+  }
+  const fs::path marks = RealMarks::folder_of(Credentials(folder).cluster_id());
+  create_directories(marks);
+  fs::remove(marks / "cluster");
+  create_directory_symlink(folder, marks / "cluster");
+}
+
+void merge_settings(std::vector<std::string>& saved, const std::vector<std::string>& given) {
+  for (const std::string& assignment : given) {
+    const std::string name = assignment.substr(0, assignment.find('=') + 1);
+    std::erase_if(saved, [&](const std::string& old) { return old.starts_with(name); });
+    saved.push_back(assignment);
+  }
+}
+
+std::pair<Address, Descriptor> listen_on_free_port() {
+  for (int attempts_left = 1000;; --attempts_left) {
+    const Address address =
+        fmt::format("127.0.0.1:{}", kFirstPort + secure_random_number() % kPorts);
+    Result<Descriptor> socket = capture([&] { return listen_on(address); });
+    if (socket || attempts_left == 0) return {address, socket.take()};
+  }
+}
+
+// A process that was just killed takes a moment to let go of its port.
+Descriptor listen_again(const Address& address) {
+  const Time deadline = Clock::now() + kPortReleaseTimeout;
+  while (true) {
+    Result<Descriptor> socket = capture([&] { return listen_on(address); });
+    if (socket || Clock::now() > deadline) return socket.take();
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+std::string last_words_of(const LocalNode& node) {
+  constexpr uint64_t kTailBytes = 1000;
+  const uint64_t size = file_size(log_of(node));
+  return posix::read_file(log_of(node), size - std::min(size, kTailBytes)).value_or("");
+}
+
+class Launch {
+ public:
+  Launch(ClusterFile file, const UpOptions& options)
+      : file_(std::move(file)),
+        credentials_(ClientCredentials::read(file_.folder)),
+        wanted_nodes_(options.nodes != 0    ? options.nodes
+                      : file_.nodes.empty() ? kDefaultNodes
+                                            : file_.nodes.size()),
+        growing_(!file_.founded || wanted_nodes_ > file_.nodes.size()),
+        deadline_(Clock::now() + from_seconds(options.timeout_seconds) +
+                  kExtraTimePerNode * wanted_nodes_) {
+    if (wanted_nodes_ < file_.nodes.size()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the cluster in {} has {} nodes, and `up` cannot remove any",
+                  file_.folder.string(), file_.nodes.size());
+    }
+    merge_settings(file_.settings, options.settings);
+  }
+
+  void run() {
+    try {
+      start_nodes();
+      for (const LocalNode& node : started_) {
+        wait_until_joined(node);
+      }
+      wait_until_serving();
+    } catch (...) {
+      if (!file_.founded) stop_nodes(started_);
+      throw;
+    }
+    fmt::print("{} nodes are up in {} ({} started now)\n", file_.nodes.size(),
+               file_.folder.string(), started_.size());
+  }
+
+ private:
+  // All ports are taken before any node starts, so that no node finds a seed's port closed.
+  void start_nodes() {
+    std::map<size_t, Descriptor> sockets;
+    for (size_t i = 0; i < file_.nodes.size(); ++i) {
+      if (liveness_of(file_.nodes[i]) != Liveness::kRunning)
+        sockets[i] = listen_again(file_.nodes[i].address);
+    }
+    while (file_.nodes.size() < wanted_nodes_) {
+      auto [address, socket] = listen_on_free_port();
+      if (std::ranges::count(file_.nodes, address, &LocalNode::address) > 0) continue;
+      sockets[file_.nodes.size()] = std::move(socket);
+      file_.add_node(address);
+    }
+    file_.write();
+    const absl::Cleanup record_pids = [this] { capture([this] { file_.write(); }); };
+    for (const auto& [index, socket] : sockets) {
+      LocalNode& node = file_.nodes[index];
+      node.pid = spawn_node(node, arguments_for(index), socket);
+      started_.push_back(node);
+    }
+  }
+
+  std::vector<std::string> arguments_for(size_t index) const {
+    const size_t cores_each = (usable_cores() + wanted_nodes_ - 1) / wanted_nodes_;
+    std::vector<std::string> arguments = {
+        "--address=" + file_.nodes[index].address, "--credentials=" + file_.folder.string(),
+        fmt::format("--socket={}", kInheritedSocket), fmt::format("--set=workers={}", cores_each),
+        fmt::format("--set=cpu_threads={}", cores_each + 1)};
+    for (size_t seed = 0; seed < std::min(kSeeds, file_.nodes.size()); ++seed) {
+      arguments.push_back("--seed=" + file_.nodes[seed].address);
+    }
+    for (const std::string& assignment : file_.settings) {
+      arguments.push_back("--set=" + assignment);
+    }
+    if (index == 0 && !file_.founded) arguments.emplace_back("--found");
+    return arguments;
+  }
+
+  void wait_until_joined(const LocalNode& node) {
+    ApiClient client({node.address}, credentials_);
+    while (!client.is_healthy()) {
+      pause(fmt::format("{} has not joined", node.address));
+    }
+  }
+
+  void wait_until_serving() {
+    ApiClient client({started_.empty() ? file_.addresses() : std::vector{started_.front().address}},
+                     credentials_);
+    const size_t voters = wanted_nodes_ >= 5 ? 5 : wanted_nodes_ >= 3 ? 3 : 1;
+    while (true) {
+      const Json status = client.get("/v1/status");
+      const bool complete = status["log"]["voters"].size() >= voters;
+      if (status["serving"] == true && !std::exchange(file_.founded, true)) file_.write();
+      if (status["serving"] == true && (complete || !growing_)) return;
+      pause(status["serving"] == true ? "the commit log lacks members"
+                                      : "the commit log has no leader");
+    }
+  }
+
+  // Between two looks at the cluster. Throws if there is no point in another.
+  void pause(const std::string& what_is_missing) {
+    const pid_t ended = waitpid(-1, nullptr, WNOHANG);
+    for (const LocalNode& node : started_) {
+      if (node.pid != ended) continue;
+      throw Error(ErrorCode::kUnavailable, "the node in {} stopped. Its log ends:\n{}",
+                  node.dir.string(), last_words_of(node));
+    }
+    if (Clock::now() > deadline_) {
+      Json status = ApiClient(file_.addresses(), credentials_).get("/v1/status");
+      throw Error(ErrorCode::kUnavailable,
+                  "the cluster does not serve: {}. {} The nodes' logs are in {}", what_is_missing,
+                  status["log"]["waiting"].get<std::string>(), file_.folder.string());
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+
+  ClusterFile file_;
+  ClientCredentials credentials_;
+  size_t wanted_nodes_;
+  bool growing_;
+  Time deadline_;
+  std::vector<LocalNode> started_;
+};
+
+}  // namespace
+
+void start_local_cluster(const UpOptions& options) {
+  ServerSettings::from(options.settings);
+  create_directories(options.folder);
+  const fs::path folder = canonical(options.folder);
+  const Descriptor lock = lock_folder(folder);
+  const std::optional<ClusterFile> file = ClusterFile::read(folder);
+  if (!file && exists(folder / "node1")) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{} has nodes' folders but no cluster.json; restore it, or use another folder",
+                folder.string());
+  }
+  if (options.tls && !exists(folder / "ca.pem")) {
+    if (file)
+      throw Error(ErrorCode::kInvalidInput, "--tls is for a new cluster, and {} has one",
+                  folder.string());
+    Credentials::certify(folder, {});
+  }
+  if (!file) Credentials::create(folder);
+  tend_marks(folder);
+  Launch(file.value_or(ClusterFile{folder}), options).run();
+}
+
+void stop_local_cluster(const fs::path& folder) {
+  ClusterFile::require(folder);
+  const Descriptor lock = lock_folder(folder);
+  stop_nodes(ClusterFile::require(folder).nodes);
+}
+
+}  // namespace chunkwise

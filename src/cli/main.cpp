@@ -1,0 +1,185 @@
+// The `chunkwise` program: its commands and their options.
+
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/commands.h"
+#include "server/node.h"
+#include "worker/zygote.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kMisused = 2;
+constexpr uint32_t kMaxLocalNodes = 5000;
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.require_subcommand(1);
+    app_.set_version_flag("--version", "chunkwise " CHUNKWISE_VERSION);
+    add_up_and_down();
+    add_load();
+    add_run_and_explain();
+    add_node();
+    add_administration();
+  }
+
+  int run(int argc, char** argv) {
+    try {
+      app_.parse(argc, argv);
+      return exit_code_;
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? 0 : kMisused;
+    } catch (const Error& error) {
+      const bool clients_know_it = error.code() < ErrorCode::kTimeout;
+      fmt::print(stderr, "chunkwise: {}{}{}\n", clients_know_it ? name_of(error.code()) : "",
+                 clients_know_it ? ": " : "", error.what());
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "chunkwise: {}\n", error.what());
+    }
+    return kFailed;
+  }
+
+ private:
+  CLI::App& add_command(const std::string& name, const std::string& help,
+                        std::function<void()> action) {
+    return *app_.add_subcommand(name, help)->callback(std::move(action));
+  }
+
+  CLI::App& add_client_command(const std::string& name, const std::string& help,
+                               std::function<void()> action) {
+    CLI::App& command = add_command(name, help, std::move(action));
+    command.add_option("--dir", target_.folder, "A local cluster's folder");
+    add_list(command, "--address", target_.addresses, "HOST:PORT of nodes of a remote cluster")
+        ->delimiter(',');
+    command.add_option("--credentials", target_.credentials, "A folder with its token and ca.pem");
+    command.add_option("--token", target_.token, "Or its token")->envname("CHUNKWISE_TOKEN");
+    command.add_option("--ca", target_.authority, "And its ca.pem")->envname("CHUNKWISE_CA");
+    return command;
+  }
+
+  // It takes one word each time that it is given, and leaves the rest to positional arguments.
+  static CLI::Option* add_list(CLI::App& command, const std::string& name,
+                               std::vector<std::string>& list, const std::string& help) {
+    return command.add_option(name, list, help)->allow_extra_args(false);
+  }
+
+  void add_up_and_down() {
+    CLI::App& up =
+        add_command("up", "Start a local cluster, or those of its nodes that are not running",
+                    [this] { start_local_cluster(up_); });
+    up.add_option("--dir", up_.folder, "The cluster's folder")->required();
+    up.add_option("--nodes", up_.nodes, "How many nodes; 3 for a new cluster")
+        ->check(CLI::Range(1U, kMaxLocalNodes));
+    add_list(up, "--set", up_.settings, "NAME=VALUE; kept for later starts");
+    up.add_flag("--tls", up_.tls, "Use TLS, as a real deployment does");
+    up.add_option("--timeout", up_.timeout_seconds, "Seconds to wait for it to serve")
+        ->check(CLI::Range(0.0, 1e6));
+
+    CLI::App& down = add_command("down", "Stop a local cluster; its data stays",
+                                 [this] { stop_local_cluster(up_.folder); });
+    down.add_option("--dir", up_.folder, "The cluster's folder")->required();
+  }
+
+  void add_load() {
+    CLI::App& load = add_client_command("load", "Load CSV, TSV or JSON Lines, all or nothing",
+                                        [this] { load_files(target_, load_); });
+    load.add_option("table", load_.table, "It is created if need be")->required();
+    load.add_option("files", load_.files)->required();
+    add_list(load, "--key", load_.key, "A new table's key columns")->delimiter(',');
+    add_list(load, "--type", load_.types, "COLUMN=TYPE, in place of a new table's inferred type")
+        ->delimiter(',');
+  }
+
+  CLI::App& add_job_command(const std::string& name, const std::string& help, bool explain) {
+    CLI::App& command = add_client_command(name, help, [this, explain] {
+      run_.explain = explain;
+      if (!run_job(target_, run_)) exit_code_ = kFailed;
+    });
+    command.add_option("function", run_.function, "FILE.py:FUNCTION")->required();
+    command.add_option("--table", run_.table, "The function's first argument")->required();
+    add_list(command, "--param", run_.parameters, "NAME=VALUE: a Python literal, or else text");
+    command.add_option("--snapshot", run_.snapshot, "An epoch to read at, in place of the latest");
+    command.add_option("--timeout", run_.timeout_seconds, "In seconds; 600 unless given");
+    return command;
+  }
+
+  void add_run_and_explain() {
+    CLI::App& run = add_job_command("run", "Run a Python function on a table", false);
+    run.add_flag("--json", run_.as_json, "Print the result as JSON");
+    run.add_flag("--receipt", run_.show_receipt, "Say on standard error how it was split");
+    add_job_command("explain", "Show how a function would be split, and why", true);
+  }
+
+  void add_node() {
+    CLI::App& node =
+        add_command("node", "Run one node of a real deployment", [this] { run_node(node_); });
+    node.add_option("--dir", node_.folder, "The node's data folder")->required();
+    node.add_option("--credentials", node_.credentials, "The folder that `init` made")->required();
+    node.add_option("--address", node_.address,
+                    "HOST:PORT, where others reach it; it must not change")
+        ->required();
+    node.add_option("--listen", node_.listen, "HOST:PORT to listen on, if that differs");
+    add_list(node, "--seed", node_.seeds, "HOST:PORT of a few nodes of the cluster")
+        ->delimiter(',');
+    node.add_flag("--found", node_.found, "Create the cluster: for one node's first start only");
+    add_list(node, "--set", node_.settings, "NAME=VALUE");
+    node.add_option("--socket", node_.socket, "A listening descriptor to use")->group("");
+
+    CLI::App& init = add_command("init", "Make a deployment's secret, token and certificates",
+                                 [this] { make_credentials(node_.credentials, hosts_); });
+    init.add_option("--dir", node_.credentials, "Where to put them")->required();
+    add_list(init, "--host", hosts_, "The nodes' names or IP addresses")->delimiter(',');
+  }
+
+  void add_administration() {
+    add_client_command("status", "Show the nodes, the tables and the commit log", [this] {
+      print_status(target_, as_json_);
+    }).add_flag("--json", as_json_, "Print JSON");
+    CLI::App& drain = add_client_command("drain", "Move everything off a node, and remove it",
+                                         [this] { drain_node(target_, drained_, cancel_); });
+    drain.add_option("node", drained_, "Its HOST:PORT")->required();
+    drain.add_flag("--cancel", cancel_, "Let it take data again");
+    add_client_command("trust-disks", "Let a waiting commit log go on with the disks that are left",
+                       [this] { trust_disks(target_); })
+        .add_flag("--accept-loss", accept_loss_, "Acknowledged writes may be lost")
+        ->required();
+    add_command("settings", "List the settings and their defaults", print_settings);
+  }
+
+  CLI::App app_{"Chunkwise keeps tables, and runs plain Python on them in parallel.", "chunkwise"};
+  Target target_;
+  UpOptions up_;
+  LoadOptions load_;
+  RunOptions run_;
+  NodeOptions node_;
+  std::vector<std::string> hosts_;
+  Address drained_;
+  bool cancel_ = false;
+  bool accept_loss_ = false;
+  bool as_json_ = false;
+  int exit_code_ = 0;
+};
+
+void allow_many_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+}  // namespace chunkwise
+
+int main(int argc, char** argv) {
+  chunkwise::run_zygote_if_asked(argc, argv);
+  // A closed pipe, or a file past its size limit, is an error like any other.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  chunkwise::allow_many_descriptors();
+  return chunkwise::CommandLine().run(argc, argv);
+}

@@ -1,0 +1,111 @@
+#include "server/api_call.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+namespace chunkwise {
+namespace {
+
+constexpr double kMaxTimeoutSeconds = 30 * 86'400;
+
+using TextPair = std::pair<std::string, std::string>;
+
+std::map<std::string, std::string> parse_query(const std::string& target,
+                                               std::string_view allowed) {
+  const std::string names = fmt::format("timeout {}", allowed);
+  const std::set<std::string> known = absl::StrSplit(names, ' ', absl::SkipEmpty());
+  const TextPair parts = absl::StrSplit(target, absl::MaxSplits('?', 1));
+  std::map<std::string, std::string> parameters;
+  for (const auto part : absl::StrSplit(parts.second, '&', absl::SkipEmpty())) {
+    const TextPair parameter = absl::StrSplit(part, absl::MaxSplits('=', 1));
+    if (!known.contains(parameter.first)) {
+      throw Error(ErrorCode::kInvalidInput, "unknown parameter '{}'; {} takes: {}", parameter.first,
+                  parts.first, fmt::join(known, ", "));
+    }
+    if (!parameters.insert(parameter).second) {
+      throw Error(ErrorCode::kInvalidInput, "the parameter '{}' is given twice", parameter.first);
+    }
+  }
+  return parameters;
+}
+
+Duration parse_timeout(const std::string& text) {
+  double seconds = 0;
+  if (!absl::SimpleAtod(text, &seconds) || !(seconds > 0)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the timeout must be a positive number of seconds, not '{}'", text);
+  }
+  return from_seconds(std::min(seconds, kMaxTimeoutSeconds));
+}
+
+Stamp parse_seen(const std::string& text) {
+  Stamp stamp;
+  if (text.empty()) return stamp;
+  const TextPair parts = absl::StrSplit(text, absl::MaxSplits('.', 1));
+  if (!absl::SimpleAtoi(parts.first, &stamp.epoch.value) ||
+      !absl::SimpleAtoi(parts.second, &stamp.hash)) {
+    throw Error(ErrorCode::kInvalidInput, "Chunkwise-Seen must be as a node sent it, not '{}'",
+                text);
+  }
+  return stamp;
+}
+
+}  // namespace
+
+ApiCall::ApiCall(ApiContext& context, HttpConnection& connection, HttpRequest request,
+                 std::string table_name, std::string_view allowed, Duration default_timeout)
+    : context(context),
+      connection(connection),
+      request(std::move(request)),
+      table_name(std::move(table_name)),
+      parameters_(parse_query(this->request.target, allowed)),
+      started_(context.env.now()),
+      timeout_(parameters_.contains("timeout") ? parse_timeout(parameters_.at("timeout"))
+                                               : default_timeout) {}
+
+std::optional<uint64_t> ApiCall::number(const std::string& parameter) const {
+  const auto found = parameters_.find(parameter);
+  if (found == parameters_.end()) return std::nullopt;
+  uint64_t value = 0;
+  if (!absl::SimpleAtoi(found->second, &value)) {
+    throw Error(ErrorCode::kInvalidInput, "the parameter '{}' must be a whole number, not '{}'",
+                parameter, found->second);
+  }
+  return value;
+}
+
+uint64_t ApiCall::required_number(const std::string& parameter, uint64_t least) const {
+  const std::optional<uint64_t> value = number(parameter);
+  if (value && *value >= least) return *value;
+  throw Error(ErrorCode::kInvalidInput, "give the parameter '{}', a number of at least {}",
+              parameter, least);
+}
+
+JsonObject ApiCall::json_body(std::initializer_list<std::string_view> allowed) const {
+  constexpr size_t kMaxControlBytes = 16 << 20;
+  if (request.body.size() > kMaxControlBytes) {
+    throw Error(ErrorCode::kInvalidInput, "this request is over its limit of {} MiB",
+                kMaxControlBytes >> 20);
+  }
+  return {request.body.empty() ? Json::object() : parse_json(request.body), allowed};
+}
+
+Task<TableInfo> ApiCall::find_table() const {
+  return context.store.client().find_table(table_name, deadline());
+}
+
+Task<ReadPoint> ApiCall::open_table() const {
+  ReadOptions options{.seen = parse_seen(std::string(request.header("chunkwise-seen"))),
+                      .timeout = timeout_};
+  if (const auto snapshot = number("snapshot")) options.snapshot = Epoch{*snapshot};
+  return context.jobs.open(table_name, options);
+}
+
+HttpResponse response_for(const ReadPoint& point, std::string_view content_type) {
+  const Stamp& stamp = point.snapshot.stamp;
+  return {{{{"content-type", std::string(content_type)},
+            {"chunkwise-snapshot", fmt::to_string(point.snapshot.epoch.value)},
+            {"chunkwise-seen", fmt::format("{}.{}", stamp.epoch, stamp.hash)}}}};
+}
+
+}  // namespace chunkwise

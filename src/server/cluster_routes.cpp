@@ -1,0 +1,127 @@
+#include "base/probe.h"
+#include "server/routes.h"
+
+namespace chunkwise::routes {
+namespace {
+
+constexpr Duration kRefreshTimeout = 1s;
+
+void require_joined(const ApiCall& call) {
+  if (call.context.joined) return;
+  throw Error(ErrorCode::kUnavailable, "{} has not joined its cluster yet",
+              call.context.env.address());
+}
+
+Json describe_nodes(const ClusterView& view) {
+  Json nodes = Json::array();
+  for (const auto& [id, node] : view.layout().nodes()) {
+    nodes.push_back({{"id", id.value},
+                     {"address", node.address},
+                     {"cell", node.cell.value},
+                     {"domain", node.domain},
+                     {"up", !view.is_suspect(id)},
+                     {"draining", node.draining},
+                     {"ranges", view.layout().ranges_on(id).size()}});
+  }
+  return nodes;
+}
+
+Json describe_log(const std::vector<LogStatus>& members) {
+  Json log = {
+      {"leader", nullptr}, {"voters", Json::array()}, {"members", Json::array()}, {"waiting", ""}};
+  const LogStatus* leader = nullptr;
+  for (const LogStatus& member : members) {
+    if (member.leader == member.address && (leader == nullptr || member.term > leader->term))
+      leader = &member;
+    if (!member.waiting.empty()) log["waiting"] = member.waiting;
+    log["members"].push_back({{"address", member.address},
+                              {"standing", name_of(member.standing)},
+                              {"term", member.term},
+                              {"epoch", member.applied.epoch.value}});
+  }
+  if (leader == nullptr) return log;
+  log["leader"] = leader->address;
+  log["waiting"] = leader->waiting;
+  for (const LogSeatStatus& seat : leader->seats) {
+    if (seat.voter) log["voters"].push_back(seat.address);
+  }
+  return log;
+}
+
+Json describe_ranges_without_majority(const ClusterView& view) {
+  Json ranges = Json::array();
+  for (const auto& [id, range] : view.layout().ranges()) {
+    const auto live = static_cast<size_t>(std::ranges::count_if(
+        range.holders, [&](const Holder& holder) { return !view.is_suspect(holder.node); }));
+    if (live < majority_of(range.holders.size())) ranges.push_back(view.layout().describe(range));
+  }
+  return ranges;
+}
+
+}  // namespace
+
+Task<HttpResponse> health(ApiCall& call) {
+  require_joined(call);
+  co_return json_response(Json::object());
+}
+
+Task<HttpResponse> live_nodes(ApiCall& call) {
+  require_joined(call);
+  const ClusterView& view = call.context.store.view();
+  Json addresses = Json::array();
+  for (const auto& [id, node] : view.layout().nodes()) {
+    if (!view.is_suspect(id) && !node.draining) addresses.push_back(node.address);
+  }
+  co_return json_response({{"nodes", addresses}});
+}
+
+Task<HttpResponse> status(ApiCall& call) {
+  StoreNode& store = call.context.store;
+  const bool serving =
+      (co_await attempt(store.client().refresh(call.context.env.now() + kRefreshTimeout))).ok();
+  const std::vector<LogStatus> members = co_await store.log().survey();
+  const ClusterView& view = store.view();
+  co_return json_response({{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
+                           {"serving", serving},
+                           {"epoch", view.epoch().value},
+                           {"trim_epoch", view.trim().value},
+                           {"oldest_snapshot", view.retention().value},
+                           {"log", describe_log(members)},
+                           {"nodes", describe_nodes(view)},
+                           {"tables", describe_tables(view.layout())},
+                           {"ranges_without_majority", describe_ranges_without_majority(view)}});
+}
+
+Task<HttpResponse> node_counters(ApiCall& call) {
+  RealEnv& env = call.context.env;
+  const RpcStatistics& rpc = env.rpc().statistics();
+  co_return json_response({{"address", env.address()},
+                           {"id", call.context.store.view().self().value},
+                           {"epoch", call.context.store.view().epoch().value},
+                           {"peer_connections", env.peer_connections()},
+                           {"messages_sent", rpc.messages_sent},
+                           {"messages_received", rpc.messages_received},
+                           {"bytes_sent", rpc.bytes_sent},
+                           {"bytes_received", rpc.bytes_received},
+                           {"probes", probe_counts()}});
+}
+
+Task<HttpResponse> drain(ApiCall& call) {
+  const JsonObject body = call.json_body({"address", "draining"});
+  StoreNode& store = call.context.store;
+  co_await store.client().refresh(call.deadline());
+  const NodeInfo* node = store.view().layout().node_at(body.text("address"));
+  if (node == nullptr) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the cluster has no node at {}; `chunkwise status` lists them",
+                body.text("address"));
+  }
+  co_await store.client().submit(DrainNode{node->id, body.flag("draining", true)}, call.deadline());
+  co_return json_response(Json::object());
+}
+
+Task<HttpResponse> trust_disks(ApiCall& call) {
+  co_return json_response(describe_log(co_await call.context.store.log().trust_disks()));
+}
+
+}  // namespace chunkwise::routes

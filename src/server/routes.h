@@ -1,0 +1,38 @@
+// The handlers of the client API, one for each row of docs/http-api.md. For the node's thread only.
+#pragma once
+
+#include "server/api_call.h"
+
+namespace chunkwise::routes {
+
+// cluster_routes.cpp
+Task<HttpResponse> health(ApiCall& call);
+Task<HttpResponse> live_nodes(ApiCall& call);
+Task<HttpResponse> status(ApiCall& call);
+Task<HttpResponse> node_counters(ApiCall& call);
+Task<HttpResponse> drain(ApiCall& call);
+Task<HttpResponse> trust_disks(ApiCall& call);
+
+// table_routes.cpp
+Json describe_tables(const Layout& layout);
+Task<HttpResponse> list_tables(ApiCall& call);
+Task<HttpResponse> create_table(ApiCall& call);
+Task<HttpResponse> show_table(ApiCall& call);
+Task<HttpResponse> drop_table(ApiCall& call);
+
+// write_routes.cpp
+Task<HttpResponse> write(ApiCall& call);
+Task<HttpResponse> delete_keys(ApiCall& call);
+Task<HttpResponse> presplit(ApiCall& call);
+Task<HttpResponse> stage(ApiCall& call);
+Task<HttpResponse> commit(ApiCall& call);
+Task<HttpResponse> abandon(ApiCall& call);
+
+// read_routes.cpp
+Task<HttpResponse> get(ApiCall& call);
+Task<HttpResponse> scan(ApiCall& call);
+
+// job_routes.cpp
+Task<HttpResponse> run_job(ApiCall& call);
+
+}  // namespace chunkwise::routes

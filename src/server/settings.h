@@ -1,0 +1,25 @@
+// Every setting of a node. Plain values.
+#pragma once
+
+#include "balance/settings.h"
+#include "ingest/store_node.h"
+#include "io/real/real_env.h"
+#include "jobs/settings.h"
+#include "worker/settings.h"
+
+namespace chunkwise {
+
+struct ServerSettings {
+  IoSettings io;
+  StoreSettings store;
+  BalanceSettings balance;
+  JobSettings jobs;
+  WorkerSettings worker;
+  uint64_t request_memory_bytes = uint64_t{512} << 20;
+
+  // The defaults, changed by each NAME=VALUE in turn. Throws kInvalidInput.
+  static ServerSettings from(const std::vector<std::string>& assignments);
+  void declare(Settings& settings);
+};
+
+}  // namespace chunkwise

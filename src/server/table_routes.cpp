@@ -1,0 +1,76 @@
+#include "server/routes.h"
+
+namespace chunkwise::routes {
+namespace {
+
+Json describe_table(const Layout& layout, const TableInfo& table) {
+  Json json = {{"name", table.name}};
+  json.update(to_json(table.schema));
+  json["id"] = fmt::format("{:016x}", table.id);
+  json["ranges"] = layout.ranges_in(table.id).size();
+  return json;
+}
+
+// This node's view may still show a table that was dropped through another.
+Task<const Layout*> fresh_layout(const ApiCall& call) {
+  co_await call.context.store.client().refresh(call.deadline());
+  co_return &call.context.store.view().layout();
+}
+
+HttpResponse no_such_table(const std::string& name) {
+  return error_response(Error(ErrorCode::kInvalidInput, "there is no table named '{}'", name), 404);
+}
+
+}  // namespace
+
+Json describe_tables(const Layout& layout) {
+  std::map<std::string, const TableInfo*> by_name;
+  for (const auto& [id, table] : layout.tables()) {
+    by_name.emplace(table.name, &table);
+  }
+  Json tables = Json::array();
+  for (const auto& [name, table] : by_name) {
+    tables.push_back(describe_table(layout, *table));
+  }
+  return tables;
+}
+
+Task<HttpResponse> list_tables(ApiCall& call) {
+  co_return json_response({{"tables", describe_tables(*co_await fresh_layout(call))}});
+}
+
+Task<HttpResponse> create_table(ApiCall& call) {
+  const JsonObject body = call.json_body({"name", "columns", "key", "exist_ok"});
+  const std::string name = body.text("name");
+  const bool exist_ok = body.flag("exist_ok", false);
+  const Schema schema = schema_from_json(body.require("columns", Json::value_t::object),
+                                         body.texts("key").value_or(std::vector<std::string>()));
+  StoreNode& store = call.context.store;
+  Result<TableInfo> created =
+      co_await attempt(store.client().create_table(name, schema, call.deadline()));
+  if (!created && exist_ok && created.error().code() == ErrorCode::kInvalidInput) {
+    const TableInfo* existing = (co_await fresh_layout(call))->table_named(name);
+    if (existing != nullptr && existing->schema != schema) {
+      throw Error(ErrorCode::kInvalidInput, "the table '{}' exists with another schema: {}", name,
+                  to_text(to_json(existing->schema)));
+    }
+    if (existing != nullptr) created = Result<TableInfo>(*existing);
+  }
+  co_return json_response(describe_table(store.view().layout(), *created));
+}
+
+Task<HttpResponse> show_table(ApiCall& call) {
+  const Layout& layout = *co_await fresh_layout(call);
+  const TableInfo* table = layout.table_named(call.table_name);
+  if (table == nullptr) co_return no_such_table(call.table_name);
+  co_return json_response(describe_table(layout, *table));
+}
+
+Task<HttpResponse> drop_table(ApiCall& call) {
+  const TableInfo* table = (co_await fresh_layout(call))->table_named(call.table_name);
+  if (table == nullptr) co_return no_such_table(call.table_name);
+  co_await call.context.store.client().drop_table(table->id, call.deadline());
+  co_return json_response(Json::object());
+}
+
+}  // namespace chunkwise::routes

@@ -1,0 +1,147 @@
+
+
+#include "server/api/json_records.h"
+#include "server/api/packed.h"
+#include "server/routes.h"
+
+namespace chunkwise::routes {
+namespace {
+
+constexpr uint64_t kMaxPresplitRanges = 100'000;
+
+enum class Content : uint8_t { kRecords, kKeys };
+
+// Hands the body's operations to `finish`, on another thread if they are many.
+template <class Finish>
+auto read_body(ApiCall& call, const Schema& schema, Content content, Finish finish) {
+  const size_t size = call.request.body.size();
+  const bool packed = call.request.header("content-type") == kPackedType;
+  return call.compute(size, [=, body = std::move(call.request.body)] {
+    if (packed) return finish(schema, unpack(schema, body));
+    const auto columns = content == Content::kKeys ? schema.key : schema.all_columns();
+    return finish(schema, Operations{records_from_json(schema, columns, body)});
+  });
+}
+
+WriteBatch as_batch(const Schema& schema, Operations operations) {
+  return WriteBatch::make(schema, std::move(operations.records), operations.deletes);
+}
+
+WriteBatch as_deletes(const Schema& schema, Operations operations) {
+  return WriteBatch::make_deletes(schema, std::move(operations.records));
+}
+
+std::optional<BatchId> clients_batch_id(const ApiCall& call) {
+  const std::optional<uint64_t> first_tried_after = call.number("first_tried_after");
+  if (!call.number("writer") && !call.number("sequence") && !first_tried_after) return std::nullopt;
+  BatchId id{{call.required_number("writer", 1)}, call.required_number("sequence", 1)};
+  if (first_tried_after) id.first_tried_after = Epoch{*first_tried_after};
+  return id;
+}
+
+BatchId borrow_writer(ApiContext& context) {
+  if (context.idle_writers.empty()) return {{context.env.random().nonzero()}, 1};
+  BatchId id = context.idle_writers.back();
+  context.idle_writers.pop_back();
+  ++id.sequence;
+  return id;
+}
+
+// Clients see the codes that stay between nodes as Unavailable, which would promise too much here.
+Task<Epoch> doubt_failure(Task<Epoch> write) {
+  try {
+    co_return co_await write;
+  } catch (const Error& error) {
+    if (error.code() < ErrorCode::kTimeout) throw;
+    throw Error(ErrorCode::kOutcomeUnknown, "{}", error.what());
+  }
+}
+
+template <class MakeBatch>
+Task<HttpResponse> write_batch(ApiCall& call, Content content, MakeBatch make_batch) {
+  const std::optional<BatchId> clients_id = clients_batch_id(call);
+  const TableInfo table = co_await call.find_table();
+  auto [records, batch] = co_await read_body(
+      call, table.schema, content, [=](const Schema& schema, Operations operations) {
+        const uint64_t count = operations.records.size;
+        return std::pair(count, make_batch(schema, std::move(operations)));
+      });
+  const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
+  const Epoch epoch = co_await doubt_failure(
+      call.context.store.write({table.id, id, std::move(batch)}, call.deadline()));
+  if (!clients_id) call.context.idle_writers.push_back(id);
+  co_return json_response({{"snapshot", epoch.value}, {"records", records}});
+}
+
+uint64_t ranges_wanted(const ApiCall& call) {
+  if (const auto ranges = call.number("ranges")) return *ranges;
+  const std::optional<uint64_t> bytes = call.number("bytes");
+  if (!bytes) throw Error(ErrorCode::kInvalidInput, "give the parameter bytes or ranges");
+  // Half full, so that they do not split at once; and for a load worth spreading, a whole number
+  // for each node.
+  const BalanceSettings& sizes = call.context.settings.balance;
+  const uint64_t nodes = std::max<size_t>(1, call.context.store.view().layout().nodes().size());
+  const uint64_t by_size = *bytes / std::max<uint64_t>(1, sizes.range_bytes / 2) + 1;
+  const uint64_t even = (by_size + nodes - 1) / nodes * nodes;
+  return std::max(by_size, std::min(even, *bytes / std::max<uint64_t>(1, sizes.spread_bytes)));
+}
+
+std::vector<Key> even_cuts(const WriteBatch& sample, uint64_t ranges) {
+  ranges = std::min({ranges, sample.size(), kMaxPresplitRanges});
+  std::vector<Key> cuts;
+  for (uint64_t i = 1; i < ranges; ++i) {
+    cuts.push_back({Bytes(sample.key(i * sample.size() / ranges))});
+  }
+  return cuts;
+}
+
+LoadId load_id(const ApiCall& call) {
+  return {call.required_number("load", 1)};
+}
+
+}  // namespace
+
+Task<HttpResponse> write(ApiCall& call) {
+  return write_batch(call, Content::kRecords, as_batch);
+}
+
+Task<HttpResponse> delete_keys(ApiCall& call) {
+  return write_batch(call, Content::kKeys, as_deletes);
+}
+
+Task<HttpResponse> presplit(ApiCall& call) {
+  const uint64_t ranges = ranges_wanted(call);
+  const TableInfo table = co_await call.find_table();
+  const WriteBatch sample = co_await read_body(call, table.schema, Content::kKeys, as_deletes);
+  StoreNode& store = call.context.store;
+  co_await store.client().presplit(table.id, even_cuts(sample, ranges), call.deadline());
+  co_return json_response({{"ranges", store.view().layout().ranges_in(table.id).size()}});
+}
+
+Task<HttpResponse> stage(ApiCall& call) {
+  const LoadId load = load_id(call);
+  const uint64_t number = call.required_number("page", 0);
+  const TableInfo table = co_await call.find_table();
+  RecordBatch page = co_await read_body(
+      call, table.schema, Content::kRecords, [](const Schema&, Operations operations) {
+        if (!operations.deletes.empty())
+          throw Error(ErrorCode::kInvalidInput, "a load cannot delete");
+        return std::move(operations.records);
+      });
+  const uint64_t records = page.size;
+  co_await call.context.store.stage_load(load, table.id, number, std::move(page), call.deadline());
+  co_return json_response({{"records", records}});
+}
+
+Task<HttpResponse> commit(ApiCall& call) {
+  const Epoch epoch = co_await doubt_failure(call.context.store.commit_load(
+      load_id(call), call.required_number("pages", 1), call.deadline()));
+  co_return json_response({{"snapshot", epoch.value}});
+}
+
+Task<HttpResponse> abandon(ApiCall& call) {
+  co_await call.context.store.abandon_load(load_id(call), call.deadline());
+  co_return json_response(Json::object());
+}
+
+}  // namespace chunkwise::routes
