@@ -24,9 +24,10 @@ def start_cluster(tmp_path_factory):
     clusters = []
 
     def start(nodes=3, **settings):
-        clusters.append(LocalCluster(tmp_path_factory.mktemp("cluster"), nodes, settings))
-        clusters[-1].up()
-        return clusters[-1]
+        cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), nodes, settings)
+        clusters.append(cluster)
+        cluster.up()
+        return cluster
 
     yield start
     for cluster in clusters:
