@@ -32,7 +32,7 @@ class FakeExecutor final : public Executor {
   const std::string& libraries() const override { return library_names; }
 
   Task<JobOutcome> drive(const JobRequest& request, JobLink& link) override {
-    if (before_rounds) co_await drive_instead(link);
+    if (before_rounds) co_await before_rounds(link);
     std::vector<RoundResult> results;
     for (RoundRequest& round : decode<std::vector<RoundRequest>>(request.parameters)) {
       results.push_back(co_await link.run_round(std::move(round)));
