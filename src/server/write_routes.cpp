@@ -1,5 +1,6 @@
 
 
+#include "base/probe.h"
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
 #include "server/routes.h"
@@ -8,19 +9,48 @@ namespace chunkwise::routes {
 namespace {
 
 constexpr uint64_t kMaxPresplitRanges = 100'000;
+constexpr Duration kRefreshTimeout = 1s;
 
 enum class Content : uint8_t { kRecords, kKeys };
 
-// Hands the body's operations to `finish`, on another thread if they are many.
-template <class Finish>
-auto read_body(ApiCall& call, const Schema& schema, Content content, Finish finish) {
-  const size_t size = call.request.body.size();
-  const bool packed = call.request.header("content-type") == kPackedType;
-  return call.compute(size, [=, body = std::move(call.request.body)] {
-    if (packed) return finish(schema, unpack(schema, body));
-    const auto columns = content == Content::kKeys ? schema.key : schema.all_columns();
-    return finish(schema, Operations{records_from_json(schema, columns, body)});
-  });
+// A request's records, which other threads may read.
+class Body {
+ public:
+  explicit Body(ApiCall& call)
+      : call_(call), bytes_(std::make_shared<const Bytes>(std::move(call.request.body))) {}
+
+  // Hands the operations to `finish`, on another thread if they are many.
+  template <class Finish>
+  auto read(const Schema& schema, Content content, Finish finish) const {
+    const bool packed = call_.request.header("content-type") == kPackedType;
+    return call_.compute(bytes_->size(), [=, bytes = bytes_] {
+      if (packed) return finish(schema, unpack(schema, *bytes));
+      const auto columns = content == Content::kKeys ? schema.key : schema.all_columns();
+      return finish(schema, Operations{records_from_json(schema, columns, *bytes)});
+    });
+  }
+
+ private:
+  const ApiCall& call_;
+  std::shared_ptr<const Bytes> bytes_;
+};
+
+using TableAction = Task<HttpResponse> (*)(const ApiCall&, const Body&, const TableInfo&);
+
+// To save a round trip the table comes from this node's view, which may not have heard yet that it
+// was dropped and made again. Then the action is refused, having done nothing, and gets another go.
+Task<HttpResponse> on_table(ApiCall& call, TableAction action) {
+  const Body body(call);
+  const TableInfo table = co_await call.find_table();
+  Result<HttpResponse> response = co_await attempt(action(call, body, table));
+  if (response || response.error().code() != ErrorCode::kInvalidInput) co_return response.take();
+
+  co_await attempt(call.context.store.client().refresh(
+      std::min(call.deadline(), call.context.env.now() + kRefreshTimeout)));
+  const TableInfo current = co_await call.find_table();
+  if (current.id == table.id) co_return response.take();
+  CW_PROBE("server.table_was_replaced");
+  co_return co_await action(call, body, current);
 }
 
 WriteBatch as_batch(const Schema& schema, Operations operations) {
@@ -57,12 +87,12 @@ Task<Epoch> doubt_failure(Task<Epoch> write) {
   }
 }
 
-template <class MakeBatch>
-Task<HttpResponse> write_batch(ApiCall& call, Content content, MakeBatch make_batch) {
+template <Content kContent>
+Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const TableInfo& table) {
   const std::optional<BatchId> clients_id = clients_batch_id(call);
-  const TableInfo table = co_await call.find_table();
-  auto [records, batch] = co_await read_body(
-      call, table.schema, content, [=](const Schema& schema, Operations operations) {
+  const auto make_batch = kContent == Content::kKeys ? as_deletes : as_batch;
+  auto [records, batch] =
+      co_await body.read(table.schema, kContent, [=](const Schema& schema, Operations operations) {
         const uint64_t count = operations.records.size;
         return std::pair(count, make_batch(schema, std::move(operations)));
       });
@@ -99,38 +129,44 @@ LoadId load_id(const ApiCall& call) {
   return {call.required_number("load", 1)};
 }
 
-}  // namespace
-
-Task<HttpResponse> write(ApiCall& call) {
-  return write_batch(call, Content::kRecords, as_batch);
-}
-
-Task<HttpResponse> delete_keys(ApiCall& call) {
-  return write_batch(call, Content::kKeys, as_deletes);
-}
-
-Task<HttpResponse> presplit(ApiCall& call) {
+Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const TableInfo& table) {
   const uint64_t ranges = ranges_wanted(call);
-  const TableInfo table = co_await call.find_table();
-  const WriteBatch sample = co_await read_body(call, table.schema, Content::kKeys, as_deletes);
+  const WriteBatch sample = co_await body.read(table.schema, Content::kKeys, as_deletes);
   StoreNode& store = call.context.store;
   co_await store.client().presplit(table.id, even_cuts(sample, ranges), call.deadline());
   co_return json_response({{"ranges", store.view().layout().ranges_in(table.id).size()}});
 }
 
-Task<HttpResponse> stage(ApiCall& call) {
+RecordBatch as_page(const Schema& /*schema*/, Operations operations) {
+  if (!operations.deletes.empty()) throw Error(ErrorCode::kInvalidInput, "a load cannot delete");
+  return std::move(operations.records);
+}
+
+Task<HttpResponse> stage_page(const ApiCall& call, const Body& body, const TableInfo& table) {
   const LoadId load = load_id(call);
   const uint64_t number = call.required_number("page", 0);
-  const TableInfo table = co_await call.find_table();
-  RecordBatch page = co_await read_body(
-      call, table.schema, Content::kRecords, [](const Schema&, Operations operations) {
-        if (!operations.deletes.empty())
-          throw Error(ErrorCode::kInvalidInput, "a load cannot delete");
-        return std::move(operations.records);
-      });
+  RecordBatch page = co_await body.read(table.schema, Content::kRecords, as_page);
   const uint64_t records = page.size;
   co_await call.context.store.stage_load(load, table.id, number, std::move(page), call.deadline());
   co_return json_response({{"records", records}});
+}
+
+}  // namespace
+
+Task<HttpResponse> write(ApiCall& call) {
+  return on_table(call, write_batch<Content::kRecords>);
+}
+
+Task<HttpResponse> delete_keys(ApiCall& call) {
+  return on_table(call, write_batch<Content::kKeys>);
+}
+
+Task<HttpResponse> presplit(ApiCall& call) {
+  return on_table(call, presplit_table);
+}
+
+Task<HttpResponse> stage(ApiCall& call) {
+  return on_table(call, stage_page);
 }
 
 Task<HttpResponse> commit(ApiCall& call) {
