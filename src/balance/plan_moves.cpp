@@ -11,6 +11,8 @@ namespace chunkwise::balance {
 namespace {
 
 constexpr size_t kSetsPerNode = 2;
+constexpr double kNeighbourBonus = 4;
+constexpr double kRounding = 1e-9;
 
 // By how much the nodes that `range` leaves outweigh those that it goes to, even after the move,
 // for each copy made.
@@ -72,36 +74,100 @@ void limit_sets(Draft& draft) {
   }
 }
 
-// Evens out `loads`, which are the table's or the total, and never at the table's expense.
-void balance_nodes(Draft& draft, DraftTable& table, const Loads& loads) {
+// Evens out `loads`, which are the table's or the total, and never at the table's expense. A node
+// merges the results of neighbouring ranges before it sends them, so only a range at the end of a
+// run moves, and to its neighbour's set unless another helps far more.
+class NodeShares {
+ public:
+  NodeShares(Draft& draft, DraftTable& table, const Loads& loads)
+      : draft_(draft), table_(table), loads_(loads) {
+    const double mean = loads.mean(draft.usable());
+    for (const DraftCell& cell : draft.cells()) {
+      const NodeId lightest =
+          std::ranges::min(cell.nodes, {}, [&](NodeId id) { return loads.at(id); });
+      bounds_.push_back({loads.at(lightest), loads.mean(cell.nodes),
+                         kTolerance * std::max(mean, loads.mean(cell.nodes))});
+    }
+  }
+
+  // Passing ranges along from set to set copies them again and again, so that only finishes off.
+  void plan() {
+    sweep();
+    direct_only_ = false;
+    if (!found_) sweep();
+  }
+
+ private:
   struct Bounds {
     double lightest;
+    double mean;
     double least_gain;
   };
-  const double mean = loads.mean(draft.usable());
-  std::vector<Bounds> bounds;
-  for (const DraftCell& cell : draft.cells()) {
-    const NodeId lightest =
-        std::ranges::min(cell.nodes, {}, [&](NodeId id) { return loads.at(id); });
-    bounds.push_back({loads.at(lightest), kTolerance * std::max(mean, loads.mean(cell.nodes))});
-  }
-  for (DraftRange& range : table.ranges) {
-    DraftCell* cell = draft.cell_of(range.holders);
-    if (cell == nullptr || !cell->calm || range.weight == 0 || !draft.is_free(range)) continue;
-    if (table.giving.contains(cell)) continue;
-    auto [lightest, best_gain] = bounds[cell - draft.cells().data()];
-    auto could_gain = [&](NodeId id) { return loads.at(id) - lightest - range.weight > best_gain; };
-    if (std::ranges::none_of(range.holders, could_gain)) continue;
-    const Nodes* best = nullptr;
-    for (const Nodes& set : draft.sets(*cell)) {
-      const double gained = gain(loads, range, set);
-      if (gained <= best_gain || gain(table.loads, range, set) < -1e-9 * range.weight) continue;
-      best = &set;
-      best_gain = gained;
+
+  void sweep() {
+    const size_t count = table_.ranges.size();
+    for (size_t index = 0; index < count; ++index) {
+      consider(index, index - 1);
     }
-    if (best != nullptr && draft.move(table, range, *best)) CW_PROBE("balance.moved_within_cell");
+    for (size_t index = count; index-- > 0;) {
+      consider(index, index + 1);
+    }
   }
-}
+
+  bool is_direct(const DraftRange& range, const Nodes& set, double mean) const {
+    return loads_.mean(without(range.holders, set)) - range.weight / 2 > mean &&
+           loads_.mean(without(set, range.holders)) < mean;
+  }
+
+  // `beside` may be past either end of the table.
+  void consider(size_t index, size_t beside) {
+    DraftRange& range = table_.ranges[index];
+    const Nodes* neighbours =
+        beside < table_.ranges.size() ? &table_.ranges[beside].holders : nullptr;
+    if (neighbours != nullptr && *neighbours == range.holders) return;
+    DraftCell* cell = draft_.cell_of(range.holders);
+    if (cell == nullptr || !cell->calm || table_.giving.contains(cell) || range.weight == 0 ||
+        !draft_.is_free(range)) {
+      return;
+    }
+    const Nodes* target = best_set(range, *cell, neighbours);
+    found_ = found_ || target != nullptr;
+    if (target != nullptr && draft_.move(table_, range, *target)) {
+      CW_PROBE("balance.moved_within_cell");
+    }
+  }
+
+  const Nodes* best_set(const DraftRange& range, DraftCell& cell, const Nodes* neighbours) {
+    const Bounds& bounds = bounds_[&cell - draft_.cells().data()];
+    auto could_gain = [&](NodeId id) {
+      return loads_.at(id) - bounds.lightest - range.weight > bounds.least_gain;
+    };
+    if (std::ranges::none_of(range.holders, could_gain)) return nullptr;
+    const Nodes* best = nullptr;
+    double best_score = 0;
+    for (const Nodes& set : draft_.sets(cell)) {
+      const double gained = gain(loads_, range, set);
+      if (gained <= bounds.least_gain ||
+          gain(table_.loads, range, set) < -kRounding * range.weight) {
+        continue;
+      }
+      if (direct_only_ && !is_direct(range, set, bounds.mean)) continue;
+      const double score =
+          neighbours != nullptr && set == *neighbours ? kNeighbourBonus * gained : gained;
+      if (score <= best_score) continue;
+      best = &set;
+      best_score = score;
+    }
+    return best;
+  }
+
+  Draft& draft_;
+  DraftTable& table_;
+  const Loads& loads_;
+  std::vector<Bounds> bounds_;  // By cell.
+  bool direct_only_ = true;
+  bool found_ = false;
+};
 
 }  // namespace
 
@@ -115,11 +181,11 @@ void plan_moves(Draft& draft) {
   limit_sets(draft);
   for (DraftTable& table : draft.tables()) {
     if (draft.cells().size() > 1) plan_cell_shares(draft, table);
-    if (table.ranges.size() > 1) balance_nodes(draft, table, table.loads);
+    if (table.ranges.size() > 1) NodeShares(draft, table, table.loads).plan();
   }
   if (draft.tables().size() == 1) return;
   for (DraftTable& table : draft.tables()) {
-    balance_nodes(draft, table, draft.loads());
+    NodeShares(draft, table, draft.loads()).plan();
   }
 }
 

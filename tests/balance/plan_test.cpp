@@ -22,6 +22,16 @@ size_t runs_of(const World& world, TableId table) {
   return runs;
 }
 
+size_t runs_of_holders(const World& world, TableId table) {
+  size_t runs = 0;
+  std::vector<NodeId> last;
+  for (const Range* range : world.layout.ranges_in(table)) {
+    runs += std::ranges::is_permutation(last, range->nodes()) ? 0 : 1;
+    last = range->nodes();
+  }
+  return runs;
+}
+
 TEST(Plan, OneRangeEndsUpEvenlyOnEveryNode) {
   for (const size_t nodes : {4, 5, 7, 16, 32}) {
     for (const uint64_t bytes : {nodes * 16 * kMiB, nodes * kGiB}) {
@@ -30,6 +40,12 @@ TEST(Plan, OneRangeEndsUpEvenlyOnEveryNode) {
       ASSERT_TRUE(world.settle());
       EXPECT_LT(world.imbalance(), 1.2) << nodes << " nodes, " << bytes;
       EXPECT_LE(world.sets_in_use(), nodes);
+      RecordProperty(
+          fmt::format("copied_{}_{}", nodes, bytes / kMiB),
+          fmt::format("{:.2f} of the table, {} ranges in {} runs, imbalance {:.2f}",
+                      static_cast<double>(world.copied_bytes) / static_cast<double>(bytes),
+                      world.layout.ranges().size(), runs_of_holders(world, {1}),
+                      world.imbalance()));
       EXPECT_LT(world.copied_bytes, 4 * bytes) << nodes;
       for (const auto& [id, range] : world.layout.ranges()) {
         EXPECT_LE(world.bytes(range), world.settings.range_bytes);
