@@ -8,7 +8,7 @@ namespace chunkwise::balance {
 
 namespace {
 
-constexpr double kRangesPerNode = 2;
+constexpr double kRangesPerNode = 3;
 constexpr double kMaxParts = 64;
 // As shares of the size limit. The gap between them keeps a range from swinging back and forth.
 constexpr double kSizeAfterSplit = 0.7;
