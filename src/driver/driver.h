@@ -6,6 +6,10 @@
 
 namespace chunkwise {
 
+// Does what the first job of a process would otherwise wait for. A process that forks drivers
+// calls it once beforehand, after start_python().
+void prepare_driver();
+
 // start_python() must have been called. Every failure, the link's included, is in the outcome.
 JobOutcome run_job(const JobRequest& request, TableLink& table);
 

@@ -1,0 +1,1 @@
+chunkwise_library(driver cw_frontend cw_analysis cw_codegen cw_cpython)

@@ -1,0 +1,181 @@
+#include "driver/driver.h"
+
+#include <set>
+
+#include "base/probe.h"
+#include "driver/guards.h"
+#include "driver/job_world.h"
+#include "driver/results.h"
+#include "driver/table_stream.h"
+#include "driver/versions.h"
+#include "frontend/interrupt.h"
+#include "frontend/models.h"
+
+namespace chunkwise {
+namespace {
+
+// A link whose errors end the job, even where they are met inside the job's own try statement.
+class InterruptingLink : public TableLink {
+ public:
+  explicit InterruptingLink(TableLink& link) : link_(link) {}
+
+  const Schema& schema() const override { return link_.schema(); }
+
+  RoundResult run_round(const RoundRequest& request) override { return link_.run_round(request); }
+
+  Page read_page(const PageRequest& request) override {
+    try {
+      return link_.read_page(request);
+    } catch (const Error&) {
+      note_interruption(std::current_exception());
+      throw;
+    }
+  }
+
+ private:
+  TableLink& link_;
+};
+
+Error out_of_memory() {
+  return {ErrorCode::kLimitExceeded,
+          "the job needs more memory than job_memory_bytes allows on one node; keep less for each "
+          "record, or raise that setting"};
+}
+
+// A parameter may name a column, for getattr.
+void add_named_columns(py::handle value, const Schema& schema, std::set<ColumnIndex>& columns) {
+  if (PyUnicode_Check(value.ptr())) {
+    if (const auto column = schema.find(text_of(value))) columns.insert(*column);
+  } else if ((PyList_Check(value.ptr()) || PyTuple_Check(value.ptr())) &&
+             py::len(value) <= schema.columns.size()) {
+    for (py::handle item : value) {
+      if (PyUnicode_Check(item.ptr())) add_named_columns(item, schema, columns);
+    }
+  }
+}
+
+class Job {
+ public:
+  Job(const JobRequest& request, TableLink& table, JobOutcome& outcome)
+      : request_(request), table_(table), outcome_(outcome) {}
+
+  // Each restart gives up something that caused it, so there are few.
+  void run() {
+    compile();
+    for (;;) {
+      try {
+        return run_once();
+      } catch (const StartOver&) {
+        CW_PROBE("driver.start_over");
+      } catch (const ModelUnfaithful&) {
+        use_models_ = false;
+      }
+    }
+  }
+
+ private:
+  void compile() {
+    if (request_.sources.empty()) throw Error(ErrorCode::kInvalidInput, "the job has no source");
+    for (const SourceUnit& unit : request_.sources) {
+      try {
+        source_.add(unit.filename, unit.text);
+      } catch (const py::error_already_set& error) {
+        throw explain_syntax_error(error, unit, request_.python_minor);
+      }
+    }
+  }
+
+  void run_once() {
+    outcome_ = {.python_version = outcome_.python_version};
+    explanation_ = {};
+    JobWorld world(request_);
+    std::exception_ptr failure;
+    try {
+      run_in(world);
+    } catch (...) {
+      failure = std::current_exception();
+    }
+    if (const std::exception_ptr reason = take_interruption()) failure = reason;
+    outcome_.printed = world.printed();
+    if (failure) std::rethrow_exception(failure);
+    if (!request_.explain) return;
+    outcome_.value = explanation_.render(request_, outcome_);
+    outcome_.exception.reset();
+  }
+
+  void run_in(JobWorld& world) {
+    std::optional<RecordClass> records;
+    std::optional<StreamContext> context;
+    const JobTable table([&] { return open_stream(*context); }, use_models_);
+    try {
+      const py::dict globals = world.run_units(source_);
+      const py::object function = world.function(globals);
+      const py::dict parameters = world.parameters(globals);
+      check_parameters(function, parameters, source_);
+      records.emplace(make_record_class(table_, eager_columns(parameters)));
+      context.emplace(table_, source_, *records, setbacks_, outcome_.passes,
+                      request_.explain ? &explanation_ : nullptr);
+      py::object value = function(table.object(), **parameters);
+      // A lazy result would need the table after the job has ended.
+      if (PyIter_Check(value.ptr()) != 0 || value.is(table.object())) {
+        value = Models::get().helper("to_list")(value);
+      }
+      if (!request_.explain) outcome_.value = encode_result(value, request_.result_format);
+    } catch (const py::error_already_set& error) {
+      if (job_interrupted()) return;
+      if (error.matches(PyExc_MemoryError)) throw out_of_memory();
+      if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
+      outcome_.exception = describe_exception(error, request_, table_.schema());
+    }
+  }
+
+  std::vector<ColumnIndex> eager_columns(const py::dict& parameters) const {
+    const std::vector<ColumnIndex> named = source_.columns_named(table_.schema());
+    std::set<ColumnIndex> columns(named.begin(), named.end());
+    for (auto parameter : parameters) {
+      add_named_columns(parameter.second, table_.schema(), columns);
+    }
+    return {columns.begin(), columns.end()};
+  }
+
+  const JobRequest& request_;
+  InterruptingLink table_;
+  JobOutcome& outcome_;
+  JobSource source_;
+  Setbacks setbacks_;
+  Explanation explanation_;
+  bool use_models_ = true;
+};
+
+}  // namespace
+
+void prepare_driver() {
+  static bool prepared = false;
+  if (std::exchange(prepared, true)) return;
+  Models::get();
+  install_guards();
+}
+
+JobOutcome run_job(const JobRequest& request, TableLink& table) {
+  JobOutcome outcome{.python_version = python_version()};
+  const auto fail = [&](const Error& error) {
+    outcome.value.clear();
+    outcome.exception.reset();
+    outcome.failure = {error.code(), error.what()};
+  };
+  try {
+    prepare_driver();
+    Job(request, table, outcome).run();
+  } catch (const Error& error) {
+    fail(error);
+  } catch (const std::bad_alloc&) {
+    fail(out_of_memory());
+  } catch (const std::exception& error) {
+    fail(Error(ErrorCode::kInternal, "the driver failed: {}", error.what()));
+  }
+  // A pass that an error cut short has no mode yet.
+  std::erase_if(outcome.passes, [](const PassReceipt& pass) { return pass.mode.empty(); });
+  return outcome;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,37 @@
+// The text of `explain`: the analyst's own lines, marked with how each loop was split.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "analysis/plan.h"
+#include "base/job.h"
+
+namespace chunkwise {
+
+class Explanation {
+ public:
+  // Notes which lines the pieces run, and the plan's remarks.
+  void add(const LoweredLoop& loop, const Plan& plan);
+
+  std::string render(const JobRequest& request, const JobOutcome& outcome) const;
+
+ private:
+  struct Line {
+    bool per_chunk = false;
+    std::vector<std::string> notes;
+
+    void note(std::string text);
+  };
+
+  using File = std::map<uint32_t, Line>;
+
+  static std::string render_file(const std::vector<std::string>& lines, const File& marks,
+                                 const std::string& function);
+
+  std::map<std::string, File> files_;
+};
+
+}  // namespace chunkwise

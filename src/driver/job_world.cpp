@@ -1,0 +1,169 @@
+#include "driver/job_world.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cpython/convert.h"
+#include "driver/guards.h"
+#include "driver/results.h"
+#include "frontend/hooks.h"
+#include "frontend/interrupt.h"
+#include "frontend/scopes.h"
+#include "frontend/versioned_sum.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr Py_ssize_t kMaxPrintedCharacters = 1 << 20;
+
+py::object make_import(const py::dict& modules) {
+  const py::object real = library_object("builtins.__import__");
+  return py::cpp_function(
+      [modules, real](const std::string& name, py::handle globals, py::handle locals,
+                      py::handle names, int level) {
+        if (level == 0 && !modules.contains(name)) check_import(name);
+        return real(name, globals, locals, names, level);
+      },
+      py::arg("name"), py::arg("globals") = py::none(), py::arg("locals") = py::none(),
+      py::arg("fromlist") = py::tuple(), py::arg("level") = 0);
+}
+
+py::object literal_or_text(py::handle word) {
+  try {
+    return library_object("ast.literal_eval")(word);
+  } catch (const py::error_already_set&) {
+    return py::reinterpret_borrow<py::object>(word);
+  }
+}
+
+}  // namespace
+
+JobWorld::JobWorld(const JobRequest& request)
+    : request_(request),
+      builtins_(hooked_builtins()),
+      output_(library_object("io.StringIO")()),
+      stdout_(sys_.attr("stdout")),
+      stderr_(sys_.attr("stderr")) {
+  builtins_["__import__"] = make_import(modules_);
+  builtins_["sum"] = sum_of_python(request.python_minor);
+  sys_.attr("stdout") = output_;
+  sys_.attr("stderr") = output_;
+  library_object("decimal.setcontext")(library_object("decimal.DefaultContext"));
+  reset_guards();
+}
+
+JobWorld::~JobWorld() {
+  PyObject* loaded = PyImport_GetModuleDict();
+  for (auto [name, module] : modules_) {
+    PyObject* hidden = PyDict_GetItem(hidden_modules_.ptr(), name.ptr());
+    const int status = hidden != nullptr ? PyDict_SetItem(loaded, name.ptr(), hidden)
+                                         : PyDict_DelItem(loaded, name.ptr());
+    if (status != 0) PyErr_Clear();
+  }
+  // The importer holds this dict, where the collector cannot see.
+  modules_.clear();
+  PySys_SetObject("stdout", stdout_.ptr());
+  PySys_SetObject("stderr", stderr_.ptr());
+  Py_SetRecursionLimit(recursion_limit_);
+}
+
+py::object JobWorld::module_named(const std::string& name) {
+  if (modules_.contains(name)) return modules_[name.c_str()];
+  py::object module = owned(PyModule_New(name.c_str()));
+  module.attr("__builtins__") = builtins_;
+  const py::dict loaded = sys_.attr("modules");
+  if (loaded.contains(name)) hidden_modules_[name.c_str()] = loaded[name.c_str()];
+  loaded[name.c_str()] = module;
+  modules_[name.c_str()] = module;
+  if (const size_t dot = name.rfind('.'); dot != std::string::npos) {
+    module_named(name.substr(0, dot)).attr(name.c_str() + dot + 1) = module;
+  }
+  return module;
+}
+
+py::dict JobWorld::run_units(const JobSource& source) {
+  py::dict globals;
+  for (size_t i = 0; i < request_.sources.size(); ++i) {
+    globals = module_named(request_.sources[i].module).attr("__dict__");
+    owned(PyEval_EvalCode(source.units()[i]->code.ptr(), globals.ptr(), globals.ptr()));
+  }
+  return globals;
+}
+
+py::object JobWorld::function(const py::dict& globals) const {
+  const char* name = request_.function.c_str();
+  if (globals.contains(name) && PyCallable_Check(globals[name].ptr()) != 0) return globals[name];
+  std::vector<std::string> functions;
+  for (auto [key, value] : globals) {
+    if (PyFunction_Check(value.ptr()) && PyFunction_GET_GLOBALS(value.ptr()) == globals.ptr()) {
+      functions.push_back(text_of(key));
+    }
+  }
+  throw Error(ErrorCode::kInvalidInput, "{} has no function named '{}'; it defines {}",
+              request_.sources.back().filename, name,
+              functions.empty() ? "none" : fmt::to_string(fmt::join(functions, ", ")));
+}
+
+py::dict JobWorld::parameters(const py::dict& globals) const {
+  py::object given;
+  try {
+    const py::bytes text(request_.parameters);
+    if (request_.parameters.empty() || request_.parameters == "{}") return {};
+    given = request_.parameter_format == ParameterFormat::kPython
+                ? library_object("builtins.eval")(text, globals)
+                : library_object("json.loads")(text);
+  } catch (const py::error_already_set& error) {
+    throw Error(ErrorCode::kInvalidInput, "the job's parameters cannot be read: {}",
+                text_of(error.value()));
+  }
+  const auto is_name = [](py::handle key) { return PyUnicode_Check(key.ptr()); };
+  if (!PyDict_Check(given.ptr()) || !std::all_of(given.begin(), given.end(), is_name)) {
+    throw Error(ErrorCode::kInvalidInput, "the job's parameters must map names to values");
+  }
+  py::dict parameters = given;
+  if (request_.parameter_format == ParameterFormat::kWords) {
+    for (auto [name, word] : parameters) {
+      parameters[name] = literal_or_text(word);
+    }
+  }
+  return parameters;
+}
+
+std::string JobWorld::printed() const {
+  if (output_.attr("closed").cast<bool>()) return "";
+  const py::object text = output_.attr("getvalue")();
+  if (PyUnicode_GET_LENGTH(text.ptr()) <= kMaxPrintedCharacters) return text_of(text);
+  return text_of(owned(PyUnicode_Substring(text.ptr(), 0, kMaxPrintedCharacters))) +
+         "\n[the rest of what the job printed was dropped]\n";
+}
+
+void check_parameters(py::handle function, const py::dict& parameters, const JobSource& source) {
+  if (!PyFunction_Check(function.ptr())) return;
+  const Node* node = source.definition_of(PyFunction_GET_CODE(function.ptr()));
+  if (node == nullptr) return;
+  const std::string title = text_of(function.attr("__name__"));
+  const Signature signature = signature_of(*node);
+  if (signature.positional == 0) {
+    if (!signature.rest.empty()) return;
+    throw Error(ErrorCode::kInvalidInput, "{} must take the table as its first argument", title);
+  }
+  const std::span<const std::string> names = std::span(signature.names).subspan(1);
+  const std::string takes = names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "));
+  for (auto entry : parameters) {
+    const std::string name = text_of(entry.first);
+    if (std::ranges::count(names, name) > 0 || !signature.rest_keywords.empty()) continue;
+    throw Error(ErrorCode::kInvalidInput, "{} has no parameter '{}'; it takes {}", title, name, takes);
+  }
+  const Node& arguments = node->at("args");
+  for (size_t i = 1; i < signature.names.size(); ++i) {
+    const bool optional = i < signature.positional
+                              ? i >= signature.positional - arguments.list("defaults").size()
+                              : arguments.list("kw_defaults")[i - signature.positional] != nullptr;
+    if (optional || parameters.contains(signature.names[i])) continue;
+    throw Error(ErrorCode::kInvalidInput, "{} needs a value for its parameter '{}'; it takes {}",
+                title, signature.names[i], takes);
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,48 @@
+// What one run of a job sees of the interpreter: its own modules, built-ins and standard output.
+// All is put back afterwards, so that a process can run one job after another.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/job.h"
+#include "frontend/source.h"
+
+namespace chunkwise {
+
+class JobWorld {
+ public:
+  explicit JobWorld(const JobRequest& request);
+  JobWorld(const JobWorld&) = delete;
+  JobWorld& operator=(const JobWorld&) = delete;
+  ~JobWorld();
+
+  // Runs the units' top-level code, and returns the last one's namespace.
+  py::dict run_units(const JobSource& source);
+
+  // Throws kInvalidInput unless the function exists.
+  py::object function(const py::dict& globals) const;
+
+  // Throws kInvalidInput unless they can be read.
+  py::dict parameters(const py::dict& globals) const;
+
+  std::string printed() const;
+
+ private:
+  py::object module_named(const std::string& name);
+
+  const JobRequest& request_;
+  py::module_ sys_ = py::module_::import("sys");
+  py::dict builtins_;
+  py::dict modules_;
+  py::dict hidden_modules_;  // What sys.modules had under those names.
+  py::object output_;
+  py::object stdout_;
+  py::object stderr_;
+  int recursion_limit_ = Py_GetRecursionLimit();
+};
+
+// Throws kInvalidInput unless `function` takes a table and these parameters.
+void check_parameters(py::handle function, const py::dict& parameters, const JobSource& source);
+
+}  // namespace chunkwise

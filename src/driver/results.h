@@ -1,0 +1,27 @@
+// What a job returns or raises, in the forms that go back to its client.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <string>
+#include <vector>
+
+#include "base/job.h"
+
+namespace chunkwise {
+
+namespace py = pybind11;
+
+// str() of anything, as valid UTF-8. It does not raise.
+std::string text_of(py::handle object);
+
+// The analyst's lines of one file, from all the units that are part of it. Line 1 is first.
+std::vector<std::string> lines_of(const JobRequest& request, const std::string& filename);
+
+// Throws kInvalidInput for a value that the format cannot hold.
+Bytes encode_result(py::handle value, ResultFormat format);
+
+JobException describe_exception(const py::error_already_set& error, const JobRequest& request,
+                                const Schema& schema);
+
+}  // namespace chunkwise

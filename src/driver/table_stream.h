@@ -1,0 +1,34 @@
+// One reading of the table by a job. When a loop asks for a record, this runs a pass over all that
+// remain if it can, and hands CPython only the records that it must run itself.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "driver/explain.h"
+#include "driver/pass.h"
+#include "driver/table_reader.h"
+#include "frontend/hooks.h"
+
+namespace chunkwise {
+
+// The job must run again from the top, because a failed pass had changed its objects.
+struct StartOver {};
+
+// What failed passes have taught, by each one's innermost loop and the analyst's line. It outlasts
+// a run of the job.
+using Setbacks = std::map<std::pair<const Node*, uint32_t>, PassFailed>;
+
+// What the streams of one run of a job share.
+struct StreamContext {
+  TableLink& table;
+  const JobSource& source;
+  const RecordClass& records;
+  Setbacks& setbacks;
+  std::vector<PassReceipt>& receipts;
+  Explanation* explanation = nullptr;
+};
+
+std::unique_ptr<RecordStream> open_stream(const StreamContext& context);
+
+}  // namespace chunkwise

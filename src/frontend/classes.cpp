@@ -1,0 +1,175 @@
+#include "frontend/classes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cpython/convert.h"
+
+namespace chunkwise {
+namespace {
+
+bool derives_from(py::handle type, std::string_view library_class) {
+  for (py::handle base : type.attr("__mro__")) {
+    if (!is_job_class(base) && library_name(base) == library_class) return true;
+  }
+  return false;
+}
+
+bool is_allowed_base(py::handle base, ClassKind kind) {
+  static const Names harmless = {"builtins.object", "abc.ABC", "typing.Generic"};
+  const std::string name = library_name(base).value_or("");
+  if (kind == ClassKind::kNamedTuple && name == "builtins.tuple") return true;
+  if (kind == ClassKind::kEnum) return name.find("Flag") == std::string::npos;
+  return kind == ClassKind::kException || harmless.contains(name);
+}
+
+std::string why_not_plain_members(py::handle type, const JobSource& source) {
+  static const Names intrusive = {"__new__",     "__del__",          "__getattr__", "__setattr__",
+                                  "__delattr__", "__getattribute__", "__get__",     "_missing_"};
+  for (auto [key, member] : py::dict(type.attr("__dict__"))) {
+    if (!PyFunction_Check(member.ptr()) && !py::isinstance<py::staticmethod>(member)) continue;
+    const auto name = key.cast<std::string>();
+    const py::object code = py::getattr(member, "__func__", member).attr("__code__");
+    const bool by_job = source.definition_of(code) != nullptr;
+    // A dataclass or named tuple has generated methods, which Class describes.
+    const bool generated = !by_job && kind_of_class(type) != ClassKind::kPlain &&
+                           !py::str(code.attr("co_filename")).contains("functools");
+    if (by_job ? intrusive.contains(name) : !generated && name.starts_with("__")) {
+      return "which defines " + name;
+    }
+  }
+  return "";
+}
+
+std::string why_not_plain_dataclass(py::handle type) {
+  if (!type.attr("__dict__").contains("__dataclass_fields__")) return "which extends a dataclass";
+  const py::object options = type.attr("__dataclass_params__");
+  if (options.attr("unsafe_hash").cast<bool>()) return "which has unsafe_hash";
+  if (!options.attr("init").cast<bool>()) return "which has no generated __init__";
+  if (!options.attr("repr").cast<bool>()) return "which has no repr";
+  for (py::handle field : type.attr("__dataclass_fields__").attr("values")()) {
+    const auto role = field.attr("_field_type").attr("name").cast<std::string>();
+    const bool usual = field.attr("compare").cast<bool>() && field.attr("repr").cast<bool>() &&
+                       field.attr("hash").is_none() && role != "_FIELD_INITVAR";
+    if (!usual)
+      return fmt::format("whose field {} is special", field.attr("name").cast<std::string>());
+  }
+  return "";
+}
+
+}  // namespace
+
+bool is_job_class(py::handle type) {
+  if (!PyType_Check(type.ptr())) return false;
+  auto* object = reinterpret_cast<PyTypeObject*>(type.ptr());
+  if (!PyType_HasFeature(object, Py_TPFLAGS_HEAPTYPE) ||
+      !PyType_HasFeature(object, Py_TPFLAGS_BASETYPE)) {
+    return false;
+  }
+  return !library_name(type) && !py::str(type.attr("__module__")).equal(py::str("chunkwise"));
+}
+
+ClassKind kind_of_class(py::handle type) {
+  if (PyExceptionClass_Check(type.ptr())) return ClassKind::kException;
+  if (derives_from(type, "enum.Enum")) return ClassKind::kEnum;
+  if (derives_from(type, "builtins.tuple") && py::hasattr(type, "_fields")) {
+    return ClassKind::kNamedTuple;
+  }
+  return py::hasattr(type, "__dataclass_fields__") ? ClassKind::kDataclass : ClassKind::kPlain;
+}
+
+std::optional<Member> find_member(py::handle type, const std::string& name, py::handle after) {
+  bool searching = !after;
+  for (py::handle base : type.attr("__mro__")) {
+    const py::object members = base.attr("__dict__");
+    if (searching && members.contains(name)) {
+      return Member{py::reinterpret_borrow<py::object>(base), members[name.c_str()]};
+    }
+    searching = searching || base.is(after);
+  }
+  return std::nullopt;
+}
+
+bool is_behaviour(py::handle member) {
+  const PyTypeObject* type = Py_TYPE(member.ptr());
+  const bool is_slot =
+      type == &PyMemberDescr_Type || type == &PyGetSetDescr_Type ||
+      std::string_view(type->tp_name).ends_with("_tuplegetter") ||
+      py::str(py::type::handle_of(member).attr("__module__")).equal(py::str("enum"));
+  return type->tp_descr_get != nullptr && !is_slot;
+}
+
+bool needs_class(const Member& member) {
+  if (Py_TYPE(member.value.ptr())->tp_descr_get != nullptr) return is_behaviour(member.value);
+  return !is_literal(member.value) && !py::isinstance(member.value, member.owner);
+}
+
+bool is_literal(py::handle object) {
+  PyObject* const raw = object.ptr();
+  if (PyTuple_CheckExact(raw) || PyFrozenSet_CheckExact(raw)) {
+    return std::all_of(object.begin(), object.end(), is_literal);
+  }
+  return object.is_none() || PyBool_Check(raw) || PyLong_CheckExact(raw) ||
+         PyFloat_CheckExact(raw) || PyUnicode_CheckExact(raw) || PyBytes_CheckExact(raw);
+}
+
+std::string why_not_plain(py::handle type, const JobSource& source) {
+  const ClassKind kind = kind_of_class(type);
+  std::string why = is_job_class(py::type::handle_of(type)) ? "which has a metaclass" : "";
+  for (py::handle base : type.attr("__mro__")) {
+    if (!why.empty()) break;
+    if (is_job_class(base)) {
+      why = why_not_plain_members(base, source);
+    } else if (!is_allowed_base(base, kind)) {
+      why = "which extends " + base.attr("__name__").cast<std::string>();
+    }
+  }
+  if (why.empty() && kind == ClassKind::kDataclass) why = why_not_plain_dataclass(type);
+  if (why.empty()) return why;
+  return fmt::format("an instance of {}, {}", type.attr("__name__").cast<std::string>(), why);
+}
+
+std::vector<FieldOfClass> fields_of(py::handle type) {
+  std::vector<FieldOfClass> fields;
+  const ClassKind kind = kind_of_class(type);
+  if (kind == ClassKind::kNamedTuple) {
+    for (py::handle name : type.attr("_fields")) {
+      const py::object defaults = type.attr("_field_defaults");
+      fields.push_back({.name = name.cast<std::string>(),
+                        .value = defaults.contains(name) ? defaults[name] : py::object()});
+    }
+  } else if (kind == ClassKind::kDataclass) {
+    const py::module_ dataclasses = py::module_::import("dataclasses");
+    for (py::handle field : dataclasses.attr("fields")(type)) {
+      const auto given = [&](const char* option) {
+        const py::object value = field.attr(option);
+        return value.is(dataclasses.attr("MISSING")) ? py::object() : value;
+      };
+      const bool passed = field.attr("init").cast<bool>();
+      fields.push_back({field.attr("name").cast<std::string>(),
+                        passed && field.attr("kw_only").ptr() != Py_True, passed,
+                        given("default"), given("default_factory")});
+    }
+  }
+  return fields;
+}
+
+Class outline_of(py::handle type) {
+  Class outline{.kind = kind_of_class(type)};
+  // A dataclass prints its qualified name.
+  const bool qualified = outline.kind == ClassKind::kDataclass;
+  outline.name = type.attr(qualified ? "__qualname__" : "__name__").cast<std::string>();
+  for (const FieldOfClass& field : fields_of(type)) {
+    outline.fields.push_back(field.name);
+  }
+  if (outline.kind == ClassKind::kDataclass) {
+    const py::object options = type.attr("__dataclass_params__");
+    outline.equality = options.attr("eq").cast<bool>();
+    outline.order = options.attr("order").cast<bool>();
+    outline.frozen = options.attr("frozen").cast<bool>();
+  }
+  return outline;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,48 @@
+// What the lowering needs to know of the job's own classes.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "frontend/source.h"
+#include "program/program.h"
+
+namespace chunkwise {
+
+bool is_job_class(py::handle type);
+
+ClassKind kind_of_class(py::handle type);
+
+// What a class, or a base after `after` in its order, defines under `name`.
+struct Member {
+  py::object owner;
+  py::object value;
+};
+std::optional<Member> find_member(py::handle type, const std::string& name, py::handle after = {});
+
+// Whether a member is a function, a property or the like, as opposed to data or a slot.
+bool is_behaviour(py::handle member);
+
+// Whether looking `member` up on an instance needs more than the instance and Class::constants.
+bool needs_class(const Member& member);
+
+// Whether the object is a scalar, or a tuple or frozenset of such.
+bool is_literal(py::handle object);
+
+// Why instances of `type` cannot be treated as their attributes and methods; else empty.
+std::string why_not_plain(py::handle type, const JobSource& source);
+
+// One field of a generated constructor.
+struct FieldOfClass {
+  std::string name;
+  bool by_position = true;
+  bool by_name = true;
+  py::object value;    // Its default, if any,
+  py::object factory;  // or what makes that.
+};
+std::vector<FieldOfClass> fields_of(py::handle type);
+
+// All but its bases, methods and constants.
+Class outline_of(py::handle type);
+
+}  // namespace chunkwise

@@ -1,0 +1,51 @@
+// Ends the running job for a reason that is not its own: a refusal, a cluster error, a restart.
+// The job cannot catch this and go on, since each of its lines raises until the reason is taken.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <exception>
+
+namespace chunkwise {
+
+namespace py = pybind11;
+
+// The job must run again from the top, with the real built-ins in place of their models.
+struct ModelUnfaithful {};
+
+// Keeps the first reason, and leaves a Python error set.
+void interrupt_job(std::exception_ptr reason);
+
+// The same, for a caller that goes on to throw in C++: it sets no Python error.
+void note_interruption(std::exception_ptr reason);
+
+bool job_interrupted();
+
+// Null if there was none. Python code runs as usual afterwards.
+std::exception_ptr take_interruption();
+
+// Whether a frame runs the job's code or a model.
+bool is_job_frame(PyFrameObject* frame);
+
+// Runs `body` for CPython, which takes null to mean an error or the end of an iterator.
+template <class Body>
+PyObject* for_python(Body&& body) noexcept {
+  try {
+    return body().release().ptr();
+  } catch (py::error_already_set& error) {
+    error.restore();
+  } catch (const std::bad_alloc&) {
+    PyErr_NoMemory();
+  } catch (...) {
+    interrupt_job(std::current_exception());
+  }
+  return nullptr;
+}
+
+// Takes over the result of a call of CPython's, or throws its error.
+inline py::object owned(PyObject* result) {
+  if (result == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(result);
+}
+
+}  // namespace chunkwise

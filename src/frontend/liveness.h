@@ -1,0 +1,35 @@
+// How a function uses one of its own locals: whether a value may still be read, and how.
+// These look at the source alone. What closures may do later is in Scope::escaping.
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "frontend/syntax.h"
+
+namespace chunkwise {
+
+// Whether `name` appears in `node` as a variable of the scope in which `node` is evaluated.
+bool mentions(const Node& node, std::string_view name);
+
+// How many places in `node` bind or delete that variable.
+size_t count_bindings(const Node& node, std::string_view name);
+
+// Whether `function` may read its local before it has assigned it.
+bool read_before_assigned(const Node& function, std::string_view name);
+
+// Whether one turn of the for statement may read what the variable held before that turn.
+bool read_across_turns(const Node& loop, std::string_view name);
+
+// Whether the variable may be read once the loop has ended, in any way.
+bool read_after(const Node& loop, std::string_view name);
+
+// Whether code after the loop may see the order of the list in the variable, beyond its being a
+// heap. `resolve` gives the library's name for a call's function, or nothing.
+bool order_seen_after(const Node& loop, std::string_view name,
+                      const std::function<std::string(const Node&)>& resolve);
+
+// Whether the generator that holds `loop` may yield again once the loop has ended.
+bool may_yield_after(const Node& loop);
+
+}  // namespace chunkwise

@@ -1,0 +1,203 @@
+#include "frontend/lower.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "frontend/classes.h"
+#include "frontend/interrupt.h"
+#include "frontend/liveness.h"
+#include "frontend/lowerer.h"
+#include "frontend/models.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kMaxAttempts = 16;
+
+bool yields_in(const Node& loop) {
+  const Node& function = loop.enclosing_scope();
+  bool found = false;
+  for (const Node* statement : loop.list("body")) {
+    walk(*statement, [&](const Node& node) {
+      found = found || (node.kind == Syntax::kYield && &node.enclosing_scope() == &function);
+      return !found;
+    });
+  }
+  return found;
+}
+
+// Throws unless some record can get through the body.
+void require_progress(const Function& body, bool falls_through) {
+  std::string reason;
+  for_each_instruction(body.body, [&](const Instruction& instruction) {
+    falls_through = falls_through || instruction.op == Op::kReturn;
+    if (instruction.op == Op::kStop && reason.empty()) reason = instruction.name;
+  });
+  if (falls_through) return;
+  throw Unsupported{reason.empty() ? "the loop ends at its first record" : reason};
+}
+
+}  // namespace
+
+Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
+                 Assumptions& assumptions)
+    : nest_(nest), source_(source), assumptions_(assumptions) {
+  program_.schema = records.schema();
+  result_.definitions.records = &records;
+  result_.definitions.add_class = [this](py::handle type) { return class_index(type); };
+  result_.definitions.add_function = [this](py::handle function) {
+    return function_value(py::reinterpret_borrow<py::object>(function));
+  };
+  const SourcePosition position = position_of(nest, source);
+  program_.files.push_back(position.filename);
+  result_.lowered.line = line_ = {0, position.line};
+
+  std::set<ColumnIndex> columns(records.eager().begin(), records.eager().end());
+  columns.insert(program_.schema.key.begin(), program_.schema.key.end());
+  program_.record_columns.assign(columns.begin(), columns.end());
+
+  bool more_may_follow = false;
+  for (const auto& [frame, loop] : nest) {
+    Activation& activation = activations_.emplace_back();
+    activation.function = &loop->enclosing_scope();
+    activation.path = {frame.ptr()};
+    activation.frame = frame;
+    activation.globals = frame.attr("f_globals");
+    activation.builtins = frame.attr("f_builtins");
+    activation.loop = loop;
+    activation.more_may_follow = more_may_follow;
+    more_may_follow = more_may_follow || may_yield_after(*loop);
+  }
+}
+
+std::optional<LiveLoop> Lowerer::run() {
+  lower_body();
+  describe_variables();
+  check_assumptions();
+  if (!outdated_) check_receivers();
+  if (outdated_) return std::nullopt;
+  if (!unusable_.empty()) throw Unsupported{unusable_};
+
+  const auto refuse = [](py::handle object) -> uint32_t {
+    throw NotPlainData(py::repr(object).cast<std::string>());
+  };
+  result_.definitions.add_class = refuse;
+  result_.definitions.add_function = refuse;
+  return std::move(result_);
+}
+
+void Lowerer::lower_body() {
+  program_.functions.emplace_back();
+  result_.definitions.functions.emplace_back();
+  Emitter emitter("body", line_);
+  const Scoped output(out_, &emitter);
+  lower_turn(0, {.form = Form::kRecord});
+  const bool falls_through = emitter.reachable();
+  program_.functions[0] = emitter.finish(0, 0);
+  if (!outdated_) require_progress(program_.functions[0], falls_through);
+}
+
+// One turn of the loop at `level`, with the turns of the outer loops wherever it yields.
+void Lowerer::lower_turn(size_t level, const Operand& item) {
+  Activation& activation = activations_[level];
+  const Scoped current(here_, &activation);
+  const Scoped line(line_, line_of(*activation.loop));
+  activation.on_return = {};
+  if (level + 1 < nest_.size()) {
+    activation.on_yield = [this, level](const Operand& value) { lower_turn(level + 1, value); };
+  }
+  const Label turn = out_->new_label();
+  const Jump again = level == 0 ? out_->exit(Op::kReturn) : out_->exit(Op::kLeave, turn);
+  out_->block(turn, [&] {
+    assign(activation.loop->at("target"), item);
+    loop_body(*activation.loop, {.leave = {Op::kStop}, .again = again});
+  });
+}
+
+SourceLine Lowerer::line_of(const Node& node) {
+  if (Models::get().holds(node)) return line_;
+  std::vector<std::string>& files = program_.files;
+  const auto file =
+      static_cast<uint32_t>(std::ranges::find(files, node.tree->filename) - files.begin());
+  if (file == files.size()) files.push_back(node.tree->filename);
+  return {file, node.line};
+}
+
+void Lowerer::check_assumptions() {
+  for (const Place& place : settled_) {
+    outdated_ = outdated_ || assumptions_.assigned.contains(place);
+  }
+  for (const VariableOrigin& origin : origins_) {
+    for (const void* object : origin.mutables) {
+      const auto found = exploded_.find(static_cast<PyObject*>(const_cast<void*>(object)));
+      if (found != exploded_.end()) assumptions_.whole.insert(*found);
+    }
+  }
+  for (PyObject* object : exploded_) {
+    outdated_ = outdated_ || assumptions_.whole.contains(object);
+  }
+}
+
+void Lowerer::check_receivers() {
+  if (program_.classes.empty()) return;
+  ClassFlow flow(result_.lowered);
+  decltype(assumptions_.receivers) found;
+  for (const Site& site : sites_) {
+    auto [classes, rest] = flow.of(site.function, site.receiver);
+    auto& [types, others] = found[site.path];
+    for (const uint32_t index : classes) {
+      const py::object& type = result_.definitions.classes[index];
+      const auto member = find_member(type, site.member);
+      if (!member || !is_job_class(member->owner) || !needs_class(*member)) {
+        rest.other = true;
+      } else if (std::ranges::none_of(types,
+                                      [&](const py::object& each) { return each.is(type); })) {
+        types.push_back(type);
+      }
+    }
+    others = {others.none || rest.none, others.other || rest.other};
+  }
+  std::erase_if(found, [](const auto& entry) { return entry.second.first.empty(); });
+  const auto address = [](const py::object& type) { return type.ptr(); };
+  const auto same = [&](const auto& left, const auto& right) {
+    return left.first == right.first && left.second.second == right.second.second &&
+           std::ranges::is_permutation(left.second.first, right.second.first, {}, address, address);
+  };
+  outdated_ = !std::ranges::equal(found, assumptions_.receivers, same);
+  assumptions_.receivers = std::move(found);
+}
+
+SourcePosition position_of(const Nest& nest, const JobSource& source) {
+  for (auto level = nest.rbegin(); level != nest.rend(); ++level) {
+    const Node& loop = *level->loop;
+    if (!Models::get().holds(loop)) return {loop.tree->filename, loop.line};
+  }
+  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
+    auto filename = frame.attr("f_code").attr("co_filename").cast<std::string>();
+    const int line = PyFrame_GetLineNumber(reinterpret_cast<PyFrameObject*>(frame.ptr()));
+    if (source.owns_file(filename)) return {std::move(filename), static_cast<uint32_t>(line)};
+  }
+  return {};
+}
+
+std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
+                                              const RecordClass& records) {
+  if (nest.empty() || yields_in(*nest.back().loop)) {
+    return NotLowered{
+        "the records are taken one at a time, by next() or by a library function that cannot be "
+        "split; use a for loop or a comprehension"};
+  }
+  Assumptions assumptions;
+  try {
+    for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+      if (auto loop = Lowerer(nest, source, records, assumptions).run()) return std::move(*loop);
+      CW_PROBE("frontend.another_attempt");
+    }
+  } catch (const Unsupported& unsupported) {
+    return NotLowered{unsupported.what};
+  }
+  return NotLowered{"the classes of the objects in the loop could not be worked out"};
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,39 @@
+// From a nest of live loops to the IR: the front end's main entry.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "analysis/plan.h"
+#include "cpython/convert.h"
+#include "frontend/hooks.h"
+#include "frontend/place.h"
+
+namespace chunkwise {
+
+// A lowered loop, with the live things behind it.
+struct LiveLoop {
+  LoweredLoop lowered;
+  Definitions definitions;
+  std::vector<Place> places;  // By variable.
+};
+
+// Why the loop must run in the driver.
+struct NotLowered {
+  std::string reason;
+};
+
+struct SourcePosition {
+  std::string filename;
+  uint32_t line = 0;
+};
+
+// The analyst's line for a nest, which may be empty: its outermost loop, or else the running call.
+SourcePosition position_of(const Nest& nest, const JobSource& source);
+
+// Runs none of the job's code and changes none of its objects.
+std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
+                                              const RecordClass& records);
+
+}  // namespace chunkwise

@@ -1,0 +1,203 @@
+// What the analysis is told of each variable: its value, its aliases and its later uses.
+#include <algorithm>
+
+#include "frontend/classes.h"
+#include "frontend/liveness.h"
+#include "frontend/lowerer.h"
+#include "frontend/models.h"
+#include "frontend/scopes.h"
+
+namespace chunkwise {
+namespace {
+
+// Whether anything mutable in `root` has a holder besides its parent. Reference counts answer
+// exactly what an escape analysis could only estimate.
+bool has_other_holders(PyObject* root, Py_ssize_t holders,
+                       const std::vector<const void*>& mutables) {
+  struct Search {
+    std::set<const void*> mutables;
+    bool shared_above = false;
+
+    int visit(PyObject* object, Py_ssize_t expected) {
+      const bool is_mutable = mutables.contains(object);
+      const bool wraps = PyTuple_Check(object) || PyDict_CheckExact(object) ||
+                         is_job_class(py::type::handle_of(object));
+      if (!is_mutable && !wraps) return 0;
+      const Scoped shared(shared_above, shared_above || Py_REFCNT(object) > expected);
+      if (is_mutable && shared_above) return 1;
+      // An enum's members refer to each other through their class, which is not followed.
+      const auto each = [](PyObject* inner, void* self) {
+        return static_cast<Search*>(self)->visit(inner, 1);
+      };
+      return PyObject_IS_GC(object) != 0 ? Py_TYPE(object)->tp_traverse(object, each, this) : 0;
+    }
+  };
+  if (mutables.empty()) return false;
+  if (mutables.size() == 1 && mutables.front() == root) return Py_REFCNT(root) > holders;
+  return Search{{mutables.begin(), mutables.end()}}.visit(root, holders) != 0;
+}
+
+bool is_class_value(const Value& value) {
+  return value.kind() == Kind::kBuilt && value.text() == kClassValue;
+}
+
+bool holds_set(const Value& value) {
+  return value.kind() == Kind::kSet || value.kind() == Kind::kFrozenSet ||
+         (value.kind() == Kind::kLibrary && value.text().ends_with("set")) ||
+         std::ranges::any_of(value.items(), holds_set);
+}
+
+bool makes_sets(const Program& program) {
+  bool found = false;
+  for (const Function& function : program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      found = found || instruction.op == Op::kMakeSet || holds_set(instruction.constant) ||
+              (instruction.op == Op::kCallLibrary && instruction.name.ends_with("set"));
+    });
+  }
+  return found;
+}
+
+}  // namespace
+
+void Lowerer::describe_variables() {
+  std::vector<VariableFacts>& facts = result_.lowered.facts;
+  describe_model_lists();
+  // A value may hold functions, whose code uses more variables.
+  for (VariableIndex index = 0; index < origins_.size(); ++index) {
+    describe_value(index);
+  }
+  facts.resize(origins_.size());
+  describe_sharing();
+
+  bool driver_may_look = raise_reads_state_;
+  for (const Function& function : program_.functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      driver_may_look =
+          driver_may_look || (instruction.op == Op::kStop && !instruction.name.empty());
+      if (defaults_dropped_ && instruction.op == Op::kTry) {
+        unusable_ = "a function with default arguments is used as a value beside a try statement";
+      }
+    });
+  }
+  const bool sets =
+      makes_sets(program_) || std::ranges::any_of(facts, holds_set, &VariableFacts::value);
+  for (VariableIndex index = 0; index < facts.size() && !driver_may_look; ++index) {
+    describe_uses(index, sets);
+  }
+}
+
+void Lowerer::describe_value(VariableIndex index) {
+  const py::object object = result_.places[index].get();
+  Value value;
+  std::string opaque;
+  std::vector<const void*> mutables;
+  try {
+    if (object && draws_on_table(object)) throw NotPlainData("the table, or an iterator over it");
+    if (object) value = to_value(object, result_.definitions, &mutables);
+    if (!program_.classes.empty()) value = with_factories(value);
+  } catch (const NotPlainData& error) {
+    value = {};
+    opaque = error.what();
+  }
+  result_.lowered.facts.resize(origins_.size());
+  VariableFacts& facts = result_.lowered.facts[index];
+  facts.value = std::move(value);
+  facts.opaque = std::move(opaque);
+  // Its holders are the place and `object`.
+  facts.elements_escape = !facts.opaque.empty() || result_.places[index].is_fixed() ||
+                          has_other_holders(object.ptr(), 2, mutables);
+  origins_[index].mutables = std::move(mutables);
+}
+
+// Pieces have no constructors, so a class that fills a defaultdict becomes a function.
+Value Lowerer::with_factories(const Value& value) {
+  if (is_class_value(value)) throw NotPlainData("a class used as a value");
+  if (value.items().empty() || value.kind() == Kind::kRecord) return value;
+  std::vector<Value> items;
+  for (const Value& item : value.items()) {
+    const bool is_factory = value.kind() == Kind::kDefaultDict && &item == &value.items().back();
+    if (is_factory && is_class_value(item)) {
+      const py::object type = to_python(item, result_.definitions);
+      items.push_back(Value::of_items(Kind::kFunction, {}, function_value(type)));
+    } else {
+      items.push_back(with_factories(item));
+    }
+  }
+  if (value.kind() == Kind::kBuilt) {
+    return Value::of_text(Kind::kBuilt, std::string(value.text()), std::move(items));
+  }
+  return Value::of_items(value.kind(), std::move(items), value.number());
+}
+
+void Lowerer::describe_sharing() {
+  std::vector<std::pair<const void*, VariableIndex>> reached;
+  for (VariableIndex index = 0; index < origins_.size(); ++index) {
+    for (const void* object : origins_[index].mutables) {
+      reached.emplace_back(object, index);
+    }
+  }
+  std::ranges::sort(reached);
+  std::set<std::pair<VariableIndex, VariableIndex>> pairs;
+  std::set<VariableIndex> group;
+  for (size_t i = 0; i < reached.size(); ++i) {
+    if (i > 0 && reached[i].first != reached[i - 1].first) group.clear();
+    for (const VariableIndex other : group) {
+      pairs.insert({{other, reached[i].second}, {reached[i].second, other}});
+    }
+    group.insert(reached[i].second);
+  }
+  for (const auto& [index, other] : pairs) {
+    result_.lowered.facts[index].shares_with.push_back(other);
+  }
+}
+
+void Lowerer::describe_uses(VariableIndex index, bool sets) {
+  const Activation* frame = origins_[index].frame;
+  VariableFacts& facts = result_.lowered.facts[index];
+  if (frame == nullptr || facts.elements_escape || frame->more_may_follow) return;
+  const Scope& scope = *frame->function->scope;
+  const std::string& name = program_.variables[index].name;
+  if (scope.introspects || scope.escaping.contains(name)) return;
+  facts.used_after = read_after(*frame->loop, name);
+  const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
+  facts.layout_seen = facts.used_after && (sets || order_seen_after(*frame->loop, name, resolve));
+}
+
+void Lowerer::describe_model_lists() {
+  for (VariableIndex index = 0; index < origins_.size(); ++index) {
+    const Activation* frame = origins_[index].frame;
+    if (frame == nullptr || !Models::get().holds(*frame->function)) continue;
+    const std::string name = program_.variables[index].name;
+    std::optional<BestOnly> best;
+    if (name == "greatest_pairs" || name == "least_pairs") {
+      best = {variable(*Place::in_frame(frame->frame, "limit"), "n", nullptr),
+              name == "greatest_pairs"};
+    }
+    result_.lowered.facts.resize(origins_.size());
+    result_.lowered.facts[index].best_only = best;
+    result_.lowered.facts[index].exact_sum_only = name == "exact_addends";
+  }
+}
+
+// The library's name for `f` or `module.f`, where that is a global.
+std::string Lowerer::library_callee(const Activation& frame, const Node& callee) {
+  const Node& root = callee.kind == Syntax::kAttribute ? callee.at("value") : callee;
+  if (root.kind != Syntax::kName) return "";
+  const std::string& name = root.word("id");
+  const Node* owner = owner_of(name, root.enclosing_scope());
+  py::object object;
+  if (owner == nullptr) {
+    object = Place::in_dict(frame.globals, name).get();
+    if (!object) object = Place::in_dict(frame.builtins, name).get();
+  } else if (owner == frame.function && count_bindings(*owner, name) == 1) {
+    object = Place::in_frame(frame.frame, name)->get();
+  }
+  if (object && &root != &callee) {
+    if (!PyModule_Check(object.ptr())) return "";
+    object = py::getattr(object, callee.word("attr").c_str(), py::handle());
+  }
+  return object ? library_name(object).value_or("") : "";
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,164 @@
+// Calls of the standard library: those that become loops or single instructions, and the rest.
+#include <algorithm>
+#include <map>
+
+#include "frontend/classes.h"
+#include "frontend/lowerer.h"
+#include "frontend/models.h"
+
+namespace chunkwise {
+namespace {
+
+bool is_generator(const Operand& operand) {
+  return operand.form == Form::kGenerator;
+}
+
+// The instruction for a function of the operator module.
+std::optional<std::pair<Op, std::string>> operator_of(const std::string& name) {
+  static const std::map<std::string, std::pair<Op, std::string>> operators = {
+      {"add", {Op::kBinary, "+"}},       {"sub", {Op::kBinary, "-"}},
+      {"mul", {Op::kBinary, "*"}},       {"truediv", {Op::kBinary, "/"}},
+      {"floordiv", {Op::kBinary, "//"}}, {"mod", {Op::kBinary, "%"}},
+      {"or_", {Op::kBinary, "|"}},       {"and_", {Op::kBinary, "&"}},
+      {"xor", {Op::kBinary, "^"}},       {"lt", {Op::kCompare, "<"}},
+      {"le", {Op::kCompare, "<="}},      {"gt", {Op::kCompare, ">"}},
+      {"ge", {Op::kCompare, ">="}},      {"eq", {Op::kCompare, "=="}},
+      {"ne", {Op::kCompare, "!="}},      {"getitem", {Op::kGetItem, ""}}};
+  if (!name.starts_with("operator.")) return std::nullopt;
+  const auto found = operators.find(name.substr(name.find('.') + 1));
+  return found == operators.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<py::object> known_classes(const Operand& classes) {
+  if (classes.form == Form::kLive && PyType_Check(classes.object.ptr())) return classes.object;
+  if (classes.form != Form::kTuple) return std::nullopt;
+  py::list all;
+  for (const Operand& item : classes.items) {
+    const auto known = known_classes(item);
+    if (!known) return std::nullopt;
+    all.append(*known);
+  }
+  return py::tuple(all);
+}
+
+}  // namespace
+
+std::string Lowerer::name_for_people(py::handle callable) {
+  const py::object name =
+      py::getattr(callable, "__name__", py::type::handle_of(callable).attr("__name__"));
+  return py::str(name).cast<std::string>();
+}
+
+Operand Lowerer::call_library(const std::string& name, const py::object& callee,
+                              Arguments arguments) {
+  if (auto result = call_intrinsic(name, arguments)) return *result;
+  if (auto result = call_model(name, callee, arguments)) return *result;
+  if (name == "collections.defaultdict" && !arguments.positional.empty()) {
+    arguments.positional.front() = factory(arguments.positional.front());
+  }
+  return emit_call(Op::kCallLibrary, name, arguments);
+}
+
+std::optional<Operand> Lowerer::call_model(const std::string& name, const py::object& callee,
+                                           Arguments arguments) {
+  static const Names take_functions = {"builtins.map", "builtins.filter", "functools.reduce"};
+  const std::vector<Operand>& given = arguments.positional;
+  const bool calls_ours =
+      take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr;
+  if (!calls_ours && std::ranges::none_of(given, is_generator)) return std::nullopt;
+  if (name.starts_with("heapq.n") && given.size() > 1 && out_->try_depth() == 0) {
+    const Operand items = call_helper("to_list", {given[1]});
+    arguments.positional[1] = emit(Op::kCallLibrary, {items}, "builtins.iter");
+    return emit_call(Op::kCallLibrary, name, arguments);
+  }
+  const Model* model = Models::get().find(name, given.size(), arguments.names);
+  if (model == nullptr || (model->errors_differ && out_->try_depth() > 0)) return std::nullopt;
+  if (model->takes_function) arguments.prepend(Operand::live(callee));
+  return call_function(Operand::live(model->function), std::move(arguments));
+}
+
+std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
+                                               const Arguments& arguments) {
+  const std::vector<Operand>& given = arguments.positional;
+  if (!arguments.names.empty() || given.empty()) return std::nullopt;
+  const Operand& first = given.front();
+  if (const auto operation = operator_of(name); operation && given.size() == 2) {
+    return emit(operation->first, given, operation->second);
+  }
+  if (name == "builtins.isinstance" && given.size() == 2) {
+    const auto classes = known_classes(given[1]);
+    if (classes && first.form == Form::kConstant) {
+      return Operand::constant(py::bool_(py::isinstance(first.object, *classes)));
+    }
+    return emit(Op::kCallLibrary, {first, class_test(given[1])}, name);
+  }
+  if (name == "builtins.len" && given.size() == 1 && first.form == Form::kTuple) {
+    return Operand::constant(py::int_(first.items.size()));
+  }
+  if (name == "builtins.iter" && given.size() == 1 && is_generator(first)) return first;
+  if (name == "operator.index" && first.form == Form::kConstant &&
+      PyLong_CheckExact(first.object.ptr())) {
+    return first;
+  }
+  const bool getting = name == "builtins.getattr" && (given.size() == 2 || given.size() == 3);
+  if (!getting && !(name == "builtins.hasattr" && given.size() == 2)) return std::nullopt;
+  const auto field = settled_value(given[1]);
+  if (!field || !PyUnicode_Check(field->ptr())) return std::nullopt;
+  const auto attribute_name = field->cast<std::string>();
+  if (getting && given.size() == 2) return attribute(first, attribute_name, call_site_);
+  if (first.form != Form::kRecord || attribute_name.starts_with('_')) return std::nullopt;
+  const bool present = program_.schema.find(attribute_name).has_value();
+  if (!getting) return Operand::constant(py::bool_(present));
+  return present ? attribute(first, attribute_name, nullptr) : given[2];
+}
+
+// Calls of what functools.partial, operator.attrgetter and operator.itemgetter return.
+Operand Lowerer::call_adapter(const py::object& callee, Arguments arguments) {
+  const std::string type = library_name(py::type::handle_of(callee)).value_or("");
+  if (type == "functools.partial") {
+    std::vector<Operand> positional;
+    for (py::handle value : callee.attr("args")) {
+      positional.push_back(read_object(py::reinterpret_borrow<py::object>(value), "argument"));
+    }
+    arguments.positional.insert(arguments.positional.begin(), positional.begin(), positional.end());
+    for (auto [key, value] : py::dict(callee.attr("keywords"))) {
+      const auto name = key.cast<std::string>();
+      if (std::ranges::count(arguments.names, name) > 0) continue;
+      arguments.names.push_back(name);
+      arguments.values.push_back(read_object(py::reinterpret_borrow<py::object>(value), name));
+    }
+    return call(read_object(callee.attr("func"), "function"), std::move(arguments));
+  }
+  const bool by_name = type == "operator.attrgetter";
+  if ((!by_name && type != "operator.itemgetter") || arguments.positional.size() != 1 ||
+      !arguments.names.empty()) {
+    throw Unsupported{"a call of " + name_for_people(callee)};
+  }
+  std::vector<Operand> parts;
+  for (py::handle key : callee.attr("__reduce__")()[py::int_(1)]) {
+    Operand part = arguments.positional.front();
+    if (!is_literal(key)) throw Unsupported{"this itemgetter"};
+    if (!by_name)
+      part = subscript(part, Operand::constant(py::reinterpret_borrow<py::object>(key)));
+    for (py::handle name : by_name ? key.attr("split")(".") : py::object(py::tuple())) {
+      part = attribute(part, name.cast<std::string>(), nullptr);
+    }
+    parts.push_back(std::move(part));
+  }
+  return parts.size() == 1 ? parts.front() : Operand::tuple(std::move(parts));
+}
+
+// The job's classes may be values where they are only compared with, or raised.
+Operand Lowerer::class_test(const Operand& classes) {
+  if (classes.form == Form::kLive && is_job_class(classes.object)) {
+    return Operand::in(out_->constant(plain_value(classes.object)));
+  }
+  if (classes.form != Form::kTuple) return Operand::in(reg(classes));
+  std::vector<Operand> items;
+  for (const Operand& item : classes.items) {
+    items.push_back(class_test(item));
+  }
+  return emit(Op::kMakeTuple, items);
+}
+
+}  // namespace chunkwise

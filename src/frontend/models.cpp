@@ -1,0 +1,77 @@
+#include "frontend/models.h"
+
+#include <algorithm>
+
+#include "cpython/convert.h"
+#include "frontend/hooks.h"
+#include "frontend/scopes.h"
+#include "frontend/versioned_sum.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr const char* kSource =
+#include "models.inc"
+    ;
+
+bool accepts(const Node& function, size_t positional, std::span<const std::string> keywords) {
+  const Signature signature = signature_of(function);
+  if (positional > signature.positional && signature.rest.empty()) return false;
+  const Node& arguments = function.at("args");
+  const size_t required = signature.positional - arguments.list("defaults").size();
+  size_t matched = 0;
+  for (size_t i = std::min(positional, signature.positional); i < signature.names.size(); ++i) {
+    const bool optional = i < signature.positional
+                              ? i >= required
+                              : arguments.list("kw_defaults")[i - signature.positional] != nullptr;
+    if (i >= signature.positional_only && std::ranges::count(keywords, signature.names[i]) > 0) {
+      ++matched;
+    } else if (!optional) {
+      return false;
+    }
+  }
+  return matched == keywords.size() || !signature.rest_keywords.empty();
+}
+
+}  // namespace
+
+Models::Models() : unit_(compile_unit("<chunkwise>", kSource, {})) {
+  namespace_["__name__"] = "<chunkwise>";
+  namespace_["__builtins__"] = hooked_builtins();
+  py::module_::import("builtins").attr("exec")(unit_->code, namespace_);
+  for (py::handle entry : namespace_["MODELS"]) {
+    auto [name, function, lazy, errors_differ] =
+        entry.cast<std::tuple<std::string, py::object, bool, bool>>();
+    last_names_.insert(name.substr(name.rfind('.') + 1));
+    models_.emplace(name, Model{function, lazy, errors_differ, function.is(helper("gathered"))});
+  }
+}
+
+const Models& Models::get() {
+  static const auto& models = *new Models;
+  return models;
+}
+
+const Model* Models::find(const std::string& name, size_t positional,
+                          std::span<const std::string> keywords) const {
+  const auto [begin, end] = models_.equal_range(name);
+  for (auto entry = begin; entry != end; ++entry) {
+    PyObject* code = PyFunction_GET_CODE(entry->second.function.ptr());
+    const size_t count = positional + (entry->second.takes_function ? 1 : 0);
+    if (accepts(*unit_->definitions.at(code), count, keywords)) return &entry->second;
+  }
+  return nullptr;
+}
+
+std::string model_name(py::handle function, py::object& receiver) {
+  if (PyUnicode_Check(function.ptr())) return function.cast<std::string>();
+  if (auto name = model_of_sum(function)) return *name;
+  const py::object self = py::getattr(function, "__self__", py::none());
+  if (self.is_none() || PyModule_Check(self.ptr())) return library_name(function).value_or("");
+  const std::optional<std::string> type = library_name(py::type::handle_of(self));
+  if (!type || PyType_Check(self.ptr())) return "";
+  receiver = self;
+  return *type + "." + py::str(py::getattr(function, "__name__", py::str())).cast<std::string>();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,56 @@
+// Python classes whose instances hold one C++ object, without the cost of pybind11's dispatch.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "frontend/interrupt.h"
+
+namespace chunkwise {
+
+// `State` has kName, and slots() for the class's PyType_Slots.
+template <class State>
+class NativeType {
+ public:
+  static PyTypeObject* type() {
+    static PyTypeObject* const made = make_type();
+    return made;
+  }
+
+  static bool is(PyObject* object) { return Py_TYPE(object) == type(); }
+  static State& of(PyObject* object) { return reinterpret_cast<Instance*>(object)->state; }
+
+  static py::object make(State state) {
+    py::object object = owned(PyType_GenericAlloc(type(), 0));
+    new (&of(object.ptr())) State(std::move(state));
+    return object;
+  }
+
+ private:
+  struct Instance {
+    PyObject header;
+    State state;
+  };
+
+  static void destroy(PyObject* object) {
+    of(object).~State();
+    PyObject_Free(object);
+    Py_DECREF(type());
+  }
+
+  static PyTypeObject* make_type() {
+    std::vector<PyType_Slot> slots = State::slots();
+    slots.push_back({Py_tp_dealloc, reinterpret_cast<void*>(destroy)});
+    slots.push_back({});
+    PyType_Spec spec{State::kName, sizeof(Instance), 0,
+                     Py_TPFLAGS_IMMUTABLETYPE | Py_TPFLAGS_DISALLOW_INSTANTIATION, slots.data()};
+    return reinterpret_cast<PyTypeObject*>(owned(PyType_FromSpec(&spec)).release().ptr());
+  }
+};
+
+template <class Function>
+PyType_Slot slot(int number, Function* function) {
+  return {number, reinterpret_cast<void*>(function)};
+}
+
+}  // namespace chunkwise

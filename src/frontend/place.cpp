@@ -1,0 +1,101 @@
+#include "frontend/place.h"
+
+#define Py_BUILD_CORE
+#include <internal/pycore_frame.h>
+
+#include "base/error.h"
+
+namespace chunkwise {
+namespace {
+
+_PyInterpreterFrame* data_of_frame(py::handle frame) {
+  return reinterpret_cast<PyFrameObject*>(frame.ptr())->f_frame;
+}
+
+_PyInterpreterFrame* data_of_generator(py::handle generator) {
+  auto* object = reinterpret_cast<PyGenObject*>(generator.ptr());
+  if (object->gi_frame_state >= FRAME_COMPLETED) return nullptr;
+  return reinterpret_cast<_PyInterpreterFrame*>(object->gi_iframe);
+}
+
+PyCodeObject* code_of(_PyInterpreterFrame* frame) {
+#if PY_VERSION_HEX >= 0x030D0000
+  return _PyFrame_GetCode(frame);
+#else
+  return frame->f_code;
+#endif
+}
+
+bool holds_cell(_PyInterpreterFrame* frame, int index) {
+  constexpr int kCellOrFree = 0x40 | 0x80;
+  PyObject* value = frame->localsplus[index];
+  return (PyBytes_AS_STRING(code_of(frame)->co_localspluskinds)[index] & kCellOrFree) != 0 &&
+         value != nullptr && PyCell_Check(value);
+}
+
+}  // namespace
+
+std::optional<Place> Place::in_frame(py::handle frame, const std::string& name) {
+  _PyInterpreterFrame* data = data_of_frame(frame);
+  PyCodeObject* code = code_of(data);
+  for (int i = 0; i < code->co_nlocalsplus; ++i) {
+    if (name != PyUnicode_AsUTF8(PyTuple_GET_ITEM(code->co_localsplusnames, i))) continue;
+    if (holds_cell(data, i)) return in_cell(data->localsplus[i]);
+    Place place(Form::kSlot, frame, "");
+    place.slot_ = &data->localsplus[i];
+    return place;
+  }
+  return std::nullopt;
+}
+
+py::object Place::get() const {
+  switch (form_) {
+    case Form::kSlot:
+      return py::reinterpret_borrow<py::object>(*slot_);
+    case Form::kCell:
+      return py::reinterpret_borrow<py::object>(PyCell_GET(holder_.ptr()));
+    case Form::kEntry:
+      return py::reinterpret_borrow<py::object>(PyDict_GetItemString(holder_.ptr(), name_.c_str()));
+    case Form::kAttribute:
+      return py::getattr(holder_, name_.c_str(), py::handle());
+    case Form::kFixed:
+      break;
+  }
+  return holder_;
+}
+
+void Place::set(py::handle value) const {
+  if (get().is(value)) return;
+  CW_CHECK(form_ != Form::kFixed);
+  int status = 0;
+  if (form_ == Form::kSlot) {
+    Py_XSETREF(*slot_, Py_XNewRef(value.ptr()));
+  } else if (form_ == Form::kCell) {
+    status = PyCell_Set(holder_.ptr(), value.ptr());
+  } else if (form_ == Form::kAttribute) {
+    // A frozen dataclass would refuse to have an equal object put back.
+    const auto set = PyType_Check(holder_.ptr()) ? PyObject_SetAttr : PyObject_GenericSetAttr;
+    status = set(holder_.ptr(), py::str(name_).ptr(), value.ptr());
+  } else if (value) {
+    status = PyDict_SetItemString(holder_.ptr(), name_.c_str(), value.ptr());
+  } else {
+    status = PyDict_DelItemString(holder_.ptr(), name_.c_str());
+  }
+  if (status != 0) throw py::error_already_set();
+}
+
+bool any_variable_of(py::handle generator, const std::function<bool(py::handle)>& test) {
+  _PyInterpreterFrame* data = data_of_generator(generator);
+  if (data == nullptr) return false;
+  for (int i = 0; i < code_of(data)->co_nlocalsplus; ++i) {
+    PyObject* value = holds_cell(data, i) ? PyCell_GET(data->localsplus[i]) : data->localsplus[i];
+    if (value != nullptr && test(value)) return true;
+  }
+  return false;
+}
+
+bool is_frame_of(py::handle generator, py::handle frame) {
+  return PyGen_Check(generator.ptr()) && data_of_generator(generator) == data_of_frame(frame);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,59 @@
+// Where a live Python variable is kept, so that a pass can read it and write it back. This is the
+// only code that looks inside CPython's frames.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <tuple>
+
+namespace chunkwise {
+
+namespace py = pybind11;
+
+class Place {
+ public:
+  // A local, cell or free variable of a frame that outlives the place. None if it has no such name.
+  static std::optional<Place> in_frame(py::handle frame, const std::string& name);
+  static Place in_cell(py::handle cell) { return {Form::kCell, cell, ""}; }
+  static Place in_dict(py::handle dict, std::string name) {
+    return {Form::kEntry, dict, std::move(name)};
+  }
+  static Place attribute(py::handle object, std::string name) {
+    return {Form::kAttribute, object, std::move(name)};
+  }
+  // No variable, but an object that is always there: a default argument, say.
+  static Place fixed(py::handle object) { return {Form::kFixed, object, ""}; }
+
+  py::object get() const;            // Null if unbound.
+  void set(py::handle value) const;  // Null unbinds.
+
+  bool is_fixed() const { return form_ == Form::kFixed; }
+
+  bool operator<(const Place& other) const { return identity() < other.identity(); }
+  bool operator==(const Place& other) const { return identity() == other.identity(); }
+
+ private:
+  enum class Form : uint8_t { kSlot, kCell, kEntry, kAttribute, kFixed };
+
+  Place(Form form, py::handle holder, std::string name)
+      : form_(form), holder_(py::reinterpret_borrow<py::object>(holder)), name_(std::move(name)) {}
+
+  std::tuple<Form, PyObject*, PyObject**, const std::string&> identity() const {
+    return {form_, holder_.ptr(), slot_, name_};
+  }
+
+  Form form_;
+  py::object holder_;
+  std::string name_;
+  PyObject** slot_ = nullptr;
+};
+
+// Whether the value of any variable of a suspended generator passes `test`.
+bool any_variable_of(py::handle generator, const std::function<bool(py::handle)>& test);
+
+bool is_frame_of(py::handle generator, py::handle frame);
+
+}  // namespace chunkwise

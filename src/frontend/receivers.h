@@ -1,0 +1,74 @@
+// Which of the job's classes a register may hold an instance of, so that its methods can be
+// inlined.
+//
+// Values that may ever meet are put in one set (Steensgaard's method). Each set has two more sets,
+// for the items and the keys of its containers, and each attribute name has a set.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "analysis/plan.h"
+
+namespace chunkwise {
+
+struct Receivers {
+  bool none = false;   // It may also be None,
+  bool other = false;  // or anything else that is not of the job's classes.
+
+  bool operator==(const Receivers&) const = default;
+};
+
+class ClassFlow {
+ public:
+  explicit ClassFlow(const LoweredLoop& loop);
+
+  std::pair<std::set<uint32_t>, Receivers> of(FunctionIndex function, Register reg);
+
+ private:
+  using Id = uint32_t;
+  static constexpr Id kNoId = UINT32_MAX;
+
+  struct Set {
+    Id leader = 0;
+    std::array<Id, 2> parts = {kNoId, kNoId};  // Its items, and its keys.
+    std::set<uint32_t> classes;
+    Receivers rest;
+  };
+
+  Id make();
+  Id find(Id id);
+  Set& at(Id id) { return sets_[find(id)]; }
+  void unite(Id left, Id right);
+  Id part(Id id, size_t which);
+  Id items(Id id) { return part(id, 0); }
+  Id keys(Id id) { return part(id, 1); }
+  Id iterated(Id id);
+  Id attribute(const std::string& name);
+  Id register_set(FunctionIndex function, Register reg);
+
+  void seed(Id id, const Value& value);
+  void add_instance(Id id, uint32_t type);
+  void add_scalar(Id id);
+  void visit_access(const Instruction& instruction, Id result, const std::vector<Id>& arguments);
+  void mark_built_in_attributes();
+  void visit(FunctionIndex function, const Instruction& instruction);
+  void visit_method(const std::string& name, Id result, const std::vector<Id>& arguments);
+  void visit_library(const std::string& name, Id result, const std::vector<Id>& arguments);
+  void lose_track(Id result, std::span<const Id> arguments);
+
+  const Program& program_;
+  std::vector<Set> sets_;
+  Id unknown_ = 0;  // What passed through code that is not followed. It holds its own items.
+  std::vector<Id> variables_;
+  std::vector<Id> results_;  // By function.
+  std::map<std::pair<FunctionIndex, Register>, Id> registers_;
+  std::map<std::string, Id> attributes_;
+  std::set<Id> slices_;
+  std::vector<std::pair<Id, Id>> attribute_reads_;  // The object and the result.
+  bool lost_ = false;  // Values move in ways that are not followed, so all are in `unknown_`.
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,121 @@
+#include "frontend/source.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/schema.h"
+#include "frontend/models.h"
+#include "frontend/rewrite.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kCachedUnits = 256;
+
+using Header = std::pair<uint32_t, std::string>;  // A code object's first line and name.
+
+Header header_of(const Node& function) {
+  if (function.kind == Syntax::kLambda) return {function.line, "<lambda>"};
+  const Nodes decorators = function.list("decorator_list");
+  return {decorators.empty() ? function.line : decorators.front()->line, function.word("name")};
+}
+
+void index_code(py::handle code, const std::map<Header, const Node*>& functions,
+                CompiledUnit& unit) {
+  for (py::handle inner : code.attr("co_consts")) {
+    if (!PyCode_Check(inner.ptr())) continue;
+    const Header header{inner.attr("co_firstlineno").cast<uint32_t>(),
+                        inner.attr("co_name").cast<std::string>()};
+    const auto found = functions.find(header);
+    if (header.second == "<lambda>" && header.first >= kLambdaLineBase) {
+      unit.definitions[inner.ptr()] = &unit.tree->nodes[header.first - kLambdaLineBase];
+    } else if (header.second == "<genexpr>") {
+      unit.definitions[inner.ptr()] = &unit.tree->nodes.front();
+    } else if (found != functions.end()) {
+      unit.definitions[inner.ptr()] = found->second;
+    }
+    index_code(inner, functions, unit);
+  }
+}
+
+void add_words(const Node& node, Names& words) {
+  if (node.kind == Syntax::kAttribute) words.insert(node.word("attr"));
+  for (const std::string& name : node.words("kwd_attrs")) {
+    words.insert(name);
+  }
+  if (node.kind != Syntax::kConstant || !PyUnicode_Check(node.constant.ptr())) return;
+  if (PyUnicode_IsIdentifier(node.constant.ptr()) == 1 && py::len(node.constant) <= kMaxNameBytes) {
+    words.insert(node.constant.cast<std::string>());
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
+                                                 const std::string& text, const Names& modelled) {
+  const py::object compile = py::module_::import("builtins").attr("compile");
+  const py::object module = compile(py::str(text), filename, "exec", PyCF_ONLY_AST, true);
+  auto unit = std::make_shared<CompiledUnit>();
+  std::unordered_map<PyObject*, const Node*> origins;
+  unit->tree = convert_syntax(module, filename, origins);
+  rewrite(module, *unit->tree, origins, modelled);
+  unit->code = compile(module, filename, "exec", 0, true);
+
+  std::map<Header, const Node*> functions;
+  for (const Node& node : unit->tree->nodes) {
+    if (node.kind == Syntax::kFunctionDef || node.kind == Syntax::kLambda) {
+      functions[header_of(node)] = &node;
+    }
+    add_words(node, unit->words);
+    if (node.kind == Syntax::kAttribute && node.word("ctx") != "Load") {
+      unit->assigned_attributes.insert(node.word("attr"));
+    }
+  }
+  index_code(unit->code, functions, *unit);
+  return unit;
+}
+
+const CompiledUnit& JobSource::add(const std::string& filename, const std::string& text) {
+  using Cache = std::map<std::pair<std::string, std::string>, std::shared_ptr<const CompiledUnit>>;
+  static auto& cache = *new Cache;
+  auto found = cache.find({filename, text});
+  if (found == cache.end()) {
+    auto unit = compile_unit(filename, text, Models::get().last_names());
+    if (cache.size() == kCachedUnits) cache.clear();
+    found = cache.emplace(std::pair(filename, text), std::move(unit)).first;
+  }
+  return *units_.emplace_back(found->second);
+}
+
+const Node* JobSource::definition_of(py::handle code) const {
+  const auto find_in = [&](const CompiledUnit& unit) -> const Node* {
+    const auto found = unit.definitions.find(code.ptr());
+    return found == unit.definitions.end() ? nullptr : found->second;
+  };
+  for (const auto& unit : units_) {
+    if (const Node* node = find_in(*unit)) return node;
+  }
+  return find_in(Models::get().unit());
+}
+
+bool JobSource::assigns_attribute(std::string_view name) const {
+  return std::ranges::any_of(
+      units_, [&](const auto& unit) { return unit->assigned_attributes.contains(name); });
+}
+
+std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema) const {
+  std::vector<ColumnIndex> columns = schema.all_columns();
+  std::erase_if(columns, [&](ColumnIndex column) {
+    const std::string& name = schema.columns[column].name;
+    return std::ranges::none_of(units_,
+                                [&](const auto& unit) { return unit->words.contains(name); });
+  });
+  return columns;
+}
+
+bool JobSource::owns_file(std::string_view filename) const {
+  return std::ranges::any_of(units_,
+                             [&](const auto& unit) { return unit->tree->filename == filename; });
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,48 @@
+// A job's source, parsed and compiled with its hooks, and the way back from a live function to its
+// syntax.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/schema.h"
+#include "frontend/syntax.h"
+
+namespace chunkwise {
+
+struct CompiledUnit {
+  std::unique_ptr<SyntaxTree> tree;
+  py::object code;
+  // Each function and lambda, by its code object. A generator expression has the module.
+  std::unordered_map<PyObject*, const Node*> definitions;
+  Names assigned_attributes;
+  Names words;  // Its attribute names and short strings: any of them may name a column.
+};
+
+// Throws Python's SyntaxError. `modelled` is as for rewrite().
+std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
+                                                 const std::string& text, const Names& modelled);
+
+// The units of one job.
+class JobSource {
+ public:
+  // Recently seen text is not compiled again.
+  const CompiledUnit& add(const std::string& filename, const std::string& text);
+
+  // Null unless `code` is of the job or of a model.
+  const Node* definition_of(py::handle code) const;
+
+  const std::vector<std::shared_ptr<const CompiledUnit>>& units() const { return units_; }
+  bool owns_file(std::string_view filename) const;
+  bool assigns_attribute(std::string_view name) const;
+
+  // The columns whose names the source mentions, in order.
+  std::vector<ColumnIndex> columns_named(const Schema& schema) const;
+
+ private:
+  std::vector<std::shared_ptr<const CompiledUnit>> units_;
+};
+
+}  // namespace chunkwise
