@@ -47,6 +47,14 @@ struct PieceTask {
   std::vector<View> views;  // In key order and disjoint; they hold all of the piece's keys.
 };
 
+struct PieceResult {
+  PartialResult partial;
+  // Spent on the piece itself, without waits for a core or for messages. Only a hint.
+  uint64_t nanoseconds = 0;
+
+  CW_FIELDS(partial, nanoseconds)
+};
+
 class Executor {
  public:
   virtual ~Executor() = default;
@@ -59,7 +67,7 @@ class Executor {
 
   // Throws kCorrupt for a damaged replica, kUnreachable if the worker was lost through no fault of
   // the job, and otherwise an error that ends the job.
-  virtual Task<PartialResult> run_piece(PieceTask task) = 0;
+  virtual Task<PieceResult> run_piece(PieceTask task) = 0;
 
   virtual const std::string& cpu_level() const = 0;
   // Names the CPython and the libm that answers depend on. All pieces of a job must agree on it.

@@ -222,10 +222,11 @@ Task<PartialResult> HolderRole::run_piece(Work& work, const PlannedPiece& planne
   const auto turn =
       co_await queue_.enter({work.round.user, queue_.due(work.arrival, work.started), predicted});
   const Time began = context_.env.now();
-  PartialResult result =
+  PieceResult result =
       co_await context_.executor.run_piece({work.code, planned.piece, planned.views});
-  context_.programs.observe(work.round, planned.cost, context_.env.now() - began);
-  co_return result;
+  const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
+  context_.programs.observe(work.round, planned.cost, Duration(std::min(result.nanoseconds, most)));
+  co_return std::move(result.partial);
 }
 
 Task<std::vector<Outline>> HolderRole::describe(DescribeRanges request) {

@@ -76,6 +76,6 @@ struct RunPiece {
 };
 
 using ToWorker = std::variant<ChangeImages, SetRound, RunPiece>;
-using FromWorker = std::variant<PartialResult, JobFailure>;
+using FromWorker = std::variant<PieceResult, JobFailure>;
 
 }  // namespace chunkwise::worker

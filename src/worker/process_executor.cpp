@@ -69,7 +69,7 @@ class ProcessExecutor final : public Executor {
     }
   }
 
-  Task<PartialResult> run_piece(PieceTask task) override { return workers_.run(std::move(task)); }
+  Task<PieceResult> run_piece(PieceTask task) override { return workers_.run(std::move(task)); }
 
   MachineCode compile(std::string_view program) const override {
     CompiledProgram compiled = chunkwise::compile(program, cpu_level_);

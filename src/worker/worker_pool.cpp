@@ -87,7 +87,7 @@ WorkerPool::WorkerPool(Env& env, Nursery& nursery, size_t idle_limit, Duration i
 
 WorkerPool::~WorkerPool() = default;
 
-Task<PartialResult> WorkerPool::run(PieceTask task) {
+Task<PieceResult> WorkerPool::run(PieceTask task) {
   WorkerPtr worker = acquire(*task.round);
   if (env_.now() - worker->tidied > kTidyInterval) {
     worker->tidied = env_.now();
@@ -105,7 +105,7 @@ Task<PartialResult> WorkerPool::run(PieceTask task) {
   if (const auto* failure = std::get_if<JobFailure>(&*reply)) throw believable(*failure);
   worker->used = env_.now();
   release(std::move(worker));
-  co_return std::get<PartialResult>(std::move(*reply));
+  co_return std::get<PieceResult>(std::move(*reply));
 }
 
 WorkerPool::WorkerPtr WorkerPool::acquire(const RoundCode& round) {
@@ -129,7 +129,7 @@ void WorkerPool::release(WorkerPtr worker) {
 
 Task<> WorkerPool::drain(WorkerPtr worker) {
   auto reply = co_await attempt(with_timeout(kDrainTime, worker->child->receive()));
-  if (reply.ok() && capture([&] { std::get<PartialResult>(decode<FromWorker>(*reply)); }).ok()) {
+  if (reply.ok() && capture([&] { std::get<PieceResult>(decode<FromWorker>(*reply)); }).ok()) {
     release(std::move(worker));
   } else {
     CW_PROBE("worker.stopped_mid_piece");

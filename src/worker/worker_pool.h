@@ -15,7 +15,7 @@ class WorkerPool {
   ~WorkerPool();
 
   // As Executor::run_piece.
-  Task<PartialResult> run(PieceTask task);
+  Task<PieceResult> run(PieceTask task);
 
  private:
   class Worker;

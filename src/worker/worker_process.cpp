@@ -1,3 +1,4 @@
+#include <ctime>
 #include <unordered_map>
 
 #include "driver/piece_worker.h"
@@ -7,6 +8,12 @@
 
 namespace chunkwise::worker {
 namespace {
+
+uint64_t processor_nanoseconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
 
 class WorkerProcess {
  public:
@@ -37,7 +44,7 @@ class WorkerProcess {
     SegmentPtr segment;  // Opened by the first piece that needs it, which hears if it is damaged.
   };
 
-  PartialResult run(RunPiece request) {
+  PieceResult run(RunPiece request) {
     auto id = request.images.begin();
     for (View& view : request.views) {
       for (Layer& layer : view.layers) {
@@ -47,7 +54,9 @@ class WorkerProcess {
       }
     }
     const auto source = join_views(std::move(request.views), round_.bounds);
-    return pieces_.run(round_.code, round_.object, request.piece, *source);
+    const uint64_t began = processor_nanoseconds();
+    return {pieces_.run(round_.code, round_.object, request.piece, *source),
+            processor_nanoseconds() - began};
   }
 
   Pipe& node_;

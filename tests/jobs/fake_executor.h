@@ -40,16 +40,17 @@ class FakeExecutor final : public Executor {
     co_return JobOutcome{.value = encode(results)};
   }
 
-  Task<PartialResult> run_piece(PieceTask task) override {
+  Task<PieceResult> run_piece(PieceTask task) override {
     CW_CHECK(task.round->object == processor);
     ++pieces_started;
     PartialResult result{.body = task.piece.seed.value_or("")};
     for (const View& view : task.views) {
       list_records(view, task.piece.keys.intersect(view.keys), task.round->code.columns, result);
     }
-    co_await env_.sleep(time_per_record * result.records);
+    const auto time = time_per_record * result.records;
+    co_await env_.sleep(time);
     if (before_result) co_await before_result(task.piece);
-    co_return result;
+    co_return PieceResult{std::move(result), time.count()};
   }
 
   MachineCode compile(std::string_view /*program*/) const override {
