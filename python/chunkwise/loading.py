@@ -1,24 +1,25 @@
 """Bulk load: pages are staged in parallel, and appear together at one snapshot."""
 
+import contextlib
 import itertools
 import json
 import os
-from collections import deque
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from .batches import Columns, is_arrow, is_frame, pack_batch
 from .command import run_program
-from .errors import InvalidInput
+from .errors import Error, InvalidInput
 from .records import CONTENT_TYPE
 from .transport import Request, Transport
-from .writers import Ack, Writers
+from .writers import Ack, new_id
 
 FIRST_PAGE_RECORDS = 1000
 MAX_PAGE_RECORDS = 500_000
 PAGE_BYTES = 32 << 20
-PAGES_IN_FLIGHT = 4
+PAGES_IN_FLIGHT = 6
 STAGE_SHARE = 10.0  # Seconds. Staging a page again is costly, so a slow node gets longer.
 
 
@@ -26,15 +27,14 @@ def load_text_files(transport: Transport, table: str, files: Sequence[str]) -> A
     """CSV and JSON Lines are read by the chunkwise program, so both read a file alike."""
     options, environment = transport.command_options()
     paths = [os.path.abspath(file) for file in files]
-    reply = json.loads(
-        run_program("load", table, *paths, "--json", *options, environment=environment)
-    )
-    return Ack(reply["snapshot"], reply["records"])
+    printed = run_program("load", table, *paths, *options, environment=environment)
+    records, snapshot = re.findall(r"^loaded (\d+) records .* snapshot (\d+)$", printed, re.M)[-1]
+    return Ack(int(snapshot), int(records))
 
 
 def read_parquet(files: Sequence[str]) -> Iterator[Any]:
     try:
-        import pyarrow.parquet  # type: ignore[import]
+        import pyarrow.parquet
     except ImportError:
         raise InvalidInput("reading Parquet needs pyarrow: pip install pyarrow") from None
     for file in files:
@@ -60,25 +60,37 @@ def paginate(columns: Columns, sources: Iterable[Any]) -> Iterator[bytes]:
             start, done = start + len(rows), done + len(rows)
             size = min(max(len(rows) * PAGE_BYTES // len(page), 1), MAX_PAGE_RECORDS)
             yield page
+    if done == 0:
+        yield pack_batch(columns, [])
 
 
-def load_pages(
-    transport: Transport, writers: Writers, path: str, pages: Iterable[bytes], timeout: float
-) -> Ack:
+def load_pages(transport: Transport, path: str, pages: Iterable[bytes], timeout: float) -> Ack:
     """`timeout` is for each page, and for the commit."""
+    load = new_id()
 
-    def stage(page: bytes) -> Any:
-        request = Request("POST", f"{path}/stage", page, headers={"Content-Type": CONTENT_TYPE})
-        return json.loads(transport.call(request, timeout, STAGE_SHARE)[0])
+    def post(verb: str, body: bytes = b"", **query: object) -> Request:
+        headers = {"Content-Type": CONTENT_TYPE}
+        return Request("POST", f"{path}/{verb}", body, {"load": load, **query}, headers)
 
-    staged = []
-    in_flight: deque[Future[Any]] = deque()
-    with ThreadPoolExecutor(PAGES_IN_FLIGHT) as pool:
-        for page in pages:
-            in_flight.append(pool.submit(stage, page))
-            if len(in_flight) > PAGES_IN_FLIGHT:
-                staged.append(in_flight.popleft().result())
-        staged += [future.result() for future in in_flight]
-    body = json.dumps({"parts": [reply["part"] for reply in staged]}).encode()
-    ack = writers.commit(Request("POST", f"{path}/commit", body), timeout, STAGE_SHARE)
-    return Ack(ack.snapshot, sum(reply["records"] for reply in staged))
+    def stage(number: int, page: bytes) -> int:
+        reply = transport.call(post("stage", page, page=number), timeout, STAGE_SHARE)[0]
+        return int(json.loads(reply)["records"])
+
+    staged: list[Future[int]] = []
+    try:
+        with ThreadPoolExecutor(PAGES_IN_FLIGHT) as pool:
+            for number, page in enumerate(pages):
+                if number >= PAGES_IN_FLIGHT:
+                    staged[number - PAGES_IN_FLIGHT].result()
+                staged.append(pool.submit(stage, number, page))
+        records = sum(future.result() for future in staged)
+    except BaseException:
+        # If this fails too, the cluster drops the pages by itself after a while.
+        with contextlib.suppress(Error):
+            transport.call(post("abandon"), STAGE_SHARE)
+        raise
+    commit = post("commit", pages=len(staged))
+    reply = transport.fail_over(
+        lambda attempt: transport.send(attempt, commit)[0], timeout, STAGE_SHARE, changes_data=True
+    )
+    return Ack(json.loads(reply)["snapshot"], records)

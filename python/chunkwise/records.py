@@ -1,5 +1,6 @@
 """Records in the packed format of docs/http-api.md, a column at a time."""
 
+import functools
 import itertools
 import struct
 from array import array
@@ -57,6 +58,7 @@ class PackedColumn:
         stored = array("q" if self.type == "timestamp" else "I", self.values)
         offsets = array("I", self.offsets)
 
+        @functools.cache
         def convert(value: int) -> Any:
             if self.type == "timestamp":
                 return UNIX_EPOCH + value * MICROSECOND
@@ -65,8 +67,9 @@ class PackedColumn:
                 return entry
             return entry.decode() if self.type == "str" else Decimal(entry.decode())
 
-        nulls = self.nulls or itertools.repeat(0)
-        return [None if null else convert(value) for null, value in zip(nulls, stored)]
+        if 1 not in self.nulls:
+            return list(map(convert, stored))
+        return [None if null else convert(value) for null, value in zip(self.nulls, stored)]
 
 
 def pack(count: int, columns: Sequence[PackedColumn]) -> bytes:
@@ -81,7 +84,8 @@ def pack(count: int, columns: Sequence[PackedColumn]) -> bytes:
     return b"".join(parts)
 
 
-def unpack(body: bytes) -> list[Record]:
+def unpack_columns(body: bytes) -> tuple[int, list[PackedColumn]]:
+    """The number of records, and their columns."""
     if not body.startswith(MAGIC):
         raise Internal("the node's answer is not packed records")
     count, column_count = struct.unpack_from("<II", body, len(MAGIC))
@@ -90,6 +94,11 @@ def unpack(body: bytes) -> list[Record]:
     for _ in range(column_count):
         name, type_name, *buffers = itertools.islice(blobs, 6)
         columns.append(PackedColumn(name.decode(), type_name.decode().rstrip("?"), *buffers))
+    return count, columns
+
+
+def unpack(body: bytes) -> list[Record]:
+    count, columns = unpack_columns(body)
     names = [column.name for column in columns]
     rows = zip(*(column.to_list() for column in columns)) if columns else [()] * count
     return [Record(zip(names, row)) for row in rows]

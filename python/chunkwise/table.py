@@ -43,7 +43,11 @@ class Table:
 
     def write(self, rows: Any, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
         """Puts dicts, a DataFrame or an Arrow table, as one atomic batch."""
-        return self._commit("write", pack_batch(self.columns, rows), timeout)
+        return self.write_page(pack_batch(self.columns, rows), timeout=timeout)
+
+    def write_page(self, page: bytes, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
+        """`write` for records that are already in the HTTP API's packed format."""
+        return self._commit("write", page, timeout)
 
     def delete(self, keys: Any, *, timeout: float = DEFAULT_TIMEOUT) -> Ack:
         """Deletes the records with these keys, as one atomic batch. They need not exist."""
@@ -69,7 +73,7 @@ class Table:
 
     def load_pages(self, pages: Iterable[bytes], *, timeout: float = 10 * DEFAULT_TIMEOUT) -> Ack:
         """`load` for records that are already in the HTTP API's packed format."""
-        return loading.load_pages(self._transport, self._writers, self._path, pages, timeout)
+        return loading.load_pages(self._transport, self._path, pages, timeout)
 
     def presplit(self, sample: Any, total_bytes: int) -> int:
         """Spreads an empty table over the cluster for a load of about `total_bytes`, whose keys

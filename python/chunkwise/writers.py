@@ -16,9 +16,13 @@ class Ack:
     records: int
 
 
+def new_id() -> int:
+    return 1 + secrets.randbelow(2**64 - 1)
+
+
 @dataclass
 class _Writer:
-    id: int = field(default_factory=lambda: 1 + secrets.randbelow(2**64 - 1))
+    id: int = field(default_factory=new_id)
     sequence: int = 0
     process: int = field(default_factory=os.getpid)
 
@@ -30,7 +34,7 @@ class Writers:
         self._transport = transport
         self._idle: list[_Writer] = []
 
-    def commit(self, request: Request, timeout: float, first_share: float = FIRST_SHARE) -> Ack:
+    def commit(self, request: Request, timeout: float) -> Ack:
         writer = self._take()
         writer.sequence += 1
         request.query.update(writer=writer.id, sequence=writer.sequence)
@@ -41,11 +45,11 @@ class Writers:
             return self._transport.send(attempt, request)[0]
 
         seen = self._transport.seen_epoch
-        first_share += request.transfer_seconds()
+        first_share = FIRST_SHARE + request.transfer_seconds()
         reply = json.loads(self._transport.fail_over(send, timeout, first_share, changes_data=True))
         # After a failure the batch may still be in flight, so that writer is never used again.
         self._idle.append(writer)
-        return Ack(reply["snapshot"], reply.get("records", 0))
+        return Ack(reply["snapshot"], reply["records"])
 
     def _take(self) -> _Writer:
         try:

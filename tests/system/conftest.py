@@ -2,19 +2,16 @@
 
 `table` and `db` share one three-node cluster for the whole run: use them unless the test injects
 faults or needs settings. `start_cluster(nodes, **settings)` gives the test a cluster of its own.
-$CHUNKWISE_BIN chooses the program; the default is build/bin/chunkwise.
 """
 
 import itertools
-import sys
-from pathlib import Path
+import os
 
 import pytest
+from local_cluster import LocalCluster
 
-ROOT = Path(__file__).resolve().parents[2]
-sys.path[:0] = [str(ROOT / "python"), str(ROOT / "bench"), str(ROOT / "bench" / "workload")]
-
-from local_cluster import LocalCluster  # noqa: E402
+if build := os.environ.get("CHUNKWISE_BUILD"):
+    os.environ["CHUNKWISE_BIN"] = os.path.join(build, "bin", "chunkwise")
 
 _table_numbers = itertools.count()
 

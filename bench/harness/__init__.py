@@ -1,0 +1,9 @@
+"""The parts of the benchmark. System tests use them too.
+
+dataset.py    the generated table, and loading it
+ingest.py     live writes, and a record of what was acknowledged
+traffic.py    clients that run the mix of jobs
+reference.py  the right answers, from plain CPython and without the store
+alone.py      each job by itself, against CPython
+report.py     the printed tables
+"""

@@ -1,0 +1,89 @@
+"""Each job by itself: its wait, and the processor time that it costs against plain CPython's."""
+
+import dataclasses
+import itertools
+import json
+import os
+import random
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+
+import chunkwise
+from workload import data
+
+from .dataset import Dataset
+from .ingest import WriteLog
+from .reference import Snapshot
+from .traffic import JOBS, Run, draw_params, run_job
+
+# CPython is timed on a list in memory, which at full size would take many gigabytes.
+MAX_CPYTHON_RECORDS = 1_000_000
+# The kernel counts processor time in hundredths of a second, so a quick job is repeated.
+LEAST_SECONDS = 1.0
+
+
+@dataclasses.dataclass
+class Timing:
+    first: Run  # It pays for compiling.
+    runs: list[Run]
+    cluster_ns: float  # Processor time of all the cluster's processes, for each record.
+    cpython_ns: float
+
+
+def cluster_cpu_seconds(folder: Path) -> float:
+    """Of the nodes and all their descendants, living or waited for."""
+    children = defaultdict(list)
+    ticks = {}
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        try:
+            fields = stat.read_text().rpartition(")")[2].split()
+        except OSError:
+            continue  # It has ended.
+        children[int(fields[1])].append(int(stat.parent.name))
+        ticks[int(stat.parent.name)] = sum(map(int, fields[11:15]))
+    family = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
+    for process in family:
+        family += children[process]
+    return sum(ticks.get(process, 0) for process in family) / os.sysconf("SC_CLK_TCK")
+
+
+def time_cpython(seed: int, records: int, jobs: Sequence[str]) -> dict[str, float]:
+    """Nanoseconds a record, on objects with slots, which is the fastest plain form."""
+    dataset = Dataset(min(records, MAX_CPYTHON_RECORDS), seed)
+    columns = [name for name in data.COLUMNS if name != "raw"]
+    record = dataclasses.make_dataclass("Txn", columns, slots=True)
+    rows = list(itertools.starmap(record, Snapshot(dataset, WriteLog(0, []), 0, columns)))
+    rng = random.Random(seed)
+
+    def once(job: str) -> float:
+        params = draw_params(job, rng, dataset.accounts)
+        started = time.process_time()
+        JOBS[job](rows, **params)
+        return (time.process_time() - started) * 1e9 / len(rows)
+
+    return {job: statistics.median(once(job) for _ in range(3)) for job in jobs}
+
+
+def time_alone(
+    table: chunkwise.Table,
+    folder: Path,
+    dataset: Dataset,
+    job: str,
+    repeats: int,
+    cpython_ns: float,
+) -> Timing:
+    rng = random.Random(f"{dataset.seed} {job}")
+
+    def once() -> Run:
+        return run_job(table, job, draw_params(job, rng, dataset.accounts))
+
+    first = once()
+    runs: list[Run] = []
+    cpu_before, started = cluster_cpu_seconds(folder), time.monotonic()
+    while len(runs) < repeats or time.monotonic() - started < LEAST_SECONDS:
+        runs.append(once())
+    cpu = cluster_cpu_seconds(folder) - cpu_before
+    return Timing(first, runs, cpu * 1e9 / len(runs) / dataset.records, cpython_ns)

@@ -1,0 +1,66 @@
+"""The `txns` table of a given size and seed, as generate_txns makes it."""
+
+import subprocess
+from collections import deque
+from collections.abc import Generator, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import chunkwise
+from chunkwise.command import find_program
+from chunkwise.records import unpack
+from workload import data
+
+TABLE = "txns"
+RECORD_BYTES = 625
+LOAD_PAGE_RECORDS = 65_536
+PAGES_AHEAD = 4
+SAMPLE_RECORDS = 20_000
+
+
+@dataclass(frozen=True)
+class Dataset:
+    records: int
+    seed: int
+
+    @property
+    def accounts(self) -> int:
+        return data.account_count(self.records)
+
+    def pages(self, columns: Sequence[str] = (), **options: int) -> Generator[bytes, None, None]:
+        """Packed pages. `options` are those of generate_txns."""
+        options = {"records": self.records, "seed": self.seed, **options}
+        line = [str(Path(find_program()).with_name("generate_txns"))]
+        line += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        line += [f"--columns={','.join(columns)}"] if columns else []
+        with subprocess.Popen(line, stdout=subprocess.PIPE, pipesize=1 << 20) as generator:
+            assert generator.stdout is not None
+            while header := generator.stdout.read(8):
+                yield generator.stdout.read(int.from_bytes(header, "little"))
+        if generator.returncode != 0:
+            raise subprocess.CalledProcessError(generator.returncode, line)
+
+    def load(self, db: chunkwise.Database) -> tuple[chunkwise.Table, chunkwise.Ack]:
+        """Creates the table, and fills it by the bulk path."""
+        table = db.create_table(TABLE, data.COLUMNS, data.KEY)
+        sample = self.pages(data.KEY, stride=max(1, self.records // SAMPLE_RECORDS))
+        table.presplit(
+            [key for page in sample for key in unpack(page)], self.records * RECORD_BYTES
+        )
+        return table, table.load_pages(self._all_pages())
+
+    def _all_pages(self) -> Iterator[bytes]:
+        def make(begin: int) -> bytes:
+            end = begin + LOAD_PAGE_RECORDS
+            (page,) = self.pages(begin=begin, end=end, page_records=LOAD_PAGE_RECORDS)
+            return page
+
+        ahead: deque[Future[bytes]] = deque()
+        with ThreadPoolExecutor(PAGES_AHEAD) as pool:
+            for begin in range(0, self.records, LOAD_PAGE_RECORDS):
+                ahead.append(pool.submit(make, begin))
+                if len(ahead) > PAGES_AHEAD:
+                    yield ahead.popleft().result()
+            while ahead:
+                yield ahead.popleft().result()

@@ -1,0 +1,107 @@
+"""Clients that draw jobs from the workload's mix, with fresh parameters each time."""
+
+import multiprocessing
+import random
+import time
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import chunkwise
+from workload import jobs
+
+from .dataset import TABLE
+
+CLIENTS_PER_PROCESS = 8  # Each process has its own interpreter lock.
+START_DELAY = 1.0  # Seconds for the processes to start, so that all clients begin together.
+
+JOBS: dict[str, Callable[..., Any]] = {job.__name__: job for job, _, _ in jobs.MIX}
+SHARES: dict[str, int] = {job.__name__: share for job, share, _ in jobs.MIX}
+_DRAWS: dict[str, Any] = {job.__name__: draw for job, _, draw in jobs.MIX}
+
+
+@dataclass
+class Run:
+    job: str
+    params: dict[str, Any]
+    seconds: float = 0.0
+    finished: float = 0.0  # On the monotonic clock.
+    value: Any = None
+    error: str | None = None
+    receipt: Mapping[str, Any] | None = None
+
+    @property
+    def snapshot(self) -> int:
+        assert self.receipt is not None
+        return int(self.receipt["snapshot"])
+
+    @property
+    def passes(self) -> list[Mapping[str, Any]]:
+        return list(self.receipt["passes"]) if self.receipt else []
+
+
+def draw_params(job: str, rng: random.Random, accounts: int) -> dict[str, Any]:
+    return dict(_DRAWS[job](rng, accounts))
+
+
+def run_job(
+    table: chunkwise.Table, job: str, params: dict[str, Any], due: float | None = None
+) -> Run:
+    """The wait counts from `due`, if it is given. A failure is part of the result."""
+    run = Run(job, params)
+    started = due or time.monotonic()
+    submitted = table.submit(JOBS[job], params)
+    try:
+        run.value = submitted.result()
+    except Exception as error:
+        run.error = f"{type(error).__name__}: {error}"
+    run.finished = time.monotonic()
+    run.seconds, run.receipt = run.finished - started, submitted.receipt
+    return run
+
+
+@dataclass(frozen=True)
+class Mix:
+    folder: Path
+    accounts: int
+    seed: int
+    jobs: Sequence[str]
+    clients: int
+    seconds: float
+    # Jobs a second, arriving at random. With none, each client submits as soon as it has an answer.
+    arrival_rate: float | None = None
+
+    def run(self) -> tuple[list[Run], float]:
+        """Every job that was submitted in time, and when the clients began."""
+        processes = -(-self.clients // CLIENTS_PER_PROCESS)
+        start = time.monotonic() + START_DELAY
+        with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
+            parts = [
+                pool.submit(self._run_clients, range(first, self.clients, processes), start)
+                for first in range(processes)
+            ]
+            return [run for part in parts for run in part.result()], start
+
+    def _run_clients(self, clients: range, start: float) -> list[Run]:
+        with chunkwise.connect(self.folder) as db, ThreadPoolExecutor(len(clients)) as pool:
+            table = db.table(TABLE)
+            parts = pool.map(lambda client: self._run_client(table, client, start), clients)
+            return [run for part in parts for run in part]
+
+    def _run_client(self, table: chunkwise.Table, client: int, start: float) -> list[Run]:
+        rng = random.Random(f"{self.seed} {client}")
+        runs: list[Run] = []
+        due = start
+        while True:
+            if self.arrival_rate is None:
+                due = max(start, time.monotonic())
+            else:
+                due += rng.expovariate(self.arrival_rate / self.clients)
+            if due >= start + self.seconds:
+                return runs
+            (job,) = rng.choices(self.jobs, [SHARES[name] for name in self.jobs])
+            params = draw_params(job, rng, self.accounts)
+            time.sleep(max(0.0, due - time.monotonic()))
+            runs.append(run_job(table, job, params, due))

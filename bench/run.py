@@ -1,0 +1,130 @@
+"""Loads fresh data into a local cluster, runs the job mix with ingest, and checks the answers."""
+
+import argparse
+import os
+import random
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import chunkwise
+from harness import report
+from harness.alone import time_alone, time_cpython
+from harness.dataset import Dataset
+from harness.ingest import Ingest, WriteLog
+from harness.reference import wrong_answers
+from harness.traffic import JOBS, Mix, Run
+
+RECORDS_PER_SECOND_PER_NODE = 250
+
+
+def positive(text: str) -> int:
+    """Also reads 10e6."""
+    if (number := int(float(text))) < 1:
+        raise argparse.ArgumentTypeError("it must be at least 1")
+    return number
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("./dev bench", description=__doc__)
+    add = parser.add_argument
+    add("--records", type=positive, default=10_000_000, help="the table's size (10e6)")
+    add("--seconds", type=positive, default=30, help="how long the mix runs (30)")
+    add("--seed", type=int, default=random.randrange(10**6), help="of data and jobs (random)")
+    add("--nodes", type=positive, default=5, help="node processes (5)")
+    add("--clients", type=positive, default=40, help="jobs in flight (40)")
+    add("--arrivals", type=float, metavar="RATE", help="random arrivals a second, not back to back")
+    add("--ingest", type=float, metavar="RATE", help="records written a second (250 a node)")
+    add("--jobs", nargs="+", choices=JOBS, default=list(JOBS), metavar="JOB", help="only these")
+    add("--alone", action="store_true", help="time each job by itself, against CPython")
+    add("--repeats", type=positive, default=3, help="the least runs of each job when alone (3)")
+    add("--check", type=int, default=1, metavar="N", help="answers to check for each job (1)")
+    add("--set", action="append", default=[], metavar="NAME=VALUE", help="a cluster setting")
+    add("--dir", type=Path, help="a new folder for the cluster, which is then kept (temporary)")
+    options = parser.parse_args()
+    if options.ingest is None:
+        options.ingest = RECORDS_PER_SECOND_PER_NODE * options.nodes
+    return options
+
+
+def run_mix(options: argparse.Namespace, dataset: Dataset, folder: Path) -> list[Run]:
+    mix = Mix(
+        folder,
+        dataset.accounts,
+        dataset.seed,
+        options.jobs,
+        options.clients,
+        options.seconds,
+        options.arrivals,
+    )
+    print(f"running the mix for {mix.seconds} s with {mix.clients} clients", flush=True)
+    runs, start = mix.run()
+    report.print_mix(runs, start, mix.seconds)
+    return runs
+
+
+def run_alone(
+    options: argparse.Namespace, dataset: Dataset, folder: Path, table: chunkwise.Table
+) -> list[Run]:
+    cpython = time_cpython(dataset.seed, dataset.records, options.jobs)
+    timings = {
+        job: time_alone(table, folder, dataset, job, options.repeats, cpython[job])
+        for job in options.jobs
+    }
+    report.print_alone(timings)
+    return [run for timing in timings.values() for run in (timing.first, *timing.runs)]
+
+
+def measure(options: argparse.Namespace, dataset: Dataset) -> tuple[list[Run], WriteLog]:
+    settings = dict(setting.partition("=")[::2] for setting in options.set)
+    with chunkwise.local(options.nodes, options.dir, **settings) as db:
+        assert db.folder is not None
+        started = time.monotonic()
+        table, _ = dataset.load(db)
+        seconds = time.monotonic() - started
+        print(f"loaded in {seconds:.1f} s: {dataset.records / seconds:,.0f} records a second")
+        started = time.monotonic()
+        with Ingest(table, dataset, options.ingest) as ingest:
+            if options.alone:
+                runs = run_alone(options, dataset, db.folder, table)
+            else:
+                runs = run_mix(options, dataset, db.folder)
+        print(
+            f"{ingest.log.records / (time.monotonic() - started):,.0f} records written a second, "
+            f"acknowledged in p50 {report.percentile(ingest.waits, 0.5)} ms and "
+            f"p99 {report.percentile(ingest.waits, 0.99)} ms"
+        )
+    return runs, ingest.log
+
+
+def choose_checked(runs: Sequence[Run], for_each_job: int, seed: int) -> list[Run]:
+    chosen = []
+    for job in JOBS:
+        answered = [run for run in runs if run.job == job and run.error is None]
+        chosen += random.Random(seed).sample(answered, min(for_each_job, len(answered)))
+    return chosen[::-1]  # The mix lists its slowest jobs last, and they should start first.
+
+
+def main() -> int:
+    options = parse_options()
+    dataset = Dataset(options.records, options.seed)
+    cores = len(os.sched_getaffinity(0))
+    print(f"{dataset.records:,} records, seed {dataset.seed}, {options.nodes} nodes, {cores} cores")
+    runs, log = measure(options, dataset)
+    report.print_failures(runs)
+
+    checked = choose_checked(runs, options.check, dataset.seed)
+    print(f"checking {len(checked)} of {len(runs)} answers against sequential CPython", flush=True)
+    faults = wrong_answers(dataset, log, checked, cores)
+    for fault in faults:
+        print(f"WRONG: {fault}")
+    print(f"{len(checked) - len(faults)} of {len(checked)} are exact")
+    return 1 if faults or any(run.error for run in runs) else 0
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except chunkwise.Error as error:
+        sys.exit(f"{type(error).__name__}: {error}")
