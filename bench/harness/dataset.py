@@ -1,5 +1,6 @@
 """The `txns` table of a given size and seed, as generate_txns makes it."""
 
+import os
 import subprocess
 from collections import deque
 from collections.abc import Generator, Iterator, Sequence
@@ -8,10 +9,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import chunkwise
-from chunkwise.command import find_program
 from chunkwise.records import unpack
 from workload import data
 
+BUILD = Path(os.environ.get("CHUNKWISE_BUILD") or Path(__file__).resolve().parents[2] / "build")
 TABLE = "txns"
 RECORD_BYTES = 625
 LOAD_PAGE_RECORDS = 65_536
@@ -31,7 +32,7 @@ class Dataset:
     def pages(self, columns: Sequence[str] = (), **options: int) -> Generator[bytes, None, None]:
         """Packed pages. `options` are those of generate_txns."""
         options = {"records": self.records, "seed": self.seed, **options}
-        line = [str(Path(find_program()).with_name("generate_txns"))]
+        line = [str(BUILD / "bin" / "generate_txns")]
         line += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
         line += [f"--columns={','.join(columns)}"] if columns else []
         with subprocess.Popen(line, stdout=subprocess.PIPE, pipesize=1 << 20) as generator:

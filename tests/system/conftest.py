@@ -5,13 +5,9 @@ faults or needs settings. `start_cluster(nodes, **settings)` gives the test a cl
 """
 
 import itertools
-import os
 
 import pytest
 from local_cluster import LocalCluster
-
-if build := os.environ.get("CHUNKWISE_BUILD"):
-    os.environ["CHUNKWISE_BIN"] = os.path.join(build, "bin", "chunkwise")
 
 _table_numbers = itertools.count()
 
