@@ -13,7 +13,7 @@ namespace {
 class NoExecutor final : public Executor {
   size_t slots() const override { return 1; }
   Task<JobOutcome> drive(const JobRequest&, JobLink&) override { refuse(); }
-  Task<PartialResult> run_piece(PieceTask) override { refuse(); }
+  Task<PieceResult> run_piece(PieceTask) override { refuse(); }
   const std::string& cpu_level() const override { return none_; }
   const std::string& libraries() const override { return none_; }
   MachineCode compile(std::string_view) const override { refuse(); }

@@ -13,6 +13,7 @@
 #include <map>
 
 #include "cpython/embed.h"
+#include "driver/driver.h"
 #include "worker/children.h"
 #include "worker/messages.h"
 #include "worker/sandbox.h"
@@ -136,6 +137,7 @@ void run_zygote_if_asked(int argc, char** argv) {
   std::ofstream("/proc/self/oom_score_adj") << 1000;
   try {
     start_python();
+    prepare_driver();
     worker::Zygote().serve();
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnreachable) worker::die(1, error.what());
