@@ -111,12 +111,16 @@ struct BatchInfo {
   CW_FIELDS(table, id)
 };
 
+// The nodes that have synced a chunk. One that has restarted since may have lost it.
+using Witnesses = std::map<NodeId, Incarnation>;
+
 struct CommitChunk {
   ChunkInfo chunk;
+  Witnesses witnesses;
   std::vector<BatchInfo> batches;  // In the chunk's order.
   uint32_t max_writers = 0;
 
-  CW_FIELDS(chunk, batches, max_writers)
+  CW_FIELDS(chunk, witnesses, batches, max_writers)
 };
 
 // The parts of one page of a bulk load are synced on their holders. A page's first staging counts.
@@ -125,8 +129,9 @@ struct StagePage {
   TableId table;
   uint64_t page = 0;
   std::vector<ChunkInfo> parts;
+  std::vector<Witnesses> witnesses;  // Of each part.
 
-  CW_FIELDS(load, table, page, parts)
+  CW_FIELDS(load, table, page, parts, witnesses)
 };
 
 // Commits the load's pages in the order of their numbers, if it has exactly `pages` of them.

@@ -12,6 +12,16 @@ uint64_t intake_bytes(const CommittedChunk& chunk) {
   return chunk.info.kind == ChunkKind::kBatches ? chunk.info.bytes : 0;
 }
 
+bool still_vouch(const Layout& layout, const Witnesses& witnesses) {
+  for (const auto& [id, incarnation] : witnesses) {
+    const NodeInfo* node = layout.node(id);
+    if (node != nullptr && node->incarnation == incarnation) continue;
+    CW_PROBE("cluster.witness_restarted");
+    return false;
+  }
+  return true;
+}
+
 template <class History>
 auto first_after(History& history, Epoch epoch) {
   return std::ranges::upper_bound(history, epoch, {}, [](const auto& item) { return item.epoch; });
@@ -146,6 +156,7 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
     CW_PROBE("cluster.chunk_expired");
     return {BatchFate::kExpired};
   }
+  if (!still_vouch(layout_, commit.witnesses)) return {BatchFate::kExpired};
   is_new = true;
   writes_.writers.remember(batch.id, epoch(), commit.max_writers);
   note_write(batch.table, /*is_load=*/false);
@@ -155,6 +166,10 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
 void ClusterState::run(const StagePage& stage, CommandResult& /*result*/) {
   if (layout_.table(stage.table) == nullptr) {
     throw table_dropped_error();
+  }
+  for (const Witnesses& witnesses : stage.witnesses) {
+    if (still_vouch(layout_, witnesses)) continue;
+    throw Error(ErrorCode::kStale, "a node restarted while it was storing the page");
   }
   writes_.loads.stage(stage, epoch());
 }

@@ -22,7 +22,10 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
       });
   while (true) {
     StagePage command{load, table.id, page};
-    if (!sorted->empty()) command.parts = co_await store_page(table, sorted, deadline);
+    for (StoredChunk& part : co_await store_page(table, sorted, deadline)) {
+      command.parts.push_back(std::move(part.info));
+      command.witnesses.push_back(std::move(part.witnesses));
+    }
     auto staged = co_await attempt(client_.submit(std::move(command), deadline));
     if (staged) co_return;
     const ErrorCode code = staged.error().code();
@@ -36,10 +39,10 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
   }
 }
 
-Task<std::vector<ChunkInfo>> BulkLoader::store_page(TableInfo table, Page page, Time deadline) {
+Task<std::vector<StoredChunk>> BulkLoader::store_page(TableInfo table, Page page, Time deadline) {
   if (view_.layout().table(table.id) == nullptr) throw table_dropped_error();
   Semaphore slots(kPartsInFlight);
-  std::vector<Task<ChunkInfo>> parts;
+  std::vector<Task<StoredChunk>> parts;
   for (size_t row = 0; row < page->size();) {
     const Range& range = view_.layout().range_at(table.id, Key{Bytes(page->key(row))});
     parts.push_back(store_part(table, page, range, slots, deadline));
@@ -48,7 +51,7 @@ Task<std::vector<ChunkInfo>> BulkLoader::store_page(TableInfo table, Page page, 
   co_return co_await when_all(std::move(parts));
 }
 
-Task<ChunkInfo> BulkLoader::store_part(TableInfo table, Page page, Range range, Semaphore& slots,
+Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range, Semaphore& slots,
                                        Time deadline) {
   const Semaphore::Permit slot = co_await slots.acquire();
   co_await view_.require_majority(table.id, KeySet(range.keys), deadline);
@@ -74,9 +77,9 @@ Task<ChunkInfo> BulkLoader::store_part(TableInfo table, Page page, Range range, 
                          [&](NodeId node) { return range.holder(node) == nullptr; });
   }
   ChunkSpreader spreader(env_, view_, slow_, std::move(candidates), std::move(part));
-  ChunkInfo info = co_await spreader.reach_majority(deadline);
+  StoredChunk stored = co_await spreader.reach_majority(deadline);
   co_await spreader.finish();
-  co_return info;
+  co_return stored;
 }
 
 Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline) {

@@ -26,8 +26,8 @@ class BulkLoader {
  private:
   using Page = std::shared_ptr<const WriteBatch>;
 
-  Task<std::vector<ChunkInfo>> store_page(TableInfo table, Page page, Time deadline);
-  Task<ChunkInfo> store_part(TableInfo table, Page page, Range range, Semaphore& slots,
+  Task<std::vector<StoredChunk>> store_page(TableInfo table, Page page, Time deadline);
+  Task<StoredChunk> store_part(TableInfo table, Page page, Range range, Semaphore& slots,
                              Time deadline);
 
   Env& env_;

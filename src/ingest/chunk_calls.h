@@ -44,7 +44,7 @@ inline Duration transfer_allowance(uint64_t bytes) {
 // Answered once the chunk is synced.
 struct StoreChunk {
   static constexpr std::string_view kMethod = "ingest.store_chunk";
-  using Reply = Empty;
+  using Reply = Incarnation;
 
   ChunkInfo info;
   Bytes bytes;

@@ -107,7 +107,9 @@ Task<> ChunkFiles::write(Group& group) {
   for (auto& [id, place] : group.chunks) {
     place.file = newest_file_;
     place.offset += start;
-    places_.try_emplace(id, place);
+    Place& known = places_.try_emplace(id, place).first->second;
+    place.last_use = known.last_use;
+    known = place;
   }
 }
 

@@ -33,9 +33,9 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
   for (const auto& [id, segment] : store_.staged()) {
     parts_[ChunkId{id}] = {Epoch{view_.epoch().value + settings_.chunk_expiry_epochs}};
   }
-  service_.serve<StoreChunk>([this](StoreChunk request) -> Task<Empty> {
+  service_.serve<StoreChunk>([this](StoreChunk request) -> Task<Incarnation> {
     co_await this->store(std::move(request.info), std::move(request.bytes));
-    co_return Empty{};
+    co_return view_.incarnation();
   });
   service_.serve<KeepChunks>([this](KeepChunks request) -> Task<Empty> {
     co_await keep(std::move(request));
@@ -64,7 +64,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
   if (info.kind == ChunkKind::kLoadPart) {
     co_await store_.stage(info.id.value, std::move(bytes));
     parts_.try_emplace(info.id, Part{info.expiry});
-  } else if (!co_await files_.has(info.id)) {
+  } else {
     Task<> synced = files_.append(info, bytes);
     const uint64_t size = bytes.size();
     cache(info.id, {size, std::make_shared<const Bytes>(std::move(bytes))});

@@ -14,7 +14,7 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow,
       wanted_(view.layout().copies()),
       patience_(100ms + transfer_allowance(chunk_.bytes.size())) {}
 
-Task<ChunkInfo> ChunkSpreader::reach_majority(Time deadline) {
+Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
   while (count(Progress::kSynced) < majority_of(wanted_)) {
     if (env_.now() >= deadline) throw unavailable_error();
     while (count(Progress::kSynced) + count(Progress::kSent) < wanted_ && send_to_another()) {
@@ -35,7 +35,7 @@ Task<ChunkInfo> ChunkSpreader::reach_majority(Time deadline) {
       }
     }
   }
-  co_return with_holders();
+  co_return StoredChunk{with_holders(), witnesses_};
 }
 
 Task<> ChunkSpreader::finish() {
@@ -73,10 +73,13 @@ bool ChunkSpreader::send_to_another() {
   return true;
 }
 
-void ChunkSpreader::record(size_t index, const Result<Empty>& result) {
+void ChunkSpreader::record(size_t index, Result<Incarnation>& result) {
   Copy& copy = copies_[index];
   copy.progress = result ? Progress::kSynced : Progress::kFailed;
-  if (result) return;
+  if (result) {
+    witnesses_[copy.node] = *result;
+    return;
+  }
   slow_.add(copy.node);
   last_failure_ = result.error().what();
 }

@@ -3,10 +3,16 @@
 // only.
 #pragma once
 
+#include "cluster/commands.h"
 #include "ingest/chunk_calls.h"
 #include "ingest/slow_nodes.h"
 
 namespace chunkwise {
+
+struct StoredChunk {
+  ChunkInfo info;  // Its synced holders come first.
+  Witnesses witnesses;
+};
 
 class ChunkSpreader {
  public:
@@ -14,8 +20,8 @@ class ChunkSpreader {
   ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow, std::vector<NodeId> candidates,
                 StoreChunk chunk);
 
-  // Returns the chunk's info with its holders, the synced ones first. Throws kUnavailable.
-  Task<ChunkInfo> reach_majority(Time deadline);
+  // Throws kUnavailable.
+  Task<StoredChunk> reach_majority(Time deadline);
   // Lets the remaining copies finish, or time out.
   Task<> finish();
 
@@ -27,7 +33,7 @@ class ChunkSpreader {
   };
 
   bool send_to_another();
-  void record(size_t index, const Result<Empty>& result);
+  void record(size_t index, Result<Incarnation>& result);
   void mark_waiting_slow();
   size_t count(Progress progress) const;
   ChunkInfo with_holders() const;
@@ -41,8 +47,9 @@ class ChunkSpreader {
   size_t wanted_;
   Duration patience_;
   std::vector<Copy> copies_;  // By the index of their call.
+  Witnesses witnesses_;
   std::string last_failure_;
-  Completions<Empty> calls_;
+  Completions<Incarnation> calls_;
 };
 
 // This node first, then the rest of its cell, then a few nodes of other cells as a last resort.

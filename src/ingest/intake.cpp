@@ -163,9 +163,9 @@ Task<StoreChunk> Intake::pack(const std::vector<Queued>& writes) {
   });
 }
 
-Task<CommandResult> Intake::commit(ChunkInfo chunk, const std::vector<Queued>& writes,
+Task<CommandResult> Intake::commit(StoredChunk chunk, const std::vector<Queued>& writes,
                                    Time deadline) {
-  CommitChunk command{std::move(chunk), {}, settings_.max_writers};
+  CommitChunk command{std::move(chunk.info), std::move(chunk.witnesses), {}, settings_.max_writers};
   for (const Queued& write : writes) {
     command.batches.push_back({write.batch.table, write.id});
   }

@@ -39,7 +39,7 @@ class Intake {
   Task<> seal_forever();
   Task<> save(std::vector<Queued> writes, Semaphore::Permit slot);
   Task<StoreChunk> pack(const std::vector<Queued>& writes);
-  Task<CommandResult> commit(ChunkInfo chunk, const std::vector<Queued>& writes, Time deadline);
+  Task<CommandResult> commit(StoredChunk chunk, const std::vector<Queued>& writes, Time deadline);
 
   Env& env_;
   ClusterView& view_;

@@ -1,0 +1,10 @@
+# The runner for long campaigns shares everything but its main with the test.
+file(GLOB sources CONFIGURE_DEPENDS world/*.cpp)
+add_library(simulated_world STATIC ${sources})
+target_include_directories(simulated_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(simulated_world PUBLIC cw_balance cw_jobs cw_sim)
+
+add_executable(simulate runner/main.cpp)
+target_link_libraries(simulate PRIVATE simulated_world)
+
+chunkwise_test(simulation simulated_world)

@@ -1,0 +1,288 @@
+#include "simulation/world/clients.h"
+
+#include <charconv>
+
+#include "base/probe.h"
+#include "cluster/member_link.h"
+
+namespace chunkwise::simulation {
+namespace {
+
+const std::vector<ColumnIndex> kColumnsRead{0, 1, 2};
+constexpr int64_t kHotAccount = 5;
+// Serials that are multiples of this are overwritten and deleted; the others are written once.
+constexpr int64_t kSharedSpacing = 250;
+
+// The connection's own errors, and those that the documents promise.
+void expect_failure(const Error& error, std::initializer_list<ErrorCode> promised) {
+  if (is_silence(error) || std::ranges::count(promised, error.code()) > 0) return;
+  throw Violation("a client got the error {}: {}", name_of(error.code()), error.what());
+}
+
+void append_rows(Rows& rows, const ColumnBatch& batch) {
+  for (size_t row = 0; row < batch.size; ++row) {
+    auto field = [&](size_t column) {
+      return std::get<int64_t>(batch.columns[column].field(ColumnType::kInt, row));
+    };
+    rows.emplace_back(field(0) * World::kSerials + field(1), field(2));
+  }
+}
+
+Rows parse_rows(std::string_view text) {
+  Rows rows;
+  for (const char* at = text.begin(); at < text.end();) {
+    std::array<int64_t, 3> fields{};
+    for (int64_t& field : fields) {
+      at = std::from_chars(at, text.end(), field).ptr + 1;
+    }
+    rows.emplace_back(fields[0] * World::kSerials + fields[1], fields[2]);
+  }
+  return rows;
+}
+
+Task<Rows> run_round(Server& server, ReadPoint point, RoundRequest round) {
+  const JobReport report = co_await server.jobs.run(point, "analyst", FakeExecutor::job_of({round}));
+  if (const auto& failure = report.outcome.failure) throw Error(failure->code, "{}", failure->message);
+  const auto results = decode<std::vector<RoundResult>>(report.outcome.value);
+  co_return parse_rows(FakeExecutor::text_of(results.at(0)));
+}
+
+Task<Rows> scan(Server& server, ReadPoint point, KeyInterval keys) {
+  Rows rows;
+  while (true) {
+    const Page page = co_await server.jobs.read_page(point, {KeySet(keys), kColumnsRead, 40});
+    append_rows(rows, page.records.view(point.table.schema));
+    if (!page.resume) co_return rows;
+    keys.begin = *page.resume;
+  }
+}
+
+}  // namespace
+
+void Clients::start() {
+  tasks_.spawn(write_patiently());
+  tasks_.spawn(write_patiently());
+  tasks_.spawn(write_patiently());
+  tasks_.spawn(write_impatiently());
+  tasks_.spawn(load());
+  tasks_.spawn(analyse());
+  tasks_.spawn(analyse());
+  tasks_.spawn(inspect());
+}
+
+Task<> Clients::pause() {
+  const Duration longest = random_.chance(0.3) ? 1ms : 2 * world_.scenario.between_requests;
+  co_await world_.env().sleep(random_.between(0ms, longest));
+}
+
+int64_t Clients::shared_key() {
+  return static_cast<int64_t>(random_.below(World::kKeys / kSharedSpacing)) * kSharedSpacing;
+}
+
+int64_t Clients::fresh_key() {
+  while (true) {
+    auto key = static_cast<int64_t>(random_.below(World::kKeys));
+    if (random_.chance(0.3)) key = kHotAccount * World::kSerials + key % World::kSerials;
+    if (key % kSharedSpacing != 0 && used_fresh_keys_.insert(key).second) return key;
+  }
+}
+
+Batch& Clients::draw_batch(size_t most, bool fresh_only) {
+  Batch& batch = world_.model.add_batch();
+  for (size_t left = 1 + random_.below(most); left > 0; --left) {
+    if (fresh_only || random_.chance(0.3)) {
+      batch.operations[fresh_key()] = world_.model.fresh_value();
+    } else if (random_.chance(0.8)) {
+      batch.operations[shared_key()] = world_.model.fresh_value();
+    } else {
+      batch.operations[shared_key()] = std::nullopt;
+    }
+  }
+  return batch;
+}
+
+Reading Clients::draw_reading() {
+  Reading reading{.end = World::kKeys};
+  if (random_.chance(0.5)) {
+    reading.begin = static_cast<int64_t>(random_.below(World::kKeys));
+    reading.end = reading.begin + 1 + static_cast<int64_t>(random_.below(World::kKeys / 4));
+  }
+  if (random_.chance(0.2)) {
+    const uint64_t newest = world_.model.newest().value;
+    reading.snapshot = {newest - random_.below(std::min<uint64_t>(newest, 40))};
+  }
+  return reading;
+}
+
+Task<Epoch> Clients::send(Machine& machine, const Batch& batch, BatchId id, Duration timeout) {
+  const WriteRequest request{world_.table, id, world_.write_batch(batch)};
+  return world_.call(machine, timeout, [request](Server& server, Time deadline) {
+    return server.store.write(request, deadline);
+  });
+}
+
+Task<> Clients::write_one(Machine& machine) {
+  Batch& batch = draw_batch(1, /*fresh_only=*/true);
+  const Epoch floor = world_.model.newest();
+  const Epoch epoch = co_await send(machine, batch, {WriterId{++writers_}, 1, floor}, 10s);
+  world_.model.acknowledge(batch, epoch, floor);
+}
+
+// Retries each batch until it learns the outcome, and sometimes after that.
+Task<> Clients::write_patiently() {
+  const WriterId writer{++writers_};
+  for (uint64_t sequence = 1; !stopping_; ++sequence) {
+    Batch& batch = draw_batch(6, /*fresh_only=*/false);
+    const Epoch floor = world_.model.newest();
+    while (true) {
+      auto epoch =
+          co_await attempt(send(any_machine(), batch, {writer, sequence, floor}, any_timeout()));
+      if (epoch) {
+        CW_PROBE("client.write_acknowledged");
+        world_.model.acknowledge(batch, *epoch, floor);
+      } else {
+        expect_failure(epoch.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown});
+        if (std::string_view(epoch.error().what()).find("too old") != std::string::npos) break;
+      }
+      co_await pause();
+      if (batch.acknowledged && random_.chance(0.85)) break;
+    }
+  }
+}
+
+// Tries each batch once.
+Task<> Clients::write_impatiently() {
+  while (!stopping_) {
+    Batch& batch = draw_batch(4, /*fresh_only=*/true);
+    const Epoch floor = world_.model.newest();
+    auto epoch = co_await attempt(send(any_machine(), batch, {WriterId{++writers_}, 1}, any_timeout()));
+    if (epoch) {
+      world_.model.acknowledge(batch, *epoch, floor);
+    } else if (epoch.error().code() == ErrorCode::kUnavailable) {
+      CW_PROBE("client.write_refused");
+      batch.refused = true;
+    } else {
+      CW_PROBE("client.outcome_unknown");
+      expect_failure(epoch.error(), {ErrorCode::kOutcomeUnknown});
+    }
+    co_await pause();
+  }
+}
+
+Task<> Clients::load() {
+  while (true) {
+    const Time next = world_.env().now() + random_.between(0s, 6s);
+    while (!stopping_ && world_.env().now() < next) {
+      co_await world_.env().sleep(200ms);
+    }
+    if (stopping_) co_return;
+    ++loads_begun_;
+    co_await load_once();
+    ++loads_ended_;
+  }
+}
+
+Task<> Clients::load_once() {
+  const LoadId id{loads_begun_};
+  Batch& whole = world_.model.add_batch();
+  whole.refused = true;  // Until it asks for the commit.
+  const uint64_t pages = 1 + random_.below(3);
+  for (uint64_t number = 0; number < pages; ++number) {
+    Batch page;
+    for (size_t left = 1 + random_.below(12); left > 0; --left) {
+      const int64_t key = random_.chance(0.5) ? fresh_key() : shared_key();
+      whole.operations[key] = page.operations[key] = world_.model.fresh_value();
+    }
+    auto stage = [id, number, table = world_.table, records = world_.write_batch(page).records()](
+                     Server& server, Time deadline) {
+      return server.store.stage_load(id, table, number, records, deadline);
+    };
+    for (Result<> staged; !(staged = co_await attempt(world_.call(any_machine(), 2s, stage)));) {
+      expect_failure(staged.error(), {ErrorCode::kUnavailable});
+      if (random_.chance(0.2)) co_return;
+      co_await pause();
+    }
+  }
+  whole.refused = false;
+  const Epoch floor = world_.model.newest();
+  while (true) {
+    auto epoch = co_await attempt(
+        world_.call(any_machine(), any_timeout(), [id, pages](Server& server, Time deadline) {
+          return server.store.commit_load(id, pages, deadline);
+        }));
+    if (epoch) co_return world_.model.acknowledge(whole, *epoch, floor);
+    expect_failure(epoch.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown});
+    whole.refused = std::string_view(epoch.error().what()).find("abandoned") != std::string::npos;
+    if (whole.refused) co_return;
+    co_await pause();
+  }
+}
+
+Task<> Clients::run_job(Machine& machine, Reading reading, Duration timeout) {
+  const Epoch floor = world_.model.newest();
+  const bool latest = !reading.snapshot;
+  const KeyInterval keys = world_.interval(reading.begin, reading.end);
+  const bool by_pages = random_.chance(0.2);
+  const RoundRequest round{{.program = "list", .columns = kColumnsRead}, KeySet(keys), {}, {},
+                           false, random_.chance(0.7)};
+  // Some jobs outlast the retention of their snapshot.
+  const Duration delay = random_.chance(0.05) ? 2s : 0s;
+  reading.source = fmt::format("a {} on {}", by_pages ? "scan" : "job", machine.node.address());
+  auto job = [=](Server& server, Time) mutable -> Task<Reading> {
+    ReadOptions options{.timeout = timeout + delay};
+    if (!latest) options.snapshot = reading.snapshot;
+    const ReadPoint point = co_await server.jobs.open(std::string(World::kTable), options);
+    co_await server.env.sleep(delay);
+    reading.snapshot = point.snapshot.epoch;
+    reading.rows = co_await (by_pages ? scan(server, point, keys) : run_round(server, point, round));
+    co_return reading;
+  };
+  Reading result = co_await world_.call(machine, timeout + delay, job);
+  CW_PROBE("client.job_answered");
+  if (latest) world_.model.note_snapshot(result.snapshot, floor);
+  world_.model.add_reading(std::move(result));
+}
+
+Task<> Clients::analyse() {
+  while (!stopping_) {
+    co_await pause();
+    auto done = co_await attempt(run_job(any_machine(), draw_reading(), any_timeout()));
+    if (done) continue;
+    CW_PROBE("client.job_failed");
+    expect_failure(done.error(), {ErrorCode::kUnavailable, ErrorCode::kLimitExceeded,
+                                  ErrorCode::kSnapshotExpired});
+  }
+}
+
+Task<> Clients::read_replica(Machine& machine, Reading reading, KeyInterval keys) {
+  reading.source = fmt::format("the replica on {}", machine.node.address());
+  auto read = [table = world_.table, snapshot = reading.snapshot, keys](
+                  Server& server, Time deadline) -> Task<Rows> {
+    Scanner scanner((co_await server.store.read(table, keys, snapshot, deadline)).view);
+    const auto cursor = scanner.scan(KeySet(keys), kColumnsRead);
+    Rows rows;
+    while (const ColumnBatch* batch = cursor->next()) {
+      append_rows(rows, *batch);
+    }
+    co_return rows;
+  };
+  reading.rows = co_await world_.call(machine, 1s, read);
+  CW_PROBE("client.replica_read");
+  world_.model.add_reading(std::move(reading));
+}
+
+// Asks any node, holder or not: it must give all of the keys or refuse.
+Task<> Clients::inspect() {
+  while (!stopping_) {
+    co_await pause();
+    Reading reading = draw_reading();
+    if (!reading.snapshot) reading.snapshot = world_.model.newest();
+    const KeyInterval keys = world_.interval(reading.begin, reading.end);
+    auto done = co_await attempt(read_replica(any_machine(), std::move(reading), keys));
+    if (done) continue;
+    expect_failure(done.error(),
+                   {ErrorCode::kStale, ErrorCode::kSnapshotExpired, ErrorCode::kCorrupt});
+  }
+}
+
+}  // namespace chunkwise::simulation

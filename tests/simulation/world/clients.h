@@ -1,0 +1,53 @@
+// The users of the simulated cluster: writers, a bulk loader, analysts, and an inspector that reads
+// single replicas. They pick nodes at random, and tell the model all that they send and get.
+#pragma once
+
+#include "simulation/world/world.h"
+
+namespace chunkwise::simulation {
+
+class Clients {
+ public:
+  explicit Clients(World& world) : world_(world), random_(world.random()) {}
+
+  void start();
+  // They begin nothing new, and finish what they have begun.
+  void stop() { stopping_ = true; }
+  bool idle() const { return tasks_.empty(); }
+  // Loads are numbered from 1. One that has ended will not be committed later.
+  uint64_t loads_begun() const { return loads_begun_; }
+  uint64_t loads_ended() const { return loads_ended_; }
+
+  // These throw what the node throws.
+  Task<> write_one(Machine& machine);
+  Task<> run_job(Machine& machine, Reading reading, Duration timeout);
+  Task<> read_replica(Machine& machine, Reading reading, KeyInterval keys);
+
+ private:
+  Task<> pause();
+  Machine& any_machine() { return random_.pick(world_.machines); }
+  Duration any_timeout() { return random_.between(20ms, random_.chance(0.3) ? 200ms : 3s); }
+  int64_t shared_key();
+  int64_t fresh_key();
+  Batch& draw_batch(size_t most, bool fresh_only);
+  Reading draw_reading();
+
+  Task<> write_patiently();
+  Task<> write_impatiently();
+  Task<Epoch> send(Machine& machine, const Batch& batch, BatchId id, Duration timeout);
+  Task<> load();
+  Task<> load_once();
+  Task<> analyse();
+  Task<> inspect();
+
+  World& world_;
+  Random& random_;
+  bool stopping_ = false;
+  uint64_t writers_ = 0;
+  uint64_t loads_begun_ = 0;
+  uint64_t loads_ended_ = 0;
+  std::set<int64_t> used_fresh_keys_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise::simulation

@@ -1,0 +1,239 @@
+#include "simulation/world/nemesis.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "cluster/replica_calls.h"
+
+namespace chunkwise::simulation {
+namespace {
+
+constexpr size_t kMaxMachines = 11;
+
+}  // namespace
+
+void Nemesis::strike() {
+  struct Fault {
+    std::string_view name;
+    void (Nemesis::*apply)(Machine&);
+    int weight;
+  };
+  static constexpr std::array<Fault, 15> kFaults{{
+      {"stop", &Nemesis::stop_process, 6},
+      {"pause", &Nemesis::pause, 4},
+      {"reboot", &Nemesis::reboot, 2},
+      {"cut power", &Nemesis::cut_power, 1},
+      {"crash all", &Nemesis::crash_all, 1},
+      {"cut", &Nemesis::cut_network, 5},
+      {"jump clock", &Nemesis::jump_clock, 2},
+      {"fill disk", &Nemesis::fill_disk, 1},
+      {"lose disk", &Nemesis::lose_disk, 6},
+      {"corrupt disk", &Nemesis::corrupt_disk, 2},
+      {"destroy", &Nemesis::destroy, 1},
+      {"add node", &Nemesis::add_node, 1},
+      {"drain", &Nemesis::drain, 1},
+      {"split", &Nemesis::split, 3},
+      {"move", &Nemesis::move, 6},
+  }};
+  watch_repair();
+  if (random_.chance(0.45)) return recover_something();
+  std::vector<const Fault*> choices;
+  for (size_t kind = 0; kind < kFaults.size(); ++kind) {
+    if ((world_.scenario.fault_kinds >> kind & 1) == 0) continue;
+    choices.insert(choices.end(), kFaults[kind].weight, &kFaults[kind]);
+  }
+  Machine& machine = choose_victim();
+  if (choices.empty() || machine.destroyed) return;
+  const Fault& fault = *random_.pick(choices);
+  spdlog::debug("{:.3f} s, epoch {}: {} {}", to_seconds(world_.simulator.now().time_since_epoch()),
+                world_.model.newest(), fault.name, machine.node.address());
+  (this->*fault.apply)(machine);
+}
+
+Machine& Nemesis::choose_victim() {
+  Server* leader = world_.leader();
+  if (leader == nullptr || random_.chance(0.75)) return random_.pick(world_.machines);
+  return *std::ranges::find_if(world_.machines, [&](const Machine& machine) {
+    return machine.node.address() == leader->env.address();
+  });
+}
+
+void Nemesis::recover_something() {
+  if (random_.chance(0.6)) return relent();
+  Machine& machine = random_.pick(world_.machines);
+  revive(machine);
+  if (random_.chance(0.5)) old_disks_[machine.node.address()] = machine.node.copy_disk();
+}
+
+void Nemesis::relent() {
+  spdlog::debug("relent");
+  world_.simulator.heal();
+  for (Machine& machine : world_.machines) {
+    revive(machine);
+  }
+}
+
+void Nemesis::revive(Machine& machine) {
+  if (!machine.node.halt_reason().empty()) {
+    throw Violation("{} halted: {}", machine.node.address(), machine.node.halt_reason());
+  }
+  if (machine.destroyed) return;
+  machine.node.disk_faults().capacity_bytes = DiskFaults().capacity_bytes;
+  machine.paused = false;
+  machine.node.resume();
+  machine.node.start();
+}
+
+void Nemesis::stop_process(Machine& machine) {
+  random_.chance(0.3) ? machine.node.kill() : machine.node.crash();
+  if (random_.chance(0.5)) revive(machine);
+}
+
+void Nemesis::pause(Machine& machine) {
+  if (!machine.node.running()) return;
+  machine.paused = true;
+  machine.node.pause();
+}
+
+// With one member's disk lost and the marks of others erased, the log waits for an operator.
+void Nemesis::reboot(Machine& machine) {
+  if (damage_) return;
+  machine.node.reboot();
+  if (random_.chance(0.5)) revive(machine);
+}
+
+void Nemesis::cut_power(Machine& /*machine*/) {
+  for (Machine& machine : world_.machines) {
+    reboot(machine);
+  }
+}
+
+void Nemesis::crash_all(Machine& /*machine*/) {
+  for (Machine& machine : world_.machines) {
+    stop_process(machine);
+  }
+}
+
+void Nemesis::cut_network(Machine& machine) {
+  const Address& one = machine.node.address();
+  const Address& other = random_.pick(world_.machines).node.address();
+  const uint64_t kind = random_.below(4);
+  if (kind == 0) world_.simulator.partition({one});
+  if (kind == 1) world_.simulator.partition({one, other});
+  if (kind == 2) world_.simulator.cut(other, one);
+  if (kind != 3) return;
+  for (const Machine& peer : world_.machines) {
+    world_.simulator.cut(one, peer.node.address());
+  }
+}
+
+void Nemesis::jump_clock(Machine& machine) { machine.node.jump_clock(random_.between(0s, 20s)); }
+
+void Nemesis::fill_disk(Machine& machine) { machine.node.disk_faults().capacity_bytes = 0; }
+
+void Nemesis::lose_disk(Machine& machine) {
+  if (!begin_damage(machine, /*hidden=*/false)) return;
+  CW_PROBE("nemesis.disk_lost");
+  random_.chance(0.7) ? machine.node.crash() : machine.node.reboot();
+  machine.node.restore_disk(random_.chance(0.3) ? DiskCopy() : old_disks_[machine.node.address()]);
+  if (random_.chance(0.7)) revive(machine);
+}
+
+void Nemesis::corrupt_disk(Machine& machine) {
+  if (!begin_damage(machine, /*hidden=*/true)) return;
+  CW_PROBE("nemesis.disk_corrupted");
+  machine.node.crash();
+  for (size_t flips = 1 + random_.below(4); flips > 0; --flips) {
+    machine.node.corrupt_file();
+  }
+  revive(machine);
+}
+
+void Nemesis::destroy(Machine& machine) {
+  if (world_.in_service() <= kCopies || !begin_damage(machine, /*hidden=*/true)) return;
+  CW_PROBE("nemesis.node_destroyed");
+  machine.node.reboot();
+  machine.destroyed = true;
+}
+
+void Nemesis::add_node(Machine& /*machine*/) {
+  if (world_.machines.size() < kMaxMachines) world_.add_machine();
+}
+
+void Nemesis::drain(Machine& machine) {
+  Server* leader = world_.leader();
+  if (leader == nullptr || world_.in_service() <= kCopies) return;
+  const NodeInfo* node = leader->store.leader_layout().node_at(machine.node.address());
+  if (node == nullptr) return;
+  machine.drained = true;
+  submit(random_.pick(world_.machines), DrainNode{node->id});
+}
+
+void Nemesis::split(Machine& machine) {
+  const std::optional<Range> range = any_range();
+  if (!range) return;
+  const Key cut = world_.key(static_cast<int64_t>(random_.below(World::kKeys)));
+  const Range& cut_range = world_.leader()->store.leader_layout().range_at(world_.table, cut);
+  submit(machine, SplitRange{cut_range.id, cut_range.version, {cut}});
+}
+
+// A careless balancer: any holder to any node, and slow to commit.
+void Nemesis::move(Machine& machine) {
+  const std::optional<Range> range = any_range();
+  if (!range || !machine.node.running()) return;
+  const Address target = random_.pick(world_.machines).node.address();
+  const NodeId removed = random_.pick(range->holders).node;
+  const Duration delay = random_.between(0s, random_.chance(0.3) ? 4s : 100ms);
+  world_.simulator.spawn_on(machine.node, [=, &machine]() -> Task<> {
+    Server& server = machine.server();
+    auto ticket = co_await attempt(
+        server.env.rpc().call(target, PrepareReplica{range->id, range->version}, 5s));
+    if (!ticket) co_return;
+    co_await server.env.sleep(delay);
+    co_await attempt(server.store.client().submit(
+        MoveRange{range->id, range->version, {removed}, {*ticket}}, server.env.now() + 2s));
+  });
+}
+
+std::optional<Range> Nemesis::any_range() {
+  Server* leader = world_.leader();
+  if (leader == nullptr) return std::nullopt;
+  const std::vector<const Range*> ranges = leader->store.leader_layout().ranges_in(world_.table);
+  if (ranges.empty()) return std::nullopt;
+  return *random_.pick(ranges);
+}
+
+void Nemesis::submit(Machine& machine, Command command) {
+  if (!machine.node.running()) return;
+  world_.simulator.spawn_on(machine.node, [&machine, command]() -> Task<> {
+    Server& server = machine.server();
+    co_await attempt(server.store.client().submit(command, server.env.now() + 2s));
+  });
+}
+
+bool Nemesis::begin_damage(Machine& machine, bool hidden) {
+  if ((damage_ && damage_->machine != &machine) || !world_.log_is_sound()) return false;
+  damage_ = Damage{&machine, hidden || (damage_ && damage_->hidden)};
+  spdlog::debug("{} is damaged", machine.node.address());
+  return true;
+}
+
+// Once the trim epoch has passed the node's return, its replicas are whole again, and the chunks
+// that it lost are no longer needed.
+void Nemesis::watch_repair() {
+  if (!damage_ || damage_->hidden || !damage_->machine->node.running()) return;
+  const ClusterView& view = damage_->machine->server().store.view();
+  if (!damage_->is_back) {
+    damage_->is_back = static_cast<bool>(view.self());
+    damage_->loads = clients_.loads_begun();
+  }
+  if (!damage_->is_back || clients_.loads_ended() < damage_->loads) return;
+  if (!damage_->repaired_by_trim) {
+    damage_->repaired_by_trim = std::max(view.epoch(), world_.model.newest()).next();
+  }
+  if (view.trim() < damage_->repaired_by_trim || !world_.log_is_sound()) return;
+  CW_PROBE("nemesis.damage_repaired");
+  damage_.reset();
+}
+
+}  // namespace chunkwise::simulation

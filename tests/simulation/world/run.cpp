@@ -1,0 +1,163 @@
+#include "simulation/world/run.h"
+
+#include "simulation/world/nemesis.h"
+
+namespace chunkwise::simulation {
+namespace {
+
+constexpr Duration kRecoveryLimit = 60s;
+
+void set_flakiness(World& world, const NetworkFaults& network, const DiskFaults& disk) {
+  world.simulator.network_faults() = network;
+  for (Machine& machine : world.machines) {
+    machine.node.disk_faults() = disk;
+  }
+}
+
+Machine& healthy_machine(World& world) {
+  return *std::ranges::find_if(world.machines, &Machine::in_service);
+}
+
+std::vector<Machine*> members_of_cluster(World& world) {
+  std::vector<Machine*> members;
+  for (Machine& machine : world.machines) {
+    if (machine.node.running() && machine.server().store.view().self()) members.push_back(&machine);
+  }
+  return members;
+}
+
+// Every range has three whole copies, on nodes that are up.
+bool fully_replicated(World& world) {
+  if (!world.log_is_sound()) return false;
+  const StoreNode& leader = world.leader()->store;
+  const Layout& layout = leader.leader_layout();
+  for (const auto& [id, range] : layout.ranges()) {
+    const auto whole = std::ranges::count_if(range.nodes(), [&](NodeId holder) {
+      const NodeInfo& node = *layout.node(holder);
+      SimNode& machine = world.simulator.node(node.address);
+      return machine.running() && machine.program<Server>().store.view().self() &&
+             machine.program<Server>().store.view().suspects().count(holder) == 0 &&
+             leader.census().holds(node, id);
+    });
+    if (static_cast<size_t>(whole) < kCopies) return false;
+  }
+  return true;
+}
+
+// Reads each key from as many nodes as will give it, which must be all three of its holders.
+void read_every_replica(World& world, Clients& clients) {
+  constexpr int64_t kStep = World::kKeys / 8;
+  const Time deadline = world.simulator.now() + kRecoveryLimit;
+  for (int64_t begin = 0, step = kStep; begin < World::kKeys;) {
+    if (world.simulator.now() > deadline) throw Violation("key {} lacks three readable copies", begin);
+    world.await("there is a leader", [&] { return world.leader() != nullptr; }, kRecoveryLimit);
+    const Layout& layout = world.leader()->store.leader_layout();
+    const Range range = layout.range_at(world.table, world.key(begin));
+    for (step = World::kKeys - begin; !range.keys.contains(world.key(begin + step - 1));) {
+      step = (step + 1) / 2;
+    }
+    const Reading reading{{}, world.model.newest(), begin, begin + step};
+    size_t copies = 0;
+    for (Machine* machine : members_of_cluster(world)) {
+      if (!machine->node.running() || !range.holder(machine->server().store.view().self())) continue;
+      const KeyInterval keys = world.interval(reading.begin, reading.end);
+      copies += world.simulator.run(attempt(clients.read_replica(*machine, reading, keys))).ok();
+    }
+    if (copies >= kCopies) {
+      begin += step;
+    } else {
+      world.simulator.run_for(300ms);
+      world.simulator.run(attempt(clients.write_one(healthy_machine(world))));
+    }
+  }
+}
+
+// What a node keeps that nothing needs; empty if there is nothing.
+std::string litter(Machine& machine) {
+  StoreNode& store = machine.server().store;
+  if (!store.replicas().staged().empty()) return "parts of loads";
+  size_t layers = 0;
+  for (const ReplicaPtr& replica : store.replicas().replicas()) {
+    if (replica->damaged()) return "a damaged replica";
+    layers += replica->export_state().layers.size();
+  }
+  // The balancer may be preparing a few.
+  if (store.replicas().replicas().size() > store.view().layout().ranges_on(store.view().self()).size() + 2) {
+    return "replicas of other nodes' ranges";
+  }
+  size_t other_files = 0;
+  for (const auto& [name, bytes] : machine.node.copy_disk()) {
+    if (name.starts_with("intake/")) return "intake chunks";
+    ++other_files;
+  }
+  return other_files > layers + 8 ? "segment files that no replica uses" : "";
+}
+
+void check_disks_are_bounded(World& world, Clients& clients) {
+  // An orphan may stay until the log passes its expiry, and the trim epoch follows writes.
+  const Epoch target{world.leader() == nullptr
+                         ? 0
+                         : world.leader()->store.member().applied().epoch.value +
+                               world.scenario.store.ingest.chunk_expiry_epochs};
+  Machine& machine = healthy_machine(world);
+  const auto tick = [](Server& server, Time deadline) {
+    return server.store.client().submit(AbandonLoad{}, deadline);
+  };
+  while (world.simulator.run(world.call(machine, 10s, tick)).epoch <= target) {
+  }
+  world.simulator.run(clients.write_one(machine));
+
+  const Time deadline = world.simulator.now() + kRecoveryLimit;
+  for (Machine* member : members_of_cluster(world)) {
+    for (std::string found; !(found = litter(*member)).empty(); world.simulator.run_for(500ms)) {
+      if (world.simulator.now() < deadline) continue;
+      throw Violation("{} keeps {} for ever", member->node.address(), found);
+    }
+  }
+}
+
+void run(World& world) {
+  world.start();
+  set_flakiness(world, world.scenario.network, world.scenario.disk);
+  Clients clients(world);
+  Nemesis nemesis(world, clients);
+  clients.start();
+  const Time end = world.simulator.now() + world.scenario.length;
+  while (world.simulator.now() < end) {
+    world.simulator.run_for(world.random().between(0ms, 2 * world.scenario.between_faults));
+    nemesis.strike();
+  }
+
+  nemesis.relent();
+  set_flakiness(world, {}, {});
+  clients.stop();
+  world.await("clients finish", [&] { return clients.idle(); }, kRecoveryLimit);
+  world.model.check();
+  world.await("every range has three copies", [&] { return fully_replicated(world); },
+              kRecoveryLimit);
+  world.await("a write and a job succeed", [&] {
+    Machine& machine = healthy_machine(world);
+    return world.simulator.run(attempt(clients.write_one(machine))) &&
+           world.simulator.run(attempt(clients.run_job(machine, {.end = World::kKeys}, 5s)));
+  }, kRecoveryLimit);
+  read_every_replica(world, clients);
+  world.model.check();
+  check_disks_are_bounded(world, clients);
+  nemesis.relent();  // To hear of any node that has halted.
+}
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed) {
+  World world(seed);
+  RunResult result;
+  try {
+    run(world);
+  } catch (const std::exception& failure) {
+    result = {failure.what(), world.describe()};
+  }
+  result.fingerprint = world.simulator.fingerprint();
+  return result;
+}
+
+}  // namespace chunkwise::simulation

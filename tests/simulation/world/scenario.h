@@ -1,0 +1,29 @@
+// All that a seed decides before a run starts. Sizes and intervals are tiny, so that a few seconds
+// see many splits, trims, compactions and repairs.
+#pragma once
+
+#include "balance/settings.h"
+#include "ingest/store_node.h"
+#include "io/sim/simulator.h"
+#include "jobs/settings.h"
+
+namespace chunkwise::simulation {
+
+struct Scenario {
+  size_t nodes = 0;
+  size_t domains = 0;  // 0: each node is its own.
+  StoreSettings store;
+  BalanceSettings balance;
+  JobSettings jobs;
+  NetworkFaults network;
+  DiskFaults disk;
+
+  Duration length;
+  Duration between_faults;
+  Duration between_requests;
+  uint32_t fault_kinds = 0;  // A bit for each. Leaving some out lets the others go deeper.
+
+  static Scenario draw(uint64_t seed);
+};
+
+}  // namespace chunkwise::simulation

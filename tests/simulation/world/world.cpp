@@ -1,0 +1,136 @@
+#include "simulation/world/world.h"
+
+#include <fmt/ranges.h>
+
+namespace chunkwise::simulation {
+namespace {
+
+Address address_of(size_t index) { return fmt::format("n{}", index + 1); }
+
+}  // namespace
+
+World::World(uint64_t seed)
+    : scenario(Scenario::draw(seed)),
+      schema(Schema::make({{"account"}, {"serial"}, {"value"}, {"note", ColumnType::kStr, true}},
+                          {"account", "serial"})),
+      simulator(seed) {}
+
+void World::start() {
+  while (machines.size() < scenario.nodes) {
+    add_machine();
+  }
+  await(
+      "the cluster forms",
+      [&] {
+        return log_is_sound() && leader()->store.view().layout().nodes().size() == scenario.nodes &&
+               leader()->store.member().voters().size() == (scenario.nodes >= 5 ? 5 : 3);
+      },
+      30s);
+  founded_ = true;
+
+  std::vector<Key> cuts(random().below(4));
+  std::ranges::generate(cuts, [&] { return key(static_cast<int64_t>(random().below(kKeys))); });
+  table = simulator
+              .run(call(machines[0], 10s,
+                        [&](Server& server, Time deadline) {
+                          return server.store.client().create_table(std::string(kTable), schema,
+                                                                    deadline, cuts);
+                        }))
+              .id;
+}
+
+Machine& World::add_machine() {
+  const size_t index = machines.size();
+  StoreSettings settings = scenario.store;
+  if (scenario.domains > 0) {
+    settings.cluster.failure_domain = fmt::format("rack{}", index % scenario.domains);
+  }
+  SimNode& node = simulator.add_node(address_of(index), [this, index, settings](Env& env) {
+    std::vector<Address> seeds;
+    for (size_t seed = 0; seed < std::max(machines.size(), scenario.nodes); ++seed) {
+      seeds.push_back(address_of(seed));
+    }
+    return std::make_shared<Server>(env, scenario, settings, seeds, index == 0 && !founded_);
+  });
+  return machines.emplace_back(node);
+}
+
+Server* World::leader() {
+  Server* newest = nullptr;
+  for (const Machine& machine : machines) {
+    if (!machine.node.running() || machine.paused) continue;
+    LogMember& member = machine.server().store.member();
+    if (!member.is_leader()) continue;
+    if (newest == nullptr || member.status().term > newest->store.member().status().term) {
+      newest = &machine.server();
+    }
+  }
+  return newest;
+}
+
+bool World::log_is_sound() {
+  Server* server = leader();
+  if (server == nullptr) return false;
+  return std::ranges::all_of(server->store.member().status().seats, [&](const LogSeatStatus& seat) {
+    SimNode& node = simulator.node(seat.address);
+    return seat.voter && seat.in_touch && seat.standing == Standing::kSound && node.running() &&
+           node.program<Server>().store.member().status().standing == Standing::kSound;
+  });
+}
+
+void World::await(std::string_view what, const std::function<bool()>& condition, Duration limit) {
+  const Time deadline = simulator.now() + limit;
+  while (!condition()) {
+    if (simulator.now() > deadline) throw Violation("timed out waiting until {}", what);
+    simulator.run_for(50ms);
+  }
+}
+
+std::string World::describe() {
+  std::string text;
+  for (const Machine& machine : machines) {
+    text += fmt::format("{}{}{}:", machine.node.address(), machine.drained ? " (drained)" : "",
+                        machine.node.running() ? "" : " (down)");
+    if (machine.node.running()) {
+      StoreNode& store = machine.server().store;
+      const LogStatus log = store.member().status();
+      text += fmt::format(" node {} cell {} epoch {} trim {} suspects {}; log {} at {}, led by {} {}",
+                          store.view().self(), store.view().cell(), store.view().epoch(),
+                          store.view().trim(), store.view().suspects(), name_of(log.standing),
+                          log.applied.epoch, log.leader, log.waiting);
+      for (const ReplicaPtr& replica : store.replicas().replicas()) {
+        text += fmt::format("\n    {} complete {} synced {}{}",
+                            chunkwise::describe(schema, replica->keys()), replica->complete(),
+                            replica->synced(), replica->damaged() ? " damaged" : "");
+      }
+    }
+    text += '\n';
+  }
+  if (Server* server = leader()) {
+    const Layout& layout = server->store.leader_layout();
+    for (const auto& [id, range] : layout.ranges()) {
+      text += fmt::format("{} on {}\n", layout.describe(range), range.nodes());
+    }
+  }
+  return text;
+}
+
+Key World::key(int64_t number) const {
+  return make_key(schema, std::array{Field(number / kSerials), Field(number % kSerials)});
+}
+
+WriteBatch World::write_batch(const Batch& batch) const {
+  RecordBatch records = RecordBatch::with_all_columns(schema);
+  Bytes deletes;
+  for (const auto& [number, value] : batch.operations) {
+    records.columns[0].append(number / kSerials);
+    records.columns[1].append(number % kSerials);
+    records.columns[2].append(value.value_or(0));
+    records.columns[3].append(number % 3 == 0 ? Field() : Field(std::string_view("a note")));
+    deletes += value ? '\0' : '\1';
+    ++records.size;
+  }
+  return WriteBatch::make(schema, std::move(records), deletes);
+}
+
+}  // namespace chunkwise::simulation
