@@ -1,5 +1,7 @@
 #include "simulation/world/clients.h"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 #include "base/probe.h"
@@ -17,6 +19,14 @@ constexpr int64_t kSharedSpacing = 250;
 void expect_failure(const Error& error, std::initializer_list<ErrorCode> promised) {
   if (is_silence(error) || std::ranges::count(promised, error.code()) > 0) return;
   throw Violation("a client got the error {}: {}", name_of(error.code()), error.what());
+}
+
+std::string values_of(const Batch& batch) {
+  std::string text;
+  for (const auto& [key, value] : batch.operations) {
+    text += value ? fmt::format(" {}={}", key, *value) : fmt::format(" {} deleted", key);
+  }
+  return text;
 }
 
 void append_rows(Rows& rows, const ColumnBatch& batch) {
@@ -115,6 +125,7 @@ Reading Clients::draw_reading() {
 }
 
 Task<Epoch> Clients::send(Machine& machine, const Batch& batch, BatchId id, Duration timeout) {
+  spdlog::debug("batch {}/{} to {}:{}", id.writer, id.sequence, machine.node.address(), values_of(batch));
   const WriteRequest request{world_.table, id, world_.write_batch(batch)};
   return world_.call(machine, timeout, [request](Server& server, Time deadline) {
     return server.store.write(request, deadline);
@@ -193,6 +204,7 @@ Task<> Clients::load_once() {
       const int64_t key = random_.chance(0.5) ? fresh_key() : shared_key();
       whole.operations[key] = page.operations[key] = world_.model.fresh_value();
     }
+    spdlog::debug("load {} page {}: {}", id, number, values_of(page));
     auto stage = [id, number, table = world_.table, records = world_.write_batch(page).records()](
                      Server& server, Time deadline) {
       return server.store.stage_load(id, table, number, records, deadline);

@@ -60,7 +60,7 @@ void read_every_replica(World& world, Clients& clients) {
     size_t copies = 0;
     for (Machine* machine : members_of_cluster(world)) {
       if (!machine->node.running() || !range.holder(machine->server().store.view().self())) continue;
-      const KeyInterval keys = world.interval(reading.begin, reading.end);
+      const KeyInterval keys = world.interval(reading.begin, reading.end).intersect(range.keys);
       copies += world.simulator.run(attempt(clients.read_replica(*machine, reading, keys))).ok();
     }
     if (copies >= kCopies) {
