@@ -48,7 +48,7 @@ void ReplicaHost::reconcile() {
     auto ranges = layout.ranges_in(replica->label().table, replica->keys());
     auto home = std::ranges::find_if(ranges, [&](const Range* range) { return wants(*range); });
     if (home == ranges.end()) {
-      drop(replica);
+      store_.drop(replica);
     } else {
       by_range[(*home)->id].push_back(replica);
     }
@@ -116,7 +116,7 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates)
   }
   for (const ReplicaPtr& replica : spare) {
     CW_PROBE("cluster.replica_replaced");
-    drop(replica);
+    store_.drop(replica);
   }
   merge_neighbours(range);
 }
@@ -140,11 +140,6 @@ void ReplicaHost::merge_neighbours(const Range& range) {
 void ReplicaHost::use(ReplicaPtr replica, const Range& range) {
   Held& held = in_use_[{range.table, replica->keys().begin}];
   held = {std::move(replica), range.holder(view_.self()) == nullptr};
-}
-
-void ReplicaHost::drop(const ReplicaPtr& replica) {
-  store_.drop(replica);
-  unsaved_ = true;
 }
 
 std::vector<ReplicaPtr> ReplicaHost::replicas_in(TableId table, const KeyInterval& keys) const {
@@ -257,7 +252,7 @@ Task<> ReplicaHost::sync_forever() {
     const bool unsynced = std::ranges::any_of(in_use_, [](const auto& entry) {
       return entry.second.replica->synced() < entry.second.replica->complete();
     });
-    if (!std::exchange(unsaved_, false) && !unsynced && !disk_failing_) continue;
+    if (!unsynced && !disk_failing_ && !store_.has_unused_files()) continue;
     last_sync = env_.now();
     disk_failing_ = !co_await attempt(store_.sync());
   }

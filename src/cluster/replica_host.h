@@ -78,7 +78,7 @@ class ReplicaHost {
     return !replica.damaged() && replica.complete() >= view_.trim();
   }
   void use(ReplicaPtr replica, const Range& range);
-  void drop(const ReplicaPtr& replica);
+
   Epoch synced(const Range& range) const;
 
   Task<> sync_forever();
@@ -93,7 +93,7 @@ class ReplicaHost {
   std::map<RangeId, Reservation> reservations_;
   std::vector<RangeId> incomplete_;
   bool unsettled_ = true;  // There are replicas to merge, or the layout has changed.
-  bool unsaved_ = false;
+
   bool disk_failing_ = false;
   Epoch reconciled_trim_;
   WaitList changed_;

@@ -52,7 +52,7 @@ Task<std::vector<StoredChunk>> BulkLoader::store_page(TableInfo table, Page page
 }
 
 Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range, Semaphore& slots,
-                                       Time deadline) {
+                                         Time deadline) {
   const Semaphore::Permit slot = co_await slots.acquire();
   co_await view_.require_majority(table.id, KeySet(range.keys), deadline);
   const SegmentOptions options{.block_records = settings_.block_records};

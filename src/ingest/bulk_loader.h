@@ -28,7 +28,7 @@ class BulkLoader {
 
   Task<std::vector<StoredChunk>> store_page(TableInfo table, Page page, Time deadline);
   Task<StoredChunk> store_part(TableInfo table, Page page, Range range, Semaphore& slots,
-                             Time deadline);
+                               Time deadline);
 
   Env& env_;
   ClusterView& view_;

@@ -77,6 +77,9 @@ class ReplicaStore {
   // damaged, if any is wrong. Call it now and then, and when a scan reports kCorrupt.
   Task<bool> scrub(ReplicaPtr replica);
 
+  // Whether a save would remove files.
+  bool has_unused_files() const { return files_.any_unused(); }
+
   // Writes that are in no file yet. Hold deliveries back while this is well above the setting.
   uint64_t memory_bytes() const;
   // Segment bytes written by flushes, and by compactions, since it was opened.

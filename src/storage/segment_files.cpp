@@ -83,6 +83,10 @@ FileId SegmentFiles::id_of(const SegmentPtr& segment) const {
   return 0;
 }
 
+bool SegmentFiles::any_unused() const {
+  return std::ranges::any_of(files_, [](const auto& entry) { return !entry.second.in_use(); });
+}
+
 void SegmentFiles::keep(const std::set<FileId>& ids) {
   saved_.insert(ids.begin(), ids.end());
 }
@@ -91,9 +95,7 @@ void SegmentFiles::keep_only(std::set<FileId> ids) {
   saved_ = std::move(ids);
   std::erase_if(files_, [&](const auto& entry) {
     const auto& [id, file] = entry;
-    if (saved_.contains(id) || file.segment.use_count() > 1 || file.writers.use_count() > 1) {
-      return false;
-    }
+    if (saved_.contains(id) || file.in_use()) return false;
     // If this fails, the next start finds the file again.
     std::ignore = env_.disk().remove(file_name(id));
     return true;

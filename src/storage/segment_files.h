@@ -35,12 +35,15 @@ class SegmentFiles {
   // Call before writing a manifest that names `ids`, and again once it is durable.
   void keep(const std::set<FileId>& ids);
   void keep_only(std::set<FileId> ids);
+  bool any_unused() const;
 
  private:
   struct File {
     SegmentPtr segment;
     // Shared with each task that is writing the file, however that task ends.
     std::shared_ptr<const int> writers = std::make_shared<int>();
+
+    bool in_use() const { return segment.use_count() > 1 || writers.use_count() > 1; }
   };
 
   Task<SegmentPtr> check_written(FileId id);

@@ -1,5 +1,7 @@
 #include "simulation/world/model.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace chunkwise::simulation {
@@ -88,6 +90,7 @@ void Model::acknowledge(Batch& batch, Epoch epoch, Epoch floor) {
   if (batch.acknowledged && batch.acknowledged != epoch) {
     throw Violation("a batch was acknowledged in epochs {} and {}", batch.acknowledged, epoch);
   }
+  spdlog::debug("acknowledged in epoch {}: key {}", epoch, batch.operations.begin()->first);
   batch.acknowledged = epoch;
   newest_ = std::max(newest_, epoch);
 }
