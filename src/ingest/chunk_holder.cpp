@@ -62,8 +62,10 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
     throw Error(ErrorCode::kCorrupt, "intake chunk {} arrived damaged", info.id);
   }
   if (info.kind == ChunkKind::kLoadPart) {
-    co_await store_.stage(info.id.value, std::move(bytes));
-    parts_.try_emplace(info.id, Part{info.expiry});
+    Result<SegmentPtr> staged = co_await attempt(store_.stage(info.id.value, std::move(bytes)));
+ // Even a failure may leave it staged.
+ parts_.try_emplace(info.id, Part{info.expiry});
+ staged.take();
   } else {
     Task<> synced = files_.append(info, bytes);
     const uint64_t size = bytes.size();

@@ -224,7 +224,8 @@ Task<> Clients::load_once() {
         }));
     if (epoch) co_return world_.model.acknowledge(whole, *epoch, floor);
     expect_failure(epoch.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown});
-    whole.refused = std::string_view(epoch.error().what()).find("abandoned") != std::string::npos;
+    spdlog::debug("load {}: {}", id, epoch.error().what());
+ whole.refused = std::string_view(epoch.error().what()).find("load was abandoned") != std::string::npos;
     if (whole.refused) co_return;
     co_await pause();
   }
