@@ -1,0 +1,45 @@
+// A few hundred seeds of the whole store under faults. `simulate SEED --verbose` replays one.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "simulation/world/run.h"
+
+namespace chunkwise::simulation {
+namespace {
+
+constexpr uint64_t kSeeds = 250;
+
+TEST(Simulation, EveryPromiseIsKept) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) {
+    const RunResult result = run_seed(seed);
+    ASSERT_EQ(result.failure, "") << "seed " << seed << "\n" << result.state;
+  }
+  for (const char* probe :
+       {"balance.merge",           "balance.moved_between_cells",
+        "balance.node_removed",    "balance.repair",
+        "balance.split",           "client.outcome_unknown",
+        "client.write_refused",    "cluster.chunk_expired",
+        "cluster.chunk_rehomed",   "cluster.duplicate_batch",
+        "cluster.forgotten_writer", "cluster.load_timed_out",
+        "cluster.move_below_trim", "cluster.no_majority",
+        "cluster.replica_replaced", "cluster.stale_incarnation",
+        "cluster.trim_held_by_new_holder", "cluster.witness_restarted",
+        "ingest.back_pressure",    "ingest.corrupt_chunk",
+        "ingest.extra_holder",     "ingest.load_part_elsewhere",
+        "ingest.relay_bypassed",   "ingest.view_behind_trim",
+        "jobs.retried",            "ledger.dropped_duplicate",
+        "log.disk_behind_mark",    "nemesis.damage_repaired"}) {
+    EXPECT_GT(probe_counter(probe), 0U) << probe;
+  }
+}
+
+TEST(Simulation, ASeedReplays) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    EXPECT_EQ(run_seed(seed).fingerprint, run_seed(seed).fingerprint);
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise::simulation
