@@ -104,8 +104,10 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates)
 
   const KeySet gaps = missing(range.table, range.keys);
   const TableInfo& table = *view_.layout().table(range.table);
-  if (!gaps.empty() && table.first_write && table.first_write <= view_.trim()) {
-    if (range.holder(view_.self()) != nullptr) incomplete_.push_back(range.id);
+  const bool is_holder = range.holder(view_.self()) != nullptr;
+  // An empty replica would do for a move too, but it would pin the trim epoch at the first write.
+  if (!gaps.empty() && table.first_write && (table.first_write <= view_.trim() || !is_holder)) {
+    if (is_holder) incomplete_.push_back(range.id);
     return;
   }
   // Every write to the table is still in the intake chunks, so no peer is needed.
@@ -202,13 +204,17 @@ void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
 }
 
 void ReplicaHost::reserve(const Range& range, Time holds_until, Epoch promised) {
+  expire_reservations();
   Reservation& reservation = reservations_[range.id];
-  reservation = {range.version, holds_until, std::max(promised, reservation.promised)};
+  if (env_.now() > reservation.holds_until) reservation.since = view_.epoch();
+  reservation.version = range.version;
+  reservation.holds_until = holds_until;
+  reservation.promised = std::max(promised, reservation.promised);
   reconcile();
 }
 
-Epoch ReplicaHost::synced(const Range& range) const {
-  if (!missing(range.table, range.keys).empty()) return view_.trim();
+Epoch ReplicaHost::synced(const Range& range, Epoch if_missing) const {
+  if (!missing(range.table, range.keys).empty()) return if_missing;
   Epoch synced = kLastEpoch;
   for (const ReplicaPtr& replica : replicas_in(range.table, range.keys)) {
     synced = std::min(synced, replica->synced());
@@ -217,9 +223,9 @@ Epoch ReplicaHost::synced(const Range& range) const {
 }
 
 NodeReport ReplicaHost::report() const {
-  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), kLastEpoch, disk_failing_};
+  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), disk_failing_};
   for (const Range* range : view_.layout().ranges_on(view_.self())) {
-    report.synced = std::min(report.synced, synced(*range));
+    report.synced = std::min(report.synced, synced(*range, view_.trim()));
     if (!missing(range->table, range->keys).empty()) continue;
     uint64_t bytes = 0;
     bool following = true;
@@ -232,7 +238,7 @@ NodeReport ReplicaHost::report() const {
   for (const auto& [id, reservation] : reservations_) {
     const Range* range = view_.layout().range(id);
     if (range == nullptr || env_.now() > reservation.holds_until) continue;
-    report.synced = std::min(report.synced, synced(*range));
+    report.synced = std::min(report.synced, synced(*range, reservation.since));
   }
   return report;
 }

@@ -61,6 +61,7 @@ class ReplicaHost {
  private:
   struct Reservation {
     Epoch version;
+    Epoch since;
     Time holds_until;
     Epoch promised;
   };
@@ -79,7 +80,7 @@ class ReplicaHost {
   }
   void use(ReplicaPtr replica, const Range& range);
 
-  Epoch synced(const Range& range) const;
+  Epoch synced(const Range& range, Epoch if_missing) const;
 
   Task<> sync_forever();
   Task<> scrub_forever();

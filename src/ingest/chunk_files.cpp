@@ -107,9 +107,7 @@ Task<> ChunkFiles::write(Group& group) {
   for (auto& [id, place] : group.chunks) {
     place.file = newest_file_;
     place.offset += start;
-    Place& known = places_.try_emplace(id, place).first->second;
-    place.last_use = known.last_use;
-    known = place;
+    places_[id] = place;
   }
 }
 
@@ -143,13 +141,15 @@ Task<bool> ChunkFiles::has(ChunkId id) {
 }
 
 void ChunkFiles::note_commit(const ChunkRef& chunk) {
-  if (auto found = places_.find(chunk.id); found != places_.end()) {
-    found->second.last_use = chunk.epoch;
-  }
+  commits_[chunk.id] = chunk.epoch;
 }
 
 Task<> ChunkFiles::drop_through(Epoch trim) {
-  std::erase_if(places_, [&](const auto& entry) { return entry.second.last_use <= trim; });
+  std::erase_if(places_, [&](const auto& entry) {
+    auto commit = commits_.find(entry.first);
+    return (commit == commits_.end() ? entry.second.expiry : commit->second) <= trim;
+  });
+  std::erase_if(commits_, [&](const auto& entry) { return entry.second <= trim; });
   std::set<uint64_t> unused = files_;
   for (const auto& [id, place] : places_) {
     unused.erase(place.file);

@@ -38,7 +38,7 @@ class ChunkFiles {
     uint64_t offset = 0;
     uint64_t size = 0;
     uint64_t checksum = 0;
-    Epoch last_use;
+    Epoch expiry;
     bool checked = false;
   };
   // Chunks that will share one sync.
@@ -56,6 +56,7 @@ class ChunkFiles {
   Env& env_;
   uint64_t file_bytes_;
   std::map<ChunkId, Place> places_;
+  std::map<ChunkId, Epoch> commits_;  // A third holder may hear of one before it has the chunk.
   std::set<uint64_t> files_;
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;

@@ -63,9 +63,9 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
   }
   if (info.kind == ChunkKind::kLoadPart) {
     Result<SegmentPtr> staged = co_await attempt(store_.stage(info.id.value, std::move(bytes)));
- // Even a failure may leave it staged.
- parts_.try_emplace(info.id, Part{info.expiry});
- staged.take();
+    // Even a failure may leave it staged.
+    parts_.try_emplace(info.id, Part{info.expiry});
+    staged.take();
   } else {
     Task<> synced = files_.append(info, bytes);
     const uint64_t size = bytes.size();
@@ -158,12 +158,9 @@ Task<> ChunkHolder::obtain(CommittedChunk chunk) {
 }
 
 Task<> ChunkHolder::clean_up_forever() {
-  Epoch dropped_through;
   while (true) {
     co_await env_.sleep(1s);
-    if (const Epoch trim = view_.trim(); trim > dropped_through) {
-      if (co_await attempt(files_.drop_through(trim))) dropped_through = trim;
-    }
+    co_await attempt(files_.drop_through(view_.trim()));
     if (!parts_.empty()) co_await attempt(drop_parts());
   }
 }

@@ -6,5 +6,8 @@ target_link_libraries(simulated_world PUBLIC cw_balance cw_jobs cw_sim)
 
 add_executable(simulate runner/main.cpp)
 target_link_libraries(simulate PRIVATE simulated_world)
+if(NOT CHUNKWISE_SANITIZE)
+  target_link_libraries(simulate PRIVATE mimalloc)
+endif()
 
 chunkwise_test(simulation simulated_world)

@@ -16,21 +16,34 @@ TEST(Simulation, EveryPromiseIsKept) {
     const RunResult result = run_seed(seed);
     ASSERT_EQ(result.failure, "") << "seed " << seed << "\n" << result.state;
   }
-  for (const char* probe :
-       {"balance.merge",           "balance.moved_between_cells",
-        "balance.node_removed",    "balance.repair",
-        "balance.split",           "client.outcome_unknown",
-        "client.write_refused",    "cluster.chunk_expired",
-        "cluster.chunk_rehomed",   "cluster.duplicate_batch",
-        "cluster.forgotten_writer", "cluster.load_timed_out",
-        "cluster.move_below_trim", "cluster.no_majority",
-        "cluster.replica_replaced", "cluster.stale_incarnation",
-        "cluster.trim_held_by_new_holder", "cluster.witness_restarted",
-        "ingest.back_pressure",    "ingest.corrupt_chunk",
-        "ingest.extra_holder",     "ingest.load_part_elsewhere",
-        "ingest.relay_bypassed",   "ingest.view_behind_trim",
-        "jobs.retried",            "ledger.dropped_duplicate",
-        "log.disk_behind_mark",    "nemesis.damage_repaired"}) {
+  for (const char* probe : {"balance.merge",
+                            "balance.moved_between_cells",
+                            "balance.node_removed",
+                            "balance.repair",
+                            "balance.split",
+                            "client.outcome_unknown",
+                            "client.write_refused",
+                            "cluster.chunk_expired",
+                            "cluster.chunk_rehomed",
+                            "cluster.duplicate_batch",
+                            "cluster.forgotten_writer",
+                            "cluster.load_timed_out",
+                            "cluster.move_below_trim",
+                            "cluster.no_majority",
+                            "cluster.replica_replaced",
+                            "cluster.stale_incarnation",
+                            "cluster.trim_held_by_new_holder",
+                            "cluster.witness_restarted",
+                            "ingest.back_pressure",
+                            "ingest.corrupt_chunk",
+                            "ingest.extra_holder",
+                            "ingest.load_part_elsewhere",
+                            "ingest.relay_bypassed",
+                            "ingest.view_behind_trim",
+                            "jobs.retried",
+                            "ledger.dropped_duplicate",
+                            "log.disk_behind_mark",
+                            "nemesis.damage_repaired"}) {
     EXPECT_GT(probe_counter(probe), 0U) << probe;
   }
 }

@@ -1,5 +1,7 @@
 #include "simulation/world/run.h"
 
+#include <spdlog/spdlog.h>
+
 #include "simulation/world/nemesis.h"
 
 namespace chunkwise::simulation {
@@ -116,12 +118,16 @@ void check_disks_are_bounded(World& world, Clients& clients) {
   }
 }
 
+void begin_phase(World& world, std::string_view phase) {
+ spdlog::debug("{:.3f} s: {}", to_seconds(world.simulator.now().time_since_epoch()), phase);
+}
+
 void run(World& world) {
   world.start();
   set_flakiness(world, world.scenario.network, world.scenario.disk);
   Clients clients(world);
   Nemesis nemesis(world, clients);
-  clients.start();
+  clients.start(); begin_phase(world, "faults");
   const Time end = world.simulator.now() + world.scenario.length;
   while (world.simulator.now() < end) {
     world.simulator.run_for(world.random().between(0ms, 2 * world.scenario.between_faults));
@@ -130,7 +136,7 @@ void run(World& world) {
 
   nemesis.relent();
   set_flakiness(world, {}, {});
-  clients.stop();
+  clients.stop(); begin_phase(world, "recovery");
   world.await("clients finish", [&] { return clients.idle(); }, kRecoveryLimit);
   world.model.check();
   world.await("every range has three copies", [&] { return fully_replicated(world); },
@@ -140,9 +146,9 @@ void run(World& world) {
     return world.simulator.run(attempt(clients.write_one(machine))) &&
            world.simulator.run(attempt(clients.run_job(machine, {.end = World::kKeys}, 5s)));
   }, kRecoveryLimit);
-  read_every_replica(world, clients);
+  begin_phase(world, "reading every replica"); read_every_replica(world, clients);
   world.model.check();
-  check_disks_are_bounded(world, clients);
+  begin_phase(world, "clean-up"); check_disks_are_bounded(world, clients); begin_phase(world, "done");
   nemesis.relent();  // To hear of any node that has halted.
 }
 
