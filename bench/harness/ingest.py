@@ -69,7 +69,7 @@ class Ingest:
         with contextlib.closing(
             self._dataset.pages((), **self.log.generator_options(writer))
         ) as pages:
-            due = None
+            due = 0.0
             for page in pages:
                 due = due + interval if due else time.monotonic() + interval * writer / WRITERS
                 if self._stopping.wait(due - time.monotonic()):

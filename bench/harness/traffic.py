@@ -17,9 +17,10 @@ from .dataset import TABLE
 CLIENTS_PER_PROCESS = 8  # Each process has its own interpreter lock.
 START_DELAY = 1.0  # Seconds for the processes to start, so that all clients begin together.
 
-JOBS: dict[str, Callable[..., Any]] = {job.__name__: job for job, _, _ in jobs.MIX}
-SHARES: dict[str, int] = {job.__name__: share for job, share, _ in jobs.MIX}
-_DRAWS: dict[str, Any] = {job.__name__: draw for job, _, draw in jobs.MIX}
+_MIX: list[tuple[Callable[..., Any], int, Any]] = jobs.MIX  # type: ignore[assignment]
+JOBS = {job.__name__: job for job, _, _ in _MIX}
+SHARES = {job.__name__: share for job, share, _ in _MIX}
+_DRAWS = {job.__name__: draw for job, _, draw in _MIX}
 
 
 @dataclass
