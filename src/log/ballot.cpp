@@ -76,10 +76,10 @@ std::string Ballot::explain() const {
       "an election needs {} sound members of {}, or {} with their disks, and {}. Start the members "
       "that are down, or restore the network{}",
       answered.majority(), voters_.size(), answered.wide_quorum(), fmt::join(members, "; "),
-      answered.has_sound_majority()
-          ? ". If no better disk can be had, `chunkwise trust-disks` goes on with these, and may "
-            "lose acknowledged writes"
-          : "");
+      answered.has_sound_majority() ? ". If no better disk can be had, `chunkwise trust-disks "
+                                      "--accept-loss` goes on with these, and may "
+                                      "lose acknowledged writes"
+                                    : "");
 }
 
 }  // namespace chunkwise::raft

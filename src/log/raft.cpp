@@ -166,7 +166,8 @@ std::string Raft::waiting() const {
   if (log_.position() < state_.floor) {
     return fmt::format(
         "{} has lost entries: its disk ends at epoch {}, and it once held {}. Start a member that "
-        "has them, or put its newer disk back. If neither can be had, `chunkwise trust-disks` goes "
+        "has them, or put its newer disk back. If neither can be had, `chunkwise trust-disks "
+        "--accept-loss` goes "
         "on without them, and may lose acknowledged writes",
         self(), log_.last(), state_.floor.epoch);
   }
