@@ -21,4 +21,7 @@ struct CompiledProgram {
 // Throws kCorrupt if `program` is not a valid piece program.
 CompiledProgram compile(std::string_view program, const std::string& cpu_level);
 
+// For people: the LLVM IR and the assembly that compile() makes, or why it makes none.
+std::string native_listing(std::string_view program, const std::string& cpu_level);
+
 }  // namespace chunkwise

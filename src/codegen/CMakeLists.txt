@@ -1,0 +1,4 @@
+llvm_map_components_to_libnames(llvm_libraries X86CodeGen RuntimeDyld ExecutionEngine ScalarOpts
+                                InstCombine Passes)
+chunkwise_library(codegen cw_runtime absl::flat_hash_map absl::strings ${llvm_libraries})
+target_include_directories(cw_codegen SYSTEM PRIVATE ${LLVM_INCLUDE_DIRS})

@@ -1,0 +1,42 @@
+#include "codegen/abi.h"
+
+namespace chunkwise::codegen {
+
+Tag tag_of(ColumnType type) {
+  constexpr Tag kTags[] = {Tag::kInt,   Tag::kFloat,     Tag::kStr,    Tag::kBool,
+                           Tag::kBytes, Tag::kTimestamp, Tag::kDecimal};
+  return kTags[static_cast<size_t>(type)];
+}
+
+Strategy strategy_of(const Sink& sink) {
+  switch (sink.fold) {
+    case Fold::kAll:
+      return Strategy::kList;
+    case Fold::kSum:
+      return Strategy::kSum;
+    case Fold::kFirst:
+      return sink.limit ? Strategy::kFirstFew : Strategy::kDistinct;
+    case Fold::kLast:
+      return Strategy::kLast;
+    case Fold::kBest:
+      return sink.limit || sink.keep_displaced ? Strategy::kCollector : Strategy::kBestOne;
+    case Fold::kExactSum:
+      break;
+  }
+  return Strategy::kCollector;
+}
+
+uint32_t state_width(const Sink& sink) {
+  switch (strategy_of(sink)) {
+    case Strategy::kFirstFew:
+      return 1;
+    case Strategy::kLast:
+      return sink.operands;
+    case Strategy::kBestOne:
+      return 1 + sink.operands;
+    default:
+      return 0;
+  }
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,127 @@
+// What compiled code and the engine that runs it agree on. Both come from one build.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/column_batch.h"
+#include "codegen/cell.h"
+#include "program/program.h"
+
+namespace chunkwise::codegen {
+
+struct Atom;
+struct Session;
+
+// Rows are filtered and then run in blocks whose columns stay in the first-level cache.
+inline constexpr size_t kBlockRows = 2048;
+inline constexpr int kFilterLanes = 8;
+inline constexpr size_t kMaxSinks = 256;
+inline constexpr size_t kMaxKeyIndexes = 512;
+
+// How a sink's fold is carried out.
+enum class Strategy : uint8_t {
+  kCollector,  // By runtime's Collector.
+  kList,       // kAll.
+  kSum,
+  kDistinct,  // kFirst without a limit.
+  kFirstFew,  // kFirst with one. A group's state is its count.
+  kLast,      // A group's state is its operands.
+  kBestOne,   // kBest without a limit. A group's state is its lead, then its operands.
+};
+
+Tag tag_of(ColumnType type);
+
+Strategy strategy_of(const Sink& sink);
+
+// How many cells of state each group has.
+uint32_t state_width(const Sink& sink);
+
+inline constexpr Tags kLeads = Tag::kInt | Tag::kFloat | kTimes;
+// A lead from inside a tuple has this tag in place of its own.
+constexpr Tag tuple_lead_tag(Tag tag) {
+  return static_cast<Tag>(static_cast<uint64_t>(tag) + 48);
+}
+
+// The part of a sink that compiled code updates itself.
+struct SinkState {
+  Cell* states = nullptr;  // By group.
+  int64_t* totals = nullptr;
+  uint64_t groups = 0;
+  uint64_t limit = 1;
+  // kBest without keys: the lead of its threshold. A *lead* is a first operand, or its first item.
+  Cell threshold;
+
+  uint64_t ordered = 0;    // Int addends are listed, not totalled.
+  uint64_t magnitude = 0;  // The sum of the sizes of the int addends that are not counts.
+  double* addends = nullptr;
+  uint32_t* addend_rows = nullptr;
+  uint64_t addend_count = 0;
+  uint64_t addend_capacity = 0;
+};
+
+// An open-addressed table from the words of a sink's keys to their group. An entry is the group's
+// number plus one, or zero, and then the words.
+struct KeyIndexState {
+  uint64_t* entries = nullptr;
+  uint64_t shift = 0;  // A hash shifted right by this is its first slot.
+  uint64_t mask = 0;
+};
+
+inline constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
+
+struct Frame {
+  Session* session = nullptr;
+  Cell* variables = nullptr;
+  const Cell* constants = nullptr;
+  const ColumnView* columns = nullptr;
+  Atom** const* texts = nullptr;  // By column and code; null until first read.
+  // The row at a position is `base` plus the position, or with a filter, plus its `selection`.
+  int64_t base = 0;
+  const uint16_t* selection = nullptr;
+  // Read before each row, so that a full heap can end the run early by setting it to zero.
+  int64_t end = 0;
+  // If not zero, the filter first runs on this many groups of rows. It writes a bit for each row,
+  // clear if the row can have no effect, and then has `selection` and `end` set from them.
+  int64_t filter_groups = 0;
+  std::array<uint8_t, kBlockRows / kFilterLanes> filter_bits{};
+  std::array<SinkState, kMaxSinks> sinks;
+  std::array<KeyIndexState, kMaxKeyIndexes> indexes;
+};
+
+// Runs positions from `begin` and returns where it stopped, or ~position for one that it cannot do.
+using Kernel = int64_t (*)(Frame* frame, int64_t begin);
+
+inline constexpr const char* kBodySymbol = "body";
+inline constexpr const char* kFinishSymbol = "finish";
+
+struct KeyIndexPlan {
+  SinkIndex sink = 0;
+  uint32_t words = 0;
+  bool exact = false;  // Keys are equal only if their words are.
+
+  CW_FIELDS(sink, words, exact)
+};
+
+struct SinkPlan {
+  uint64_t addend_tags = 0;
+  bool counts = false;  // Some addends are bools or literals that are not negative.
+
+  CW_FIELDS(addend_tags, counts)
+};
+
+// A CompiledProgram's `object`.
+struct Manifest {
+  Bytes machine_code;                   // An ELF object.
+  std::vector<Instruction> operations;  // Those that the code leaves to Machine::apply.
+  std::vector<Value> constants;
+  std::vector<uint64_t> variable_tags;  // What each variable may be when the body starts.
+  std::vector<SinkPlan> sinks;
+  std::vector<KeyIndexPlan> indexes;
+  bool has_filter = false;
+
+  CW_FIELDS(machine_code, operations, constants, variable_tags, sinks, indexes, has_filter)
+};
+
+}  // namespace chunkwise::codegen

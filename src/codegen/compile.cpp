@@ -1,0 +1,74 @@
+#include "codegen/compile.h"
+
+#include <llvm/IR/Verifier.h>
+#include <llvm/Support/raw_ostream.h>
+
+#include "base/codec.h"
+#include "codegen/backend.h"
+#include "codegen/emit/kernels.h"
+#include "codegen/emit/unsupported.h"
+
+namespace chunkwise {
+namespace {
+
+// LLVM takes about a second for this many.
+constexpr unsigned kMaxInstructions = 40'000;
+
+// `use` is given the program's optimised module and its manifest.
+template <class Use>
+void with_module(std::string_view bytes, const std::string& cpu_level, Use use) {
+  const Program program = load_program(bytes);
+  codegen::Backend backend(cpu_level);
+  llvm::LLVMContext context;
+  context.setDiscardValueNames(true);
+  codegen::Manifest manifest;
+  const auto module = codegen::emit_kernels(context, program, manifest);
+  if (module->getInstructionCount() > kMaxInstructions)
+    throw codegen::Unsupported("the loop is too long");
+  // LLVM may crash on invalid IR, and this runs inside a node.
+  std::string complaint;
+  llvm::raw_string_ostream complaints(complaint);
+  if (llvm::verifyModule(*module, &complaints)) {
+    throw codegen::Unsupported("the compiler made a mistake: " + complaint.substr(0, 300));
+  }
+  backend.optimise(*module);
+  use(backend, *module, manifest);
+}
+
+}  // namespace
+
+std::string host_cpu_level() {
+  if (__builtin_cpu_supports("x86-64-v4")) return "x86-64-v4";
+  if (__builtin_cpu_supports("x86-64-v3")) return "x86-64-v3";
+  return __builtin_cpu_supports("x86-64-v2") ? "x86-64-v2" : "x86-64";
+}
+
+CompiledProgram compile(std::string_view program, const std::string& cpu_level) {
+  CompiledProgram compiled;
+  try {
+    with_module(program, cpu_level,
+                [&](codegen::Backend& backend, llvm::Module& module, codegen::Manifest& manifest) {
+                  manifest.machine_code = backend.emit(module, llvm::CodeGenFileType::ObjectFile);
+                  compiled.object = encode(manifest);
+                });
+  } catch (const codegen::Unsupported& unsupported) {
+    compiled.reason = unsupported.what();
+  }
+  return compiled;
+}
+
+std::string native_listing(std::string_view program, const std::string& cpu_level) {
+  std::string listing;
+  try {
+    with_module(program, cpu_level,
+                [&](codegen::Backend& backend, llvm::Module& module, codegen::Manifest&) {
+                  llvm::raw_string_ostream(listing) << module;
+                  listing += backend.emit(module, llvm::CodeGenFileType::AssemblyFile);
+                });
+  } catch (const codegen::Unsupported& unsupported) {
+    listing = unsupported.what();
+  }
+  return listing;
+}
+
+}  // namespace chunkwise

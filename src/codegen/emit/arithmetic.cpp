@@ -1,0 +1,165 @@
+// Python's operators on numbers. An int that leaves 64 bits gives the record up.
+#include "codegen/emit/emitters.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+using llvm::Intrinsic::ID;
+
+Ref checked(Flow& f, ID intrinsic, Wire left, Wire right) {
+  const Wire pair = f.CreateBinaryIntrinsic(intrinsic, left, right);
+  f.guard(f.CreateNot(f.CreateExtractValue(pair, 1)));
+  return f.integer(f.CreateExtractValue(pair, 0));
+}
+
+Ref by_machine(Flow& f, std::string_view name, Ref left, Ref right, Tags result) {
+  return apply(f, operation(Op::kBinary, name), {left, right}, {result});
+}
+
+Ref divide_integers(Flow& f, Ref left, Ref right) {
+  f.require(f.CreateIsNotNull(f.as_word(right)), Failure::kZeroDivisionError);
+  const auto exact = [&](Ref value) {
+    return f.in_range(f.as_word(value), -kExactInFloat, kExactInFloat);
+  };
+  return f.choose(
+      f.both(exact(left), exact(right)),
+      [&] { return f.real(f.CreateFDiv(f.as_double(left), f.as_double(right))); },
+      [&] { return by_machine(f, "/", left, right, Tag::kFloat); }, Odds::kLikely);
+}
+
+Ref shift(Flow& f, std::string_view name, Wire value, Wire count) {
+  f.require(f.CreateICmpSGE(count, f.word(0)), Failure::kValueError);
+  const Wire small = f.CreateICmpULT(count, f.word(63));
+  if (name == ">>") return f.integer(f.CreateAShr(value, f.CreateSelect(small, count, f.word(63))));
+  f.guard(small);
+  const Wire shifted = f.CreateShl(value, count);
+  f.guard(f.CreateICmpEQ(f.CreateAShr(shifted, count), value));
+  return f.integer(shifted);
+}
+
+Ref bitwise(Flow& f, std::string_view name, Ref left, Ref right) {
+  const auto opcode = name == "&"   ? llvm::Instruction::And
+                      : name == "|" ? llvm::Instruction::Or
+                                    : llvm::Instruction::Xor;
+  const Wire bits = f.CreateBinOp(opcode, f.as_word(left), f.as_word(right));
+  const Wire bools = f.both(f.has_tag(left, Tag::kBool), f.has_tag(right, Tag::kBool));
+  return f.select(bools, f.boolean(bits), f.integer(bits));
+}
+
+Ref integer_binary(Flow& f, std::string_view name, Ref left, Ref right) {
+  const Wire a = f.as_word(left);
+  const Wire b = f.as_word(right);
+  if (name == "+") return checked(f, llvm::Intrinsic::sadd_with_overflow, a, b);
+  if (name == "-") return checked(f, llvm::Intrinsic::ssub_with_overflow, a, b);
+  if (name == "*") return checked(f, llvm::Intrinsic::smul_with_overflow, a, b);
+  if (name == "/") return divide_integers(f, left, right);
+  if (name == "<<" || name == ">>") return shift(f, name, a, b);
+  if (name == "**") {
+    const std::optional<int64_t> exponent = literal_int(right);
+    if (exponent == 2) return checked(f, llvm::Intrinsic::smul_with_overflow, a, a);
+    return by_machine(f, name, left, right,
+                      exponent >= 0 ? Tags(Tag::kInt) : Tag::kInt | Tag::kFloat);
+  }
+  if (name != "//" && name != "%") return bitwise(f, name, left, right);
+  f.require(f.CreateIsNotNull(b), Failure::kZeroDivisionError);
+  f.guard(f.either(f.CreateICmpNE(a, f.word(INT64_MIN)), f.CreateICmpNE(b, f.word(-1))));
+  return f.integer(name == "//" ? floor_quotient(f, a, b) : floor_remainder(f, a, b));
+}
+
+Ref float_binary(Flow& f, std::string_view name, Ref left, Ref right) {
+  const Wire a = f.as_double(left);
+  const Wire b = f.as_double(right);
+  if (name == "+") return f.real(f.CreateFAdd(a, b));
+  if (name == "-") return f.real(f.CreateFSub(a, b));
+  if (name == "*") return f.real(f.CreateFMul(a, b));
+  if (name == "**") {
+    const Wire power = f.call("math.pow", {a, b});
+    return f.choose(
+        f.is_finite(power), [&] { return f.real(power); },
+        [&] { return by_machine(f, name, left, right, Tag::kFloat); }, Odds::kLikely);
+  }
+  if (!among(name, {"/", "//", "%"})) f.raise(Failure::kTypeError);
+  f.require(f.CreateFCmpUNE(b, f.number(0)), Failure::kZeroDivisionError);
+  if (name == "/") return f.real(f.CreateFDiv(a, b));
+  return f.real(f.call(name == "%" ? "float_modulo" : "float_floor_divide", {a, b}));
+}
+
+// Each operand is now of one family.
+Ref narrowed_binary(Flow& f, std::string_view name, Ref left, Ref right) {
+  if (left->is(kIntegers) && right->is(kIntegers)) return integer_binary(f, name, left, right);
+  if (left->is(kNumbers) && right->is(kNumbers) &&
+      (left->is(Tag::kFloat) || right->is(Tag::kFloat))) {
+    return float_binary(f, name, left, right);
+  }
+  if ((left->is(Tag::kNone) || right->is(Tag::kNone)) &&
+      (left->tags() | right->tags()).within(kImmediates)) {
+    f.raise(Failure::kTypeError);
+  }
+  if (const Ref result = emit_time_binary(f, name, left, right)) return result;
+  return apply(f, operation(Op::kBinary, name), {left, right});
+}
+
+Ref split_for_arithmetic(Flow& f, Ref value, Ref other, llvm::function_ref<Ref(Ref)> path) {
+  if (value->tags().count() > kMostTagsToSplit) return path(value);
+  // Beside a float, every number becomes a float without a branch.
+  if (other->is(Tag::kFloat)) return f.split(value, {kNumbers, Tag::kNone}, path);
+  return f.split(value, {kIntegers, Tag::kFloat, Tag::kNone}, path);
+}
+
+// Whether the truncated remainder has the wrong sign for Python.
+Wire needs_adjusting(Flow& f, Wire remainder, Wire divisor) {
+  const auto* literal = llvm::dyn_cast<llvm::ConstantInt>(divisor);
+  if (literal != nullptr && !literal->isNegative()) return f.CreateICmpSLT(remainder, f.word(0));
+  return f.both(f.CreateIsNotNull(remainder),
+                f.CreateICmpSLT(f.CreateXor(remainder, divisor), f.word(0)));
+}
+
+}  // namespace
+
+Wire floor_quotient(Flow& f, Wire dividend, Wire divisor) {
+  const Wire adjust = needs_adjusting(f, f.CreateSRem(dividend, divisor), divisor);
+  return f.CreateSub(f.CreateSDiv(dividend, divisor), f.CreateZExt(adjust, f.getInt64Ty()));
+}
+
+Wire floor_remainder(Flow& f, Wire dividend, Wire divisor) {
+  const Wire remainder = f.CreateSRem(dividend, divisor);
+  return f.CreateAdd(remainder,
+                     f.CreateSelect(needs_adjusting(f, remainder, divisor), divisor, f.word(0)));
+}
+
+Ref emit_binary(Flow& f, std::string_view name, Ref left, Ref right, bool in_place) {
+  if (in_place && left->tags().has(kMutables)) {
+    return f.split(left, {kMutables}, [&](Ref target) {
+      if (target->is(kMutables)) return apply(f, operation(Op::kInPlace, name), {target, right});
+      return emit_binary(f, name, target, right);
+    });
+  }
+  return split_for_arithmetic(f, left, right, [&](Ref a) {
+    return split_for_arithmetic(f, right, a, [&](Ref b) { return narrowed_binary(f, name, a, b); });
+  });
+}
+
+Ref emit_unary(Flow& f, std::string_view name, Ref value) {
+  if (name == "bool" || name == "not") {
+    const Wire truth = emit_truth(f, value);
+    Operand result = *f.boolean(name == "not" ? f.CreateNot(truth) : truth);
+    result.tested = value->tested;
+    result.tested_for =
+        name == "not" ? (kAnyValue | Tag::kUnbound) - value->tested_for : value->tested_for;
+    return f.keep(std::move(result));
+  }
+  if (const auto number = literal_int(value); name == "-" && number > INT64_MIN) {
+    return f.literal(Value::integer(-*number));
+  }
+  return f.split(value, {kIntegers, Tag::kFloat, Tag::kNone}, [&](Ref one) {
+    if (one->is(Tag::kNone)) f.raise(Failure::kTypeError);
+    if (one->is(Tag::kFloat) && name != "~")
+      return name == "+" ? one : f.real(f.CreateFNeg(one->payload));
+    if (!one->is(kIntegers)) return apply(f, operation(Op::kUnary, name), {one});
+    if (name == "-")
+      return checked(f, llvm::Intrinsic::ssub_with_overflow, f.word(0), f.as_word(one));
+    return f.integer(name == "~" ? f.CreateNot(f.as_word(one)) : f.as_word(one));
+  });
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,180 @@
+// Truth, equality, order, identity and membership.
+#include "codegen/emit/emitters.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+using Predicate = llvm::CmpInst::Predicate;
+
+struct Relation {
+  std::string_view name;
+  Predicate on_words;
+  Predicate on_floats;
+};
+
+constexpr Relation kRelations[] = {{"==", Predicate::ICMP_EQ, Predicate::FCMP_OEQ},
+                                   {"<", Predicate::ICMP_SLT, Predicate::FCMP_OLT},
+                                   {"<=", Predicate::ICMP_SLE, Predicate::FCMP_OLE},
+                                   {">", Predicate::ICMP_SGT, Predicate::FCMP_OGT},
+                                   {">=", Predicate::ICMP_SGE, Predicate::FCMP_OGE}};
+constexpr const Relation& kEqual = kRelations[0];
+
+Wire relate(Flow& f, const Relation& relation, Ref left, Ref right);
+
+Wire by_machine(Flow& f, std::string_view name, Ref left, Ref right) {
+  return apply(f, operation(Op::kCompare, name), {left, right}, {Tag::kBool})->payload;
+}
+
+Wire relate_numbers(Flow& f, const Relation& relation, Ref left, Ref right) {
+  if (left->is(kIntegers) && right->is(kIntegers)) {
+    return f.CreateICmp(relation.on_words, f.as_word(left), f.as_word(right));
+  }
+  const Wire a = f.as_double(left);
+  const Wire b = f.as_double(right);
+  // Rounding an int keeps its order, so only a tie between large numbers can be false.
+  for (const Ref side : {left, right}) {
+    if (!side->tags().has(Tag::kInt)) continue;
+    const Wire exact = f.either(f.has_tag(side, Tag::kFloat),
+                                f.in_range(f.as_word(side), -kExactInFloat, kExactInFloat));
+    f.guard(f.either(exact, f.CreateFCmpUNE(a, b)));
+  }
+  return f.CreateFCmp(relation.on_floats, a, b);
+}
+
+bool words_decide_equality(Ref left, Ref right) {
+  const Tags tags = left->tags() | right->tags();
+  return tags.within(kExactWords | Tag::kNone) ||
+         tags.within((kExactWords | Tag::kNone | Tag::kBool) - Tag::kInt);
+}
+
+Wire same_words(Flow& f, Ref left, Ref right) {
+  if (!left->tags().has(right->tags())) return f.getFalse();
+  const Wire none = f.both(f.has_tag(left, Tag::kNone), f.getInt1(right->tags().has(Tag::kNone)));
+  return f.both(f.CreateICmpEQ(left->tag, right->tag),
+                f.either(none, f.CreateICmpEQ(f.as_word(left), f.as_word(right))));
+}
+
+// As containers compare their items. Two NaNs are equal if they are one object, which is unknown.
+Wire same_item(Flow& f, Ref left, Ref right) {
+  if (left->tags().has(Tag::kFloat) && right->tags().has(Tag::kFloat)) {
+    const Wire bits = f.CreateBitCast(f.as_word(left), f.getDoubleTy());
+    const Wire same_bits = f.CreateICmpEQ(f.as_word(left), f.as_word(right));
+    f.guard(f.CreateNot(
+        f.both(f.both(f.has_tag(left, Tag::kFloat), f.CreateFCmpUNO(bits, bits)), same_bits)));
+  }
+  return relate(f, kEqual, left, right);
+}
+
+Wire relate_items(Flow& f, const Relation& relation, const Refs& left, const Refs& right,
+                  size_t from) {
+  if (from == std::min(left.size(), right.size())) {
+    return f.CreateICmp(relation.on_words, f.getInt64(left.size()), f.getInt64(right.size()));
+  }
+  const auto rest = [&] { return f.boolean(relate_items(f, relation, left, right, from + 1)); };
+  const auto decide = [&] {
+    return f.boolean(&relation == &kEqual ? f.getFalse()
+                                          : relate(f, relation, left[from], right[from]));
+  };
+  return f.choose(same_item(f, left[from], right[from]), rest, decide)->payload;
+}
+
+Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
+  if (left->is(kNumbers) && right->is(kNumbers)) return relate_numbers(f, relation, left, right);
+  if (left->is_spread(kTuples) && right->is_spread(kTuples)) {
+    return relate_items(f, relation, left->items, right->items, 0);
+  }
+  if (left->is(Tag::kNone) || right->is(Tag::kNone)) {
+    if (&relation != &kEqual) f.raise(Failure::kTypeError);
+    return f.has_tag(left->is(Tag::kNone) ? right : left, Tag::kNone);
+  }
+  if (&relation == &kEqual && words_decide_equality(left, right)) return same_words(f, left, right);
+  if (left->is(kTimes) && left->tags() == right->tags() && left->tags().count() == 1) {
+    return f.CreateICmp(relation.on_words, left->payload, right->payload);
+  }
+  return by_machine(f, relation.name, left, right);
+}
+
+Wire relate(Flow& f, const Relation& relation, Ref left, Ref right) {
+  if (&relation == &kEqual && words_decide_equality(left, right)) return same_words(f, left, right);
+  const auto split = [&](Ref value, llvm::function_ref<Ref(Ref)> path) {
+    if (value->tags().count() > kMostTagsToSplit) return path(value);
+    return f.split(value, {kNumbers, Tag::kNone}, path);
+  };
+  return split(left,
+               [&](Ref a) {
+                 return split(right,
+                              [&](Ref b) { return f.boolean(relate_narrowed(f, relation, a, b)); });
+               })
+      ->payload;
+}
+
+Ref identical(Flow& f, Ref left, Ref right) {
+  if (left->is(Tag::kNone)) return emit_tag_test(f, right, Tag::kNone);
+  if (right->is(Tag::kNone)) return emit_tag_test(f, left, Tag::kNone);
+  const Tags shared = left->tags() & right->tags();
+  if (shared.within(Tag::kNone | Tag::kBool | Tag::kLibrary | kMutables)) {
+    return f.boolean(same_words(f, left, right));
+  }
+  return f.boolean(by_machine(f, "is", left, right));
+}
+
+Ref contains(Flow& f, Ref container, Ref item) {
+  if (container->is_spread(kTuples) && item->is(kImmediates | Tag::kStr | Tag::kTuple)) {
+    Wire found = f.getFalse();
+    for (const Ref other : container->items)
+      found = f.either(found, same_item(f, item, other));
+    return f.boolean(found);
+  }
+  if (container->is_spread(Tag::kRange) && literal_int(container->items[2]) == 1 &&
+      item->is(kIntegers)) {
+    return f.boolean(f.both(f.CreateICmpSGE(f.as_word(item), container->items[0]->payload),
+                            f.CreateICmpSLT(f.as_word(item), container->items[1]->payload)));
+  }
+  if (container->is(kSets | kDicts) && !item->tags().has(Tag::kDecimal | Tag::kSet)) {
+    return f.boolean(f.CreateIsNotNull(emit_lookup(f, container, item)));
+  }
+  return f.boolean(by_machine(f, "in", item, container));
+}
+
+}  // namespace
+
+Ref emit_tag_test(Flow& f, Ref value, Tags tags) {
+  Operand test = *f.boolean(f.has_tag(value, tags));
+  test.tested = value->tag;
+  test.tested_for = tags;
+  return f.keep(std::move(test));
+}
+
+Wire emit_truth(Flow& f, Ref value) {
+  const Wire present = f.CreateNot(f.has_tag(value, Tag::kNone));
+  if (value->is(Tag::kNone | Tag::kBool) && value->tags().has(Tag::kBool))
+    return f.both(present, value->payload);
+  if (value->is(Tag::kNone | kIntegers | Tag::kTimedelta)) {
+    return f.both(present, f.CreateIsNotNull(f.as_word(value)));
+  }
+  if (value->is(Tag::kNone | Tag::kFloat))
+    return f.both(present, f.CreateFCmpUNE(value->payload, f.number(0)));
+  if (value->is(Tag::kNone | kInstants | Tag::kDate | Tag::kRecord | Tag::kFunction))
+    return present;
+  if (value->is(kNumbers)) return f.CreateFCmpUNE(f.as_double(value), f.number(0));
+  if (value->is(kSized) && (!value->spread || value->is_spread(kSized)))
+    return f.CreateIsNotNull(f.size_of(value));
+  if (value->tags().has(Tag::kNone) && value->tags().count() <= kMostTagsToSplit) {
+    return f.split(value, {Tag::kNone}, [&](Ref one) { return f.boolean(emit_truth(f, one)); })
+        ->payload;
+  }
+  return apply(f, operation(Op::kUnary, "bool"), {value}, {Tag::kBool})->payload;
+}
+
+Ref emit_compare(Flow& f, std::string_view name, Ref left, Ref right) {
+  if (name == "!=") return emit_unary(f, "not", emit_compare(f, "==", left, right));
+  if (name == "is not") return emit_unary(f, "not", identical(f, left, right));
+  if (name == "not in") return emit_unary(f, "not", emit_compare(f, "in", left, right));
+  if (name == "is") return identical(f, left, right);
+  if (name == "in")
+    return f.split(right, {Tag::kNone},
+                   [&](Ref container) { return contains(f, container, left); });
+  return f.boolean(relate(f, *std::ranges::find(kRelations, name, &Relation::name), left, right));
+}
+
+}  // namespace chunkwise::codegen

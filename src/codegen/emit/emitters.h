@@ -1,0 +1,94 @@
+// The emitters of each family of operations. They call one another. Each does inline what is
+// frequent and simple, and leaves the rest to apply().
+#pragma once
+
+#include <string_view>
+
+#include "codegen/emit/flow.h"
+
+namespace chunkwise::codegen {
+
+// Splitting a value with more tags than this would cost more code than it saves time.
+inline constexpr int kMostTagsToSplit = 6;
+
+inline Instruction operation(Op op, std::string_view name = {}) {
+  return {.op = op, .name = std::string(name)};
+}
+
+inline std::optional<int64_t> literal_int(Ref value) {
+  return value->constant.kind() == Kind::kInt ? std::optional(value->constant.number())
+                                              : std::nullopt;
+}
+
+inline bool among(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+// statements.cpp: inlines a function on its captures and parameters.
+Ref emit_function(Flow& f, FunctionIndex function, const Refs& arguments);
+
+// expressions.cpp: an instruction that has no blocks and does not jump. Null if it has no value.
+Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& arguments);
+
+// fields.cpp
+Ref emit_field(Flow& f, ColumnIndex column);
+
+// apply.cpp: calls the machine. The first form works out the result's type, and what is stored
+// where.
+Ref apply(Flow& f, const Instruction& operation, const Refs& arguments);
+Ref apply(Flow& f, const Instruction& operation, const Refs& arguments, StaticType result);
+
+// results.cpp: the arguments are not spread.
+StaticType infer_result(Flow& f, const Instruction& operation, const Refs& arguments);
+// The part of a container that `key` leads to.
+std::string part_for(Ref key);
+
+// arithmetic.cpp
+Ref emit_binary(Flow& f, std::string_view name, Ref left, Ref right, bool in_place = false);
+Ref emit_unary(Flow& f, std::string_view name, Ref value);
+// Python's // and % on words.
+Wire floor_quotient(Flow& f, Wire dividend, Wire divisor);
+Wire floor_remainder(Flow& f, Wire dividend, Wire divisor);
+
+// comparisons.cpp
+Wire emit_truth(Flow& f, Ref value);
+Ref emit_compare(Flow& f, std::string_view name, Ref left, Ref right);
+Ref emit_tag_test(Flow& f, Ref value, Tags tags);
+
+// containers.cpp
+Ref emit_get_item(Flow& f, Ref container, Ref key);
+void emit_set_item(Flow& f, Ref container, Ref key, Ref value);
+Ref emit_unpack(Flow& f, const Instruction& instruction, Ref iterable);
+Ref emit_list(Flow& f, const Refs& items);
+// Null if it is not one that is done inline.
+Ref emit_container_method(Flow& f, const Instruction& call, const Refs& arguments);
+// The address of a key's value in a table, or zero; and the same, adding the key if it is new.
+Wire emit_lookup(Flow& f, Ref table, Ref key);
+Wire emit_place(Flow& f, Ref table, Ref key);
+
+// iteration.cpp: `turn` gets each item, and the join at which to go round again.
+void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done,
+                   llvm::function_ref<void(Ref, Join&)> turn);
+
+// objects.cpp
+Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& arguments);
+Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object);
+void emit_set_attribute(Flow& f, const Instruction& instruction, Ref object, Ref value);
+Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments);
+Ref emit_call(Flow& f, Ref callee, const Refs& arguments,
+              const std::vector<std::string>& keywords = {});
+
+// library.cpp
+Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments);
+// A call with a `key` function. Null for any other.
+Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments);
+
+// math.cpp and times.cpp: null if it is not one that is done inline.
+Ref emit_math(Flow& f, const Instruction& call, const Refs& arguments);
+Ref emit_time_binary(Flow& f, std::string_view name, Ref left, Ref right);
+Ref emit_time_member(Flow& f, const Instruction& instruction, Ref value);
+
+// sinks.cpp
+void emit_sink_call(Flow& f, SinkIndex sink, const Refs& arguments);
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,93 @@
+// Sends each instruction to its emitter.
+#include "codegen/emit/emitters.h"
+#include "codegen/emit/unsupported.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+Ref& variable(Flow& f, VariableIndex index, bool changes) {
+  const Variable& declared = f.program.variables[index];
+  if (declared.role == Role::kDriver || (changes && declared.role == Role::kConstant)) {
+    throw Unsupported("`" + declared.name + "` is only in the driver");
+  }
+  return f.slots[index];
+}
+
+Ref emit_record(Flow& f) {
+  Refs fields;
+  for (const ColumnIndex column : f.program.record_columns)
+    fields.push_back(emit_field(f, column));
+  return f.aggregate({Tag::kRecord}, std::move(fields));
+}
+
+}  // namespace
+
+Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& arguments) {
+  const std::string& name = instruction.name;
+  switch (instruction.op) {
+    case Op::kConstant:
+      return f.literal(instruction.constant);
+    case Op::kMove:
+      return arguments[0];
+    case Op::kField:
+      return emit_field(f, instruction.index);
+    case Op::kRecord:
+      return emit_record(f);
+    case Op::kLoad: {
+      Ref& slot = variable(f, instruction.index, false);
+      return slot = f.expect(slot, kAnyValue);
+    }
+    case Op::kStore:
+      variable(f, instruction.index, true) = arguments.empty() ? f.unbound() : arguments[0];
+      return nullptr;
+    case Op::kIsBound:
+      return emit_tag_test(f, variable(f, instruction.index, false), kAnyValue);
+    case Op::kUnary:
+      return emit_unary(f, name, arguments[0]);
+    case Op::kBinary:
+    case Op::kInPlace:
+      return emit_binary(f, name, arguments[0], arguments[1], instruction.op == Op::kInPlace);
+    case Op::kCompare:
+      return emit_compare(f, name, arguments[0], arguments[1]);
+    case Op::kGetItem:
+      return emit_get_item(f, arguments[0], arguments[1]);
+    case Op::kSetItem:
+      emit_set_item(f, arguments[0], arguments[1], arguments[2]);
+      return nullptr;
+    case Op::kGetAttribute:
+      return emit_get_attribute(f, instruction, arguments[0]);
+    case Op::kSetAttribute:
+      emit_set_attribute(f, instruction, arguments[0], arguments[1]);
+      return nullptr;
+    case Op::kUnpack:
+      return emit_unpack(f, instruction, arguments[0]);
+    case Op::kMakeTuple:
+      return f.aggregate({Tag::kTuple}, arguments);
+    case Op::kMakeSlice:
+      return f.aggregate({Tag::kSlice}, arguments);
+    case Op::kMakeFunction:
+      return f.aggregate({Tag::kFunction, instruction.index}, arguments);
+    case Op::kMakeList:
+      return emit_list(f, arguments);
+    case Op::kMakeObject:
+      return emit_make_object(f, instruction, arguments);
+    case Op::kCallLibrary:
+      return emit_library_call(f, instruction, arguments);
+    case Op::kCallMethod:
+      return emit_method_call(f, instruction, arguments);
+    case Op::kCallFunction:
+      return emit_function(f, instruction.index, arguments);
+    case Op::kCall:
+      return emit_call(f, arguments[0], {arguments.begin() + 1, arguments.end()},
+                       instruction.keywords);
+    case Op::kEmit:
+      emit_sink_call(f, instruction.index, arguments);
+      return nullptr;
+    case Op::kAddAll:
+      throw Unsupported("a sum's handler runs only in the driver");
+    default:
+      return apply(f, instruction, arguments);
+  }
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,64 @@
+// Reads the current record's fields from the batch's columns.
+#include "codegen/emit/emitters.h"
+#include "codegen/emit/unsupported.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+Wire load_element(Flow& f, ColumnIndex column, size_t array_offset, llvm::Type* type) {
+  const Wire array = f.hoist([&] {
+    return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, columns)),
+                          column * sizeof(ColumnView) + array_offset);
+  });
+  llvm::LoadInst* load = f.CreateLoad(type, f.CreateGEP(type, array, f.reads.row));
+  load->setMetadata(llvm::LLVMContext::MD_invariant_load, llvm::MDNode::get(f.getContext(), {}));
+  f.reads.columns[load] = array;
+  return load;
+}
+
+// The atom of a dictionary entry. It is interned the first time that it is read.
+Wire load_text(Flow& f, ColumnIndex column, Tag tag, Wire is_none) {
+  Wire code = f.CreateZExt(load_element(f, column, offsetof(ColumnView, values), f.getInt32Ty()),
+                           f.getInt64Ty());
+  if (is_none != nullptr) code = f.CreateSelect(is_none, f.word(0), code);
+  const Wire atoms = f.hoist([&] {
+    return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, texts)),
+                          column * sizeof(Atom*));
+  });
+  const Wire known = f.CreateLoad(f.getInt64Ty(), f.CreateGEP(f.getInt64Ty(), atoms, code));
+  f.reads.gathers[known] = code;
+  const auto intern = [&] {
+    return f.make({tag}, f.call_checked("read_text", {f.frame(), f.word(column), code}));
+  };
+  return f
+      .choose(
+          f.CreateIsNull(known), intern, [&] { return f.make({tag}, known); }, Odds::kUnlikely)
+      ->payload;
+}
+
+}  // namespace
+
+Ref emit_field(Flow& f, ColumnIndex index) {
+  if (f.reads.row == nullptr) throw Unsupported("a record is read outside the loop");
+  const Column& column = f.program.schema.columns[index];
+  const Tag tag = tag_of(column.type);
+  Wire is_none = nullptr;
+  if (column.nullable) {
+    is_none = f.CreateIsNotNull(load_element(f, index, offsetof(ColumnView, nulls), f.getInt8Ty()));
+  }
+  Wire payload = nullptr;
+  if (is_text(column.type)) {
+    payload = load_text(f, index, tag, is_none);
+  } else if (tag == Tag::kBool) {
+    payload =
+        f.CreateIsNotNull(load_element(f, index, offsetof(ColumnView, values), f.getInt8Ty()));
+  } else {
+    llvm::Type* type = tag == Tag::kFloat ? f.getDoubleTy() : f.getInt64Ty();
+    payload = load_element(f, index, offsetof(ColumnView, values), type);
+  }
+  if (is_none == nullptr) return f.make({tag}, payload);
+  return f.make({tag | Tag::kNone}, f.CreateSelect(is_none, f.word(Tag::kNone), f.word(tag)),
+                payload);
+}
+
+}  // namespace chunkwise::codegen

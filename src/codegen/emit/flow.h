@@ -1,0 +1,116 @@
+// Control flow in SSA form. Every variable and register is a slot that holds an Operand; where
+// paths meet, slots that differ are merged. A loop's head takes the layouts that earlier emissions
+// found, and says so if its end needs wider ones.
+#pragma once
+
+#include <llvm/ADT/BitVector.h>
+#include <llvm/ADT/STLFunctionalExtras.h>
+
+#include <map>
+#include <vector>
+
+#include "codegen/emit/liveness.h"
+#include "codegen/emit/operands.h"
+
+namespace chunkwise::codegen {
+
+// The layouts of the slots that a loop changes.
+using LoopLayouts = std::map<size_t, Layout>;
+
+// What is kept from one emission of a program to the next.
+struct Knowledge {
+  explicit Knowledge(const Program& program) : types(program), addends(program.sinks.size()) {}
+
+  TypeGraph types;
+  std::map<Site, LoopLayouts> loops;
+  std::vector<Tags> addends;  // By sink.
+  // Of the current emission's manifest, by sink and form of keys.
+  std::map<std::pair<SinkIndex, std::string>, size_t> key_indexes;
+  std::map<FunctionIndex, Liveness> liveness;
+  uint64_t work = 0;
+  SourceLine line;  // Where the compiler is.
+};
+
+// The registers of the innermost function that are still wanted.
+struct Wanted {
+  const llvm::BitVector* registers = nullptr;  // Null for all.
+  size_t first_slot = 0;
+};
+
+class Flow;
+
+// A point where paths meet, each with an optional result.
+class Join {
+ public:
+  explicit Join(Flow& flow, Wanted wanted = {});
+
+  // Ends the current path here.
+  void arrive(Ref result = nullptr);
+  // Emits `path`, and arrives with its result unless it comes to a dead end.
+  void take(llvm::function_ref<Ref()> path);
+  bool reached() const { return !arrivals_.empty(); }
+  // Goes on from here, or throws DeadEnd.
+  Ref finish();
+
+ private:
+  struct Arrival {
+    llvm::BasicBlock* block;
+    Refs slots;  // The result is the last.
+  };
+
+  Flow& flow_;
+  Wanted wanted_;
+  size_t slots_;
+  Site site_;
+  std::vector<Arrival> arrivals_;
+};
+
+// Reads that the filter may make for several rows at once.
+struct RowReads {
+  Wire row = nullptr;
+  std::map<Wire, Wire> columns;  // A load of the row's element, and its array.
+  std::map<Wire, Wire> gathers;  // A load from an array, and its index.
+  // A load from the frame for which an old value only passes more rows, and its offset.
+  std::map<Wire, size_t> thresholds;
+};
+
+class Flow : public Operands {
+ public:
+  using Path = llvm::function_ref<Ref()>;
+
+  Flow(llvm::Module& module, const char* name, const Program& program, Knowledge& knowledge,
+       Manifest& manifest);
+
+  Knowledge& knowledge;
+  Refs slots;  // The variables, then the registers of each function being inlined. Null if unset.
+  RowReads reads;
+  std::vector<FunctionIndex> inlining;
+  std::vector<const Block*> blocks;  // Those being emitted, in all of them.
+
+  struct Handler {
+    uint32_t failures = 0;  // A bit for each Failure.
+    Join* join = nullptr;
+  };
+  std::vector<Handler> handlers;
+
+  Ref choose(Wire condition, Path then, Path otherwise, Odds odds = Odds::kEven,
+             Wanted wanted = {});
+  void when(Wire condition, llvm::function_ref<void()> then, Odds odds = Odds::kEven);
+  // Emits `path` once for each of `groups` that the value may be in, and once for the other tags.
+  Ref split(Ref value, std::initializer_list<Tags> groups, llvm::function_ref<Ref(Ref)> path);
+  // Narrows every slot that has the tag which `test` tested.
+  void assume(Ref test, bool outcome);
+  // `turn` ends by arriving at its argument, to go round again, or elsewhere. So no path goes on
+  // from here. Returns the block that jumps back, if any.
+  llvm::BasicBlock* loop(Site loop_site, Wanted wanted, llvm::function_ref<void(Join& again)> turn);
+
+  [[noreturn]] void raise(Failure failure);
+  [[noreturn]] void raise(Wire failure);
+  void require(Wire condition, Failure failure);
+  // The value that a helper returned, or its exception.
+  Ref from_helper(Wire tag, Wire word, StaticType type);
+
+  void spend(uint64_t work);
+};
+
+}  // namespace chunkwise::codegen

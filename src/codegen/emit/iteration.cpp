@@ -1,0 +1,78 @@
+// `for` loops. Ranges and sequences are walked inline, and all else by one of the machine's
+// iterators.
+#include "codegen/emit/emitters.h"
+#include "codegen/machine/objects.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+using Turn = llvm::function_ref<void(Ref, Join&)>;
+
+void leave_unless(Flow& f, Wire more, Join& done) {
+  f.when(f.CreateNot(more), [&] {
+    done.arrive();
+    throw DeadEnd();
+  });
+}
+
+// A loop with a counter, which is a slot of its own.
+void count_from(Flow& f, Wire start, Wanted at_head,
+                llvm::function_ref<void(Ref& counter, Join&)> turn) {
+  const size_t slot = f.slots.size();
+  f.slots.push_back(f.integer(start));
+  f.loop(subsite(f.site, slot), at_head, [&](Join& again) { turn(f.slots[slot], again); });
+}
+
+void walk_range(Flow& f, const Refs& range, Wanted at_head, Join& done, Turn turn) {
+  const Wire stop = range[1]->payload;
+  const Wire step = range[2]->payload;
+  count_from(f, range[0]->payload, at_head, [&](Ref& counter, Join& again) {
+    const Ref value = counter;
+    const Wire next = f.CreateBinaryIntrinsic(llvm::Intrinsic::sadd_sat, value->payload, step);
+    counter = f.integer(literal_int(range[2]) == 1 ? f.CreateAdd(value->payload, step) : next);
+    leave_unless(
+        f,
+        f.CreateSelect(f.CreateICmpSGT(step, f.word(0)), f.CreateICmpSLT(value->payload, stop),
+                       f.CreateICmpSGT(value->payload, stop)),
+        done);
+    turn(value, again);
+  });
+}
+
+void walk_sequence(Flow& f, Ref sequence, Wanted at_head, Join& done, Turn turn) {
+  const auto version = [&] { return f.load_word(sequence->payload, offsetof(Object, version)); };
+  const Wire first_version = sequence->is(Tag::kDeque) ? version() : nullptr;
+  count_from(f, f.word(0), at_head, [&](Ref& counter, Join& again) {
+    const Wire position = counter->payload;
+    counter = f.integer(f.CreateAdd(position, f.word(1)));
+    if (first_version != nullptr) f.guard(f.CreateICmpEQ(version(), first_version));
+    leave_unless(f, f.CreateICmpSLT(position, f.size_of(sequence)), done);
+    turn(f.load_cell(f.item_address(sequence, position), f.types.items(sequence->type)), again);
+  });
+}
+
+void walk_iterator(Flow& f, Ref iterable, Wanted at_head, Join& done, Turn turn) {
+  const Ref iterator =
+      apply(f, operation(Op::kCallLibrary, "builtins.iter"), {iterable}, {Tag::kIterator});
+  f.loop(f.site, at_head, [&](Join& again) {
+    const Wire cell = f.call("advance", {f.frame(), iterator->payload});
+    const Wire tag = f.CreateExtractValue(cell, 0);
+    leave_unless(f, f.CreateICmpNE(tag, f.word(Tag::kUnbound)), done);
+    turn(f.from_helper(tag, f.CreateExtractValue(cell, 1), f.types.items(iterable->type)), again);
+  });
+}
+
+}  // namespace
+
+void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done, Turn turn) {
+  f.require(f.CreateNot(f.has_tag(iterable, Tag::kNone)), Failure::kTypeError);
+  iterable = f.narrow(iterable, kAnyValue - Tag::kNone);
+  if (iterable->is_spread(Tag::kRange)) return walk_range(f, iterable->items, at_head, done, turn);
+  iterable = f.boxed(iterable);
+  if (iterable->is(kIndexables - Tag::kDeque) || iterable->is(Tag::kDeque)) {
+    return walk_sequence(f, iterable, at_head, done, turn);
+  }
+  walk_iterator(f, iterable, at_head, done, turn);
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,137 @@
+// Emitting a program is also how its types are inferred: it is emitted again until none has grown.
+#include "codegen/emit/kernels.h"
+
+#include <fmt/format.h>
+
+#include "codegen/emit/emitters.h"
+#include "codegen/emit/filter.h"
+#include "codegen/emit/unsupported.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr int kMaxEmissions = 40;
+constexpr Site kRowLoop = 1;
+
+Wire variable_address(Flow& f, VariableIndex index) {
+  return f.at(f.load_pointer(f.frame(), offsetof(Frame, variables)), index * sizeof(Cell));
+}
+
+Layout layout_at_entry(TypeGraph& types, const Variable& variable, VariableIndex index) {
+  Layout layout = types.import_layout(variable.type, subsite(kRowLoop, index));
+  if (layout.type.tags.empty()) layout.type.tags = Tag::kUnbound;
+  return layout;
+}
+
+// The carry enters in the layouts of the loop's head, since the loop may have run before.
+void load_variables(Flow& f) {
+  LoopLayouts& carry = f.knowledge.loops[kRowLoop];
+  for (VariableIndex i = 0; i < f.program.variables.size(); ++i) {
+    const Variable& variable = f.program.variables[i];
+    if (variable.role == Role::kDriver) continue;
+    Layout layout = layout_at_entry(f.types, variable, i);
+    if (variable.role != Role::kConstant) layout = carry.try_emplace(i, layout).first->second;
+    f.manifest.variable_tags[i] = layout.type.tags.bits();
+    Operand value = *f.load_cell(variable_address(f, i), layout);
+    if (variable.role != Role::kConstant) value.whole = nullptr;
+    f.slots[i] = f.keep(std::move(value));
+    if (variable.role == Role::kConstant) f.slots[i] = f.as_invariant(f.slots[i]);
+  }
+  f.end_prologue();
+}
+
+void store_carry(Flow& f) {
+  for (const VariableIndex index : f.program.carry()) {
+    f.site = subsite(kRowLoop, index);
+    const Ref value = f.boxed(f.slots[index]);
+    f.store_cell(value, variable_address(f, index));
+  }
+}
+
+void emit_body(Flow& f) {
+  load_variables(f);
+  const Wire base = f.load_word(f.frame(), offsetof(Frame, base));
+  const Wire selection = f.load_pointer(f.frame(), offsetof(Frame, selection));
+  const size_t counter = f.slots.size();
+  f.slots.push_back(f.integer(f.function().getArg(1)));
+  f.knowledge.loops[kRowLoop].try_emplace(counter, Layout{{Tag::kInt}});
+
+  RowLoop loop;
+  Wire position = nullptr;
+  Wire selected = nullptr;
+  loop.latch = f.loop(kRowLoop, {}, [&](Join& again) {
+    loop.head = f.GetInsertBlock();
+    position = f.slots[counter]->payload;
+    f.report_on_failure(position);
+    const auto leave = [&] {
+      store_carry(f);
+      f.CreateRet(position);
+      throw DeadEnd();
+    };
+    f.when(f.CreateICmpSGE(position, f.load_word(f.frame(), offsetof(Frame, end))), leave,
+           Odds::kUnlikely);
+    loop.start = f.GetInsertBlock();
+    selected = f.CreateZExt(f.CreateLoad(f.getInt16Ty(), f.element(selection, position, 2)),
+                            f.getInt64Ty());
+    f.reads.row = f.CreateAdd(base, selected);
+    f.site = kRowLoop;
+    emit_function(f, f.program.body, {});
+    loop.next_position = f.CreateAdd(position, f.word(1));
+    f.slots[counter] = f.integer(loop.next_position);
+    again.arrive();
+  });
+  if (f.types.changed) return;
+  if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
+  f.manifest.has_filter = emit_filter(f, loop);
+  if (!f.manifest.has_filter) selected->replaceAllUsesWith(position);
+}
+
+void emit_finish(Flow& f, FunctionIndex finish) {
+  load_variables(f);
+  f.site = subsite(kRowLoop, UINT32_MAX);
+  emit_function(f, finish, {});
+  f.CreateRet(f.word(0));
+}
+
+std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context, const Program& program,
+                                        Knowledge& knowledge, Manifest& manifest) {
+  auto module = std::make_unique<llvm::Module>("piece", context);
+  manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size()),
+              .sinks = std::vector<SinkPlan>(program.sinks.size())};
+  knowledge.key_indexes.clear();
+  knowledge.types.changed = false;
+  Flow body(*module, kBodySymbol, program, knowledge, manifest);
+  emit_body(body);
+  if (program.finish) {
+    Flow finish(*module, kFinishSymbol, program, knowledge, manifest);
+    try {
+      emit_finish(finish, *program.finish);
+    } catch (const DeadEnd&) {  // NOLINT(bugprone-empty-catch): every path gives up.
+    }
+  }
+  for (SinkIndex i = 0; i < program.sinks.size(); ++i)
+    manifest.sinks[i].addend_tags = knowledge.addends[i].bits();
+  return module;
+}
+
+}  // namespace
+
+std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Program& program,
+                                           Manifest& manifest) {
+  Knowledge knowledge(program);
+  try {
+    if (program.sinks.size() > kMaxSinks) throw Unsupported("the loop updates too many things");
+    for (int emission = 0; emission < kMaxEmissions; ++emission) {
+      auto module = emit_once(context, program, knowledge, manifest);
+      if (!knowledge.types.changed) return module;
+    }
+    throw Unsupported("the types of the loop's values keep growing");
+  } catch (const DeadEnd&) {
+    throw Unsupported("a variable's type is not valid");
+  } catch (const Unsupported& unsupported) {
+    if (knowledge.line.line == 0) throw;
+    throw Unsupported(fmt::format("line {}: {}", knowledge.line.line, unsupported.what()));
+  }
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,169 @@
+// Calls of the standard library: the built-in functions that are done inline, and `key` functions.
+#include <algorithm>
+
+#include "codegen/emit/emitters.h"
+#include "codegen/emit/unsupported.h"
+#include "codegen/machine/builtins.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr std::string_view kBuiltins = "builtins.";
+
+Ref length(Flow& f, const Instruction& call, Ref value) {
+  return f.split(value, {Tag::kNone}, [&](Ref one) {
+    if (one->is(Tag::kNone)) f.raise(Failure::kTypeError);
+    if (!one->is_spread(kSized)) one = f.boxed(one);
+    return one->is(kSized) ? f.integer(f.size_of(one)) : apply(f, call, {one});
+  });
+}
+
+// Keeps the first of equals, as Python does.
+Ref min_or_max(Flow& f, bool greatest, const Refs& candidates) {
+  Ref best = candidates[0];
+  for (const Ref candidate : std::span(candidates).subspan(1)) {
+    best = f.select(emit_truth(f, emit_compare(f, greatest ? ">" : "<", candidate, best)),
+                    candidate, best);
+    // A None among them has raised by now.
+    best = f.expect(best, kAnyValue - Tag::kNone);
+  }
+  return best;
+}
+
+Ref make_range(Flow& f, const Refs& arguments) {
+  Refs bounds = {f.literal(Value::integer(0)), nullptr, f.literal(Value::integer(1))};
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    bounds[arguments.size() == 1 ? 1 : i] = f.expect(arguments[i], Tag::kInt);
+  }
+  f.require(f.CreateIsNotNull(bounds[2]->payload), Failure::kValueError);
+  return f.aggregate({Tag::kRange}, std::move(bounds));
+}
+
+// The tags of a class's instances, for the classes that no object of the job's can be of.
+std::optional<Tags> tags_of_class(Ref type) {
+  static const std::map<std::string_view, Tags> kClasses = {
+      {"builtins.int", kIntegers | Tag::kBigInt},
+      {"builtins.float", Tag::kFloat},
+      {"builtins.bool", Tag::kBool},
+      {"builtins.str", Tag::kStr},
+      {"builtins.bytes", Tag::kBytes},
+      {"builtins.list", Tag::kList},
+      {"builtins.tuple", kTuples},
+      {"builtins.dict", kDicts},
+      {"builtins.set", Tag::kSet},
+      {"decimal.Decimal", Tag::kDecimal}};
+  if (type->is_spread(Tag::kTuple)) {
+    Tags all;
+    for (const Ref item : type->items) {
+      const std::optional<Tags> tags = tags_of_class(item);
+      if (!tags) return std::nullopt;
+      all = all | *tags;
+    }
+    return all;
+  }
+  const auto found = kClasses.find(type->constant.text());
+  return type->is(Tag::kLibrary) && found != kClasses.end() ? std::optional(found->second)
+                                                            : std::nullopt;
+}
+
+Ref builtin(Flow& f, const Instruction& call, std::string_view name, const Refs& arguments) {
+  const size_t count = arguments.size();
+  if (name == "len" && count == 1) return length(f, call, arguments[0]);
+  if (name == "bool" && count == 1) return emit_unary(f, "bool", arguments[0]);
+  if (name == "range" && count >= 1 && count <= 3) return make_range(f, arguments);
+  if (name == "pow" && count == 2) return emit_binary(f, "**", arguments[0], arguments[1]);
+  if (name == "list" && count == 0) return emit_list(f, {});
+  if (name == "int" && count == 0) return f.literal(Value::integer(0));
+  if (name == "float" && count == 0) return f.literal(Value::real(0));
+  if ((name == "min" || name == "max") && count >= 2)
+    return min_or_max(f, name == "max", arguments);
+  if (name == "divmod" && count == 2 && arguments[0]->is(kNumbers) && arguments[1]->is(kNumbers)) {
+    return f.aggregate({}, {emit_binary(f, "//", arguments[0], arguments[1]),
+                            emit_binary(f, "%", arguments[0], arguments[1])});
+  }
+  if (name == "isinstance" && count == 2 && !arguments[0]->tags().has(Tag::kObject | Tag::kBuilt)) {
+    if (const auto tags = tags_of_class(arguments[1])) return emit_tag_test(f, arguments[0], *tags);
+  }
+  if (name == "getattr" && count == 2 && arguments[1]->constant.kind() == Kind::kStr) {
+    return emit_get_attribute(f, operation(Op::kGetAttribute, arguments[1]->constant.text()),
+                              arguments[0]);
+  }
+  if (const Failure failure = failure_named(name); failure != Failure::kGiveUp) {
+    return f.make({Tag::kException}, f.word(static_cast<int64_t>(failure)));
+  }
+  return nullptr;
+}
+
+Ref make_getter(Flow& f, const Instruction& call, const Refs& arguments) {
+  std::vector<Value> items;
+  for (const Ref argument : arguments) {
+    if (!argument->constant.bound()) return nullptr;
+    items.push_back(argument->constant);
+  }
+  return f.literal(Value::of_text(Kind::kBuilt, call.name, std::move(items)));
+}
+
+// [key(item) for item in items]
+Ref keys_of(Flow& f, Ref items, Ref key) {
+  const Site site = std::exchange(f.site, subsite(f.site, 2));
+  const Ref keys = emit_list(f, {});
+  Join done(f);
+  emit_for_each(f, items, {}, done, [&](Ref item, Join& again) {
+    f.site = subsite(site, 3);
+    emit_container_method(f, operation(Op::kCallMethod, "append"),
+                          {keys, emit_call(f, key, {item})});
+    again.arrive();
+  });
+  done.finish();
+  f.site = site;
+  return keys;
+}
+
+}  // namespace
+
+Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
+  const auto keyword = std::ranges::find(call.keywords, "key");
+  const bool picks = among(call.name, {"heapq.nlargest", "heapq.nsmallest"});
+  if (keyword == call.keywords.end() ||
+      !(picks || among(call.name, {"sort", "builtins.sorted", "builtins.min", "builtins.max"}))) {
+    return nullptr;
+  }
+  const size_t positional = arguments.size() - call.keywords.size();
+  const size_t place = positional + (keyword - call.keywords.begin());
+  if (positional < (picks ? 2 : 1)) f.give_up();
+  Instruction keyed = call;
+  keyed.keywords[place - positional] = kKeysKeyword;
+  Refs all = arguments;
+  Ref& items = all[picks ? 1 : 0];
+  if (!picks && positional > 1) {
+    all[place] =
+        keys_of(f, emit_list(f, {all.begin(), all.begin() + static_cast<ptrdiff_t>(positional)}),
+                all[place]);
+    return apply(f, keyed, all);
+  }
+  if (call.name != "sort") {
+    const Site site = std::exchange(f.site, subsite(f.site, 4));
+    items = apply(f, operation(Op::kCallLibrary, "builtins.list"), {items});
+    f.site = site;
+  }
+  all[place] = all[place]->is(Tag::kNone) ? items : keys_of(f, items, all[place]);
+  return apply(f, keyed, all);
+}
+
+Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
+  const std::string_view name = call.name;
+  if (name.starts_with("itertools.") || among(name, {"builtins.map", "builtins.filter"})) {
+    throw Unsupported(call.name + " gives an iterator that native code cannot hold");
+  }
+  Ref result = emit_keyed_call(f, call, arguments);
+  if (result == nullptr && call.keywords.empty()) {
+    if (name.starts_with(kBuiltins))
+      result = builtin(f, call, name.substr(kBuiltins.size()), arguments);
+    if (among(name, {"operator.itemgetter", "operator.attrgetter"}))
+      result = make_getter(f, call, arguments);
+    if (result == nullptr) result = emit_math(f, call, arguments);
+  }
+  return result != nullptr ? result : apply(f, call, arguments);
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,109 @@
+// The math module, and the built-in functions of one number. Where libm's result is not finite,
+// CPython decides whether it is an error.
+#include <algorithm>
+#include <numbers>
+
+#include "codegen/emit/emitters.h"
+#include "codegen/machine/helpers.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+namespace intrinsic = llvm::Intrinsic;
+
+Ref finite_or_machine(Flow& f, Wire result, Wire usable, const Instruction& call,
+                      const Refs& arguments) {
+  return f.choose(
+      usable, [&] { return f.real(result); },
+      [&] { return apply(f, call, arguments, {Tag::kFloat}); }, Odds::kLikely);
+}
+
+// The int of a float that has been rounded, or is to be truncated.
+Ref to_integer(Flow& f, Wire value) {
+  if (!f.handlers.empty()) f.require(f.CreateFCmpORD(value, value), Failure::kValueError);
+  f.guard(f.CreateFCmpOLT(f.CreateUnaryIntrinsic(intrinsic::fabs, value), f.number(0x1p63)));
+  return f.integer(f.CreateFPToSI(value, f.getInt64Ty()));
+}
+
+Ref of_integer(Flow& f, std::string_view name, Ref value) {
+  const Wire word = f.as_word(value);
+  if (among(name, {"builtins.int", "builtins.round", "math.floor", "math.ceil", "math.trunc"})) {
+    return f.integer(word);
+  }
+  if (name != "builtins.abs") return nullptr;
+  f.guard(f.CreateICmpNE(word, f.word(INT64_MIN)));
+  return f.integer(f.CreateBinaryIntrinsic(intrinsic::abs, word, f.getTrue()));
+}
+
+Ref of_one(Flow& f, const Instruction& call, Ref value) {
+  const std::string_view name = call.name;
+  if (const Ref result = value->is(kIntegers) ? of_integer(f, name, value) : nullptr) return result;
+  const Wire x = f.as_double(value);
+  const auto unary = [&](intrinsic::ID id) { return f.CreateUnaryIntrinsic(id, x); };
+  if (name == "builtins.float") return f.real(x);
+  if (name == "builtins.abs" || name == "math.fabs") return f.real(unary(intrinsic::fabs));
+  if (name == "builtins.int" || name == "math.trunc") return to_integer(f, x);
+  if (name == "builtins.round") return to_integer(f, unary(intrinsic::rint));
+  if (name == "math.floor") return to_integer(f, unary(intrinsic::floor));
+  if (name == "math.ceil") return to_integer(f, unary(intrinsic::ceil));
+  if (name == "math.isnan") return f.boolean(f.CreateFCmpUNO(x, x));
+  if (name == "math.isfinite") return f.boolean(f.is_finite(x));
+  if (name == "math.isinf")
+    return f.boolean(f.both(f.CreateFCmpORD(x, x), f.CreateNot(f.is_finite(x))));
+  if (name == "math.radians") return f.real(f.CreateFMul(x, f.number(std::numbers::pi / 180)));
+  if (name == "math.degrees") return f.real(f.CreateFMul(x, f.number(180 / std::numbers::pi)));
+  if (name == "math.sqrt") {
+    f.require(f.CreateFCmpUGE(x, f.number(0)), Failure::kValueError);
+    return f.real(unary(intrinsic::sqrt));
+  }
+  const Helper* helper = name.starts_with("math.") ? find_helper(name) : nullptr;
+  if (helper == nullptr || helper->signature != "dd") return apply(f, call, {value});
+  const Wire result = f.call(name, {x});
+  return finite_or_machine(f, result, f.is_finite(result), call, {value});
+}
+
+Ref of_two(Flow& f, const Instruction& call, Ref first, Ref second) {
+  const std::string_view name = call.name;
+  const Wire x = f.as_double(first);
+  const Wire y = f.as_double(second);
+  if (name == "math.copysign") return f.real(f.CreateBinaryIntrinsic(intrinsic::copysign, x, y));
+  if (name == "math.log") {
+    const Wire divisor = f.call(name, {y});
+    const Wire result = f.CreateFDiv(f.call(name, {x}), divisor);
+    return finite_or_machine(f, result, f.both(f.is_finite(result), f.is_finite(divisor)), call,
+                             {first, second});
+  }
+  if (name == "builtins.round" && first->is(Tag::kFloat) && second->is(Tag::kInt)) {
+    const Wire result = f.call("round_to_digits", {x, second->payload});
+    return finite_or_machine(f, result, f.is_finite(result), call, {first, second});
+  }
+  const Helper* helper = name.starts_with("math.") ? find_helper(name) : nullptr;
+  if (helper == nullptr || helper->signature != "ddd") return apply(f, call, {first, second});
+  const Wire result = f.call(name, {x, y});
+  return finite_or_machine(f, result, f.is_finite(result), call, {first, second});
+}
+
+}  // namespace
+
+Ref emit_math(Flow& f, const Instruction& call, const Refs& arguments) {
+  const auto is_numeric = [](Ref value) {
+    return value->tags().has(kNumbers) && value->is(kNumbers | Tag::kNone);
+  };
+  const bool known =
+      call.name.starts_with("math.") ||
+      among(call.name, {"builtins.int", "builtins.float", "builtins.abs", "builtins.round"});
+  if (!known || arguments.empty() || arguments.size() > 2 ||
+      !std::ranges::all_of(arguments, is_numeric)) {
+    return nullptr;
+  }
+  if (arguments.size() == 2 && !arguments[1]->is(kNumbers)) return nullptr;
+  f.require(f.has_tag(arguments[0], kNumbers), Failure::kTypeError);
+  const auto emit = [&](Ref first) {
+    return arguments.size() == 1 ? of_one(f, call, first) : of_two(f, call, first, arguments[1]);
+  };
+  const Ref first = f.narrow(arguments[0], kNumbers);
+  // Those of libm take any number as a float.
+  return find_helper(call.name) != nullptr ? emit(first) : f.split(first, {kIntegers}, emit);
+}
+
+}  // namespace chunkwise::codegen

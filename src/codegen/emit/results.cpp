@@ -1,0 +1,351 @@
+// The types that the machine's operations give, and what they store in the containers they are
+// given. For an operation that is not listed, anything is possible.
+#include "codegen/emit/emitters.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+using Result = std::optional<StaticType>;
+
+// The tags of a sum of such values.
+Tags sum_of(Tags addends) {
+  return addends.has(Tag::kBool) ? (addends | Tag::kInt) : addends;
+}
+
+class Inference {
+ public:
+  Inference(Flow& f, const Instruction& operation, const Refs& arguments)
+      : types_(f.types),
+        operation_(operation),
+        name_(operation.name),
+        arguments_(arguments),
+        positional_(arguments.size() - operation.keywords.size()),
+        site_(subsite(f.site, UINT32_MAX - 1)) {}
+
+  Result run() {
+    switch (operation_.op) {
+      case Op::kFormat:
+      case Op::kConcatenate:
+        return StaticType{Tag::kStr};
+      case Op::kDeleteItem:
+        return StaticType{Tag::kNone};
+      case Op::kUnpack:
+        return container(Tag::kTuple, items(0));
+      case Op::kMakeSet:
+        return container(Tag::kSet, all_of(0, positional_));
+      case Op::kMakeDict:
+        return dict_literal();
+      case Op::kGetItem:
+        return get_item();
+      case Op::kSetItem:
+        store(kKeys, type(1));
+        return stored(type(1).tags.has(Tag::kSlice) ? types_.join(items(2), type(2)) : type(2));
+      case Op::kGetAttribute:
+        if (!arguments_[0]->is(kTimes | Tag::kBuilt) || name_ == "tzinfo" || name_ == "pattern")
+          return {};
+        return StaticType{Tag::kInt};
+      case Op::kUnary:
+        return arguments_[0]->is(kImmediates | Tag::kDecimal) ? Result({sum_of(type(0).tags)})
+                                                              : Result();
+      case Op::kBinary:
+      case Op::kInPlace:
+        return binary();
+      case Op::kCallMethod:
+        return method();
+      case Op::kCallLibrary:
+        return library();
+      default:
+        return {};
+    }
+  }
+
+ private:
+  StaticType type(size_t i) const {
+    return i < arguments_.size() ? arguments_[i]->type : StaticType();
+  }
+  StaticType items(size_t i) { return types_.items(type(i)); }
+  StaticType values(size_t i) { return types_.load(type(i).node, kLoose); }
+  StaticType container(Tags tags, StaticType items) { return types_.container(tags, site_, items); }
+  StaticType pair(StaticType first, StaticType second) {
+    return types_.tuple(subsite(site_, 0), {first, second});
+  }
+  void store(const std::string& part, StaticType held) { types_.store(type(0).node, part, held); }
+
+  StaticType stored(StaticType held) {
+    store(kLoose, held);
+    return {Tag::kNone};
+  }
+
+  StaticType all_of(size_t begin, size_t end) {
+    StaticType all;
+    for (size_t i = begin; i < end; ++i)
+      all = types_.join(all, type(i));
+    return all;
+  }
+
+  StaticType keyword(std::string_view name) const {
+    const auto found = std::ranges::find(operation_.keywords, name);
+    return type(positional_ + (found - operation_.keywords.begin()));
+  }
+
+  StaticType dict_literal() {
+    const NodeId node = types_.node_at(site_);
+    for (size_t i = 0; i + 1 < arguments_.size(); i += 2) {
+      types_.store(node, kKeys, type(i));
+      types_.store(node, part_for(arguments_[i]), type(i + 1));
+    }
+    return {Tag::kDict, node};
+  }
+
+  // As dict.update and Counter.update do.
+  void update(StaticType target, StaticType source) {
+    const StaticType items = types_.items(source);
+    if (source.tags.has(kDicts)) {
+      types_.store(target.node, kKeys, items);
+      types_.store(target.node, kLoose, types_.load(source.node, kLoose));
+    }
+    if (target.tags.has(Tag::kCounter)) {
+      types_.store(target.node, kKeys, items);
+      types_.store(target.node, kLoose, {Tag::kInt});
+    } else if (!source.tags.within(kDicts)) {
+      types_.store(target.node, kKeys, types_.load(items.node, part_at(0)));
+      types_.store(target.node, kLoose, types_.load(items.node, part_at(1)));
+    }
+  }
+
+  Result get_item() {
+    const Ref key = arguments_[1];
+    if (arguments_[0]->is(Tag::kStr)) return type(0);
+    if (arguments_[0]->is(Tag::kBytes)) return StaticType{Tag::kBytes | Tag::kInt};
+    if (arguments_[0]->is(kIndexables) && key->is(Tag::kSlice)) {
+      return container(type(0).tags.has(kTuples) ? (type(0).tags | Tag::kTuple) : type(0).tags,
+                       items(0));
+    }
+    if (!arguments_[0]->is(kIndexables | kDicts) || key->tags().has(Tag::kSlice)) return {};
+    const bool positional = arguments_[0]->is(kTuples) && literal_int(key) >= 0;
+    const StaticType held =
+        types_.load(type(0).node, positional ? part_at(*literal_int(key)) : part_for(key));
+    return type(0).tags.has(Tag::kCounter) ? types_.join(held, {Tag::kInt}) : held;
+  }
+
+  Result binary() {
+    const Tags both = type(0).tags | type(1).tags;
+    if (arguments_[0]->is(Tag::kStr) ||
+        (both.has(Tag::kStr) && both.within(Tag::kStr | kIntegers))) {
+      return StaticType{Tag::kStr};
+    }
+    if (both.within(kIntegers | Tag::kDecimal) &&
+        (arguments_[0]->is(Tag::kDecimal) || arguments_[1]->is(Tag::kDecimal))) {
+      return StaticType{Tag::kDecimal};
+    }
+    if (both.within(kImmediates | Tag::kDecimal | Tag::kBigInt))
+      return StaticType{both | Tag::kInt | Tag::kFloat |
+                        (both.has(kTimes) ? Tags(Tag::kTimedelta) : Tags())};
+    if (operation_.op == Op::kInPlace && arguments_[0]->is(Tag::kList | Tag::kDeque | Tag::kSet)) {
+      stored(items(1));
+      return type(0);
+    }
+    if (!both.within(kIndexables | kSets | kIntegers | Tag::kNone)) return {};
+    const Tags tags = both & kCompounds;
+    return container(tags.has(kTuples) ? tags | Tag::kTuple : tags,
+                     types_.join(items(0), items(1)));
+  }
+
+  Result method() {
+    if (arguments_[0]->is(Tag::kStr)) return text_method();
+    if (arguments_[0]->is(kIndexables | kSets)) return collection_method();
+    if (arguments_[0]->is(kDicts)) return dict_method();
+    if (among(name_, {"strftime", "isoformat", "hex", "decode"})) return StaticType{Tag::kStr};
+    if (among(name_, {"bit_length", "bit_count"})) return StaticType{Tag::kInt};
+    if (name_.starts_with("is_")) return StaticType{Tag::kBool};
+    if (arguments_[0]->is(Tag::kDecimal) && among(name_, {"quantize", "sqrt", "normalize"}))
+      return type(0);
+    if (!arguments_[0]->is(kTimes)) return {};
+    if (name_ == "isocalendar") return container(Tag::kTuple | Tag::kBuilt, {Tag::kInt});
+    if (name_ == "replace")
+      return StaticType{keyword("tzinfo").tags.empty() ? type(0).tags : kInstants | Tag::kBuilt};
+    return name_ == "timestamp" ? Result({Tag::kFloat}) : Result();
+  }
+
+  Result text_method() {
+    if (name_.starts_with("is") || name_.ends_with("with")) return StaticType{Tag::kBool};
+    if (name_.ends_with("find") || name_.ends_with("index") || name_ == "count")
+      return StaticType{Tag::kInt};
+    if (name_.ends_with("split") || name_ == "splitlines")
+      return container(Tag::kList, {Tag::kStr});
+    if (name_.ends_with("partition")) return container(Tag::kTuple, {Tag::kStr});
+    if (name_ == "maketrans") return {};
+    return StaticType{name_ == "encode" ? Tag::kBytes : Tag::kStr};
+  }
+
+  Result collection_method() {
+    if (among(name_, {"append", "appendleft", "add", "insert"}))
+      return stored(type(positional_ - 1));
+    if (name_ == "extend" || name_.ends_with("update")) return stored(items(1));
+    if (among(name_, {"clear", "reverse", "sort", "remove", "discard", "rotate"}))
+      return StaticType{Tag::kNone};
+    if (name_ == "pop" || name_ == "popleft") return items(0);
+    if (name_ == "index" || name_ == "count") return StaticType{Tag::kInt};
+    if (name_.starts_with("is")) return StaticType{Tag::kBool};
+    if (name_ == "copy") return type(0);
+    if (!arguments_[0]->is(kSets)) return {};
+    return container(type(0).tags, types_.join(items(0), items(1)));
+  }
+
+  Result dict_method() {
+    if (name_ == "get" || name_ == "pop") {
+      const StaticType otherwise =
+          positional_ == 2 && name_ == "get" ? StaticType{Tag::kNone} : type(2);
+      return types_.join(
+          types_.load(type(0).node, positional_ > 1 ? part_for(arguments_[1]) : kLoose), otherwise);
+    }
+    if (name_ == "keys") return container(Tag::kView, items(0));
+    if (name_ == "values") return container(Tag::kView, values(0));
+    if (name_ == "items") return container(Tag::kView, pair(items(0), values(0)));
+    if (name_ == "most_common") return container(Tag::kList, pair(items(0), values(0)));
+    if (name_ == "popitem") return pair(items(0), values(0));
+    if (name_ == "copy") return type(0);
+    if (name_ == "total") return StaticType{values(0).tags | Tag::kInt};
+    if (name_ == "update" || name_ == "subtract") update(type(0), type(1));
+    return among(name_, {"update", "subtract", "clear", "move_to_end"}) ? Result({Tag::kNone})
+                                                                        : Result();
+  }
+
+  Result make_dict(Tag tag) {
+    const StaticType dict{tag, types_.node_at(site_)};
+    const size_t source = tag == Tag::kDefaultDict ? 1 : 0;
+    if (source == 1)
+      types_.store(dict.node, kFactory, positional_ > 0 ? type(0) : StaticType{Tag::kNone});
+    if (positional_ > source) update(dict, type(source));
+    for (const std::string& name : operation_.keywords) {
+      types_.store(dict.node, kKeys, {Tag::kStr});
+      types_.store(dict.node, part_named(name), keyword(name));
+    }
+    return dict;
+  }
+
+  Result constructor() {
+    static const std::map<std::string_view, Tag> kCollections = {
+        {"builtins.list", Tag::kList},           {"builtins.sorted", Tag::kList},
+        {"builtins.tuple", Tag::kTuple},         {"builtins.set", Tag::kSet},
+        {"builtins.frozenset", Tag::kFrozenSet}, {"collections.deque", Tag::kDeque},
+        {"builtins.iter", Tag::kIterator},       {"builtins.reversed", Tag::kIterator},
+        {"builtins.dict", Tag::kDict},           {"collections.defaultdict", Tag::kDefaultDict},
+        {"collections.Counter", Tag::kCounter},  {"collections.OrderedDict", Tag::kOrderedDict}};
+    const auto found = kCollections.find(name_);
+    if (found == kCollections.end()) return {};
+    if (kDicts.has(found->second)) return make_dict(found->second);
+    return container(found->second, positional_ > 0 ? items(0) : StaticType());
+  }
+
+  Result scalar_function() const {
+    static const std::map<std::string_view, Tags> kResults = {
+        {"builtins.int", Tag::kInt},
+        {"builtins.len", Tag::kInt},
+        {"builtins.ord", Tag::kInt},
+        {"builtins.hash", Tag::kInt},
+        {"builtins.pow", Tag::kInt},
+        {"builtins.float", Tag::kFloat},
+        {"builtins.str", Tag::kStr},
+        {"builtins.repr", Tag::kStr},
+        {"builtins.chr", Tag::kStr},
+        {"builtins.format", Tag::kStr},
+        {"builtins.bool", Tag::kBool},
+        {"builtins.any", Tag::kBool},
+        {"builtins.all", Tag::kBool},
+        {"builtins.isinstance", Tag::kBool},
+        {"math.isclose", Tag::kBool},
+        {"math.isnan", Tag::kBool},
+        {"math.isinf", Tag::kBool},
+        {"math.isfinite", Tag::kBool},
+        {"math.floor", Tag::kInt},
+        {"math.ceil", Tag::kInt},
+        {"math.trunc", Tag::kInt},
+        {"math.gcd", Tag::kInt},
+        {"math.isqrt", Tag::kInt},
+        {"math.comb", Tag::kInt},
+        {"math.factorial", Tag::kInt},
+        {"math.prod", Tag::kInt | Tag::kFloat},
+        {"zlib.crc32", Tag::kInt},
+        {"decimal.Decimal", Tag::kDecimal},
+        {"datetime.timedelta", Tag::kTimedelta},
+        {"datetime.date", Tag::kDate},
+        {"datetime.datetime.utcfromtimestamp", Tag::kDatetime},
+        {"statistics.fmean", Tag::kFloat},
+        {"statistics.stdev", Tag::kFloat},
+        {"statistics.pstdev", Tag::kFloat},
+        {"re.sub", Tag::kStr},
+        {"json.dumps", Tag::kStr}};
+    if (const auto found = kResults.find(name_); found != kResults.end())
+      return StaticType{found->second};
+    if (among(name_, {"datetime.datetime", "datetime.datetime.fromtimestamp"})) {
+      const Ref last = arguments_.empty() ? nullptr : arguments_.back();
+      if (last == nullptr || last->is(kNumbers)) return StaticType{Tag::kDatetime};
+      return StaticType{last->is(Tag::kLibrary) ? Tags(Tag::kTimestamp) : kInstants | Tag::kBuilt};
+    }
+    if (name_.starts_with("bisect.bisect")) return StaticType{Tag::kInt};
+    if (!name_.starts_with("math.") ||
+        among(name_, {"math.modf", "math.frexp", "math.lcm", "math.perm"}))
+      return {};
+    return StaticType{Tag::kFloat};
+  }
+
+  Result library() {
+    if (const Result made = constructor()) return made;
+    if (const Result scalar = scalar_function()) return scalar;
+    if (name_ == "builtins.min" || name_ == "builtins.max") {
+      return types_.join(positional_ == 1 ? items(0) : all_of(0, positional_), keyword("default"));
+    }
+    if (name_ == "builtins.next") return types_.join(items(0), type(1));
+    if (name_ == "builtins.enumerate")
+      return container(Tag::kIterator, pair({Tag::kInt}, items(0)));
+    if (name_ == "builtins.zip") {
+      std::vector<StaticType> positions;
+      for (size_t i = 0; i < positional_; ++i)
+        positions.push_back(items(i));
+      return container(Tag::kIterator, types_.tuple(subsite(site_, 0), positions));
+    }
+    if (among(name_, {"heapq.nlargest", "heapq.nsmallest"})) return container(Tag::kList, items(1));
+    if (name_ == "heapq.heappush" || name_.starts_with("bisect.insort")) return stored(type(1));
+    if (name_ == "heapq.heapify") return StaticType{Tag::kNone};
+    if (among(name_, {"heapq.heappop", "heapq.heapreplace", "heapq.heappushpop"})) {
+      stored(type(1));
+      return items(0);
+    }
+    return numeric_function();
+  }
+
+  Result numeric_function() {
+    const bool reduces = name_ == "builtins.sum" || name_.starts_with("statistics.me") ||
+                         name_.ends_with("variance");
+    if (!reduces && name_ != "builtins.abs" && name_ != "builtins.round") return {};
+    Tags tags = reduces ? items(0).tags | type(1).tags : type(0).tags;
+    if (!tags.within(kImmediates | Tag::kDecimal)) return {};
+    if (name_ != "builtins.abs") tags = tags | Tag::kInt;
+    return StaticType{sum_of(name_.starts_with("statistics.") ? tags | Tag::kFloat : tags) -
+                      Tag::kNone};
+  }
+
+  TypeGraph& types_;
+  const Instruction& operation_;
+  const std::string_view name_;
+  const Refs& arguments_;
+  const size_t positional_;
+  const Site site_;
+};
+
+}  // namespace
+
+std::string part_for(Ref key) {
+  return key->constant.kind() == Kind::kStr ? part_named(key->constant.text()) : kLoose;
+}
+
+StaticType infer_result(Flow& f, const Instruction& operation, const Refs& arguments) {
+  if (const Result result = Inference(f, operation, arguments).run()) return *result;
+  for (const Ref argument : arguments) {
+    if (argument->tags().has(kCompounds)) f.types.escape(argument->type);
+  }
+  return kUnknown;
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,315 @@
+// Calls of sinks. Finding a known group and updating it is inline; the machine does the rest.
+#include <algorithm>
+
+#include "codegen/emit/emitters.h"
+#include "codegen/emit/unsupported.h"
+#include "codegen/machine/sink.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr size_t kMaxKeyWords = 64;
+
+// A sink's keys as words. Keys of the same form with equal words are the same keys.
+struct KeyWords {
+  std::string form;
+  std::vector<Wire> words;
+  bool exact = true;
+  Wire indexable = nullptr;
+};
+
+class SinkEmitter {
+ public:
+  SinkEmitter(Flow& f, SinkIndex index, const Refs& arguments)
+      : f_(f),
+        index_(index),
+        sink_(f.program.sinks[index]),
+        arguments_(arguments),
+        keys_(arguments.begin(), arguments.begin() + sink_.keys),
+        operands_(arguments.begin() + sink_.keys, arguments.end()) {}
+
+  void run() {
+    switch (strategy_of(sink_)) {
+      case Strategy::kList:
+        return keep();
+      case Strategy::kSum:
+        return add();
+      case Strategy::kDistinct:
+        find_group(arguments_);
+        return;
+      case Strategy::kFirstFew:
+        return keep_first_few();
+      case Strategy::kLast:
+        return keep_last();
+      case Strategy::kBestOne:
+      case Strategy::kCollector:
+        return keep_best();
+    }
+  }
+
+ private:
+  size_t offset_of(size_t member) const {
+    return offsetof(Frame, sinks) + index_ * sizeof(SinkState) + member;
+  }
+  Wire field(size_t member) { return f_.at(f_.frame(), offset_of(member)); }
+  Wire state_of(Wire group) {
+    return f_.element(f_.load_pointer(field(offsetof(SinkState, states))), group,
+                      state_width(sink_) * sizeof(Cell));
+  }
+
+  void keep() {
+    f_.call_checked("keep", {f_.frame(), f_.word(index_), f_.spill(arguments_),
+                             f_.getInt64(arguments_.size())});
+  }
+
+  void describe(Ref key, KeyWords& keys) {
+    if (key->is_spread(kTuples)) {
+      keys.form +=
+          "(" + std::to_string(key->spread->tag == Tag::kTuple ? -1 : key->spread->number) + ":";
+      for (const Ref item : key->items)
+        describe(item, keys);
+      keys.form += ")";
+      return;
+    }
+    key = f_.boxed(key);
+    keys.form += std::to_string(key->tags().bits()) + ",";
+    keys.exact &= key->is(kExactWords | Tag::kNone) || key->is(Tag::kBool | Tag::kStr | Tag::kNone);
+    keys.indexable =
+        f_.both(keys.indexable, f_.CreateNot(f_.has_tag(key, kCompounds - Tag::kObject)));
+    if (key->tags().count() > 1) keys.words.push_back(key->tag);
+    const Wire none = f_.has_tag(key, Tag::kNone);
+    keys.words.push_back(none == f_.getFalse()
+                             ? f_.as_word(key)
+                             : f_.CreateSelect(none, f_.word(0), f_.as_word(key)));
+  }
+
+  size_t index_for(const KeyWords& keys) {
+    auto& plans = f_.manifest.indexes;
+    const auto [place, added] =
+        f_.knowledge.key_indexes.try_emplace({index_, keys.form}, plans.size());
+    if (added) plans.push_back({index_, static_cast<uint32_t>(keys.words.size()), keys.exact});
+    if (plans.size() > kMaxKeyIndexes || keys.words.size() > kMaxKeyWords) {
+      throw Unsupported("the loop groups by too many keys");
+    }
+    return place->second;
+  }
+
+  // `opening` is what a new group is opened with.
+  Wire find_group(const Refs& opening) {
+    const Wire count = f_.getInt64(opening.size());
+    if (keys_.empty()) {
+      f_.when(
+          f_.CreateIsNull(f_.load_word(field(offsetof(SinkState, groups)))),
+          [&] {
+            f_.call_checked("open_only_group",
+                            {f_.frame(), f_.word(index_), f_.spill(opening), count});
+          },
+          Odds::kUnlikely);
+      return f_.word(0);
+    }
+    KeyWords keys{.indexable = f_.getTrue()};
+    for (const Ref key : keys_)
+      describe(key, keys);
+    const size_t index = index_for(keys);
+    return probe(index, keys.words, [&](Wire entry) {
+      for (size_t i = 0; i < keys.words.size(); ++i)
+        f_.store(keys.words[i], entry, (1 + i) * sizeof(uint64_t));
+      const Wire offered =
+          f_.CreateSelect(keys.indexable, entry, llvm::Constant::getNullValue(f_.getPtrTy()));
+      return f_.call_checked("open_group",
+                             {f_.frame(), f_.getInt64(index), offered, f_.spill(opening), count});
+    });
+  }
+
+  Wire probe(size_t index, const std::vector<Wire>& words,
+             llvm::function_ref<Wire(Wire entry)> miss) {
+    const Wire state = f_.at(f_.frame(), offsetof(Frame, indexes) + index * sizeof(KeyIndexState));
+    Wire hash = f_.word(0);
+    for (const Wire word : words)
+      hash = f_.CreateMul(f_.CreateAdd(hash, word), f_.getInt64(kHashMultiplier));
+    const Wire first = f_.CreateLShr(hash, f_.load_word(state, offsetof(KeyIndexState, shift)));
+    const Wire entries = f_.load_pointer(state, offsetof(KeyIndexState, entries));
+    llvm::BasicBlock* before = f_.GetInsertBlock();
+    llvm::BasicBlock* head = f_.new_block();
+    f_.CreateBr(head);
+    f_.SetInsertPoint(head);
+    llvm::PHINode* slot = f_.CreatePHI(f_.getInt64Ty(), 2);
+    slot->addIncoming(first, before);
+
+    const Wire entry = f_.element(entries, slot, (1 + words.size()) * sizeof(uint64_t));
+    const Wire occupant = f_.load_word(entry);
+    const auto found_or_next = [&] {
+      Wire same = f_.getTrue();
+      for (size_t i = 0; i < words.size(); ++i) {
+        same = f_.both(same,
+                       f_.CreateICmpEQ(f_.load_word(entry, (1 + i) * sizeof(uint64_t)), words[i]));
+      }
+      llvm::BasicBlock* found = f_.new_block();
+      llvm::BasicBlock* next = f_.new_block();
+      f_.branch(same, found, next, Odds::kLikely);
+      f_.SetInsertPoint(next);
+      const Wire mask = f_.load_word(state, offsetof(KeyIndexState, mask));
+      slot->addIncoming(f_.CreateAnd(f_.CreateAdd(slot, f_.word(1)), mask), next);
+      f_.CreateBr(head);
+      f_.SetInsertPoint(found);
+      return f_.integer(f_.CreateSub(occupant, f_.word(1)));
+    };
+    return f_
+        .choose(
+            f_.CreateIsNotNull(occupant), found_or_next, [&] { return f_.integer(miss(entry)); },
+            Odds::kLikely)
+        ->payload;
+  }
+
+  void add() {
+    const Ref addend = f_.boxed(operands_[0]);
+    Tags& known = f_.knowledge.addends[index_];
+    f_.types.changed |= !addend->is(known);
+    known = known | addend->tags();
+    Refs opening = arguments_;
+    opening.erase(opening.begin() + sink_.keys);
+    const Wire group = find_group(opening);
+    const auto list = [&]() -> Ref {
+      f_.call_checked("list_addend",
+                      {f_.frame(), f_.word(index_), group, addend->tag, f_.as_word(addend)});
+      return nullptr;
+    };
+    if (lists_inline(known)) return list_float(group, addend->payload);
+    const Wire listed = totals_inline(known)
+                            ? f_.CreateIsNotNull(f_.load_word(field(offsetof(SinkState, ordered))))
+                            : f_.getTrue();
+    f_.choose(listed, list, [&] { return add_to_total(group, addend); }, Odds::kUnlikely);
+  }
+
+  Ref add_to_total(Wire group, Ref addend) {
+    const Wire amount = f_.as_word(addend);
+    const Wire address =
+        f_.element(f_.load_pointer(field(offsetof(SinkState, totals))), group, sizeof(int64_t));
+    const Wire total = f_.CreateBinaryIntrinsic(llvm::Intrinsic::sadd_with_overflow,
+                                                f_.load_word(address), amount);
+    Wire overflowed = f_.CreateExtractValue(total, 1);
+    Wire magnitude = nullptr;
+    if (addend->is(Tag::kBool) || literal_int(addend) >= 0) {
+      f_.manifest.sinks[index_].counts = true;
+    } else {
+      const Wire size = f_.CreateBinaryIntrinsic(llvm::Intrinsic::abs, amount, f_.getFalse());
+      magnitude =
+          f_.CreateBinaryIntrinsic(llvm::Intrinsic::uadd_with_overflow,
+                                   f_.load_word(field(offsetof(SinkState, magnitude))), size);
+      overflowed = f_.either(overflowed, f_.CreateExtractValue(magnitude, 1));
+    }
+    const auto wide = [&]() -> Ref {
+      f_.call_checked("add_wide", {f_.frame(), f_.word(index_), group, amount});
+      return nullptr;
+    };
+    const auto narrow = [&]() -> Ref {
+      f_.store(f_.CreateExtractValue(total, 0), address);
+      if (magnitude != nullptr)
+        f_.store(f_.CreateExtractValue(magnitude, 0), field(offsetof(SinkState, magnitude)));
+      return nullptr;
+    };
+    return f_.choose(overflowed, wide, narrow, Odds::kUnlikely);
+  }
+
+  void list_float(Wire group, Wire addend) {
+    const Wire count = f_.load_word(field(offsetof(SinkState, addend_count)));
+    f_.when(
+        f_.CreateICmpEQ(count, f_.load_word(field(offsetof(SinkState, addend_capacity)))),
+        [&] { f_.call_checked("grow_addends", {f_.frame(), f_.word(index_)}); }, Odds::kUnlikely);
+    const Wire addends = f_.load_pointer(field(offsetof(SinkState, addends)));
+    const Wire rows = f_.load_pointer(field(offsetof(SinkState, addend_rows)));
+    f_.store(addend, f_.element(addends, count, sizeof(double)));
+    f_.store(f_.CreateTrunc(group, f_.getInt32Ty()), f_.element(rows, count, sizeof(uint32_t)));
+    f_.store(f_.CreateAdd(count, f_.word(1)), field(offsetof(SinkState, addend_count)));
+  }
+
+  void keep_first_few() {
+    const Wire counter = f_.at(state_of(find_group(keys_)), offsetof(Cell, word));
+    const Wire count = f_.load_word(counter);
+    f_.when(
+        f_.CreateICmpULT(count, f_.load_word(field(offsetof(SinkState, limit)))),
+        [&] {
+          f_.store(f_.CreateAdd(count, f_.word(1)), counter);
+          keep();
+        },
+        Odds::kUnlikely);
+  }
+
+  // Whether nothing in it can change.
+  static bool is_frozen(Ref value) {
+    const Tags rest = value->spread ? value->tags() - value->spread->tag : value->tags();
+    return !rest.has(kCompounds) && std::ranges::all_of(value->items, is_frozen);
+  }
+
+  void keep_last() {
+    const Wire group = find_group(keys_);
+    for (size_t i = 0; i < operands_.size(); ++i) {
+      Ref operand = f_.boxed(operands_[i]);
+      if (!is_frozen(operands_[i])) {
+        const Wire copy = f_.call("snapshot", {f_.frame(), operand->tag, f_.as_word(operand)});
+        operand = f_.from_cell(f_.CreateExtractValue(copy, 0), f_.CreateExtractValue(copy, 1),
+                               {kAnyValue});
+      }
+      f_.store_cell(operand, f_.at(state_of(group), i * sizeof(Cell)));
+    }
+  }
+
+  // Whether the call is sure to lose to the one whose lead is at `threshold`.
+  Wire loses(Wire threshold) {
+    const bool tuple = operands_[0]->is_spread(Tag::kTuple) && !operands_[0]->items.empty();
+    const Ref lead = tuple ? operands_[0]->items[0] : operands_[0];
+    if (!lead->tags().has(kLeads) || lead->tags().count() > kMostTagsToSplit) return f_.getFalse();
+    const Wire tag = f_.load_word(threshold);
+    const Wire word = f_.load_word(threshold, offsetof(Cell, word));
+    if (keys_.empty()) {
+      f_.reads.thresholds[tag] = offset_of(offsetof(SinkState, threshold));
+      f_.reads.thresholds[word] = f_.reads.thresholds[tag] + offsetof(Cell, word);
+    }
+    const bool ties_lose = !tuple && !sink_.later_wins;
+    Wire worse = f_.getFalse();
+    for (Tags rest = lead->tags() & kLeads; !rest.empty(); rest = rest - rest.first()) {
+      Wire mine =
+          rest.first() == Tag::kFloat ? f_.narrow(lead, Tag::kFloat)->payload : f_.as_word(lead);
+      Wire best = f_.CreateBitCast(word, mine->getType());
+      if (!sink_.greatest) std::swap(mine, best);
+      const Wire below =
+          rest.first() == Tag::kFloat
+              ? (ties_lose ? f_.CreateFCmpOLE(mine, best) : f_.CreateFCmpOLT(mine, best))
+              : (ties_lose ? f_.CreateICmpSLE(mine, best) : f_.CreateICmpSLT(mine, best));
+      const Wire alike =
+          f_.CreateICmpEQ(tag, f_.word(tuple ? tuple_lead_tag(rest.first()) : rest.first()));
+      worse = f_.either(worse, f_.both(f_.both(f_.has_tag(lead, rest.first()), alike), below));
+    }
+    return worse;
+  }
+
+  void keep_best() {
+    if (sink_.fold != Fold::kBest || (!keys_.empty() && strategy_of(sink_) == Strategy::kCollector))
+      return keep();
+    if (keys_.empty()) {
+      return f_.when(
+          f_.CreateNot(loses(field(offsetof(SinkState, threshold)))), [&] { keep(); },
+          Odds::kUnlikely);
+    }
+    const Wire group = find_group(keys_);
+    f_.when(f_.CreateNot(loses(state_of(group))), [&] {
+      f_.call_checked("offer", {f_.frame(), f_.word(index_), group, f_.spill(arguments_),
+                                f_.getInt64(arguments_.size())});
+    });
+  }
+
+  Flow& f_;
+  const SinkIndex index_;
+  const Sink& sink_;
+  const Refs& arguments_;
+  const Refs keys_;
+  const Refs operands_;
+};
+
+}  // namespace
+
+void emit_sink_call(Flow& f, SinkIndex sink, const Refs& arguments) {
+  SinkEmitter(f, sink, arguments).run();
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,238 @@
+// Blocks, jumps and exceptions of one inlined function.
+#include <algorithm>
+
+#include "codegen/emit/emitters.h"
+#include "codegen/emit/unsupported.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr size_t kMaxNesting = 150;
+constexpr uint64_t kWorkPerInstruction = 300;
+
+uint32_t bit(Failure failure) {
+  return 1U << static_cast<int>(failure);
+}
+
+// The failures that `except type` catches.
+uint32_t failures_caught_by(const Value& type) {
+  if (type.kind() == Kind::kTuple) {
+    uint32_t all = 0;
+    for (const Value& item : type.items())
+      all |= failures_caught_by(item);
+    return all;
+  }
+  if (!type.bound()) throw Unsupported("an `except` clause does not name its classes");
+  if (type.kind() != Kind::kLibrary || !type.text().starts_with("builtins.")) return 0;
+  const std::string_view name = type.text().substr(std::string_view("builtins.").size());
+  if (name == "Exception" || name == "BaseException") return ~bit(Failure::kGiveUp);
+  if (name == "LookupError") return bit(Failure::kKeyError) | bit(Failure::kIndexError);
+  if (name == "ArithmeticError")
+    return bit(Failure::kZeroDivisionError) | bit(Failure::kOverflowError);
+  return bit(failure_named(name)) & ~bit(Failure::kGiveUp);
+}
+
+// Pops what a scope pushed, also when a dead end unwinds it.
+template <class T>
+class Pushed {
+ public:
+  Pushed(std::vector<T>& stack, T item) : stack_(stack) { stack.push_back(item); }
+  Pushed(const Pushed&) = delete;
+  ~Pushed() { stack_.pop_back(); }
+
+ private:
+  std::vector<T>& stack_;
+};
+
+class FunctionEmitter {
+ public:
+  FunctionEmitter(Flow& f, FunctionIndex index)
+      : f_(f),
+        function_(f.program.functions[index]),
+        liveness_(f.knowledge.liveness.try_emplace(index, function_).first->second),
+        first_slot_(f.slots.size()),
+        site_(subsite(f.site, index)),
+        returned_(f) {}
+
+  Ref run(const Refs& arguments) {
+    f_.slots.insert(f_.slots.end(), arguments.begin(), arguments.end());
+    f_.slots.resize(first_slot_ + function_.registers);
+    returned_.take([&] {
+      emit(function_.body);
+      return f_.none();
+    });
+    return returned_.finish();
+  }
+
+ private:
+  struct Label {
+    uint32_t index;
+    Join* after;
+    Join* again;
+  };
+
+  Wanted wanted(const llvm::BitVector& live) const { return {&live, first_slot_}; }
+
+  Ref read(Register r) {
+    Ref& slot = f_.slots[first_slot_ + r];
+    if (slot == nullptr) f_.give_up();
+    return slot = f_.expect(slot, kAnyValue);
+  }
+
+  void write(Register r, Ref value) {
+    if (r != kNoRegister) f_.slots[first_slot_ + r] = value != nullptr ? value : f_.none();
+  }
+
+  // Where the straight run begins that ends the block by giving the record up; else its size.
+  size_t doomed_from(const Block& block) const {
+    const auto jumps = [](const Instruction& i) { return i.op >= Op::kIf && i.op <= Op::kStop; };
+    if (block.empty()) return 0;
+    const Op last = block.back().op;
+    if ((last != Op::kStop && last != Op::kRaise) || !f_.handlers.empty()) return block.size();
+    return block.rend() - std::find_if(block.rbegin() + 1, block.rend(), jumps);
+  }
+
+  Ref emit(const Block& block) {
+    const Pushed<const Block*> nested(f_.blocks, &block);
+    if (f_.blocks.size() > kMaxNesting) throw Unsupported("the loop nests too deeply");
+    const size_t doomed = doomed_from(block);
+    for (size_t i = 0; i < doomed; ++i) {
+      const Instruction& instruction = block[i];
+      f_.site = subsite(site_, reinterpret_cast<uint64_t>(&instruction));
+      if (instruction.line.line != 0) f_.knowledge.line = instruction.line;
+      f_.spend(kWorkPerInstruction * (1 + instruction.arguments.size()));
+      Refs arguments;
+      for (const Register argument : instruction.arguments)
+        arguments.push_back(read(argument));
+      if (i + 1 < doomed && is_only_searched(instruction, block[i + 1])) {
+        write(instruction.result, f_.aggregate({}, arguments));
+      } else {
+        emit(instruction, arguments);
+      }
+    }
+    if (doomed < block.size()) f_.give_up();
+    return nullptr;
+  }
+
+  // `x in [a, b]` need not build its list.
+  bool is_only_searched(const Instruction& made, const Instruction& next) const {
+    if ((made.op != Op::kMakeList && made.op != Op::kMakeSet) || next.op != Op::kCompare ||
+        !next.name.ends_with("in") || next.arguments[1] != made.result ||
+        !liveness_.is_read_once(made.result) || made.arguments.size() > kMaxTuplePositions) {
+      return false;
+    }
+    const auto is_hashable = [&](Register r) {
+      const Ref value = f_.slots[first_slot_ + r];
+      return value != nullptr && value->is(kImmediates | Tag::kStr);
+    };
+    return made.op == Op::kMakeList ||
+           (is_hashable(next.arguments[0]) && std::ranges::all_of(made.arguments, is_hashable));
+  }
+
+  void emit(const Instruction& instruction, const Refs& arguments) {
+    switch (instruction.op) {
+      case Op::kIf:
+        return emit_if(instruction, arguments[0]);
+      case Op::kBlock:
+      case Op::kLoop:
+      case Op::kForEach:
+        return emit_labelled(instruction, arguments);
+      case Op::kLeave:
+      case Op::kContinue: {
+        const Label& label = *std::ranges::find(labels_, instruction.index, &Label::index);
+        (instruction.op == Op::kLeave ? label.after : label.again)->arrive();
+        throw DeadEnd();
+      }
+      case Op::kReturn:
+        returned_.arrive(arguments.empty() ? f_.none() : arguments[0]);
+        throw DeadEnd();
+      case Op::kTry:
+        return emit_try(instruction, arguments);
+      case Op::kRaise:
+        emit_raise(arguments[0]);
+      case Op::kStop:
+        f_.give_up();
+      default:
+        write(instruction.result, emit_expression(f_, instruction, arguments));
+    }
+  }
+
+  [[noreturn]] void emit_raise(Ref raised) {
+    if (raised->is(Tag::kLibrary)) raised = emit_call(f_, raised, {});
+    f_.raise(f_.expect(raised, Tag::kException)->payload);
+  }
+
+  void emit_if(const Instruction& instruction, Ref condition) {
+    const auto side = [&](bool outcome) {
+      f_.assume(condition, outcome);
+      // What is true is not None.
+      if (outcome && condition->tags().has(Tag::kNone)) {
+        f_.assume(emit_tag_test(f_, condition, Tag::kNone), false);
+      }
+      return emit(instruction.blocks[outcome ? 0 : 1]);
+    };
+    f_.choose(
+        emit_truth(f_, condition), [&] { return side(true); }, [&] { return side(false); },
+        Odds::kEven, wanted(liveness_.after(instruction)));
+  }
+
+  void emit_labelled(const Instruction& construct, const Refs& arguments) {
+    Join after(f_, wanted(liveness_.after(construct)));
+    const auto body = [&](Join& end, Join* again) {
+      const Pushed<Label> label(labels_, {construct.index, &after, again});
+      end.take([&] { return emit(construct.blocks[0]); });
+    };
+    const Wanted at_head = wanted(liveness_.inside(construct));
+    if (construct.op == Op::kBlock) {
+      body(after, nullptr);
+    } else if (construct.op == Op::kLoop) {
+      f_.loop(f_.site, at_head, [&](Join& again) { body(again, &again); });
+    } else {
+      emit_for_each(f_, arguments[0], at_head, after, [&](Ref item, Join& again) {
+        write(construct.result, item);
+        body(again, &again);
+      });
+    }
+    after.finish();
+  }
+
+  void emit_try(const Instruction& instruction, const Refs& classes) {
+    uint32_t failures = 0;
+    for (const Ref type : classes) {
+      for (const Ref one : type->spread ? type->items : Refs{type})
+        failures |= failures_caught_by(one->constant);
+    }
+    Join after(f_, wanted(liveness_.after(instruction)));
+    Join caught(f_, wanted(liveness_.inside(instruction)));
+    after.take([&] {
+      const Pushed<Flow::Handler> handler(f_.handlers, {failures, &caught});
+      return emit(instruction.blocks[0]);
+    });
+    after.take([&] {
+      write(instruction.result, caught.finish());
+      return emit(instruction.blocks[1]);
+    });
+    after.finish();
+  }
+
+  Flow& f_;
+  const Function& function_;
+  const Liveness& liveness_;
+  const size_t first_slot_;
+  const Site site_;
+  Join returned_;
+  std::vector<Label> labels_;
+};
+
+}  // namespace
+
+Ref emit_function(Flow& f, FunctionIndex function, const Refs& arguments) {
+  const Function& callee = f.program.functions[function];
+  if (arguments.size() != size_t{callee.captures} + callee.parameters) f.give_up();
+  if (std::ranges::count(f.inlining, function) > 0)
+    throw Unsupported(callee.name + " calls itself");
+  const Pushed<FunctionIndex> inlining(f.inlining, function);
+  return FunctionEmitter(f, function).run(arguments);
+}
+
+}  // namespace chunkwise::codegen

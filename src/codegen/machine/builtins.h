@@ -1,0 +1,59 @@
+// The operations that the machine does itself, by family, and what it knows about the others.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "codegen/machine/machine.h"
+
+namespace chunkwise::codegen {
+
+struct BuiltinEntry {
+  Op op;
+  std::string_view name;  // Empty for any.
+  Builtin builtin;
+};
+
+// With this keyword, sorted, min, max and list.sort are given their keys as a list.
+inline constexpr std::string_view kKeysKeyword = "native keys";
+
+std::span<const BuiltinEntry> number_builtins();
+std::span<const BuiltinEntry> item_builtins();
+std::span<const BuiltinEntry> sequence_builtins();
+std::span<const BuiltinEntry> ordering_builtins();
+std::span<const BuiltinEntry> dict_builtins();
+std::span<const BuiltinEntry> set_builtins();
+std::span<const BuiltinEntry> text_builtins();
+std::span<const BuiltinEntry> time_builtins();
+
+// Those to try in turn.
+std::vector<Builtin> builtins_for(const Instruction& operation);
+
+bool library_can_evaluate(const Instruction& operation);
+// Whether it leaves the containers that it is given unchanged.
+bool function_only_reads(std::string_view name);
+bool method_only_reads(std::string_view name);
+// Whether a container that it returns is always a new one.
+bool returns_fresh(const Instruction& operation);
+
+// Python's `left + right`, for builtins that add.
+Cell add(Machine& machine, Cell left, Cell right);
+Cell subtract(Machine& machine, Cell left, Cell right);
+bool contains(Machine& machine, Cell container, Cell item);
+
+// Passes a value through, and raises a kFailed.
+inline Cell checked(Cell result) {
+  if (result.tag == Tag::kFailed) raise(static_cast<Failure>(result.word));
+  return result;
+}
+
+// A slice's meaning for a sequence of some size.
+struct SliceRange {
+  int64_t start = 0;
+  int64_t step = 1;
+  int64_t count = 0;
+};
+SliceRange resolve_slice(Cell slice, int64_t size);
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,123 @@
+// Machine's conversions between Values and cells.
+#include <algorithm>
+
+#include "codegen/machine/machine.h"
+#include "codegen/machine/table.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr std::string_view kRangeName = "builtins.range";
+constexpr std::string_view kSliceName = "builtins.slice";
+
+Cell fill_table(Machine& machine, Tag tag, int64_t number, std::span<const Value> items) {
+  const Cell cell = machine.heap().table(tag, number);
+  Table& table = table_of(cell);
+  if (tag == Tag::kDefaultDict && !items.empty()) {
+    table.factory = machine.to_cell(items.back());
+    items = items.first(items.size() - 1);
+  }
+  const size_t stride = kSets.has(tag) ? 1 : 2;
+  table.entries.reserve(items.size() / stride);
+  for (size_t i = 0; i + stride <= items.size(); i += stride) {
+    const Cell value = stride == 1 ? Cell::none() : machine.to_cell(items[i + 1]);
+    insert(machine, table, machine.to_cell(items[i])) = value;
+  }
+  return cell;
+}
+
+Cell fill_sequence(Machine& machine, Tag tag, int64_t number, std::span<const Value> items) {
+  const Cell cell = machine.heap().sequence(tag, {}, number);
+  machine.heap().reserve_back(sequence_of(cell), std::ssize(items));
+  for (const Value& item : items)
+    machine.heap().append(sequence_of(cell), machine.to_cell(item));
+  return cell;
+}
+
+bool is_small_range(const Value& value) {
+  return value.text() == kRangeName && value.items().size() == 3 &&
+         std::ranges::all_of(value.items(), [](const Value& v) { return v.kind() == Kind::kInt; });
+}
+
+}  // namespace
+
+Cell Machine::object_to_cell(const Value& value) {
+  if (static_cast<uint64_t>(value.number()) >= program_.classes.size()) give_up();
+  const Class& type = program_.classes[value.number()];
+  const auto items = value.items();
+  if (type.kind == ClassKind::kNamedTuple) {
+    std::vector<Value> fields;
+    for (size_t i = 1; i < items.size(); i += 2)
+      fields.push_back(items[i]);
+    return fill_sequence(*this, Tag::kNamedTuple, value.number(), fields);
+  }
+  if (type.kind != ClassKind::kEnum) return fill_table(*this, Tag::kObject, value.number(), items);
+  // Members are compared by address.
+  const auto name = std::ranges::find(items, Value::str("name"));
+  if (items.end() - name < 2) give_up();
+  Cell& member = enum_members_[{value.number(), std::string(name[1].text())}];
+  if (!member.bound()) member = fill_table(*this, Tag::kObject, value.number(), items);
+  return member;
+}
+
+Cell Machine::to_cell(const Value& value) {
+  const auto tag = static_cast<Tag>(value.kind());
+  if (kImmediates.has(tag)) return {tag, value.number()};
+  if (tag == Tag::kBuilt && is_small_range(value)) {
+    return fill_sequence(*this, Tag::kRange, 0, value.items());
+  }
+  if (kAtoms.has(tag)) return heap_.atom(value);
+  if (tag == Tag::kObject) return object_to_cell(value);
+  if (kTables.has(tag)) return fill_table(*this, tag, 0, value.items());
+  if (tag != Tag::kRecord) return fill_sequence(*this, tag, value.number(), value.items());
+  if (value.items().size() != program_.schema.columns.size()) give_up();
+  std::vector<Value> fields;
+  for (const ColumnIndex column : program_.record_columns)
+    fields.push_back(value.items()[column]);
+  return fill_sequence(*this, tag, 0, fields);
+}
+
+Value Machine::to_value(Cell cell, int depth) const {
+  if (cell.tag == Tag::kNone) return Value::none();
+  if (cell.tag == Tag::kUnbound) return {};
+  if (is(cell, kImmediates)) return Value::of_number(static_cast<Kind>(cell.tag), cell.word);
+  if (is(cell, kAtoms)) return atom_of(cell).value;
+  if (!is(cell, kCompounds - Tag::kView - Tag::kIterator - Tag::kMethod) || depth > kMaxNesting)
+    give_up();
+
+  std::vector<Value> items;
+  const auto add = [&](Cell item) { items.push_back(to_value(item, depth + 1)); };
+  const int64_t number = object_of(cell).number;
+  if (is(cell, kTables)) {
+    // A set goes in the order of insertion, from which CPython builds the set that the job would.
+    for_each_entry(table_of(cell), [&](Cell key, Cell value) {
+      add(key);
+      if (!is(cell, kSets)) add(value);
+    });
+    if (cell.tag == Tag::kDefaultDict) add(table_of(cell).factory);
+    return Value::of_items(static_cast<Kind>(cell.tag), std::move(items), number);
+  }
+  const std::span<const Cell> cells = sequence_of(cell).cells();
+  if (cell.tag == Tag::kRecord) {
+    items.resize(program_.schema.columns.size());
+    for (size_t i = 0; i < cells.size(); ++i)
+      items[program_.record_columns[i]] = to_value(cells[i]);
+    return Value::of_items(Kind::kRecord, std::move(items));
+  }
+  if (cell.tag == Tag::kNamedTuple) {
+    for (size_t i = 0; i < cells.size(); ++i) {
+      items.push_back(Value::str(class_of(cell).fields.at(i)));
+      add(cells[i]);
+    }
+    return Value::of_items(Kind::kObject, std::move(items), number);
+  }
+  items.reserve(cells.size());
+  std::ranges::for_each(cells, add);
+  if (is(cell, Tag::kRange | Tag::kSlice)) {
+    const std::string_view name = cell.tag == Tag::kRange ? kRangeName : kSliceName;
+    return Value::of_text(Kind::kBuilt, std::string(name), std::move(items));
+  }
+  return Value::of_items(static_cast<Kind>(cell.tag), std::move(items), number);
+}
+
+}  // namespace chunkwise::codegen

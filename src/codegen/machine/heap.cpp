@@ -1,0 +1,189 @@
+#include "codegen/machine/heap.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/codec.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr size_t kMostBetweenCollections = size_t{512} << 20;
+constexpr size_t kLargestSpareBuffer = 64;
+
+int64_t count_code_points(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+size_t footprint(const Sequence& sequence) {
+  return sizeof sequence + sequence.capacity() * sizeof(Cell);
+}
+
+size_t footprint(const Table& table) {
+  return sizeof table + table.entries.capacity() * sizeof(Table::Entry);
+}
+
+template <class Map>
+size_t sweep_atoms(Map& atoms) {
+  size_t live = 0;
+  absl::erase_if(atoms, [&](auto& entry) {
+    Atom& atom = *entry.second;
+    if (atom.marked) live += sizeof atom + atom.text.size();
+    return !std::exchange(atom.marked, false);
+  });
+  return live;
+}
+
+}  // namespace
+
+template <class T>
+T& Heap::Pool<T>::take() {
+  if (used == objects.size()) objects.push_back(std::make_unique<T>());
+  return *objects[used++];
+}
+
+template <class T>
+template <class Recycle>
+size_t Heap::Pool<T>::sweep(Recycle recycle) {
+  size_t kept = 0;
+  size_t live = 0;
+  for (size_t i = 0; i < used; ++i) {
+    if (std::exchange(objects[i]->marked, false)) {
+      live += footprint(*objects[i]);
+      std::swap(objects[kept++], objects[i]);
+    } else {
+      recycle(objects[i]);
+    }
+  }
+  used = kept;
+  return live;
+}
+
+void Heap::charge(size_t bytes) {
+  allocated_ += bytes;
+  if (allocated_ <= allowance_) return;
+  alarm_ = 0;
+  if (allocated_ > allowance_ + kMostBetweenCollections) give_up();
+}
+
+Cell Heap::intern(Tag tag, Value value, std::string_view identity) {
+  charge(2 * sizeof(Atom) + identity.size());
+  auto atom = std::make_unique<Atom>();
+  atom->value = std::move(value);
+  atom->text = atom->value.text();
+  atom->size = tag == Tag::kStr ? count_code_points(atom->text) : std::ssize(atom->text);
+  const Cell cell = cell_of(tag, *atom);
+  if (tag == Tag::kBuilt) {
+    built_.emplace(identity, std::move(atom));
+  } else {
+    const AtomKey key(tag, atom->text);
+    atoms_.emplace(key, std::move(atom));
+  }
+  return cell;
+}
+
+Cell Heap::text(Tag tag, std::string_view text) {
+  const auto found = atoms_.find(AtomKey(tag, text));
+  if (found != atoms_.end()) return cell_of(tag, *found->second);
+  return intern(tag, Value::of_text(static_cast<Kind>(tag), std::string(text)), text);
+}
+
+Cell Heap::atom(const Value& value) {
+  const auto tag = static_cast<Tag>(value.kind());
+  if (tag != Tag::kBuilt) {
+    const auto found = atoms_.find(AtomKey(tag, value.text()));
+    return found != atoms_.end() ? cell_of(tag, *found->second) : intern(tag, value, value.text());
+  }
+  const Bytes identity = encode(value);
+  const auto found = built_.find(identity);
+  return found != built_.end() ? cell_of(tag, *found->second) : intern(tag, value, identity);
+}
+
+Cell Heap::sequence(Tag tag, std::span<const Cell> items, int64_t number) {
+  charge(sizeof(Sequence) + items.size_bytes());
+  Sequence& sequence = sequences_.take();
+  sequence.size = 0;
+  sequence.number = number;
+  sequence.items = sequence.storage;
+  if (sequence.capacity() < std::ssize(items)) move_items(sequence, std::ssize(items), 0);
+  for (const Cell item : items)
+    sequence.items[sequence.size++] = item;
+  return cell_of(tag, sequence);
+}
+
+Cell Heap::table(Tag tag, int64_t number) {
+  charge(sizeof(Table));
+  Table& table = tables_.take();
+  table.size = 0;
+  table.number = number;
+  table.entries.clear();
+  table.slots.clear();
+  table.first = 0;
+  table.factory = Cell::none();
+  table.in_python_order = !kSets.has(tag);
+  return cell_of(tag, table);
+}
+
+void Heap::move_items(Sequence& sequence, int64_t capacity, int64_t offset) {
+  Cell* storage = sequence.storage;
+  if (capacity > sequence.capacity()) {
+    charge(capacity * sizeof(Cell));
+    storage = new Cell[capacity];
+    sequence.limit = storage + capacity;
+  }
+  if (sequence.size > 0)
+    std::memmove(storage + offset, sequence.items, sequence.size * sizeof(Cell));
+  if (storage != sequence.storage) delete[] std::exchange(sequence.storage, storage);
+  sequence.items = storage + offset;
+}
+
+void Heap::reserve_back(Sequence& sequence, int64_t extra) {
+  if (sequence.limit - sequence.items >= sequence.size + extra) return;
+  // A queue creeps through its buffer. Given room, it seldom has to be moved back.
+  const bool creeps = sequence.items != sequence.storage;
+  const int64_t least = creeps ? kLargestSpareBuffer : 4;
+  const int64_t needed = std::max(2 * sequence.size + extra, least);
+  move_items(sequence, needed > sequence.capacity() ? needed + needed / 2 : 0, 0);
+}
+
+void Heap::reserve_front(Sequence& sequence) {
+  if (sequence.items != sequence.storage) return;
+  const int64_t room = sequence.size + 8;
+  move_items(sequence, sequence.size + 2 * room, room);
+}
+
+void Heap::mark(std::span<const Cell> roots) {
+  std::vector<Cell> pending;
+  const auto visit = [&](Cell cell) {
+    if (!is(cell, kAtoms | kCompounds) || std::exchange(object_of(cell).marked, true)) return;
+    if (is(cell, kCompounds)) pending.push_back(cell);
+  };
+  std::ranges::for_each(roots, visit);
+  while (!pending.empty()) {
+    const Cell cell = pending.back();
+    pending.pop_back();
+    if (is(cell, kSequences)) {
+      std::ranges::for_each(sequence_of(cell).cells(), visit);
+      continue;
+    }
+    visit(table_of(cell).factory);
+    for (const Table::Entry& entry : table_of(cell).entries) {
+      visit(entry.key);
+      visit(entry.value);
+    }
+  }
+}
+
+void Heap::sweep() {
+  size_t live = sweep_atoms(atoms_) + sweep_atoms(built_);
+  live += sequences_.sweep([](std::unique_ptr<Sequence>& spare) {
+    if (spare->capacity() > 2 * int64_t{kLargestSpareBuffer}) spare = std::make_unique<Sequence>();
+  });
+  live += tables_.sweep([](std::unique_ptr<Table>& spare) {
+    if (spare->entries.capacity() > kLargestSpareBuffer) spare = std::make_unique<Table>();
+  });
+  allocated_ = 0;
+  allowance_ = std::max(kLeastAllowance, live);
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,69 @@
+// Owns one engine's objects. They never move. Between records, whatever the roots do not reach is
+// swept and kept for reuse, so memory stays bounded over any number of records. One thread.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "codegen/machine/objects.h"
+
+namespace chunkwise::codegen {
+
+class Heap {
+ public:
+  // `alarm` is set to zero when a collection is due.
+  explicit Heap(int64_t& alarm) : alarm_(alarm) {}
+
+  // These give up once one record has allocated more than it may.
+  Cell text(Tag tag, std::string_view text);
+  Cell str(std::string_view text) { return this->text(Tag::kStr, text); }
+  Cell atom(const Value& value);
+  Cell sequence(Tag tag, std::span<const Cell> items = {}, int64_t number = 0);
+  Cell table(Tag tag, int64_t number = 0);
+  void charge(size_t bytes);
+
+  // Makes room for `extra` more items at one end.
+  void reserve_back(Sequence& sequence, int64_t extra);
+  void reserve_front(Sequence& sequence);
+  void append(Sequence& sequence, Cell item) {
+    if (sequence.items + sequence.size == sequence.limit) reserve_back(sequence, 1);
+    sequence.items[sequence.size++] = item;
+  }
+
+  bool collection_due() const { return allocated_ > allowance_; }
+  void mark(std::span<const Cell> roots);
+  // Frees what mark() has not reached since the last sweep.
+  void sweep();
+
+ private:
+  template <class T>
+  struct Pool {
+    std::vector<std::unique_ptr<T>> objects;
+    size_t used = 0;  // The rest are spare, with their buffers.
+
+    T& take();
+    template <class Recycle>
+    size_t sweep(Recycle recycle);
+  };
+
+  using AtomKey = std::pair<Tag, std::string_view>;
+
+  Cell intern(Tag tag, Value value, std::string_view identity);
+  void move_items(Sequence& sequence, int64_t capacity, int64_t offset);
+
+  static constexpr size_t kLeastAllowance = size_t{2} << 20;
+
+  int64_t& alarm_;
+  size_t allocated_ = 0;  // Bytes since the last sweep.
+  size_t allowance_ = kLeastAllowance;
+  Pool<Sequence> sequences_;
+  Pool<Table> tables_;
+  absl::flat_hash_map<AtomKey, std::unique_ptr<Atom>> atoms_;
+  absl::flat_hash_map<Bytes, std::unique_ptr<Atom>> built_;  // By encoding.
+};
+
+}  // namespace chunkwise::codegen

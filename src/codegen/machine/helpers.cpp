@@ -1,0 +1,229 @@
+#include "codegen/machine/helpers.h"
+
+#include <algorithm>
+#include <cmath>
+#include <type_traits>
+#include <vector>
+
+#include "codegen/machine/iterate.h"
+#include "codegen/machine/numbers.h"
+#include "codegen/machine/order.h"
+#include "codegen/machine/session.h"
+#include "codegen/machine/table.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+// Compiled code has no unwind tables, so exceptions end here.
+template <class Action>
+Cell guarded(Frame* frame, Action action) noexcept {
+  try {
+    return action(*frame->session);
+  } catch (const Raised& raised) {
+    return Cell::failed(raised.failure);
+  } catch (const FoldFailed&) {
+    frame->session->fold_failure = std::current_exception();
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): CPython will meet it too.
+  }
+  return Cell::failed(Failure::kGiveUp);
+}
+
+// The action's word, or -1 if it failed.
+template <class Action>
+int64_t guarded_word(Frame* frame, Action action) noexcept {
+  const Cell result = guarded(frame, [&](Session& session) {
+    if constexpr (std::is_void_v<decltype(action(session))>) {
+      action(session);
+      return Cell::integer(0);
+    } else {
+      return Cell::integer(action(session));
+    }
+  });
+  return result.tag == Tag::kFailed ? -1 : result.word;
+}
+
+Cell apply(Frame* frame, uint64_t operation, const Cell* cells, size_t count) {
+  return guarded(frame, [&](Session& s) { return s.machine.apply(operation, {cells, count}); });
+}
+
+int64_t new_sequence(Frame* frame, Tag tag, int64_t number, const Cell* cells, size_t count) {
+  return guarded_word(frame, [&](Session& s) {
+    return s.machine.heap().sequence(tag, {cells, count}, number).word;
+  });
+}
+
+int64_t reserve(Frame* frame, Sequence* sequence) {
+  return guarded_word(frame, [&](Session& s) { s.machine.heap().reserve_back(*sequence, 1); });
+}
+
+Cell* lookup(Table* table, Tag tag, int64_t word) {
+  return find_exact(*table, {tag, word});
+}
+
+int64_t lookup_any(Frame* frame, Table* table, Tag tag, int64_t word) {
+  return guarded_word(frame, [&](Session& s) {
+    return reinterpret_cast<int64_t>(find(s.machine, *table, {tag, word}));
+  });
+}
+
+// The address of the key's value, which is None if the key is new.
+int64_t place(Frame* frame, Table* table, Tag tag, int64_t word) {
+  return guarded_word(frame, [&](Session& s) {
+    Cell& value = insert(s.machine, *table, {tag, word});
+    if (!value.bound()) value = Cell::none();
+    return reinterpret_cast<int64_t>(&value);
+  });
+}
+
+Cell factory_of(const Table* table) {
+  return table->factory;
+}
+
+Cell advance(Frame* frame, int64_t iterator) {
+  return guarded(frame,
+                 [&](Session& s) { return next_item(s.machine, {Tag::kIterator, iterator}); });
+}
+
+Cell snapshot(Frame* frame, Tag tag, int64_t word) {
+  return guarded(frame, [&](Session& s) { return s.machine.snapshot({tag, word}); });
+}
+
+int64_t read_text(Frame* frame, uint64_t column, uint64_t code) {
+  return guarded_word(frame, [&](Session& s) { return s.read_text(column, code).word; });
+}
+
+int64_t open_only_group(Frame* frame, uint64_t sink, const Cell* cells, size_t count) {
+  return guarded_word(frame, [&](Session& s) { return s.sinks[sink].open_group({cells, count}); });
+}
+
+// `entry` is null for keys that hold an address which proves nothing about them.
+int64_t open_group(Frame* frame, uint64_t index, uint64_t* entry, const Cell* cells, size_t count) {
+  return guarded_word(frame, [&](Session& s) {
+    const SinkIndex sink_index = s.manifest.indexes[index].sink;
+    NativeSink& sink = s.sinks[sink_index];
+    const uint32_t group = sink.open_group({cells, count});
+    const size_t keys = s.machine.program().sinks[sink_index].keys;
+    if (entry != nullptr &&
+        std::all_of(cells, cells + keys, [&](Cell key) { return sink.pin(key); })) {
+      s.indexes[index].commit(entry, group);
+    }
+    return group;
+  });
+}
+
+int64_t keep(Frame* frame, uint64_t sink, const Cell* cells, size_t count) {
+  return guarded_word(frame, [&](Session& s) { s.sinks[sink].keep({cells, count}); });
+}
+
+int64_t offer(Frame* frame, uint64_t sink, uint64_t group, const Cell* cells, size_t count) {
+  return guarded_word(frame, [&](Session& s) { s.sinks[sink].offer(group, {cells, count}); });
+}
+
+int64_t list_addend(Frame* frame, uint64_t sink, uint64_t group, Tag tag, int64_t word) {
+  return guarded_word(frame, [&](Session& s) { s.sinks[sink].list_addend(group, {tag, word}); });
+}
+
+int64_t add_wide(Frame* frame, uint64_t sink, uint64_t group, int64_t addend) {
+  return guarded_word(frame, [&](Session& s) { s.sinks[sink].add_wide(group, addend); });
+}
+
+int64_t select_rows(Frame* frame) {
+  return frame->end = frame->session->selection.fill(*frame);
+}
+
+int64_t grow_addends(Frame* frame, uint64_t sink) {
+  return guarded_word(frame, [&](Session& s) { s.sinks[sink].grow_addends(); });
+}
+
+template <class T>
+constexpr char letter() {
+  if constexpr (std::is_same_v<T, Cell>) {
+    return 'c';
+  } else {
+    static_assert(sizeof(T) == 8);
+    return std::is_same_v<T, double> ? 'd' : 'w';
+  }
+}
+
+template <class Result, class... Parameters>
+Helper helper(std::string_view name, Result (*function)(Parameters...),
+              Effects effects = Effects::kWrites) {
+  return {name,
+          reinterpret_cast<void*>(function),
+          {letter<Result>(), letter<Parameters>()...},
+          effects};
+}
+
+Helper unary(std::string_view name, double (*function)(double)) {
+  return helper(name, function, Effects::kNone);
+}
+
+Helper binary(std::string_view name, double (*function)(double, double)) {
+  return helper(name, function, Effects::kNone);
+}
+
+std::vector<Helper> all_helpers() {
+  return {
+      helper("apply", apply),
+      helper("new_sequence", new_sequence),
+      helper("reserve", reserve),
+      helper("lookup", lookup, Effects::kReads),
+      helper("lookup_any", lookup_any),
+      helper("place", place),
+      helper("factory_of", factory_of, Effects::kReads),
+      helper("advance", advance),
+      helper("snapshot", snapshot),
+      helper("read_text", read_text),
+      helper("open_only_group", open_only_group),
+      helper("open_group", open_group),
+      helper("keep", keep),
+      helper("offer", offer),
+      helper("list_addend", list_addend),
+      helper("add_wide", add_wide),
+      helper("select_rows", select_rows),
+      helper("grow_addends", grow_addends),
+      helper("round_to_digits", round_to_digits, Effects::kNone),
+      binary("float_modulo", float_modulo),
+      binary("float_floor_divide", float_floor_divide),
+      // CPython returns what these do whenever that is finite.
+      unary("math.acos", ::acos),
+      unary("math.acosh", ::acosh),
+      unary("math.asin", ::asin),
+      unary("math.asinh", ::asinh),
+      unary("math.atan", ::atan),
+      unary("math.atanh", ::atanh),
+      unary("math.cbrt", ::cbrt),
+      unary("math.cos", ::cos),
+      unary("math.cosh", ::cosh),
+      unary("math.erf", ::erf),
+      unary("math.erfc", ::erfc),
+      unary("math.exp", ::exp),
+      unary("math.exp2", ::exp2),
+      unary("math.expm1", ::expm1),
+      unary("math.log", ::log),
+      unary("math.log10", ::log10),
+      unary("math.log1p", ::log1p),
+      unary("math.log2", ::log2),
+      unary("math.sin", ::sin),
+      unary("math.sinh", ::sinh),
+      unary("math.tan", ::tan),
+      unary("math.tanh", ::tanh),
+      binary("math.atan2", ::atan2),
+      binary("math.fmod", ::fmod),
+      binary("math.pow", ::pow),
+      // What LLVM calls for rounding on a CPU without SSE 4.1.
+      unary("floor", ::floor),
+      unary("ceil", ::ceil),
+      unary("rint", ::rint),
+  };
+}
+
+}  // namespace
+
+const Helper* find_helper(std::string_view name) {
+  static const std::vector<Helper> kHelpers = all_helpers();
+  const auto found = std::ranges::find(kHelpers, name, &Helper::name);
+  return found == kHelpers.end() ? nullptr : &*found;
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,167 @@
+#include "codegen/machine/machine.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "codegen/machine/builtins.h"
+#include "codegen/machine/table.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr int kMemoBits = 13;
+
+// How many mutable objects lie on the longest path down from `cell`. Gives up on a set that
+// CPython would see in another order.
+int mutable_depth(Cell cell, int nesting = 0) {
+  if (!is(cell, kCompounds)) return 0;
+  if (nesting > kMaxNesting) give_up();
+  int inner = 0;
+  const auto visit = [&](Cell part) { inner = std::max(inner, mutable_depth(part, nesting + 1)); };
+  if (is(cell, kSequences)) {
+    std::ranges::for_each(sequence_of(cell).cells(), visit);
+  } else {
+    if (!table_of(cell).in_python_order && table_of(cell).size > 1) give_up();
+    for_each_entry(table_of(cell), [&](Cell key, Cell value) {
+      visit(key);
+      visit(value);
+    });
+  }
+  return inner + (is(cell, kMutables) ? 1 : 0);
+}
+
+// CPython gets copies, so it may only be asked to read them.
+bool only_reads(const Call& call) {
+  const Instruction& operation = call.operation;
+  if (operation.op == Op::kCallMethod) {
+    return !is(call[0], kMutables) || method_only_reads(operation.name);
+  }
+  if (operation.op == Op::kGetItem) return call[0].tag != Tag::kDefaultDict;
+  return operation.op != Op::kCallLibrary || function_only_reads(operation.name);
+}
+
+}  // namespace
+
+Cell Call::keyword(std::string_view name) const {
+  const auto found = std::ranges::find(operation.keywords, name);
+  if (found == operation.keywords.end()) return {};
+  return arguments[size() + (found - operation.keywords.begin())];
+}
+
+bool Call::only_keywords(std::initializer_list<std::string_view> names) const {
+  return std::ranges::all_of(operation.keywords, [&](const std::string& keyword) {
+    return std::ranges::find(names, keyword) != names.end();
+  });
+}
+
+Machine::Machine(const Program& program, const Manifest& manifest, Library& library, int64_t& alarm)
+    : program_(program), library_(library), heap_(alarm) {
+  for (const Instruction& instruction : manifest.operations) {
+    operations_.push_back(resolve(instruction));
+  }
+}
+
+Machine::Operation Machine::resolve(const Instruction& instruction) {
+  const Op op = instruction.op;
+  return {&instruction, builtins_for(instruction),
+          op == Op::kCallMethod || op == Op::kGetItem || op == Op::kBinary ||
+              op == Op::kConcatenate || op == Op::kFormat};
+}
+
+template <class Compute>
+Cell Machine::memoised(const Call& call, Compute compute) {
+  if (call.arguments.size() > Memo::kMaxArguments) return compute();
+  std::array<Cell, Memo::kMaxArguments> arguments{};
+  auto hash = reinterpret_cast<uint64_t>(&call.operation) * kHashMultiplier;
+  for (size_t i = 0; i < call.arguments.size(); ++i) {
+    const Cell argument = call.arguments[i];
+    if (is(argument, kCompounds)) return compute();
+    arguments[i] = argument.tag == Tag::kNone ? Cell::none() : argument;
+    hash = (std::rotl(hash, 29) + static_cast<uint64_t>(arguments[i].word)) * kHashMultiplier;
+  }
+  if (memos_.empty()) memos_.resize(size_t{1} << kMemoBits);
+  Memo& memo = memos_[hash >> (64 - kMemoBits)];
+  if (memo.operation != &call.operation || memo.arguments != arguments) {
+    const Cell result = compute();
+    if (mutable_depth(result) > (result.tag == Tag::kList ? 1 : 0)) return result;
+    if (result.tag == Tag::kIterator) return result;
+    memo = {&call.operation, arguments, result};
+  }
+  // The caller may change a list, such as split() returns.
+  if (memo.result.tag != Tag::kList) return memo.result;
+  return heap_.sequence(Tag::kList, sequence_of(memo.result).cells());
+}
+
+Cell Machine::ask_library(const Call& call) {
+  CW_PROBE("codegen.library_call");
+  int depth = 0;
+  std::vector<Value> values;
+  for (const Cell argument : call.arguments) {
+    depth = std::max(depth, mutable_depth(argument));
+    values.push_back(to_value(argument));
+  }
+  if (depth > 0 && !only_reads(call)) give_up();
+  const std::optional<Value> value = library_.evaluate(call.operation, values);
+  if (!value) return Cell::failed(failure_named(library_.last_raised()));
+  const Cell result = to_cell(*value);
+  // The true result might be, or hold, an object of the arguments' and not a copy.
+  if (depth > 0 && mutable_depth(result) > 0) {
+    const bool fresh = depth == 1 && mutable_depth(result) == 1 && returns_fresh(call.operation);
+    if (!fresh) give_up();
+  }
+  return result;
+}
+
+Cell Machine::evaluate(const Call& call) {
+  return memoised(call, [&] { return ask_library(call); });
+}
+
+Cell Machine::run(const Operation& operation, std::span<const Cell> arguments) {
+  const Call call{*this, *operation.instruction, arguments};
+  for (const Builtin builtin : operation.builtins) {
+    if (const Cell result = builtin(call); result.bound()) return result;
+  }
+  if (!library_can_evaluate(call.operation)) give_up();
+  return evaluate(call);
+}
+
+Cell Machine::apply(uint32_t operation_index, std::span<const Cell> arguments) {
+  const Operation& operation = operations_[operation_index];
+  // In the prologue, one hoisted operation may be given the failure of another.
+  for (const Cell argument : arguments) {
+    if (is(argument, Tag::kFailed | Tag::kUnbound)) return Cell::failed(Failure::kGiveUp);
+  }
+  if (operation.on_text && !arguments.empty() && arguments[0].tag == Tag::kStr) {
+    return memoised({*this, *operation.instruction, arguments},
+                    [&] { return run(operation, arguments); });
+  }
+  return run(operation, arguments);
+}
+
+Cell Machine::call_library(Cell function, std::span<const Cell> arguments) {
+  if (function.tag != Tag::kLibrary) give_up();
+  const std::string_view name = atom_of(function).text;
+  auto found = library_calls_.find(name);
+  if (found == library_calls_.end()) {
+    found = library_calls_.try_emplace(std::string(name)).first;
+    auto& [instruction, operation] = found->second;
+    instruction = {.op = Op::kCallLibrary, .name = std::string(name)};
+    operation = resolve(instruction);
+  }
+  return run(found->second.second, arguments);
+}
+
+Cell Machine::snapshot(Cell cell) {
+  const auto is_flat = [](Cell part) { return !is(part, kCompounds); };
+  const bool immutable = is_flat(cell) || (is(cell, kTuples | Tag::kRecord) &&
+                                           std::ranges::all_of(sequence_of(cell).cells(), is_flat));
+  return immutable ? cell : to_cell(to_value(cell));
+}
+
+void Machine::prepare_sweep() {
+  std::ranges::fill(memos_, Memo());
+  for (const auto& [name, member] : enum_members_)
+    heap_.mark({&member, 1});
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,92 @@
+// The objects that cells point to. Compiled code reads an Object's and a Sequence's fields itself.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "codegen/cell.h"
+
+namespace chunkwise::codegen {
+
+// Thrown inside the machine; compiled code gets it as a kFailed cell.
+struct Raised {
+  Failure failure;
+};
+
+[[noreturn]] inline void raise(Failure failure) {
+  throw Raised{failure};
+}
+[[noreturn]] inline void give_up() {
+  raise(Failure::kGiveUp);
+}
+
+struct Object {
+  int64_t size = 0;     // What len() gives.
+  int64_t number = 0;   // A class, a function, a deque's maxlen, or which view or iterator.
+  int64_t version = 0;  // Counts the changes that CPython forbids during iteration.
+  bool marked = false;
+};
+
+// An immutable value that is not a number. Atoms are interned: equal strs have one address.
+struct Atom : Object {
+  Value value;
+  std::string_view text;
+
+  bool is_ascii() const { return size == std::ssize(text); }
+};
+
+// Cells in a row. There may be spare room on both sides.
+struct Sequence : Object {
+  Cell* items = nullptr;
+  Cell* limit = nullptr;
+  Cell* storage = nullptr;
+
+  Sequence() = default;
+  Sequence(const Sequence&) = delete;
+  ~Sequence() { delete[] storage; }
+
+  std::span<Cell> cells() const { return {items, static_cast<size_t>(size)}; }
+  int64_t capacity() const { return limit - storage; }
+};
+
+// A dict, a set or an object's attributes, in the order of insertion.
+struct Table : Object {
+  struct Entry {
+    Cell key;  // Unbound once deleted.
+    Cell value;
+    uint64_t hash = 0;
+  };
+
+  std::vector<Entry> entries;
+  std::vector<uint32_t> slots;  // Open addressing: an entry's place plus one. Empty while small.
+  size_t first = 0;             // No live entry comes before this one.
+  Cell factory;                 // A defaultdict's.
+  bool in_python_order = true;  // False for a set that CPython might iterate differently.
+};
+
+// NOLINTBEGIN(performance-no-int-to-ptr): a cell's word is an address.
+inline Object& object_of(Cell cell) {
+  return *reinterpret_cast<Object*>(cell.word);
+}
+inline Atom& atom_of(Cell cell) {
+  return *reinterpret_cast<Atom*>(cell.word);
+}
+inline Sequence& sequence_of(Cell cell) {
+  return *reinterpret_cast<Sequence*>(cell.word);
+}
+inline Table& table_of(Cell cell) {
+  return *reinterpret_cast<Table*>(cell.word);
+}
+// NOLINTEND(performance-no-int-to-ptr)
+
+inline Cell cell_of(Tag tag, const Object& object) {
+  return {tag, reinterpret_cast<int64_t>(&object)};
+}
+
+inline bool is(Cell cell, Tags tags) {
+  return tags.has(cell.tag);
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,99 @@
+#include "codegen/machine/session.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "codegen/machine/table.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+bool has_distinct_words(const Manifest& manifest, SinkIndex sink) {
+  const auto first = std::ranges::find(manifest.indexes, sink, &KeyIndexPlan::sink);
+  return std::ranges::count(manifest.indexes, sink, &KeyIndexPlan::sink) == 1 && first->exact;
+}
+
+// Sets that come straight from CPython list their items in its order. Those of a carry may not.
+void trust_set_order(Cell cell) {
+  if (is(cell, kSequences)) std::ranges::for_each(sequence_of(cell).cells(), trust_set_order);
+  if (!is(cell, kTables)) return;
+  table_of(cell).in_python_order = true;
+  for_each_entry(table_of(cell), [](Cell, Cell value) { trust_set_order(value); });
+}
+
+}  // namespace
+
+Session::Session(const Program& program, const Manifest& manifest, const EngineInputs& inputs,
+                 Library& library)
+    : manifest(manifest),
+      machine(program, manifest, library, frame.end),
+      variables(program.variables.size()),
+      dictionaries(program.schema.columns.size()),
+      texts(program.schema.columns.size()) {
+  for (VariableIndex i = 0; i < variables.size(); ++i) {
+    if (program.variables[i].role == Role::kConstant)
+      variables[i] = machine.to_cell(inputs.values.at(i));
+  }
+  for (const Value& constant : manifest.constants)
+    constants.push_back(machine.to_cell(constant));
+  std::ranges::for_each(variables, trust_set_order);
+  for (SinkIndex i = 0; i < program.sinks.size(); ++i) {
+    sinks.emplace_back(machine, i, frame.sinks[i], manifest.sinks[i], inputs.sinks.at(i),
+                       has_distinct_words(manifest, i), clock);
+  }
+  for (size_t i = 0; i < manifest.indexes.size(); ++i) {
+    indexes.emplace_back(frame.indexes[i], manifest.indexes[i].words);
+  }
+  for (const ColumnIndex column : program.columns()) {
+    if (is_text(program.schema.columns[column].type)) text_columns.push_back(column);
+  }
+  frame.session = this;
+  frame.variables = variables.data();
+  frame.constants = constants.data();
+  frame.texts = texts.data();
+}
+
+void Session::clear_calls() {
+  for (NativeSink& sink : sinks)
+    sink.clear();
+  for (KeyIndex& index : indexes)
+    index.clear();
+  clock = 0;
+  fold_failure = nullptr;
+}
+
+void Session::collect_garbage() {
+  CW_PROBE("codegen.collection");
+  Heap& heap = machine.heap();
+  heap.mark(variables);
+  heap.mark(constants);
+  for (const NativeSink& sink : sinks)
+    sink.mark();
+  for (Dictionary& dictionary : dictionaries)
+    std::ranges::fill(dictionary.atoms, nullptr);
+  machine.prepare_sweep();
+  heap.sweep();
+}
+
+void Session::begin_batch(const ColumnBatch& batch) {
+  frame.columns = batch.columns.data();
+  for (const ColumnIndex column : text_columns) {
+    const ColumnView& view = batch.columns[column];
+    Dictionary& dictionary = dictionaries[column];
+    if (view.dictionary_id != 0 && view.dictionary_id == dictionary.id) continue;
+    dictionary.id = view.dictionary_id;
+    // Compiled code reads a None as code 0, which an empty dictionary lacks.
+    dictionary.atoms.assign(std::max(view.dictionary_size, 1U), nullptr);
+    texts[column] = dictionary.atoms.data();
+  }
+}
+
+Cell Session::read_text(ColumnIndex column, uint32_t code) {
+  const ColumnView& view = frame.columns[column];
+  const Tag tag = tag_of(machine.program().schema.columns[column].type);
+  const Cell text = machine.heap().text(tag, view.dictionary_size > 0 ? view.entry(code) : "");
+  dictionaries[column].atoms[code] = &atom_of(text);
+  return text;
+}
+
+}  // namespace chunkwise::codegen

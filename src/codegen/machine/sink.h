@@ -1,0 +1,81 @@
+// One sink's calls in a native engine. Compiled code does the frequent steps on the SinkState, and
+// comes here for the rest. It keeps what runtime's Collector would.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "codegen/machine/column_builder.h"
+#include "runtime/collector.h"
+#include "runtime/group_index.h"
+
+namespace chunkwise::codegen {
+
+// Each of these may throw FoldFailed or Raised, after which only clear() may follow.
+class NativeSink {
+ public:
+  // With `distinct_words`, keys that miss the sink's key index are sure to be new.
+  NativeSink(Machine& machine, SinkIndex index, SinkState& state, const SinkPlan& plan,
+             SinkOptions options, bool distinct_words, uint64_t& clock);
+
+  // The group of the keys at the front of `arguments`. A sum's addend is not among them.
+  uint32_t open_group(std::span<const Cell> arguments);
+  // Keeps a call as it is, or gives it to the collector.
+  void keep(std::span<const Cell> arguments);
+  // kBestOne: a call that is not plainly worse than its group's best.
+  void offer(uint32_t group, std::span<const Cell> arguments);
+  void list_addend(uint32_t group, Cell addend);
+  // Where the total, or the magnitude, would overflow.
+  void add_wide(uint32_t group, int64_t addend);
+  void grow_addends();
+  // Keeps alive the atoms whose addresses a key index holds. False if the key cannot be indexed.
+  bool pin(Cell key);
+
+  CallTable take();
+  void clear();
+  void mark() const;
+
+ private:
+  void collect(std::span<const Cell> arguments);
+  void hand_over_to_collector();
+  std::vector<ValueColumn> take_keys();
+  void take_totals(CallTable& table);
+  void take_addends(CallTable& table);
+  std::span<Cell> state_of(uint32_t group) { return {&states_[size_t{group} * width_], width_}; }
+
+  Machine& machine_;
+  const SinkIndex index_;
+  const Sink& sink_;
+  SinkState& state_;
+  uint64_t& clock_;
+  const SinkPlan plan_;
+  const SinkOptions options_;
+  const Strategy strategy_;
+  const uint32_t width_;
+
+  std::optional<GroupIndex> groups_;  // Unless words tell keys apart.
+  std::optional<Collector> collector_;
+  std::vector<uint64_t> ticks_;
+  std::vector<ColumnBuilder> columns_;  // Keys, then operands.
+  std::vector<Cell> states_;
+  std::vector<Cell> pins_;
+  std::vector<Value> scratch_;
+
+  std::vector<int64_t> totals_;
+  std::vector<__int128> wide_totals_;  // What add_wide has moved out of totals_.
+  double wide_magnitude_ = 0;
+  std::vector<double> float_addends_;  // If all are floats; otherwise,
+  std::vector<Cell> mixed_addends_;
+  std::vector<uint32_t> addend_rows_;
+};
+
+// Whether compiled code adds to the totals, unless the round wants them ordered, or lists floats.
+inline bool totals_inline(Tags addends) {
+  return addends.within(kIntegers);
+}
+inline bool lists_inline(Tags addends) {
+  return addends == Tag::kFloat;
+}
+
+}  // namespace chunkwise::codegen
