@@ -32,6 +32,8 @@ struct Action {
   std::optional<Split> split;
   std::vector<Swap> swaps;
   std::optional<RangeVersion> merge_with;  // A neighbour.
+
+  size_t commands() const { return (split ? 1 : 0) + swaps.size() + (merge_with ? 1 : 0); }
 };
 
 }  // namespace chunkwise::balance

@@ -17,8 +17,12 @@ using balance::Action;
 
 // Planning shares its thread with the log, so a large layout is looked over less often.
 constexpr Duration kPausePerRange = 100us;
+constexpr Duration kPausePerNode = 1ms;
 constexpr Duration kLeastPause = 10ms;
 constexpr Duration kVoterChangeTimeout = 5s;
+// Every node hears of every change to the layout. This bounds changes times nodes, each second.
+constexpr double kNoticesPerSecond = 20'000;
+constexpr double kLeastBurst = 16;
 
 // All that is known and under way in one spell as the leader.
 class Reign {
@@ -32,20 +36,38 @@ class Reign {
 
   Task<> run() {
     while (store_.member().is_leader()) {
-      const Layout& layout = store_.leader_layout();
-      const balance::Survey survey = observer_.survey(layout, store_.census(), env_.now());
-      if (member_change_.empty()) plan_members(layout, survey);
-      const std::vector<Action> running(running_.begin(), running_.end());
-      for (Action& action : balance::plan(layout, survey, running, settings_)) {
-        actions_.spawn(perform(running_.insert(running_.end(), std::move(action))));
-      }
-      const auto ranges = static_cast<int64_t>(layout.ranges().size());
-      co_await env_.sleep(kLeastPause + kPausePerRange * ranges);
+      look_over(store_.leader_layout());
+      co_await env_.sleep(pause(store_.leader_layout()));
       co_await within(settings_.interval, finished_.wait());
     }
   }
 
  private:
+  static Duration pause(const Layout& layout) {
+    return kLeastPause + kPausePerRange * std::ssize(layout.ranges()) +
+           kPausePerNode * std::ssize(layout.nodes());
+  }
+
+  void look_over(const Layout& layout) {
+    const balance::Survey survey = observer_.survey(layout, store_.census(), env_.now());
+    if (member_change_.empty()) plan_members(layout, survey);
+    earn_commands(layout);
+    const std::vector<Action> running(running_.begin(), running_.end());
+    const auto most = static_cast<size_t>(commands_);
+    for (Action& action : balance::plan(layout, survey, running, settings_, most)) {
+      commands_ -= static_cast<double>(action.commands());
+      actions_.spawn(perform(running_.insert(running_.end(), std::move(action))));
+    }
+  }
+
+  void earn_commands(const Layout& layout) {
+    const double rate = kNoticesPerSecond / static_cast<double>(layout.nodes().size() + 1);
+    const double elapsed = to_seconds(env_.now() - std::exchange(earned_, env_.now()));
+    const double most =
+        std::max(kLeastBurst, rate * to_seconds(pause(layout) + settings_.interval));
+    commands_ = std::min(most, commands_ + rate * elapsed);
+  }
+
   Task<> perform(std::list<Action>::iterator action) {
     const Result<> done = co_await attempt(executor_.run(*action));
     if (!done) {
@@ -91,6 +113,8 @@ class Reign {
   balance::Observer observer_;
   balance::Executor executor_;
   std::list<Action> running_;
+  double commands_ = kLeastBurst;  // That it may still begin.
+  Time earned_ = env_.now();
   Signal finished_;
   TaskGroup member_change_;
   TaskGroup actions_;

@@ -54,8 +54,8 @@ void Loads::add(const Nodes& nodes, double weight) {
 }
 
 Draft::Draft(const Layout& layout, const Survey& survey, std::span<const Action> running,
-             const BalanceSettings& settings)
-    : layout_(layout), survey_(survey), settings_(settings) {
+             const BalanceSettings& settings, size_t max_commands)
+    : layout_(layout), survey_(survey), settings_(settings), commands_left_(max_commands) {
   add_cells();
   std::map<RangeId, const Action*> by_range;
   for (const Action& action : running) {
@@ -197,12 +197,20 @@ void Draft::count(const Action& action) {
   }
 }
 
+bool Draft::is_full() const {
+  return action_count_ >= kMaxActions || commands_left_ == 0;
+}
+
 bool Draft::add(DraftTable& table, DraftRange& range, Action action) {
   auto is_blocked = [&](const Swap& swap) {
     return swap.added &&
            (condition(swap.added).shunned || incoming_[swap.added] >= settings_.copies_per_node);
   };
-  if (action_count_ >= kMaxActions || std::ranges::any_of(action.swaps, is_blocked)) return false;
+  if (is_full() || action.commands() > commands_left_ ||
+      std::ranges::any_of(action.swaps, is_blocked)) {
+    return false;
+  }
+  commands_left_ -= action.commands();
   action.range = {range.range->id, range.range->version};
   const Nodes target = holders_after(range.holders, action);
   for (Loads* loads : {&table.loads, &loads_}) {
@@ -221,11 +229,12 @@ bool Draft::move(DraftTable& table, DraftRange& range, const Nodes& target) {
 }
 
 std::vector<Action> plan(const Layout& layout, const Survey& survey,
-                         std::span<const Action> running, const BalanceSettings& settings) {
-  Draft draft(layout, survey, running, settings);
+                         std::span<const Action> running, const BalanceSettings& settings,
+                         size_t max_commands) {
+  Draft draft(layout, survey, running, settings, max_commands);
   plan_repairs(draft);
-  plan_splits_and_merges(draft);
-  plan_moves(draft);
+  if (!draft.is_full()) plan_splits_and_merges(draft);
+  if (!draft.is_full()) plan_moves(draft);
   return draft.take_actions();
 }
 

@@ -57,7 +57,7 @@ struct DraftCell {
 class Draft {
  public:
   Draft(const Layout& layout, const Survey& survey, std::span<const Action> running,
-        const BalanceSettings& settings);
+        const BalanceSettings& settings, size_t max_commands);
 
   const Layout& layout() const { return layout_; }
   const BalanceSettings& settings() const { return settings_; }
@@ -82,7 +82,8 @@ class Draft {
 
   // The steps from one set of holders to another, with holders that lack a whole copy going first.
   std::vector<Swap> swaps(const DraftRange& range, const Nodes& target) const;
-  // Adds the action, unless too many are running or a node is busy with other copies.
+  bool is_full() const;
+  // Adds the action, unless there are too many or a node is busy with other copies.
   bool add(DraftTable& table, DraftRange& range, Action action);
   bool move(DraftTable& table, DraftRange& range, const Nodes& target);
   std::vector<Action> take_actions() { return std::move(actions_); }
@@ -100,6 +101,7 @@ class Draft {
   std::map<NodeId, size_t> cell_index_;
   std::vector<DraftTable> tables_;
   Loads loads_;
+  size_t commands_left_;
   size_t action_count_ = 0;
   std::map<NodeId, uint32_t> incoming_;
   std::vector<Action> actions_;

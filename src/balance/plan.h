@@ -13,7 +13,8 @@ namespace chunkwise::balance {
 // What to start now, beside the actions that are `running`: repairs first, then splits and merges,
 // then moves. No two actions share a range. Repeating it reaches a placement that it leaves alone.
 std::vector<Action> plan(const Layout& layout, const Survey& survey,
-                         std::span<const Action> running, const BalanceSettings& settings);
+                         std::span<const Action> running, const BalanceSettings& settings,
+                         size_t max_commands = SIZE_MAX);
 
 // Five voters, or three or one in a smaller cluster, across as many failure domains as can be. It
 // keeps those of `current` that it can, and drops none without a replacement.

@@ -59,6 +59,7 @@ class CellShares {
     const double surplus = load(*from) - share(range, *from) / 2 - mean_;
     const double lack = mean_ - load(*to) - share(range, *to) / 2;
     return surplus > 0 && lack > 0 && surplus + lack > tolerance * mean_ &&
+           load(*from) - load(*to) > draft_.settings().least_gap() &&
            to->domains >= draft_.domains_of(range.holders);
   }
 

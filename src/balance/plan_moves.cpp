@@ -139,16 +139,17 @@ class NodeShares {
 
   const Nodes* best_set(const DraftRange& range, DraftCell& cell, const Nodes* neighbours) {
     const Bounds& bounds = bounds_[&cell - draft_.cells().data()];
+    const double least_gain =
+        std::max(bounds.least_gain, draft_.settings().least_gap() - range.weight);
     auto could_gain = [&](NodeId id) {
-      return loads_.at(id) - bounds.lightest - range.weight > bounds.least_gain;
+      return loads_.at(id) - bounds.lightest - range.weight > least_gain;
     };
     if (std::ranges::none_of(range.holders, could_gain)) return nullptr;
     const Nodes* best = nullptr;
     double best_score = 0;
     for (const Nodes& set : draft_.sets(cell)) {
       const double gained = gain(loads_, range, set);
-      if (gained <= bounds.least_gain ||
-          gain(table_.loads, range, set) < -kRounding * range.weight) {
+      if (gained <= least_gain || gain(table_.loads, range, set) < -kRounding * range.weight) {
         continue;
       }
       if (direct_only_ && !is_direct(range, set, bounds.mean)) continue;

@@ -30,7 +30,7 @@ class Repairs {
       return std::pair(patient.range->condition->whole.size(), patient.range->range->id);
     });
     for (const Patient& patient : patients) {
-      treat(patient);
+      if (!draft_.is_full()) treat(patient);
     }
   }
 
@@ -71,19 +71,22 @@ class Repairs {
   }
 
   // A set that is in use already keeps the number of sets, and so the ways to lose data, small.
-  NodeId choose_holder(const Patient& patient, const Nodes& staying) const {
+  NodeId choose_holder(const Patient& patient, const Nodes& candidates) const {
+    const Nodes staying = without(patient.range->holders, patient.leaving);
     const auto partners = partners_.find(staying);
-    const CellId cell = draft_.layout().cell_of(*patient.range->range);
     auto cost = [&](NodeId node) {
       Nodes set = staying;
       set.push_back(node);
       const bool in_use = partners != partners_.end() && partners->second.contains(node);
-      return std::tuple(-static_cast<int>(draft_.domains_of(set)),
-                        draft_.layout().node(node)->cell != cell, !in_use, draft_.loads().at(node));
+      return std::tuple(-static_cast<int>(draft_.domains_of(set)), !in_use,
+                        draft_.loads().at(node));
     };
     std::optional<std::pair<decltype(cost(NodeId{})), NodeId>> best;
-    for (NodeId node : draft_.usable()) {
-      if (has(patient.range->holders, node) || draft_.condition(node).shunned) continue;
+    for (NodeId node : candidates) {
+      if (has(patient.range->holders, node) || !draft_.is_usable(node) ||
+          draft_.condition(node).shunned) {
+        continue;
+      }
       const std::pair candidate(cost(node), node);
       if (!best || candidate < *best) best = candidate;
     }
@@ -95,7 +98,9 @@ class Repairs {
     DraftRange& range = *patient.range;
     const bool short_of_holders = range.holders.size() < draft_.layout().copies();
     const NodeId removed = short_of_holders ? NodeId{} : patient.leaving.front();
-    const NodeId added = choose_holder(patient, without(range.holders, patient.leaving));
+    const CellId cell = draft_.layout().node(range.condition->whole.back())->cell;
+    NodeId added = choose_holder(patient, draft_.layout().cells().at(cell));
+    if (!added) added = choose_holder(patient, draft_.usable());
     if (!added) {
       give_up_holder(patient);
     } else if (draft_.add(*patient.table, range, {.swaps = {{removed, added}}})) {

@@ -13,6 +13,7 @@ constexpr double kMaxParts = 64;
 // As shares of the size limit. The gap between them keeps a range from swinging back and forth.
 constexpr double kSizeAfterSplit = 0.7;
 constexpr double kSizeAfterMerge = 0.4;
+constexpr double kMergeForesight = 10;  // In multiples of merge_after.
 
 // A table splits early until it has enough ranges to use every node.
 double size_limit(const Draft& draft, const DraftTable& table) {
@@ -63,7 +64,10 @@ bool may_merge(Draft& draft, const DraftRange& range) {
 // The smaller of the two is brought to the other's holders first.
 void plan_merge(Draft& draft, DraftTable& table, DraftRange& left, DraftRange& right,
                 double limit) {
-  if (left.weight + right.weight > kSizeAfterMerge * limit) return;
+  // Ranges that are filling would only be split again.
+  const double coming = (left.condition->growth + right.condition->growth) * kMergeForesight *
+                        to_seconds(draft.settings().merge_after);
+  if (left.weight + right.weight + coming > kSizeAfterMerge * limit) return;
   if (!may_merge(draft, left) || !may_merge(draft, right)) return;
   DraftRange& moving = left.weight < right.weight ? left : right;
   DraftRange& staying = &moving == &left ? right : left;

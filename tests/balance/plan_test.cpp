@@ -62,6 +62,19 @@ TEST(Plan, LeavesAloneATinyTableAnEvenOneAndOneCutForALoad) {
   EXPECT_THAT(world.plan(), IsEmpty());
 }
 
+TEST(Plan, MovesNothingForAFewKilobytesAndKeepsToItsBudget) {
+  World world(3);
+  const TableId table = world.create(100'000, 50);
+  world.join();
+  Survey survey = world.survey();
+  for (auto& [id, range] : survey.ranges) {
+    range.settled = false;
+  }
+  EXPECT_THAT(plan(world.layout, survey, {}, world.settings), IsEmpty());
+  world.sizes[table] = 10 * kGiB;
+  EXPECT_EQ(plan(world.layout, world.survey(), {}, world.settings, 7).size(), 7U);
+}
+
 TEST(Plan, ManySmallTablesAreEvenInTotal) {
   World world(3);
   for (int i = 0; i < 60; ++i) {
