@@ -40,7 +40,7 @@ class Completions {
   // None if `deadline` comes first. No result is lost.
   Task<std::optional<Completion>> next_until(Time deadline) {
     Scheduler& scheduler = Scheduler::current();
-    TaskGroup alarm;
+    TaskGroup alarm(current_priority());
     if (finished_.empty()) alarm.spawn(wake_at(deadline));
     while (finished_.empty() && scheduler.now() < deadline) {
       co_await changed_.wait();
@@ -73,7 +73,7 @@ class Completions {
   size_t pending_ = 0;
   std::deque<Completion> finished_;
   WaitList changed_;
-  TaskGroup group_;
+  TaskGroup group_{current_priority()};
 };
 
 // The work's value, or None if `deadline` came first. For void work the value is std::monostate,

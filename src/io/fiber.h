@@ -17,6 +17,7 @@ struct Fiber : Link {
 
   TaskGroup* group;  // Null once cancelled.
   Scheduler& scheduler;
+  Priority priority;
   Task<> task;
   std::coroutine_handle<> root;
   Waiter start;

@@ -85,9 +85,10 @@ class Rpc::Impl final : public Network::Receiver {
     send(to, {Kind::kNotice, next_call_++, std::string(method)}, std::move(request));
   }
 
-  void add_method(std::string_view name, Handler handler, bool cancellable) {
+  void add_method(std::string_view name, Handler handler, bool cancellable, Priority priority) {
     CW_CHECK(
-        methods_.emplace(name, std::make_shared<Method>(std::move(handler), cancellable)).second);
+        methods_.emplace(name, std::make_shared<Method>(std::move(handler), cancellable, priority))
+            .second);
   }
 
   void remove_method(std::string_view name) {
@@ -116,7 +117,8 @@ class Rpc::Impl final : public Network::Receiver {
       if (call->to != peer) continue;
       call->fail(Error(ErrorCode::kUnreachable, "cannot reach {}: {}", peer, reason));
     }
-    for (const auto& [from, id] : select([](const Incoming& call) { return call.cancellable; })) {
+    for (const auto& [from, id] :
+         select([](const Incoming& call) { return call.method->cancellable; })) {
       if (from == peer) stop_handler(from, id);
     }
   }
@@ -127,6 +129,7 @@ class Rpc::Impl final : public Network::Receiver {
   struct Method {
     Handler handler;
     bool cancellable;
+    Priority priority;
   };
 
   struct Outgoing {
@@ -144,8 +147,10 @@ class Rpc::Impl final : public Network::Receiver {
   using CallName = std::pair<Address, uint64_t>;
 
   struct Incoming {
+    explicit Incoming(const std::shared_ptr<Method>& served)
+        : method(served), handler(served->priority) {}
+
     std::shared_ptr<Method> method;
-    bool cancellable = false;
     TaskGroup handler;
   };
 
@@ -188,10 +193,9 @@ class Rpc::Impl final : public Network::Receiver {
     if (incoming_.size() >= kMaxRunningHandlers) {
       throw Error(ErrorCode::kOverloaded, "{} has too many requests to answer", network_.address());
     }
-    const auto [entry, fresh] = incoming_.try_emplace({from, trailer.call});
+    const auto [entry, fresh] = incoming_.try_emplace({from, trailer.call}, method->second);
     if (!fresh) return;
-    entry->second.method = method->second;
-    entry->second.cancellable = method->second->cancellable;
+
     entry->second.handler.spawn(answer(method->second, from, trailer, std::move(request)));
   }
 
@@ -244,8 +248,9 @@ void Rpc::notify_bytes(const Address& to, std::string_view method, Bytes request
   impl_->notify(to, method, std::move(request));
 }
 
-void Rpc::add_method(std::string_view method, Handler handler, bool cancellable) {
-  impl_->add_method(method, std::move(handler), cancellable);
+void Rpc::add_method(std::string_view method, Handler handler, bool cancellable,
+                     Priority priority) {
+  impl_->add_method(method, std::move(handler), cancellable, priority);
 }
 
 void Rpc::remove_method(std::string_view method) {

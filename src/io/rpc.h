@@ -20,11 +20,10 @@
 #include "base/codec.h"
 #include "io/clock.h"
 #include "io/network.h"
+#include "io/scheduler.h"
 #include "io/task.h"
 
 namespace chunkwise {
-
-class Scheduler;
 
 struct Empty {
   template <class Archive>
@@ -77,7 +76,7 @@ class Rpc {
   Task<Bytes> call_bytes(Address to, std::string_view method, Bytes request, Duration timeout,
                          bool cancellable);
   void notify_bytes(const Address& to, std::string_view method, Bytes request);
-  void add_method(std::string_view method, Handler handler, bool cancellable);
+  void add_method(std::string_view method, Handler handler, bool cancellable, Priority priority);
   void remove_method(std::string_view method);
 
   std::unique_ptr<Impl> impl_;
@@ -88,7 +87,8 @@ class Rpc {
 // then it is cancelled when the caller drops the call, times out or is disconnected.
 class Service {
  public:
-  explicit Service(Rpc& rpc) : rpc_(rpc) {}
+  explicit Service(Rpc& rpc, Priority priority = Priority::kNormal)
+      : rpc_(rpc), priority_(priority) {}
   Service(const Service&) = delete;
   ~Service();
 
@@ -109,7 +109,7 @@ class Service {
             co_return encode<Reply>(co_await reply);
           }
         },
-        Rpc::is_cancellable<Request>());
+        Rpc::is_cancellable<Request>(), priority_);
   }
 
  private:
@@ -123,6 +123,7 @@ class Service {
   }
 
   Rpc& rpc_;
+  Priority priority_;
   std::vector<std::string_view> methods_;
 };
 

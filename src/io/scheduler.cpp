@@ -2,12 +2,15 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "io/fiber.h"
 
 namespace chunkwise {
 namespace {
 
-// After this many, sockets and timers get their turn.
+// After this many, or this long, sockets and timers get their turn.
+constexpr Duration kTurnLength = 500us;
 constexpr int kResumptionsPerTurn = 256;
 
 thread_local Scheduler* current_scheduler = nullptr;
@@ -21,7 +24,7 @@ void Waiter::park(std::coroutine_handle<> handle) {
 }
 
 void Waiter::wake() {
-  move_before(fiber_->scheduler.ready_);
+  move_before(fiber_->scheduler.ready(fiber_->priority));
   fiber_->scheduler.notify();
 }
 
@@ -69,15 +72,25 @@ void Scheduler::run_turn() {
   while (!timers_.empty() && timers_.begin()->first <= time) {
     timers_.begin()->second->interrupt();
   }
-  for (int i = 0; i < kResumptionsPerTurn && !ready_.alone(); ++i) {
-    auto* waiter = static_cast<Waiter*>(ready_.next());
-    waiter->unlink();
-    waiter->fiber_->resume(waiter->handle_);
+  // Every turn runs at least one normal task, so urgent ones cannot starve them.
+  int urgent_left = kResumptionsPerTurn;
+  for (int normal = 0; normal < kResumptionsPerTurn; ++normal) {
+    for (; urgent_left > 0 && !ready(Priority::kUrgent).alone(); --urgent_left) {
+      resume_first(Priority::kUrgent);
+    }
+    if (ready(Priority::kNormal).alone() || (normal > 0 && now() - time > kTurnLength)) break;
+    resume_first(Priority::kNormal);
   }
 }
 
+void Scheduler::resume_first(Priority priority) {
+  auto* waiter = static_cast<Waiter*>(ready(priority).next());
+  waiter->unlink();
+  waiter->fiber_->resume(waiter->handle_);
+}
+
 std::optional<Time> Scheduler::next_turn() const {
-  if (!ready_.alone()) return now();
+  if (!std::ranges::all_of(ready_, &Link::alone)) return now();
   if (timers_.empty()) return std::nullopt;
   return timers_.begin()->first;
 }

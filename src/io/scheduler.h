@@ -5,6 +5,7 @@
 // never runs a coroutine on the spot: it moves the Waiter to its scheduler's queue.
 #pragma once
 
+#include <array>
 #include <coroutine>
 #include <map>
 #include <optional>
@@ -15,6 +16,10 @@ namespace chunkwise {
 
 class Scheduler;
 struct Fiber;  // A spawned task, with the tasks that it awaits.
+
+// Urgent tasks run ahead of others that are ready. It is for short work whose delay would pass for
+// a failure, such as heartbeats.
+enum class Priority : uint8_t { kNormal, kUrgent };
 
 // A node of a circular list.
 class Link {
@@ -123,7 +128,7 @@ class Scheduler {
   virtual Time now() const = 0;
 
  protected:
-  // Wakes the sleepers that are due, and runs a bounded number of ready coroutines. Throws what
+  // Wakes the sleepers that are due, and runs ready coroutines for a short while. Throws what
   // escapes from a spawned task.
   void run_turn();
   // When run_turn next has something to do.
@@ -136,7 +141,10 @@ class Scheduler {
   friend class Waiter;
   void notify();
 
-  Link ready_;
+  Link& ready(Priority priority) { return ready_[static_cast<size_t>(priority)]; }
+  void resume_first(Priority priority);
+
+  std::array<Link, 2> ready_;
   std::multimap<Time, Sleep*> timers_;
   bool in_turn_ = false;
 };

@@ -9,6 +9,7 @@ namespace chunkwise {
 Fiber::Fiber(TaskGroup& owner, Task<> work)
     : group(&owner),
       scheduler(Scheduler::current()),
+      priority(owner.priority_),
       task(std::move(work)),
       root(task.await_suspend(std::noop_coroutine())) {}
 
@@ -33,6 +34,10 @@ void Fiber::leave_group() {
   unlink();
   if (--group->size_ == 0) group->emptied_.wake_all();
   group = nullptr;
+}
+
+Priority current_priority() {
+  return Fiber::running() != nullptr ? Fiber::running()->priority : Priority::kNormal;
 }
 
 void TaskGroup::start(Task<> task) {

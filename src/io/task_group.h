@@ -7,9 +7,13 @@
 
 namespace chunkwise {
 
+// That of the running task.
+Priority current_priority();
+
 class TaskGroup {
  public:
   TaskGroup() = default;
+  explicit TaskGroup(Priority priority) : priority_(priority) {}
   ~TaskGroup() { cancel(); }
 
   // `work` is a Task<> or a lambda that returns one. It starts after the caller next suspends. An
@@ -33,6 +37,7 @@ class TaskGroup {
   friend struct Fiber;
   void start(Task<> task);
 
+  Priority priority_ = Priority::kNormal;
   Link fibers_;
   size_t size_ = 0;
   WaitList emptied_;

@@ -85,6 +85,20 @@ TEST_F(TaskTest, TaskMayDestroyItsOwnGroup) {
   EXPECT_EQ(ended, 2);
 }
 
+TEST_F(TaskTest, UrgentTaskGoesFirstWithWhatItAwaits) {
+  std::vector<int> order;
+  auto note = [&](int value) -> Task<> {
+    order.push_back(value);
+    co_return;
+  };
+  TaskGroup normal;
+  TaskGroup urgent(Priority::kUrgent);
+  normal.spawn(note(1));
+  urgent.spawn(with_timeout(1s, note(2)));
+  simulator.run_for(1ms);
+  EXPECT_THAT(order, ElementsAre(2, 1));
+}
+
 TEST_F(TaskTest, DroppedPromiseFailsItsFutures) {
   const Future<int> future = Promise<int>().future();
   EXPECT_EQ(error_code_of([&] { simulator.run(future); }), ErrorCode::kUnreachable);

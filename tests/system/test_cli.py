@@ -3,8 +3,10 @@
 import json
 import os
 import shutil
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -141,6 +143,31 @@ def test_tls_cluster_needs_its_authority_and_token(tmp_path):
         assert "certificate" in complaint(program(*status, "--credentials", tmp_path / "other"))
     finally:
         cluster.destroy()
+
+
+def test_deployment_by_hand(tmp_path, file):
+    keys = tmp_path / "keys"
+    assert program("init", "--dir", keys, "--host", "localhost").returncode == 0
+    with ExitStack() as probes:
+        servers = [probes.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
+        addresses = [f"localhost:{server.getsockname()[1]}" for server in servers]
+    remote = ["--address", ",".join(addresses), "--credentials", keys]
+
+    def voters():
+        output = program("status", "--json", *remote).stdout
+        return output and json.loads(output)["log"]["voters"]
+
+    with ExitStack() as running:
+        for number, address in enumerate(addresses):
+            line = [find_program(), "node", "--dir", tmp_path / str(number), "--address", address]
+            line += ["--credentials", keys, "--seed", addresses[0]]
+            line += ["--found"] if number == 0 else []
+            node = running.enter_context(subprocess.Popen(line))
+            running.callback(node.terminate)
+        wait_until(lambda: sorted(voters()) == sorted(addresses))
+        loaded = program("load", "t", file("t.csv", "id\n1\n"), "--key", "id", *remote)
+        assert "loaded 1 records" in loaded.stdout
+    assert node.returncode == 0
 
 
 def test_node_stays_on_loopback_without_certificates(shared_cluster, tmp_path):

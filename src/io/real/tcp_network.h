@@ -33,7 +33,7 @@ class TcpNetwork final : public Network {
     FrameWriter outgoing;
     std::optional<Stream> stream;
     Signal has_output;
-    TaskGroup tasks;
+    TaskGroup tasks{Priority::kUrgent};
   };
   using Handle = std::list<Connection>::iterator;
 
