@@ -26,8 +26,10 @@ struct NodeReport {
   Epoch synced;
   bool disk_failing = false;            // Its disk is full or failing: give it nothing new.
   std::vector<ReplicaReport> replicas;  // By rising range.
+  // Ranges that `synced` leaves out, because they are missing or parked, with their own epochs.
+  std::map<RangeId, Epoch> behind;
 
-  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas)
+  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind)
 };
 
 class Census {

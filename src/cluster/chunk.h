@@ -30,6 +30,7 @@ struct BatchId {
 enum class ChunkKind : uint8_t {
   kBatches,   // Writes, which relays cut up and deliver.
   kLoadPart,  // A segment of a bulk load, which replicas adopt whole.
+  kParked,    // Writes to parked ranges, repacked so that their chunks could be trimmed.
 };
 
 struct ChunkInfo {

@@ -96,6 +96,7 @@ void ClusterView::finish(const Horizon& horizon) {
   trim_ = std::max(trim_, horizon.trim);
   retention_ = std::max(retention_, horizon.retention);
   untrimmed_bytes_ = horizon.untrimmed_bytes;
+  parked_bytes_ = horizon.parked_bytes;
   epoch_.advance(horizon.epoch);
 }
 

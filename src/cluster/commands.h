@@ -159,13 +159,20 @@ struct RehomeChunks {
   CW_FIELDS(chunks, from, to, incarnation)
 };
 
-// Every holder in the layout of `layout_version` has synced `through`. The trim epoch stops short
-// of what any later holder brought along.
+// Every holder in the layout of `layout_version` has synced `through`, but for those of the `stuck`
+// ranges. The trim epoch stops short of what any later holder brought along.
+//
+// Stuck ranges are parked, and other ranges no longer are. `kept` then takes the place of the
+// trimmed chunks: it is everything for the stuck ranges in (after, through], in order.
 struct Trim {
+  Epoch after;  // The trim epoch that it replaces.
   Epoch through;
   Epoch layout_version;
+  std::set<RangeId> stuck;
+  std::vector<CommittedChunk> kept;
+  std::vector<Witnesses> witnesses;
 
-  CW_FIELDS(through, layout_version)
+  CW_FIELDS(after, through, layout_version, stuck, kept, witnesses)
 };
 
 // Keeps `snapshot` readable. A node has one lease, for the oldest snapshot that it uses.

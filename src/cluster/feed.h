@@ -6,6 +6,7 @@
 
 #include "cluster/chunk.h"
 #include "cluster/layout.h"
+#include "cluster/table_keys.h"
 
 namespace chunkwise {
 
@@ -15,8 +16,9 @@ struct Horizon {
   Epoch trim;       // Intake chunks through this epoch are gone.
   Epoch retention;  // Older snapshots have expired.
   uint64_t untrimmed_bytes = 0;
+  uint64_t parked_bytes = 0;
 
-  CW_FIELDS(epoch, trim, retention, untrimmed_bytes)
+  CW_FIELDS(epoch, trim, retention, untrimmed_bytes, parked_bytes)
 };
 
 // All that happened after some epoch, through horizon.epoch, in order.
@@ -39,8 +41,10 @@ struct ReadFeed {
   Epoch through;           // At most.
   uint64_t max_bytes = 0;  // Of intake chunks; it ends with the epoch that passes this.
   uint32_t wait_ms = 0;
+  // With these, `after` may be trimmed if they are all parked. The feed is then only for them.
+  TableKeys only;
 
-  CW_FIELDS(after, through, max_bytes, wait_ms)
+  CW_FIELDS(after, through, max_bytes, wait_ms, only)
 };
 
 inline constexpr Epoch kLastEpoch{UINT64_MAX};

@@ -150,6 +150,7 @@ void Layout::add_range(const Range& range) {
   for (const Holder& holder : range.holders) {
     held_[holder.node].insert(range.id);
   }
+  if (range.parked_after) parked_.insert(range.id);
 }
 
 void Layout::remove_range(RangeId id) {
@@ -158,6 +159,7 @@ void Layout::remove_range(RangeId id) {
   for (const Holder& holder : range.holders) {
     held_.at(holder.node).erase(id);
   }
+  parked_.erase(id);
   ranges_.erase(id);
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -48,11 +49,15 @@ struct Range {
   KeyInterval keys;
   Epoch version;  // Of its last change.
   std::vector<Holder> holders;
+  // Set while trimming has gone on without it. Its writes after this epoch are kept apart.
+  std::optional<Epoch> parked_after;
 
+  // The oldest that a replica may be, and still catch up.
+  Epoch oldest_replica(Epoch trim) const { return parked_after.value_or(trim); }
   const Holder* holder(NodeId node) const;
   std::vector<NodeId> nodes() const;
 
-  CW_FIELDS(id, table, keys, version, holders)
+  CW_FIELDS(id, table, keys, version, holders, parked_after)
 };
 
 struct TableInfo {
@@ -102,6 +107,7 @@ class Layout {
   // Those that overlap `keys`, in key order. None if there is no such table.
   std::vector<const Range*> ranges_in(TableId table, const KeyInterval& keys = {}) const;
   std::vector<const Range*> ranges_on(NodeId node) const;
+  const std::set<RangeId>& parked() const { return parked_; }
   // That of its first holder. Its holders are normally all in one cell.
   CellId cell_of(const Range& range) const;
   // For people: "range 7 of txns, from (17) to (52)".
@@ -126,6 +132,7 @@ class Layout {
   std::map<CellId, std::vector<NodeId>> cells_;
   std::map<TableId, std::map<Key, RangeId>> starts_;
   std::map<NodeId, std::set<RangeId>> held_;
+  std::set<RangeId> parked_;
 };
 
 }  // namespace chunkwise

@@ -73,6 +73,16 @@ const NodeInfo& require_incarnation(const Layout& layout, NodeId node, Incarnati
   return *info;
 }
 
+bool still_vouch(const Layout& layout, const Witnesses& witnesses) {
+  for (const auto& [id, incarnation] : witnesses) {
+    const NodeInfo* node = layout.node(id);
+    if (node != nullptr && node->incarnation == incarnation) continue;
+    CW_PROBE("cluster.witness_restarted");
+    return false;
+  }
+  return true;
+}
+
 LayoutChange LayoutRules::operator()(const JoinNode& join) const {
   const NodeInfo* known = layout.node_at(join.address);
   if (known != nullptr && known->incarnation == join.incarnation) return {};
@@ -136,7 +146,8 @@ LayoutChange LayoutRules::operator()(const SplitRange& split) const {
   LayoutChange change{.removed_ranges = {parent.id}};
   for (KeyInterval& keys : cut_up(parent.keys, split.cuts)) {
     ids.range = ids.range.next();
-    change.ranges.push_back({ids.range, parent.table, std::move(keys), epoch, parent.holders});
+    change.ranges.push_back(
+        {ids.range, parent.table, std::move(keys), epoch, parent.holders, parent.parked_after});
   }
   return change;
 }
@@ -148,6 +159,9 @@ LayoutChange LayoutRules::operator()(const MergeRanges& merge) const {
       !std::ranges::is_permutation(left.nodes(), right.nodes())) {
     throw Error(ErrorCode::kStale, "ranges {} and {} are not neighbours on the same nodes", left.id,
                 right.id);
+  }
+  if (left.parked_after || right.parked_after) {
+    throw Error(ErrorCode::kStale, "range {} or {} is parked", left.id, right.id);
   }
   ids.range = ids.range.next();
   Range merged{ids.range, left.table, {left.keys.begin, right.keys.end}, epoch, left.holders};
@@ -165,7 +179,7 @@ LayoutChange LayoutRules::operator()(const MoveRange& move) const {
   range.version = epoch;
   for (const ReplicaTicket& ticket : move.added) {
     require_incarnation(layout, ticket.node, ticket.incarnation);
-    if (ticket.synced < trim) {
+    if (ticket.synced < range.oldest_replica(trim)) {
       CW_PROBE("cluster.move_below_trim");
       throw Error(ErrorCode::kStale, "node {}'s copy of range {} is below the trim epoch",
                   ticket.node, range.id);

@@ -35,5 +35,6 @@ struct LayoutRules {
 
 // Throws kStale unless the layout has the node in this incarnation.
 const NodeInfo& require_incarnation(const Layout& layout, NodeId node, Incarnation incarnation);
+bool still_vouch(const Layout& layout, const Witnesses& witnesses);
 
 }  // namespace chunkwise

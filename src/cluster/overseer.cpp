@@ -5,28 +5,9 @@
 namespace chunkwise {
 namespace {
 
-// A trim is itself an epoch, so an idle cluster trims only when there is something to gain.
-constexpr size_t kChangesWorthTrimming = 64;
 constexpr int kSamplesEachRetention = 8;
 
 }  // namespace
-
-Epoch synced_everywhere(const Layout& layout, const Census& census,
-                        const std::set<NodeId>& suspects) {
-  Epoch synced = kLastEpoch;
-  for (const auto& [id, node] : layout.nodes()) {
-    const NodeReport* report = census.report(node);
-    const std::vector<const Range*> held = layout.ranges_on(id);
-    if (held.empty() && (report == nullptr || suspects.contains(id))) continue;
-    if (report == nullptr) return {};
-    synced = std::min(synced, report->synced);
-    for (const Range* range : held) {
-      const Holder& holder = *range->holder(id);
-      if (holder.joined > report->epoch) synced = std::min(synced, holder.synced);
-    }
-  }
-  return synced;
-}
 
 Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client,
                    const ClusterSettings& settings)
@@ -114,13 +95,6 @@ Task<> Overseer::clean_up_forever() {
 
 std::vector<Command> Overseer::clean_up_commands() const {
   std::vector<Command> commands;
-  const Epoch synced =
-      std::min(state_.horizon().epoch, synced_everywhere(state_.layout(), census_, suspects_));
-  const auto& changes = state_.changes();
-  if ((!state_.chunks().empty() && state_.chunks().front().epoch <= synced) ||
-      (changes.size() > kChangesWorthTrimming && changes[kChangesWorthTrimming].epoch <= synced)) {
-    commands.emplace_back(Trim{synced, state_.layout().version()});
-  }
   if (const Epoch floor = epoch_as_of(settings_.snapshot_retention); state_.could_expire(floor)) {
     commands.emplace_back(AdvanceRetention{floor});
   }

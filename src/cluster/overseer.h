@@ -1,5 +1,5 @@
 // What a member of the log does besides voting. Any member serves the feed and the layout. The
-// leader also takes the census, advances the trim and retention epochs, and abandons idle loads.
+// leader also takes the census, advances the retention epoch, and abandons idle loads.
 // For the node's thread only.
 #pragma once
 
@@ -9,10 +9,6 @@
 #include "log/member.h"
 
 namespace chunkwise {
-
-// The epoch through which every holder of every range has synced, and every copy under way.
-Epoch synced_everywhere(const Layout& layout, const Census& census,
-                        const std::set<NodeId>& suspects);
 
 class Overseer {
  public:

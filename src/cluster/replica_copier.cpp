@@ -165,19 +165,19 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
   std::ranges::partition(peers, [&](NodeId peer) { return view_.is_suspect(peer); });
   std::string failure = "it has no other holder";
   for (KeySet gaps; !(gaps = host_.missing(range.table, range.keys)).empty();) {
-    require_range(range.id, range.version);
+    const Epoch oldest = require_range(range.id, range.version).oldest_replica(view_.trim());
     if (peers.empty()) throw Error(ErrorCode::kUnavailable, "{}", failure);
     auto copied = co_await attempt(
-        copy_from(view_.address_of(peers.back()), range.table, gaps.intervals().front()));
+        copy_from(view_.address_of(peers.back()), {range.table, gaps.intervals().front(), oldest}));
     host_.reconcile();
     if (!copied) failure = copied.error().what();
     if (!copied || host_.missing(range.table, range.keys) == gaps) peers.pop_back();
   }
 }
 
-Task<> ReplicaCopier::copy_from(Address peer, TableId table, KeyInterval keys) {
-  auto [id, state] = co_await env_.rpc().call(peer, OpenCopy{table, keys, view_.trim()}, 2s);
-  state.label.keys = state.label.keys.intersect(keys);
+Task<> ReplicaCopier::copy_from(Address peer, OpenCopy request) {
+  auto [id, state] = co_await env_.rpc().call(peer, request, 2s);
+  state.label.keys = state.label.keys.intersect(request.keys);
   auto fetch = [this, peer, id](size_t layer, uint64_t offset, uint64_t size) {
     return env_.rpc().call(peer, ReadCopy{id, layer, offset, size}, kReadTimeout);
   };

@@ -30,7 +30,7 @@ class ReplicaCopier {
   Task<> repair_forever();
   Future<> fill(const Range& range);
   Task<> fill_gaps(Range range);
-  Task<> copy_from(Address peer, TableId table, KeyInterval keys);
+  Task<> copy_from(Address peer, OpenCopy request);
 
   std::pair<uint64_t, ReplicaState> on_open(const OpenCopy& request);
   Bytes on_read(const ReadCopy& request);

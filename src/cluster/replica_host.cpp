@@ -68,7 +68,8 @@ bool ReplicaHost::expire_reservations() {
            const Range* range = view_.layout().range(id);
            if (range == nullptr || range->version != reservation.version) return true;
            // Past this, the log would refuse a move that named the copy.
-           return env_.now() > reservation.holds_until && view_.trim() > reservation.promised;
+           return env_.now() > reservation.holds_until &&
+                  range->oldest_replica(view_.trim()) > reservation.promised;
          }) > 0;
 }
 
@@ -93,9 +94,11 @@ void ReplicaHost::split_at_ranges() {
 // Picks the replicas that will serve the range.
 void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates) {
   std::ranges::sort(candidates, std::greater(), &Replica::complete);
+  const Epoch oldest = range.oldest_replica(view_.trim());
   std::vector<ReplicaPtr> spare;
   for (ReplicaPtr& replica : candidates) {
-    if (usable(*replica) && replicas_in(range.table, replica->keys()).empty()) {
+    if (!replica->damaged() && replica->complete() >= oldest &&
+        replicas_in(range.table, replica->keys()).empty()) {
       use(std::move(replica), range);
     } else {
       spare.push_back(std::move(replica));
@@ -106,7 +109,7 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates)
   const TableInfo& table = *view_.layout().table(range.table);
   const bool is_holder = range.holder(view_.self()) != nullptr;
   // An empty replica would do for a move too, but it would pin the trim epoch at the first write.
-  if (!gaps.empty() && table.first_write && (table.first_write <= view_.trim() || !is_holder)) {
+  if (!gaps.empty() && table.first_write && (table.first_write <= oldest || !is_holder)) {
     if (is_holder) incomplete_.push_back(range.id);
     return;
   }
@@ -178,8 +181,11 @@ ReplicaHost::Position ReplicaHost::lagging(const TableKeys* within) const {
   Epoch complete = view_.epoch();
   for (const auto& [start, held] : in_use_) {
     const Replica& replica = *held.replica;
-    if (held.reserved || replica.complete() >= view_.epoch() || !usable(replica)) continue;
+    if (held.reserved || replica.complete() >= view_.epoch() || replica.damaged()) continue;
     if (within != nullptr && !within->contains(start.first, replica.keys())) continue;
+    if (replica.complete() < view_.trim()) {
+      return {TableKeys({{start.first, {replica.keys()}}}), replica.complete()};
+    }
     keys[start.first].push_back(replica.keys());
     complete = std::min(complete, replica.complete());
   }
@@ -225,8 +231,13 @@ Epoch ReplicaHost::synced(const Range& range, Epoch if_missing) const {
 NodeReport ReplicaHost::report() const {
   NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), disk_failing_};
   for (const Range* range : view_.layout().ranges_on(view_.self())) {
-    report.synced = std::min(report.synced, synced(*range, view_.trim()));
-    if (!missing(range->table, range->keys).empty()) continue;
+    const bool whole = missing(range->table, range->keys).empty();
+    if (whole && !range->parked_after) {
+      report.synced = std::min(report.synced, synced(*range, {}));
+    } else {
+      report.behind[range->id] = synced(*range, {});
+    }
+    if (!whole) continue;
     uint64_t bytes = 0;
     bool following = true;
     for (const ReplicaPtr& replica : replicas_in(range->table, range->keys)) {
@@ -237,7 +248,7 @@ NodeReport ReplicaHost::report() const {
   }
   for (const auto& [id, reservation] : reservations_) {
     const Range* range = view_.layout().range(id);
-    if (range == nullptr || env_.now() > reservation.holds_until) continue;
+    if (range == nullptr || range->parked_after || env_.now() > reservation.holds_until) continue;
     report.synced = std::min(report.synced, synced(*range, reservation.since));
   }
   return report;

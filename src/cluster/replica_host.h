@@ -2,7 +2,7 @@
 // compares what the disk has with what the layout gives the node, and splits, merges, creates and
 // drops to match. So a fresh, old, empty or damaged disk all take one path.
 //
-// Invariants: the replicas in use are sound, disjoint and not below the trim epoch; a replica of
+// Invariants: the replicas in use are sound, disjoint and able to catch up; a replica of
 // keys that the node should hold is dropped only once others cover its range.
 // For the node's thread only.
 #pragma once
@@ -39,7 +39,7 @@ class ReplicaHost {
   const std::vector<RangeId>& incomplete() const { return incomplete_; }
 
   // The replicas of this node's ranges that have reached the view's epoch, and those that have not
-  // (only those inside `within`, if it is given).
+  // (only those inside `within`, if it is given). One that is below the trim epoch comes alone.
   Position current() const;
   Position lagging(const TableKeys* within = nullptr) const;
 
@@ -75,9 +75,7 @@ class ReplicaHost {
   void split_at_ranges();
   void settle(const Range& range, std::vector<ReplicaPtr> candidates);
   void merge_neighbours(const Range& range);
-  bool usable(const Replica& replica) const {
-    return !replica.damaged() && replica.complete() >= view_.trim();
-  }
+
   void use(ReplicaPtr replica, const Range& range);
 
   Epoch synced(const Range& range, Epoch if_missing) const;

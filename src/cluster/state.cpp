@@ -8,25 +8,6 @@ namespace {
 
 constexpr uint32_t kStateFormat = 1;
 
-uint64_t intake_bytes(const CommittedChunk& chunk) {
-  return chunk.info.kind == ChunkKind::kBatches ? chunk.info.bytes : 0;
-}
-
-bool still_vouch(const Layout& layout, const Witnesses& witnesses) {
-  for (const auto& [id, incarnation] : witnesses) {
-    const NodeInfo* node = layout.node(id);
-    if (node != nullptr && node->incarnation == incarnation) continue;
-    CW_PROBE("cluster.witness_restarted");
-    return false;
-  }
-  return true;
-}
-
-template <class History>
-auto first_after(History& history, Epoch epoch) {
-  return std::ranges::upper_bound(history, epoch, {}, [](const auto& item) { return item.epoch; });
-}
-
 }  // namespace
 
 Error snapshot_expired_error(Epoch snapshot, Epoch retention) {
@@ -98,27 +79,6 @@ bool ClusterState::could_expire(Epoch floor) const {
   return horizon().retention < std::min(reachable, writes_.last_write);
 }
 
-Feed ClusterState::read_feed(const ReadFeed& request) const {
-  if (request.after < horizon().trim) {
-    throw Error(ErrorCode::kStale, "epochs through {} have been trimmed", horizon().trim);
-  }
-  Feed feed{horizon()};
-  Epoch& through = feed.horizon.epoch;
-  through = std::min(through, request.through);
-  uint64_t bytes = 0;
-  for (auto chunk = first_after(writes_.chunks, request.after);
-       chunk != writes_.chunks.end() && chunk->epoch <= through; ++chunk) {
-    feed.chunks.push_back(*chunk);
-    bytes += intake_bytes(*chunk);
-    if (bytes >= request.max_bytes) through = chunk->epoch;
-  }
-  for (auto change = first_after(writes_.changes, request.after);
-       change != writes_.changes.end() && change->epoch <= through; ++change) {
-    feed.changes.push_back(*change);
-  }
-  return feed;
-}
-
 template <class LayoutCommand>
 void ClusterState::run(const LayoutCommand& command, CommandResult& /*result*/) {
   change_layout(rules()(command));
@@ -144,7 +104,7 @@ void ClusterState::run(const CommitChunk& commit, CommandResult& result) {
     if (!is_new) chunk.skipped.push_back(index);
   }
   if (chunk.skipped.size() == commit.batches.size()) return;
-  writes_.horizon.untrimmed_bytes += intake_bytes(chunk);
+  writes_.horizon.untrimmed_bytes += chunk.info.bytes;
   writes_.chunks.push_back(std::move(chunk));
 }
 
@@ -199,27 +159,6 @@ void ClusterState::run(const RehomeChunks& rehome, CommandResult& /*result*/) {
       std::ranges::replace(chunk.info.holders, rehome.from, rehome.to);
     }
   }
-}
-
-void ClusterState::run(const Trim& trim, CommandResult& /*result*/) {
-  Epoch through = trim.through;
-  if (layout_.version() > trim.layout_version) {
-    for (const auto& [id, range] : layout_.ranges()) {
-      for (const Holder& holder : range.holders) {
-        if (holder.joined <= trim.layout_version || holder.synced >= through) continue;
-        CW_PROBE("cluster.trim_held_by_new_holder");
-        through = holder.synced;
-      }
-    }
-  }
-  Horizon& horizon = writes_.horizon;
-  horizon.trim = std::max(horizon.trim, through);
-  while (!writes_.chunks.empty() && writes_.chunks.front().epoch <= horizon.trim) {
-    horizon.untrimmed_bytes -= intake_bytes(writes_.chunks.front());
-    writes_.chunks.pop_front();
-  }
-  writes_.changes.erase(writes_.changes.begin(), first_after(writes_.changes, horizon.trim));
-  writes_.loads.forget(epoch());
 }
 
 void ClusterState::run(const RenewLease& renew, CommandResult& /*result*/) {

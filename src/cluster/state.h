@@ -1,8 +1,9 @@
 // The commit log's state machine. It has two parts: the layout, which every node follows, and the
 // write state (writers, live intake chunks, loads, leases), which only members hold.
 //
-// Invariants: the history holds every chunk and layout change after the trim epoch; the trim and
-// retention epochs never go back; no lease is below the retention epoch.
+// Invariants: the history holds every chunk and layout change after the trim epoch, and every
+// write to a parked range since it was parked; the trim and retention epochs never go back; no
+// lease is below the retention epoch.
 // For the node's thread only.
 #pragma once
 
@@ -23,7 +24,7 @@ struct AskIncarnation {
   CW_FIELDS(address)
 };
 
-// Which of these load parts are staged or live.
+// Which of these load parts and parked chunks are staged or live.
 struct AskNeededParts {
   using Answer = std::set<ChunkId>;
   std::set<ChunkId> parts;
@@ -88,6 +89,11 @@ class ClusterState final : public StateMachine {
   LayoutRules rules() { return {layout_, writes_.ids, epoch(), writes_.horizon.trim}; }
   void change_layout(LayoutChange change);
   BatchOutcome commit_batch(const BatchInfo& batch, const CommitChunk& commit, bool& is_new);
+  bool is_parked(const TableKeys& keys, Epoch after) const;
+  void check_trim(const Trim& trim) const;
+  Epoch safe_trim_epoch(const Trim& trim) const;
+  void park(const Trim& trim);
+  bool is_for_parked_range(const CommittedChunk& chunk) const;
   void note_write(TableId table, bool is_load);
   Incarnation answer(const AskIncarnation& ask) const;
   std::set<ChunkId> answer(const AskNeededParts& ask) const;

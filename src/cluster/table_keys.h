@@ -16,6 +16,7 @@ class TableKeys {
   explicit TableKeys(Intervals intervals);
 
   bool empty() const { return tables_.empty(); }
+  const std::map<TableId, KeySet>& tables() const { return tables_; }
   const KeySet& of(TableId table) const;
   bool contains(TableId table, const KeyInterval& keys) const;
   bool contains(const TableKeys& other) const;

@@ -30,7 +30,7 @@ struct TableBatch {
   }
 };
 
-// A chunk of kind kBatches is these, encoded. One of kind kLoadPart is a segment.
+// A load's part is a segment. Any other chunk is these, encoded.
 using ChunkBatches = std::vector<TableBatch>;
 
 // From a batch's first key to just past its last. It must not be empty.
@@ -51,6 +51,9 @@ struct StoreChunk {
 
   CW_FIELDS(info, bytes)
 };
+
+// Encodes `batches` as the chunk that `info` names, and fills in its size, checksum and bounds.
+StoreChunk pack_chunk(ChunkInfo info, const ChunkBatches& batches);
 
 // Throws kStale if the node has no sound copy.
 struct ReadChunk {

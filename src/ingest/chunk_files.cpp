@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "cluster/feed.h"
 
 namespace chunkwise {
 namespace {
@@ -68,11 +69,12 @@ Task<> ChunkFiles::append(const ChunkInfo& info, std::string_view bytes) {
   if (next_.bytes.size() > kMaxQueuedBytes) {
     throw Error(ErrorCode::kOverloaded, "the disk of {} is not keeping up", env_.address());
   }
-  Header header{kFormat, info.id, info.expiry, bytes.size(), info.checksum};
+  const Epoch expiry = info.kind == ChunkKind::kParked ? kLastEpoch : info.expiry;
+  Header header{kFormat, info.id, expiry, bytes.size(), info.checksum};
   header.own_checksum = header.compute_checksum();
   next_.bytes += encode(header);
   next_.chunks.emplace_back(
-      info.id, Place{0, next_.bytes.size(), bytes.size(), info.checksum, info.expiry, true});
+      info.id, Place{0, next_.bytes.size(), bytes.size(), info.checksum, expiry, true});
   next_.bytes += bytes;
   queued_.notify();
   return as_task(next_.synced.future());
@@ -144,8 +146,17 @@ void ChunkFiles::note_commit(const ChunkRef& chunk) {
   commits_[chunk.id] = chunk.epoch;
 }
 
+std::vector<ChunkId> ChunkFiles::parked() const {
+  std::vector<ChunkId> ids;
+  for (const auto& [id, place] : places_) {
+    if (place.expiry == kLastEpoch) ids.push_back(id);
+  }
+  return ids;
+}
+
 Task<> ChunkFiles::drop_through(Epoch trim) {
   std::erase_if(places_, [&](const auto& entry) {
+    if (entry.second.expiry == kLastEpoch) return false;
     auto commit = commits_.find(entry.first);
     return (commit == commits_.end() ? entry.second.expiry : commit->second) <= trim;
   });

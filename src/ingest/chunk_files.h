@@ -28,6 +28,9 @@ class ChunkFiles {
   Task<bool> has(ChunkId id);
 
   void note_commit(const ChunkRef& chunk);
+  // Parked chunks stay, whatever the trim epoch, until they are released.
+  std::vector<ChunkId> parked() const;
+  void release(ChunkId id) { places_.erase(id); }
   Task<> drop_through(Epoch trim);
 
   bool failing() const { return env_.now() < failing_until_; }

@@ -30,8 +30,12 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
       settings_(settings),
       service_(env.rpc()) {
   // They were stored before this node joined, which bounds their expiry.
+  const Part recovered{Epoch{view_.epoch().value + settings_.chunk_expiry_epochs}};
   for (const auto& [id, segment] : store_.staged()) {
-    parts_[ChunkId{id}] = {Epoch{view_.epoch().value + settings_.chunk_expiry_epochs}};
+    parts_[ChunkId{id}] = recovered;
+  }
+  for (const ChunkId id : files_.parked()) {
+    parts_[id] = recovered;
   }
   service_.serve<StoreChunk>([this](StoreChunk request) -> Task<Incarnation> {
     co_await this->store(std::move(request.info), std::move(request.bytes));
@@ -71,6 +75,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
     const uint64_t size = bytes.size();
     cache(info.id, {size, std::make_shared<const Bytes>(std::move(bytes))});
     co_await synced;
+    if (info.kind == ChunkKind::kParked) parts_.try_emplace(info.id, Part{info.expiry});
   }
 }
 
@@ -129,7 +134,7 @@ void ChunkHolder::cache(ChunkId id, Cached cached) {
 Task<> ChunkHolder::keep(KeepChunks request) {
   std::optional<Error> failure;
   for (CommittedChunk& chunk : request.chunks) {
-    if (chunk.epoch <= view_.trim()) continue;
+    if (chunk.info.kind == ChunkKind::kBatches && chunk.epoch <= view_.trim()) continue;
     if (auto kept = co_await attempt(obtain(std::move(chunk))); !kept) failure = kept.error();
   }
   if (failure) throw Error(*failure);
@@ -165,7 +170,8 @@ Task<> ChunkHolder::clean_up_forever() {
   }
 }
 
-// A part may wait long for its load to commit, so the log is asked about it.
+// A part may wait long for its load to commit, and a parked chunk for its range to come back, so
+// the log is asked about them.
 Task<> ChunkHolder::drop_parts() {
   const std::map<ChunkId, Part> before = parts_;
   AskNeededParts ask;
@@ -180,6 +186,7 @@ Task<> ChunkHolder::drop_parts() {
     } else if (part.seen_in_log || part.expiry < reply.stamp.epoch) {
       CW_PROBE("ingest.load_part_dropped");
       store_.unstage(id.value);
+      files_.release(id);
       parts_.erase(id);
     }
   }

@@ -25,6 +25,7 @@ class ChunkHolder {
   Task<> obtain(CommittedChunk chunk);
 
  private:
+  // A part of a load, or a parked chunk.
   struct Part {
     Epoch expiry;
     bool seen_in_log = false;

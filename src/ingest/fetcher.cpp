@@ -16,7 +16,7 @@ class Fetcher::Gathering {
     uint64_t bytes = 0;
     for (size_t index = 0; index < feed_.chunks.size(); ++index) {
       const ChunkInfo& chunk = feed_.chunks[index].info;
-      if (chunk.kind != ChunkKind::kBatches || !keys_.overlaps(chunk.bounds)) continue;
+      if (chunk.kind == ChunkKind::kLoadPart || !keys_.overlaps(chunk.bounds)) continue;
       untried_[index] = chunk.holders;
       bytes += chunk.bytes;
     }
@@ -126,9 +126,9 @@ class Fetcher::Gathering {
   Completions<ReadSlices::Reply> calls_;
 };
 
-Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait) {
+Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait, TableKeys only) {
   const ReadFeed request{after, through, settings_.delivery_bytes,
-                         static_cast<uint32_t>(wait / 1ms)};
+                         static_cast<uint32_t>(wait / 1ms), std::move(only)};
   return members_.call(request, wait + 400ms);
 }
 

@@ -18,7 +18,7 @@ class Fetcher {
 
   // The next epochs after `after`, up to `through`; none if the log has stayed idle for `wait`.
   // Throws kStale if `after` has been trimmed.
-  Task<Feed> read_feed(Epoch after, Epoch through, Duration wait);
+  Task<Feed> read_feed(Epoch after, Epoch through, Duration wait, TableKeys only = {});
   // Throws kUnavailable if no holder of some chunk could supply it.
   Task<Delivery> gather(Feed feed, TableKeys keys);
 

@@ -1,6 +1,5 @@
 #include "ingest/intake.h"
 
-#include "base/checksum.h"
 #include "base/probe.h"
 #include "ingest/offload.h"
 
@@ -89,6 +88,16 @@ std::optional<Error> Intake::obstacle(const TableBatch& batch) const {
       return view_.no_majority_error(*range);
     }
   }
+  if (view_.parked_bytes() > cluster_settings_.max_untrimmed_bytes) {
+    for (const RangeId id : view_.layout().parked()) {
+      const Range& range = *view_.layout().range(id);
+      if (range.table != batch.table || !batch.batch->overlaps(range.keys)) continue;
+      return Error(
+          ErrorCode::kUnavailable,
+          "{} has too few whole copies to take more writes; bring back the nodes that held it",
+          view_.layout().describe(range));
+    }
+  }
   if (view_.untrimmed_bytes() <= cluster_settings_.max_untrimmed_bytes) return std::nullopt;
   CW_PROBE("ingest.back_pressure");
   return Error(ErrorCode::kUnavailable,
@@ -151,16 +160,9 @@ Task<StoreChunk> Intake::pack(const std::vector<Queued>& writes) {
   for (const Queued& write : writes) {
     batches.push_back(write.batch);
     bytes += write.batch.batch->byte_size();
-    const KeyInterval own = bounds_of(*write.batch.batch);
-    KeyInterval& bounds = info.bounds.try_emplace(write.batch.table, own).first->second;
-    bounds = {std::min(bounds.begin, own.begin), std::max(bounds.end, own.end)};
   }
-  return offload_if_large(env_, bytes, [info = std::move(info), batches = std::move(batches)] {
-    StoreChunk chunk{info, encode(batches)};
-    chunk.info.bytes = chunk.bytes.size();
-    chunk.info.checksum = checksum(chunk.bytes);
-    return chunk;
-  });
+  return offload_if_large(
+      env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });
 }
 
 Task<CommandResult> Intake::commit(StoredChunk chunk, const std::vector<Queued>& writes,

@@ -7,6 +7,7 @@
 #include "ingest/bulk_loader.h"
 #include "ingest/chunk_keeper.h"
 #include "ingest/subscriber.h"
+#include "ingest/trimmer.h"
 
 namespace chunkwise {
 
@@ -34,7 +35,11 @@ struct StoreNode::Parts {
           relay(node.env, node.view, node.fetcher, node.settings.ingest),
           subscriber(node.env,
                      {node.view, node.membership, pulse, node.fetcher, holder, *node.store, host},
-                     node.settings.storage) {}
+                     node.settings.storage),
+          trimmer(node.env,
+                  {node.member, node.state, node.overseer.census(), node.view, node.client,
+                   node.fetcher, node.intake, node.slow},
+                  node.settings.cluster) {}
 
     ChunkHolder holder;
     ReplicaHost host;
@@ -42,6 +47,7 @@ struct StoreNode::Parts {
     Pulse pulse;
     Relay relay;
     Subscriber subscriber;
+    Trimmer trimmer;
   };
 
   Parts(Env& env, const std::vector<Address>& seeds, StoreSettings given)

@@ -116,7 +116,7 @@ Task<> Subscriber::catch_up_forever() {
 }
 
 Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_parts) {
-  Feed feed = co_await node_.fetcher.read_feed(position.complete, through, 0ms);
+  Feed feed = co_await node_.fetcher.read_feed(position.complete, through, 0ms, position.keys);
   const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), position.keys);
   for (const DeliveredWrite& write : delivery.writes) {
     const auto* part = std::get_if<ChunkInfo>(&write.content);

@@ -58,11 +58,13 @@ class TestCluster : public testing::Test {
     return batch;
   }
 
-  Epoch write(size_t index, const Pairs& pairs, std::optional<BatchId> id = {}) {
+  Epoch write(size_t index, const Pairs& pairs, std::optional<BatchId> id = {},
+              Duration timeout = 10s) {
     WriteRequest request{table, id.value_or(BatchId{WriterId{1}, ++sequence}),
                          WriteBatch::make(schema, records(pairs))};
-    return on(index,
-              [&](StoreNode& store, Time deadline) { return store.write(request, deadline); });
+    return on(
+        index, [&](StoreNode& store, Time deadline) { return store.write(request, deadline); },
+        timeout);
   }
 
   LocalRead read_view(size_t index, const KeyInterval& keys, Epoch snapshot) {

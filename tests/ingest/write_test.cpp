@@ -86,6 +86,32 @@ TEST_F(Writes, ARangeWithoutAMajorityIsNamedAndOthersKeepWorking) {
   expect_everywhere(write(1, {{stuck + 1, 3}}), {{102 - stuck, 2}, {stuck + 1, 3}});
 }
 
+TEST_F(Writes, ARangeThatIsWhollyDownIsParkedAndLosesNothing) {
+  settings.cluster.max_untrimmed_bytes = 4096;
+  start(6);
+  create_table({100});
+  const int64_t stuck = layout().range_at(table, key(1)).holder(id_of(5)) != nullptr ? 1 : 101;
+  wait_for_trim(write(0, {{stuck, 1}}));
+  write(0, {{stuck + 1, 2}});
+  for (size_t index : {3, 4, 5}) {
+    machine(index).crash();
+  }
+  Epoch last;
+  for (int64_t value = 0; value < 200; ++value) {
+    last = write(0, {{102 - stuck, value}}, {}, 1min);
+  }
+  wait_for_trim(last);
+  EXPECT_EQ(layout().parked().size(), 1);
+
+  for (size_t index : {3, 4, 5}) {
+    machine(index).start();
+  }
+  simulator.run_for(1min);
+  expect_everywhere(last, {{stuck, 1}, {stuck + 1, 2}, {102 - stuck, 199}});
+  EXPECT_TRUE(layout().parked().empty());
+  EXPECT_EQ(files_in(0, "intake") + files_in(1, "intake") + files_in(2, "intake"), 0);
+}
+
 TEST_F(Writes, TheyWaitWhileTooMuchIsUntrimmed) {
   settings.cluster.max_untrimmed_bytes = 1;
   start(3);

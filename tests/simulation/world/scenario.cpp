@@ -24,7 +24,7 @@ StoreSettings draw_store(Dice& dice) {
   store.cluster.cell_size = dice.one_of({3, 4, 32});
   store.cluster.heartbeat_interval = 200ms;
   store.cluster.flush_interval = dice.one_of<Duration>({200ms, 1s, 3s});
-  store.cluster.max_untrimmed_bytes = dice.one_of({16 << 10, 1 << 30, 1 << 30});
+  store.cluster.max_untrimmed_bytes = dice.one_of({4 << 10, 16 << 10, 1 << 30, 1 << 30});
   store.cluster.snapshot_retention = dice.one_of<Duration>({1s, 4s});
   store.cluster.scrub_interval = dice.one_of<Duration>({3s, 10s});
   store.cluster.rehome_after = 1500ms;

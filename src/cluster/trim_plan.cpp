@@ -1,0 +1,86 @@
+#include "cluster/trim_plan.h"
+
+namespace chunkwise {
+namespace {
+
+// A trim is itself an epoch, so an idle cluster trims only when there is something to gain.
+constexpr size_t kChangesWorthTrimming = 64;
+
+struct Planner {
+  const ClusterState& state;
+  const Census& census;
+  const ClusterSettings& settings;
+  Time now;
+  const Layout& layout = state.layout();
+  const Horizon& horizon = state.horizon();
+
+  Epoch synced(const Range& range) const {
+    Epoch least = kLastEpoch;
+    for (const Holder& holder : range.holders) {
+      const NodeReport* report = census.report(*layout.node(holder.node));
+      if (report == nullptr) return {};
+      least = std::min(least, report->synced);
+      if (holder.joined > report->epoch) least = std::min(least, holder.synced);
+      // A range that the layout no longer has may have become this one.
+      for (const auto& [id, epoch] : report->behind) {
+        if (id == range.id || layout.range(id) == nullptr) least = std::min(least, epoch);
+      }
+    }
+    return least;
+  }
+
+  bool is_stuck(const Range& range) const {
+    if (range.parked_after) return synced(range) < horizon.trim || !has_majority(range);
+    return horizon.untrimmed_bytes > settings.max_untrimmed_bytes / 2 && !has_majority(range);
+  }
+
+  // A node that a new leader has not heard from yet gets the benefit of the doubt.
+  bool has_majority(const Range& range) const {
+    const size_t copies = std::ranges::count_if(range.holders, [&](const Holder& holder) {
+      const NodeInfo& node = *layout.node(holder.node);
+      const NodeReport* report = census.report(node);
+      return census.silence(node.id, now) < settings.rehome_after &&
+             (report == nullptr || !report->behind.contains(range.id) ||
+              census.holds(node, range.id));
+    });
+    return copies >= majority_of(range.holders.size());
+  }
+
+  bool is_worthwhile(const Trim& trim) const {
+    const auto& changes = state.changes();
+    auto live = std::ranges::upper_bound(state.chunks(), trim.after, {}, &CommittedChunk::epoch);
+    return trim.stuck != layout.parked() ||
+           (trim.stuck.empty() && live != state.chunks().begin()) ||
+           (live != state.chunks().end() && live->epoch <= trim.through) ||
+           (changes.size() > kChangesWorthTrimming &&
+            changes[kChangesWorthTrimming].epoch <= trim.through);
+  }
+
+  std::optional<Trim> plan() const {
+    Trim trim{horizon.trim, horizon.epoch, layout.version()};
+    for (const auto& [id, range] : layout.ranges()) {
+      if (is_stuck(range)) {
+        trim.stuck.insert(id);
+      } else {
+        trim.through = std::min(trim.through, synced(range));
+      }
+    }
+    // A node that holds no range yet may be copying one.
+    for (const auto& [id, node] : layout.nodes()) {
+      const NodeReport* report = census.report(node);
+      if (report == nullptr || census.silence(id, now) > settings.suspect_after()) continue;
+      trim.through = std::min(trim.through, report->synced);
+    }
+    trim.through = std::max(trim.through, trim.after);
+    return is_worthwhile(trim) ? std::optional(std::move(trim)) : std::nullopt;
+  }
+};
+
+}  // namespace
+
+std::optional<Trim> plan_trim(const ClusterState& state, const Census& census,
+                              const ClusterSettings& settings, Time now) {
+  return Planner{state, census, settings, now}.plan();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,40 @@
+// On the log's leader: advances the trim epoch, so that intake chunks can go. When some range is
+// stuck, it first repacks that range's slices into chunks of their own, so that the range neither
+// loses a write nor stops those of other ranges. For the node's thread only.
+#pragma once
+
+#include "cluster/trim_plan.h"
+#include "ingest/fetcher.h"
+#include "ingest/intake.h"
+#include "log/member.h"
+
+namespace chunkwise {
+
+class Trimmer {
+ public:
+  struct Neighbours {
+    const LogMember& member;
+    const ClusterState& state;
+    const Census& census;
+    const ClusterView& view;
+    ClusterClient& client;
+    Fetcher& fetcher;
+    Intake& intake;
+    SlowNodes& slow;
+  };
+
+  Trimmer(Env& env, Neighbours neighbours, const ClusterSettings& settings);
+
+ private:
+  Task<> trim_forever();
+  Task<bool> trim_once();
+  Task<> repack(Trim& trim);
+  Task<> store(Trim& trim, size_t index, ChunkBatches batches, Semaphore& slots);
+
+  Env& env_;
+  Neighbours node_;
+  const ClusterSettings& settings_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise
