@@ -77,6 +77,10 @@ Wire Code::in_range(Wire value, int64_t low, int64_t high) {
   return CreateICmpULE(CreateSub(value, word(low)), getInt64(static_cast<uint64_t>(high) - low));
 }
 
+Wire Code::is_among(Wire position, uint64_t bits) {
+  return CreateIsNotNull(CreateAnd(CreateLShr(getInt64(bits), position), 1));
+}
+
 Wire Code::is_finite(Wire value) {
   return CreateFCmpOLT(CreateUnaryIntrinsic(llvm::Intrinsic::fabs, value),
                        llvm::ConstantFP::getInfinity(getDoubleTy()));

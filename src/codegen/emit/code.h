@@ -39,6 +39,8 @@ class Code : public llvm::IRBuilder<> {
   Wire either(Wire left, Wire right);
   // low <= value <= high.
   Wire in_range(Wire value, int64_t low, int64_t high);
+  // Whether bit `position` is set in `bits`.
+  Wire is_among(Wire position, uint64_t bits);
   Wire is_finite(Wire value);
 
   // An address is a pointer or a word.

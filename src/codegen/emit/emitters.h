@@ -30,6 +30,10 @@ Ref emit_function(Flow& f, FunctionIndex function, const Refs& arguments);
 // expressions.cpp: an instruction that has no blocks and does not jump. Null if it has no value.
 Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& arguments);
 
+// exceptions.cpp: a bit for each Failure that is an instance of `type`; and isinstance().
+uint32_t failures_of_class(Ref type);
+Ref emit_exception_test(Flow& f, Ref exception, Ref type);
+
 // fields.cpp
 Ref emit_field(Flow& f, ColumnIndex column);
 

@@ -199,7 +199,7 @@ void Flow::raise(Failure failure) {
 void Flow::raise(Wire failure) {
   const Ref exception = make({Tag::kException}, failure);
   for (auto handler = handlers.rbegin(); handler != handlers.rend(); ++handler) {
-    const Wire caught = CreateIsNotNull(CreateAnd(CreateLShr(word(handler->failures), failure), 1));
+    const Wire caught = is_among(failure, handler->failures);
     when(caught, [&] {
       handler->join->arrive(exception);
       throw DeadEnd();

@@ -81,6 +81,9 @@ Ref builtin(Flow& f, const Instruction& call, std::string_view name, const Refs&
     return f.aggregate({}, {emit_binary(f, "//", arguments[0], arguments[1]),
                             emit_binary(f, "%", arguments[0], arguments[1])});
   }
+  if (name == "isinstance" && count == 2 && arguments[0]->is(Tag::kException)) {
+    return emit_exception_test(f, arguments[0], arguments[1]);
+  }
   if (name == "isinstance" && count == 2 && !arguments[0]->tags().has(Tag::kObject | Tag::kBuilt)) {
     if (const auto tags = tags_of_class(arguments[1])) return emit_tag_test(f, arguments[0], *tags);
   }

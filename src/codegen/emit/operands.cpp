@@ -107,7 +107,7 @@ Wire Operands::has_tag(Wire tag, Tags possible, Tags wanted) {
   if (yes.empty() || no.empty()) return getInt1(!yes.empty());
   if (yes.count() == 1) return CreateICmpEQ(tag, word(yes.first()));
   if (no.count() == 1) return CreateICmpNE(tag, word(no.first()));
-  return CreateIsNotNull(CreateAnd(CreateLShr(getInt64(yes.bits()), tag), 1));
+  return is_among(tag, yes.bits());
 }
 
 Ref Operands::narrow(Ref value, Tags tags) {

@@ -41,8 +41,7 @@ class Inference {
         store(kKeys, type(1));
         return stored(type(1).tags.has(Tag::kSlice) ? types_.join(items(2), type(2)) : type(2));
       case Op::kGetAttribute:
-        if (!arguments_[0]->is(kTimes | Tag::kBuilt) || name_ == "tzinfo" || name_ == "pattern")
-          return {};
+        if (!arguments_[0]->is(kTimes | Tag::kTuple) || name_ == "tzinfo") return {};
         return StaticType{Tag::kInt};
       case Op::kUnary:
         return arguments_[0]->is(kImmediates | Tag::kDecimal) ? Result({sum_of(type(0).tags)})
@@ -155,16 +154,30 @@ class Inference {
     if (arguments_[0]->is(Tag::kStr)) return text_method();
     if (arguments_[0]->is(kIndexables | kSets)) return collection_method();
     if (arguments_[0]->is(kDicts)) return dict_method();
+    if (arguments_[0]->is(Tag::kBuilt)) return pattern_method(name_);
     if (among(name_, {"strftime", "isoformat", "hex", "decode"})) return StaticType{Tag::kStr};
     if (among(name_, {"bit_length", "bit_count"})) return StaticType{Tag::kInt};
     if (name_.starts_with("is_")) return StaticType{Tag::kBool};
     if (arguments_[0]->is(Tag::kDecimal) && among(name_, {"quantize", "sqrt", "normalize"}))
       return type(0);
     if (!arguments_[0]->is(kTimes)) return {};
-    if (name_ == "isocalendar") return container(Tag::kTuple | Tag::kBuilt, {Tag::kInt});
+    if (name_ == "isocalendar") return container(Tag::kTuple, {Tag::kInt});
     if (name_ == "replace")
       return StaticType{keyword("tzinfo").tags.empty() ? type(0).tags : kInstants | Tag::kBuilt};
     return name_ == "timestamp" ? Result({Tag::kFloat}) : Result();
+  }
+
+  // Of a regular expression or a match, or a function of `re`.
+  Result pattern_method(std::string_view name) {
+    if (among(name, {"search", "match", "fullmatch"})) return StaticType{Tag::kBuilt | Tag::kNone};
+    if (name == "group" && positional_ <= 2) return StaticType{Tag::kStr | Tag::kNone};
+    if (name == "groups") return container(Tag::kTuple, {Tag::kStr | Tag::kNone});
+    if (name == "split") return container(Tag::kList, {Tag::kStr | Tag::kNone});
+    if (name == "findall") {
+      return container(Tag::kList,
+                       types_.container(Tag::kStr | Tag::kTuple, subsite(site_, 0), {Tag::kStr}));
+    }
+    return name == "sub" || name == "strftime" ? Result({Tag::kStr | Tag::kBytes}) : Result();
   }
 
   Result text_method() {
@@ -274,7 +287,7 @@ class Inference {
         {"statistics.fmean", Tag::kFloat},
         {"statistics.stdev", Tag::kFloat},
         {"statistics.pstdev", Tag::kFloat},
-        {"re.sub", Tag::kStr},
+
         {"json.dumps", Tag::kStr}};
     if (const auto found = kResults.find(name_); found != kResults.end())
       return StaticType{found->second};
@@ -291,6 +304,7 @@ class Inference {
   }
 
   Result library() {
+    if (name_.starts_with("re.")) return pattern_method(name_.substr(3));
     if (const Result made = constructor()) return made;
     if (const Result scalar = scalar_function()) return scalar;
     if (name_ == "builtins.min" || name_ == "builtins.max") {

@@ -10,28 +10,6 @@ namespace {
 constexpr size_t kMaxNesting = 150;
 constexpr uint64_t kWorkPerInstruction = 300;
 
-uint32_t bit(Failure failure) {
-  return 1U << static_cast<int>(failure);
-}
-
-// The failures that `except type` catches.
-uint32_t failures_caught_by(const Value& type) {
-  if (type.kind() == Kind::kTuple) {
-    uint32_t all = 0;
-    for (const Value& item : type.items())
-      all |= failures_caught_by(item);
-    return all;
-  }
-  if (!type.bound()) throw Unsupported("an `except` clause does not name its classes");
-  if (type.kind() != Kind::kLibrary || !type.text().starts_with("builtins.")) return 0;
-  const std::string_view name = type.text().substr(std::string_view("builtins.").size());
-  if (name == "Exception" || name == "BaseException") return ~bit(Failure::kGiveUp);
-  if (name == "LookupError") return bit(Failure::kKeyError) | bit(Failure::kIndexError);
-  if (name == "ArithmeticError")
-    return bit(Failure::kZeroDivisionError) | bit(Failure::kOverflowError);
-  return bit(failure_named(name)) & ~bit(Failure::kGiveUp);
-}
-
 // Pops what a scope pushed, also when a dead end unwinds it.
 template <class T>
 class Pushed {
@@ -198,10 +176,8 @@ class FunctionEmitter {
 
   void emit_try(const Instruction& instruction, const Refs& classes) {
     uint32_t failures = 0;
-    for (const Ref type : classes) {
-      for (const Ref one : type->spread ? type->items : Refs{type})
-        failures |= failures_caught_by(one->constant);
-    }
+    for (const Ref type : classes)
+      failures |= failures_of_class(type);
     Join after(f_, wanted(liveness_.after(instruction)));
     Join caught(f_, wanted(liveness_.inside(instruction)));
     after.take([&] {

@@ -88,6 +88,7 @@ Value Machine::to_value(Cell cell, int depth) const {
   std::vector<Value> items;
   const auto add = [&](Cell item) { items.push_back(to_value(item, depth + 1)); };
   const int64_t number = object_of(cell).number;
+  if (cell.tag == Tag::kTuple && number == kIsoCalendarDate) give_up();
   if (is(cell, kTables)) {
     // A set goes in the order of insertion, from which CPython builds the set that the job would.
     for_each_entry(table_of(cell), [&](Cell key, Cell value) {

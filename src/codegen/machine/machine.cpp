@@ -65,7 +65,7 @@ Machine::Operation Machine::resolve(const Instruction& instruction) {
   const Op op = instruction.op;
   return {&instruction, builtins_for(instruction),
           op == Op::kCallMethod || op == Op::kGetItem || op == Op::kBinary ||
-              op == Op::kConcatenate || op == Op::kFormat};
+              op == Op::kConcatenate || op == Op::kFormat || instruction.name.starts_with("re.")};
 }
 
 template <class Compute>
@@ -131,7 +131,7 @@ Cell Machine::apply(uint32_t operation_index, std::span<const Cell> arguments) {
   for (const Cell argument : arguments) {
     if (is(argument, Tag::kFailed | Tag::kUnbound)) return Cell::failed(Failure::kGiveUp);
   }
-  if (operation.on_text && !arguments.empty() && arguments[0].tag == Tag::kStr) {
+  if (operation.on_text && !arguments.empty() && is(arguments[0], Tag::kStr | Tag::kBuilt)) {
     return memoised({*this, *operation.instruction, arguments},
                     [&] { return run(operation, arguments); });
   }

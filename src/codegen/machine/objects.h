@@ -51,6 +51,9 @@ struct Sequence : Object {
   int64_t capacity() const { return limit - storage; }
 };
 
+// The number of a tuple that isocalendar() made. It is of a subclass, so it cannot become a Value.
+inline constexpr int64_t kIsoCalendarDate = 1;
+
 // A dict, a set or an object's attributes, in the order of insertion.
 struct Table : Object {
   struct Entry {

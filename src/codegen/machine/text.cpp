@@ -30,14 +30,11 @@ bool takes_strs(const Call& call, size_t count) {
 }
 
 Cell subscript(const Call& call) {
-  if (!is_ascii(call[0])) return kDeclined;
+  if (!call.takes(2) || !is_ascii(call[0]) || call[1].tag != Tag::kInt) return kDeclined;
   const std::string_view text = text_of(call[0]);
-  if (call[1].tag == Tag::kInt) {
-    const int64_t position = call[1].word < 0 ? call[1].word + std::ssize(text) : call[1].word;
-    if (position < 0 || position >= std::ssize(text)) return Cell::failed(Failure::kIndexError);
-    return call.machine.heap().str(text.substr(position, 1));
-  }
-  return kDeclined;
+  const int64_t position = call[1].word < 0 ? call[1].word + std::ssize(text) : call[1].word;
+  if (position < 0 || position >= std::ssize(text)) return Cell::failed(Failure::kIndexError);
+  return call.machine.heap().str(text.substr(position, 1));
 }
 
 // The bounds come as separate arguments, so that the memo can hold them.
@@ -210,7 +207,31 @@ Cell format(const Call& call) {
   return call.machine.heap().str(fmt::format("{:.{}f}", call[0].as_float(), spec[1] - '0'));
 }
 
+// A re.Match is not plain data, so it is held as the call that makes it.
+Cell match(const Call& call) {
+  static const Instruction kTruth{.op = Op::kUnary, .name = "bool"};
+  const bool method = call.operation.op == Op::kCallMethod;
+  if (!call.takes(2, 3) ||
+      (method && (call[0].tag != Tag::kBuilt || text_of(call[0]) != "re.compile"))) {
+    return kDeclined;
+  }
+  std::vector<Value> arguments;
+  for (const Cell argument : call.arguments)
+    arguments.push_back(call.machine.to_value(argument));
+  const std::string name = (method ? "re.Pattern." : "") + call.operation.name;
+  const Cell found = call.machine.to_cell(Value::of_text(Kind::kBuilt, name, std::move(arguments)));
+  const Cell truth = call.machine.evaluate({call.machine, kTruth, {&found, 1}});
+  if (truth.tag == Tag::kFailed) return truth;
+  return truth.word != 0 ? found : Cell::none();
+}
+
 constexpr BuiltinEntry kBuiltins[] = {
+    {Op::kCallLibrary, "re.search", match},
+    {Op::kCallLibrary, "re.match", match},
+    {Op::kCallLibrary, "re.fullmatch", match},
+    {Op::kCallMethod, "search", match},
+    {Op::kCallMethod, "match", match},
+    {Op::kCallMethod, "fullmatch", match},
     {Op::kGetItem, "", subscript},
     {Op::kGetItem, "", slice},
     {Op::kConcatenate, "", concatenate},

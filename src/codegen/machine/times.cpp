@@ -1,4 +1,7 @@
 // Datetimes, dates and timedeltas. The compiler does their arithmetic and their fields.
+#include <algorithm>
+#include <chrono>
+
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/numbers.h"
 
@@ -35,9 +38,26 @@ Cell evaluate_coarsely(const Call& call, int64_t period) {
   return call.machine.evaluate({call.machine, call.operation, arguments});
 }
 
-Cell by_day(const Call& call) {
-  return call.takes(1) && is(call[0], kInstants) ? evaluate_coarsely(call, kMicrosPerDay)
-                                                 : kDeclined;
+// An ISO week belongs to the year that holds its Thursday.
+Cell iso_calendar(const Call& call) {
+  namespace chrono = std::chrono;
+  if (!call.takes(1) || !is(call[0], kInstants | Tag::kDate)) return kDeclined;
+  const int64_t day =
+      call[0].tag == Tag::kDate ? call[0].word : floor_divide(call[0].word, kMicrosPerDay);
+  const int64_t weekday = chrono::weekday(chrono::sys_days(chrono::days(day))).iso_encoding();
+  const chrono::sys_days thursday(chrono::days(day + 4 - weekday));
+  const chrono::year year = chrono::year_month_day(thursday).year();
+  const int64_t week = (thursday - chrono::sys_days(year / 1 / 1)).count() / 7 + 1;
+  const Cell parts[] = {Cell::integer(static_cast<int>(year)), Cell::integer(week),
+                        Cell::integer(weekday)};
+  return call.machine.heap().sequence(Tag::kTuple, parts, kIsoCalendarDate);
+}
+
+Cell iso_calendar_field(const Call& call) {
+  static constexpr std::array<std::string_view, 3> kNames = {"year", "week", "weekday"};
+  if (call[0].tag != Tag::kTuple || object_of(call[0]).number != kIsoCalendarDate) return kDeclined;
+  const auto* name = std::ranges::find(kNames, call.operation.name);
+  return name == kNames.end() ? kDeclined : sequence_of(call[0]).items[name - kNames.begin()];
 }
 
 Cell format_time(const Call& call) {
@@ -107,7 +127,8 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kFormat, "", format_time},
     {Op::kCallMethod, "strftime", format_time},
     {Op::kCallMethod, "replace", replace},
-    {Op::kCallMethod, "isocalendar", by_day},
+    {Op::kCallMethod, "isocalendar", iso_calendar},
+    {Op::kGetAttribute, "", iso_calendar_field},
     {Op::kCallLibrary, "datetime.datetime.fromtimestamp", from_timestamp},
     {Op::kCallLibrary, "datetime.datetime.utcfromtimestamp", from_timestamp},
     {Op::kCallLibrary, "datetime.timedelta", make_timedelta},

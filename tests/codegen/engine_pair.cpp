@@ -1,0 +1,139 @@
+#include "engine_pair.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/codec.h"
+#include "codegen/compile.h"
+#include "cpython/embed.h"
+#include "frontend/lower_source.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr const char* kPreamble = R"(
+import bisect, heapq, math, operator, re, statistics
+from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
+from dataclasses import dataclass, field
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
+from enum import Enum
+def job(txns):
+)";
+
+Bytes compiled(const Program& program, const std::string& cpu_level) {
+  const CompiledProgram result = compile(encode(program), cpu_level);
+  if (result.object.empty()) throw std::runtime_error(result.reason + "\n" + to_string(program));
+  return result.object;
+}
+
+// A NaN's bits and a set's order are not part of an answer.
+bool same_answer(const Value& left, const Value& right) {
+  if (left.kind() != right.kind() || left.text() != right.text()) return false;
+  if (left.kind() == Kind::kFloat && std::isnan(left.as_float()))
+    return std::isnan(right.as_float());
+  if (left.kind() == Kind::kSet || left.kind() == Kind::kFrozenSet) {
+    return std::ranges::is_permutation(left.items(), right.items(), same_answer);
+  }
+  return left.number() == right.number() &&
+         std::ranges::equal(left.items(), right.items(), same_answer);
+}
+
+bool holds_big_int(const Value& value) {
+  return value.kind() == Kind::kBigInt || std::ranges::any_of(value.items(), holds_big_int);
+}
+
+void expect_same_carry(const Stretch& native, const Stretch& python, const std::string& where) {
+  const Value got = Value::tuple(native.carry);
+  const Value wanted = Value::tuple(python.carry);
+  EXPECT_TRUE(same_answer(got, wanted)) << where << "\n got " << to_string(got).substr(0, 600)
+                                        << "\nwant " << to_string(wanted).substr(0, 600);
+}
+
+}  // namespace
+
+TestTable::TestTable(const std::vector<std::string>& columns) {
+  std::vector<Column> all = {Column::parse("row", "int")};
+  for (const std::string& column : columns) {
+    const size_t space = column.find(' ');
+    all.push_back(Column::parse(column.substr(0, space), column.substr(space + 1)));
+  }
+  schema = Schema::make(all, {"row"});
+  records = RecordBatch::with_all_columns(schema);
+}
+
+void TestTable::add(const std::vector<Field>& fields) {
+  records.columns[0].append(static_cast<int64_t>(records.size++));
+  for (size_t i = 0; i < fields.size(); ++i)
+    records.columns[1 + i].append(fields[i]);
+}
+
+TestLoop::TestLoop(const std::string& body, const Schema& schema) {
+  start_python();
+  LoweredLoop lowered = lower_source(kPreamble + body + "\n", "job", "{}", schema).at(0);
+  program = std::move(lowered.program);
+  for (size_t i = 0; i < program.variables.size(); ++i) {
+    Variable& variable = program.variables[i];
+    variable.role = std::isupper(variable.name[0]) != 0 ? Role::kConstant : Role::kCarried;
+    variable.type = type_of(lowered.facts[i].value);
+    inputs.values.push_back(lowered.facts[i].value);
+  }
+}
+
+EnginePair::EnginePair(TestLoop loop, const TestTable& table, const std::string& cpu_level)
+    : loop_(std::move(loop)),
+      batch_(table.records.view(table.schema)),
+      python_(loop_.program),
+      code_(loop_.program, compiled(loop_.program, cpu_level)),
+      native_(code_.make_engine(loop_.inputs, python_)) {
+  python_.set_inputs(loop_.inputs);
+  if (native_ == nullptr) throw std::runtime_error("the inputs do not fit their own types");
+}
+
+std::optional<Stretch> EnginePair::run(Engine& engine, size_t begin, size_t end) {
+  std::vector<Value> carry;
+  for (const VariableIndex index : loop_.program.carry())
+    carry.push_back(loop_.inputs.values[index]);
+  if (!engine.start(carry) || engine.run(batch_, begin, end) != end) return std::nullopt;
+  return engine.take();
+}
+
+std::string EnginePair::describe(size_t row) const {
+  std::string text;
+  for (const ColumnIndex column : loop_.program.columns()) {
+    const Column& declared = loop_.program.schema.columns[column];
+    const Field field = batch_.columns[column].field(declared.type, row);
+    text += declared.name + "=" + to_string(Value::of_field(declared.type, field)) + " ";
+  }
+  return text;
+}
+
+size_t EnginePair::compare_rows() {
+  size_t declined = 0;
+  const auto* results = testing::UnitTest::GetInstance()->current_test_info()->result();
+  const int failures = results->total_part_count();
+  for (size_t row = 0; row < batch_.size && results->total_part_count() == failures; ++row) {
+    const std::optional<Stretch> python = run(python_, row, row + 1);
+    const std::optional<Stretch> native = run(*native_, row, row + 1);
+    if (native && python) {
+      expect_same_carry(*native, *python, describe(row));
+    } else if (python && std::ranges::none_of(python->carry, holds_big_int)) {
+      ++declined;
+    } else {
+      EXPECT_FALSE(native) << "CPython does not finish " << describe(row);
+    }
+  }
+  return declined;
+}
+
+void EnginePair::compare_stretch() {
+  const std::optional<Stretch> python = run(python_, 0, batch_.size);
+  const std::optional<Stretch> native = run(*native_, 0, batch_.size);
+  ASSERT_TRUE(python) << to_string(loop_.program);
+  ASSERT_TRUE(native) << to_string(loop_.program);
+  expect_same_carry(*native, *python, "after all rows");
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,53 @@
+// Runs a loop, with all of its state as carry, in native code and in the Python engine.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/record_batch.h"
+#include "codegen/native_engine.h"
+#include "cpython/python_engine.h"
+
+namespace chunkwise {
+
+struct TestTable {
+  Schema schema;
+  RecordBatch records;
+
+  // `columns` are "name type". A key column comes before them.
+  explicit TestTable(const std::vector<std::string>& columns);
+  void add(const std::vector<Field>& fields);
+};
+
+// The first loop of `def job(txns): body`. Variables with capitalised names are constants.
+struct TestLoop {
+  Program program;
+  EngineInputs inputs;
+
+  TestLoop(const std::string& body, const Schema& schema);
+};
+
+class EnginePair {
+ public:
+  // Throws if the loop does not compile.
+  EnginePair(TestLoop loop, const TestTable& table, const std::string& cpu_level);
+
+  // Each row alone. Expects equal answers, and returns how many rows only CPython could finish.
+  // Results that hold a big int do not count.
+  size_t compare_rows();
+  // All rows as one stretch, which native code must finish.
+  void compare_stretch();
+
+ private:
+  std::optional<Stretch> run(Engine& engine, size_t begin, size_t end);
+  std::string describe(size_t row) const;
+
+  const TestLoop loop_;
+  const ColumnBatch batch_;
+  PythonEngine python_;
+  NativeCode code_;
+  std::unique_ptr<Engine> native_;
+};
+
+}  // namespace chunkwise

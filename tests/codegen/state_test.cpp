@@ -1,0 +1,195 @@
+// Loops whose state lasts from record to record, against CPython.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/codec.h"
+#include "base/probe.h"
+#include "codegen/compile.h"
+#include "engine_pair.h"
+
+namespace chunkwise {
+namespace {
+
+using testing::HasSubstr;
+
+TestTable make_table(size_t rows) {
+  TestTable table({"k int", "x float", "s str", "m int?", "price decimal"});
+  const std::vector<std::string_view> words = {"a", "b c", "", "é", "web"};
+  const std::vector<std::string_view> prices = {"1.50", "0", "-2.125", "19.99"};
+  std::mt19937_64 random(2);
+  for (size_t row = 0; row < rows; ++row) {
+    const auto small = [&](int limit) { return static_cast<int64_t>(random() % limit); };
+    table.add({small(12), static_cast<double>(small(2000) - 500) / 7,
+               words[random() % words.size()], random() % 4 == 0 ? Field() : small(5),
+               prices[random() % prices.size()]});
+  }
+  return table;
+}
+
+void check(const std::string& body, size_t rows = 3000) {
+  SCOPED_TRACE(body);
+  const TestTable table = make_table(rows);
+  EnginePair({body, table.schema}, table, host_cpu_level()).compare_stretch();
+}
+
+std::string reason_for(const std::string& body) {
+  const TestLoop loop(body, make_table(0).schema);
+  return compile(encode(loop.program), host_cpu_level()).reason;
+}
+
+TEST(NativeState, ScalarsChangeType) {
+  check(R"(
+    total, best, last, count = 0, None, None, 0
+    for t in txns:
+        total += t.x
+        if best is None or t.x > best[0]:
+            best = (t.x, (t.s, t.m))
+        if last is not None and last.k == t.k:
+            count += last.m or 0
+        last = t
+    return total, best, count)");
+}
+
+TEST(NativeState, AFilterSkipsOnlyIdleRows) {
+  check(R"(
+    n, picked, FLOOR, WORD = 0, [], 100.0, "web"
+    for t in txns:
+        if t.s != WORD or t.m is None or t.row % 3 == 0:
+            continue
+        if t.x > FLOOR and (t.k - 3) * 2 > t.m:
+            n += 1
+        elif t.k in (1, 2):
+            picked.append(t.row)
+    return n, picked)");
+}
+
+TEST(NativeState, Windows) {
+  check(R"(
+    recent, last3, peak = defaultdict(deque), deque(maxlen=3), 0
+    for t in txns:
+        window = recent[t.k]
+        window.append((t.row, t.x))
+        while window and window[0][0] < t.row - 40:
+            window.popleft()
+        last3.appendleft(t.x) if t.m else last3.append(t.x)
+        peak = max(peak, sum(x for _, x in window) + sum(last3))
+    return peak)");
+}
+
+TEST(NativeState, NestedContainers) {
+  check(R"(
+    stats = defaultdict(lambda: {"n": 0, "sum": 0.0, "seen": set(), "by": Counter()})
+    pairs, cache = {}, OrderedDict()
+    for t in txns:
+        entry = stats[t.s]
+        entry["n"] += 1
+        entry["sum"] += t.x
+        entry["seen"].add(t.m)
+        entry["by"][t.k, t.m] += 1
+        pairs.setdefault(t.k, [0, 0.0])[t.row % 2] += 1
+        try:
+            cache.move_to_end(t.k)
+        except KeyError:
+            cache[t.k] = t.row
+        if len(cache) > 4:
+            cache.popitem(last=False)
+        if t.m == 0:
+            pairs.pop(t.k)
+    return stats, pairs, cache)");
+}
+
+TEST(NativeState, HeapsKeepTheirLayout) {
+  check(R"(
+    heap, ordered, popped = [], [], []
+    for t in txns:
+        heapq.heappush(heap, (t.k, t.s))
+        if len(heap) > 30:
+            popped.append(heapq.heappop(heap))
+            heapq.heappushpop(heap, (t.m or 0, t.s))
+        bisect.insort(ordered, t.x)
+        del ordered[20:]
+    return heap, ordered, popped)");
+}
+
+TEST(NativeState, Objects) {
+  check(R"(
+    Point = namedtuple("Point", "x y")
+    class Mood(Enum):
+        CALM = 1
+        BUSY = 2
+    @dataclass
+    class Stats:
+        n: int = 0
+        mean: float = 0.0
+        where: object = None
+        def add(self, x):
+            self.n += 1
+            self.mean += (x - self.mean) / self.n
+        @property
+        def busy(self):
+            return self.n > 100
+    by_key, mood, far = {}, Mood.CALM, 0
+    for t in txns:
+        if t.k not in by_key:
+            by_key[t.k] = Stats()
+        stats = by_key[t.k]
+        stats.add(t.x)
+        if stats.where is not None and abs(stats.where.x - t.x) > 100 and mood is Mood.BUSY:
+            far += stats.where[1]
+        stats.where = Point(t.x, t.k)
+        mood = Mood.BUSY if stats.busy else Mood.CALM
+    return by_key, mood, far)");
+}
+
+TEST(NativeState, Constants) {
+  check(R"(
+    RULES = {"floor": 10.0, "words": ["a", "web"], "rates": {1: 2, 2: 0.5}}
+    EDGES, NAMES = (0, 10.5, 100), {3, 5, 7}
+    counts = [0] * 4
+    for t in txns:
+        if t.x > RULES["floor"] and t.s in RULES["words"] and t.k not in NAMES:
+            counts[bisect.bisect(EDGES, t.x)] += RULES["rates"].get(t.m, 1)
+        for name in NAMES:
+            counts[0] = counts[0] * 0.5 + name
+    return counts)");
+}
+
+TEST(NativeState, Decimals) {
+  check(R"(
+    total, dear = Decimal(0), 0
+    for t in txns:
+        total += t.price * t.k
+        dear += t.price > Decimal("1.5")
+    return total, dear)");
+}
+
+TEST(NativeState, GarbageIsCollected) {
+  const uint64_t before = probe_counts()["codegen.collection"];
+  check(R"(
+    kept = {}
+    for t in txns:
+        kept[t.k] = [f"{t.s}{t.row}", kept.get(t.m, [""])[0], {t.row: (t.x, [t.s])}]
+    return kept)",
+        40'000);
+  EXPECT_GT(probe_counts()["codegen.collection"], before + 3);
+}
+
+TEST(NativeState, WhatIsUnsupportedNamesItsLine) {
+  EXPECT_THAT(reason_for(R"(
+    def depth(n):
+        return 0 if n == 0 else 1 + depth(n // 2)
+    total = 0
+    for t in txns:
+        total += depth(t.k)
+    return total)"),
+              testing::AllOf(HasSubstr("line 11"), HasSubstr("calls itself")));
+}
+
+TEST(NativeState, AnInvalidProgramIsRefused) {
+  EXPECT_THROW(compile("not a program", host_cpu_level()), Error);
+}
+
+}  // namespace
+}  // namespace chunkwise
