@@ -69,6 +69,10 @@ void encode_numbers(Bytes& out, ColumnBlock& block, const Column& column, const 
   block.high = bound(column, static_cast<Value>(greatest));
 }
 
+struct TextHash {
+  size_t operator()(std::string_view text) const { return checksum(text); }
+};
+
 struct Dictionary {
   std::vector<std::string_view> entries;
   std::vector<uint32_t> codes;
@@ -97,7 +101,7 @@ Dictionary build_dictionary(const ColumnView& view, size_t records) {
   constexpr uint32_t kUnseen = UINT32_MAX;
   Dictionary dictionary{.codes = std::vector<uint32_t>(records)};
   std::vector<uint32_t> recoded(view.dictionary_size, kUnseen);
-  absl::flat_hash_map<std::string_view, uint32_t> known;
+  absl::flat_hash_map<std::string_view, uint32_t, TextHash> known;
   const auto trial = std::min(kDictionaryTrialRecords, std::max<size_t>(records / 2, 64));
   bool repeats = true;
   for (size_t row = 0; row < records; ++row) {

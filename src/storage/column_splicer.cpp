@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "storage/vector_clones.h"
+
 namespace chunkwise {
 namespace {
 
@@ -32,6 +34,23 @@ std::optional<uint32_t> find_in_sorted(const ColumnView& view, std::string_view 
       std::ranges::partition_point(codes, [&](uint32_t code) { return view.entry(code) < entry; });
   if (found == codes.end() || view.entry(*found) != entry) return std::nullopt;
   return *found;
+}
+
+// Copies whole lines, so that the usual short run takes no branch that depends on its length. The
+// excess is harmless: a Scratch has a spare line, and in a segment the footer follows all columns.
+CW_VECTOR_CLONES void concatenate(const BatchPlan& plan, const void* const* starts, size_t width,
+                                  char* to) {
+  for (const Run& run : plan.runs) {
+    const size_t skipped = (run.begin - plan.spans[run.depth].begin) * width;
+    const char* from = static_cast<const char*>(starts[run.depth]) + skipped;
+    const size_t bytes = run.size() * width;
+    size_t done = 0;
+    do {
+      std::memcpy(to + done, from + done, kLineBytes);
+      done += kLineBytes;
+    } while (done < bytes);
+    to += bytes;
+  }
 }
 
 }  // namespace
@@ -73,13 +92,7 @@ const T* ColumnSplicer::copy_runs(const BatchPlan& plan, Member member, Scratch&
     starts_[span.depth] = sources_[span.depth].view.*member;
   }
   T* const out = scratch.get<T>(plan.records);
-  T* to = out;
-  for (const Run& run : plan.runs) {
-    const T* from =
-        static_cast<const T*>(starts_[run.depth]) + (run.begin - plan.spans[run.depth].begin);
-    std::memcpy(to, from, run.size() * sizeof(T));
-    to += run.size();
-  }
+  concatenate(plan, starts_.data(), sizeof(T), reinterpret_cast<char*>(out));
   return out;
 }
 

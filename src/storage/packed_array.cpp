@@ -2,12 +2,7 @@
 
 #include <algorithm>
 
-// Nodes' processors differ, so the loader picks the widest version that this one can run.
-#if defined(__x86_64__)
-#define CW_VECTOR_CLONES __attribute__((target_clones("avx512f", "avx2", "default")))
-#else
-#define CW_VECTOR_CLONES
-#endif
+#include "storage/vector_clones.h"
 
 namespace chunkwise {
 namespace {

@@ -3,6 +3,7 @@
 // instruction for several elements. These are views; all functions are thread-safe.
 #pragma once
 
+#include <array>
 #include <cstring>
 #include <span>
 
@@ -19,19 +20,21 @@ constexpr size_t padded(size_t bytes) {
 template <class T>
 Packing pack(Bytes& out, std::span<const T> values);
 
-// Memory to decode into. What it held is lost when it grows.
+inline constexpr size_t kLineBytes = 64;
+
+// Memory to decode into, with at least a spare line after it. What it held is lost when it grows.
 class Scratch {
  public:
   template <class T>
   T* get(size_t count) {
-    const size_t lines = count * sizeof(T) / sizeof(Line) + 1;
+    const size_t lines = count * sizeof(T) / sizeof(Line) + 2;
     if (lines > lines_.size()) lines_.resize(lines);
     return reinterpret_cast<T*>(lines_.data());
   }
 
  private:
-  struct alignas(64) Line {
-    char bytes[64];
+  struct alignas(kLineBytes) Line {
+    std::array<char, kLineBytes> bytes;
   };
   std::vector<Line> lines_;
 };

@@ -27,34 +27,42 @@ void append_live_rows(std::vector<Run>& runs, const StackedBlock& block, Run row
 }
 
 // The keys that all blocks of a stack span.
-std::pair<std::string_view, Bound> common_span(BlockStack stack) {
+struct Span {
   std::string_view begin;
   Bound end;
-  for (const StackedBlock& stacked : stack) {
-    const std::vector<Block>& blocks = stacked.index->segment().blocks();
-    const size_t number = stacked.index->number();
-    if (number > 0) begin = std::max<std::string_view>(begin, blocks[number].first_key.bytes);
-    if (number + 1 == blocks.size()) continue;
-    const std::string_view next = blocks[number + 1].first_key.bytes;
-    end = std::min(end.value_or(next), next);
+
+  explicit Span(BlockStack stack) {
+    for (const StackedBlock& stacked : stack) {
+      const std::vector<Block>& blocks = stacked.index->segment().blocks();
+      const size_t number = stacked.index->number();
+      if (number > 0) begin = std::max<std::string_view>(begin, blocks[number].first_key.bytes);
+      if (number + 1 == blocks.size()) continue;
+      const std::string_view next = blocks[number + 1].first_key.bytes;
+      end = std::min(end.value_or(next), next);
+    }
   }
-  return {begin, end};
-}
+};
 
 // Lays the top block of `stack` over the splice of the others. The two sides take turns to search
-// for the other's next key, so the cost follows the number of runs and not of records.
-std::vector<Run> overlay(BlockStack stack, std::span<const Run> below) {
-  const auto [begin, end] = common_span(stack);
+// for the other's next key, so the cost follows the number of runs and not of records. None if it
+// changes nothing, which is found without touching the other blocks: their keys are rarely cached.
+std::optional<std::vector<Run>> overlay(BlockStack stack, std::span<const Run> below) {
+  const auto depth = static_cast<uint32_t>(stack.size() - 1);
+  const Span span(stack);
+  const Span span_below(stack.first(depth));
   const StackedBlock& top = stack.back();
   BlockIndex& upper = *top.index;
-  const auto depth = static_cast<uint32_t>(stack.size() - 1);
-  uint32_t row = depth == 0 ? 0 : upper.lower_bound(begin);
-  const uint32_t last = depth == 0 || !end ? upper.size() : upper.gallop(row, upper.size(), *end);
+  uint32_t row = depth == 0 ? 0 : upper.lower_bound(span.begin);
+  const uint32_t last =
+      depth == 0 || !span.end ? upper.size() : upper.gallop(row, upper.size(), *span.end);
+  const bool cuts_begin = span.begin != span_below.begin;
+  const bool cuts_end = span.end != span_below.end;
+  if (row == last && !cuts_begin && !cuts_end) return std::nullopt;
 
   std::vector<Run> runs;
   runs.reserve(below.size() + 2);
   RunCursor lower(stack, below);
-  lower.advance(begin, nullptr);
+  if (cuts_begin) lower.advance(span.begin, nullptr);
   Bytes key;
   while (row < last && !lower.done()) {
     if (!upper.is_current(row, top.snapshot)) {
@@ -74,7 +82,7 @@ std::vector<Run> overlay(BlockStack stack, std::span<const Run> below) {
     row = stop;
   }
   append_live_rows(runs, top, {depth, row, last});
-  lower.advance(end, &runs);
+  lower.advance(cuts_end ? span.end : std::nullopt, &runs);
   return runs;
 }
 
@@ -94,7 +102,7 @@ void SpliceCache::splice(BlockStack stack, std::vector<Run>& runs) {
     if (node->snapshot != block.snapshot) {
       *node = {.snapshot = block.snapshot, .runs = overlay(stack.first(depth + 1), below)};
     }
-    below = node->runs;
+    if (node->runs) below = *node->runs;
   }
   runs.assign(below.begin(), below.end());
 }

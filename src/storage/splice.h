@@ -39,8 +39,8 @@ class SpliceCache {
  private:
   // Keeps only the latest layer that was laid over it, which bounds the cache.
   struct Node {
-    std::optional<Epoch> snapshot;  // None until `runs` are known.
-    std::vector<Run> runs;
+    std::optional<Epoch> snapshot;         // None until `runs` are known.
+    std::optional<std::vector<Run>> runs;  // None: the same as without this block.
     uint64_t upper_image = 0;
     std::map<size_t, Node> upper_blocks;
   };
