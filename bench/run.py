@@ -1,11 +1,12 @@
-"""Loads fresh data into a local cluster, runs the job mix with ingest, and checks the answers."""
+"""Loads fresh data into a cluster, runs the job mix with ingest, and checks the answers."""
 
 import argparse
+import contextlib
 import os
 import random
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import chunkwise
@@ -14,6 +15,7 @@ from harness.alone import time_alone, time_cpython
 from harness.dataset import Dataset
 from harness.ingest import Ingest, WriteLog
 from harness.reference import wrong_answers
+from harness.target import Target
 from harness.traffic import JOBS, Mix, Run
 
 RECORDS_PER_SECOND_PER_NODE = 250
@@ -42,15 +44,32 @@ def parse_options() -> argparse.Namespace:
     add("--check", type=int, default=1, metavar="N", help="answers to check for each job (1)")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a cluster setting")
     add("--dir", type=Path, help="a new folder for the cluster, which is then kept (temporary)")
+    add("--address", action="append", help="HOST:PORT of a running cluster, in place of a new one")
+    add("--credentials", type=Path, metavar="DIR", help="the folder with its token and ca.pem")
+    add("--table", default="txns", help="the table to create; it must not exist (txns)")
+    add("--events", type=Path, metavar="CSV", help="write every job and write to this file")
     options = parser.parse_args()
-    if options.ingest is None:
-        options.ingest = RECORDS_PER_SECOND_PER_NODE * options.nodes
+    if bool(options.address) != bool(options.credentials):
+        parser.error("--address and --credentials go together")
+    if options.address and (options.alone or options.set or options.dir):
+        parser.error("--alone, --set and --dir are for a local cluster")
     return options
 
 
-def run_mix(options: argparse.Namespace, dataset: Dataset, folder: Path) -> list[Run]:
+@contextlib.contextmanager
+def cluster(options: argparse.Namespace) -> Iterator[Target]:
+    if options.address:
+        yield Target(options.credentials, ",".join(options.address).split(","), options.table)
+        return
+    settings = dict(setting.partition("=")[::2] for setting in options.set)
+    with chunkwise.local(options.nodes, options.dir, **settings) as db:
+        assert db.folder is not None
+        yield Target(db.folder, table=options.table)
+
+
+def run_mix(options: argparse.Namespace, dataset: Dataset, target: Target) -> list[Run]:
     mix = Mix(
-        folder,
+        target,
         dataset.accounts,
         dataset.seed,
         options.jobs,
@@ -77,24 +96,24 @@ def run_alone(
 
 
 def measure(options: argparse.Namespace, dataset: Dataset) -> tuple[list[Run], WriteLog]:
-    settings = dict(setting.partition("=")[::2] for setting in options.set)
-    with chunkwise.local(options.nodes, options.dir, **settings) as db:
-        assert db.folder is not None
+    with cluster(options) as target, target.connect() as db:
+        nodes = len(db.status()["nodes"])
+        print(f"{dataset.records:,} records, seed {dataset.seed}, {nodes} nodes", flush=True)
         started = time.monotonic()
-        table, _ = dataset.load(db)
+        table, _ = dataset.load(db, target.table)
         seconds = time.monotonic() - started
         print(f"loaded in {seconds:.1f} s: {dataset.records / seconds:,.0f} records a second")
+
+        rate = RECORDS_PER_SECOND_PER_NODE * nodes if options.ingest is None else options.ingest
         started = time.monotonic()
-        with Ingest(table, dataset, options.ingest) as ingest:
+        with Ingest(table, dataset, rate) as ingest:
             if options.alone:
-                runs = run_alone(options, dataset, db.folder, table)
+                runs = run_alone(options, dataset, target.folder, table)
             else:
-                runs = run_mix(options, dataset, db.folder)
-        print(
-            f"{ingest.log.records / (time.monotonic() - started):,.0f} records written a second, "
-            f"acknowledged in p50 {report.percentile(ingest.waits, 0.5)} ms and "
-            f"p99 {report.percentile(ingest.waits, 0.99)} ms"
-        )
+                runs = run_mix(options, dataset, target)
+        report.print_ingest(ingest, time.monotonic() - started)
+    if options.events:
+        report.write_events(options.events, runs, ingest)
     return runs, ingest.log
 
 
@@ -109,14 +128,12 @@ def choose_checked(runs: Sequence[Run], for_each_job: int, seed: int) -> list[Ru
 def main() -> int:
     options = parse_options()
     dataset = Dataset(options.records, options.seed)
-    cores = len(os.sched_getaffinity(0))
-    print(f"{dataset.records:,} records, seed {dataset.seed}, {options.nodes} nodes, {cores} cores")
     runs, log = measure(options, dataset)
     report.print_failures(runs)
 
     checked = choose_checked(runs, options.check, dataset.seed)
     print(f"checking {len(checked)} of {len(runs)} answers against sequential CPython", flush=True)
-    faults = wrong_answers(dataset, log, checked, cores)
+    faults = wrong_answers(dataset, log, checked, len(os.sched_getaffinity(0)))
     for fault in faults:
         print(f"WRONG: {fault}")
     print(f"{len(checked) - len(faults)} of {len(checked)} are exact")

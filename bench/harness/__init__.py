@@ -1,5 +1,6 @@
 """The parts of the benchmark. System tests use them too.
 
+target.py     where the cluster is
 dataset.py    the generated table, and loading it
 ingest.py     live writes, and a record of what was acknowledged
 traffic.py    clients that run the mix of jobs

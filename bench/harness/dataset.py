@@ -13,7 +13,6 @@ from chunkwise.records import unpack
 from workload import data
 
 BUILD = Path(os.environ.get("CHUNKWISE_BUILD") or Path(__file__).resolve().parents[2] / "build")
-TABLE = "txns"
 RECORD_BYTES = 625
 LOAD_PAGE_RECORDS = 65_536
 PAGES_AHEAD = 4
@@ -42,9 +41,11 @@ class Dataset:
         if generator.returncode != 0:
             raise subprocess.CalledProcessError(generator.returncode, line)
 
-    def load(self, db: chunkwise.Database) -> tuple[chunkwise.Table, chunkwise.Ack]:
+    def load(
+        self, db: chunkwise.Database, name: str = "txns"
+    ) -> tuple[chunkwise.Table, chunkwise.Ack]:
         """Creates the table, and fills it by the bulk path."""
-        table = db.create_table(TABLE, data.COLUMNS, data.KEY)
+        table = db.create_table(name, data.COLUMNS, data.KEY)
         sample = self.pages(data.KEY, stride=max(1, self.records // SAMPLE_RECORDS))
         table.presplit(
             [key for page in sample for key in unpack(page)], self.records * RECORD_BYTES

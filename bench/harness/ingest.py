@@ -18,6 +18,15 @@ WRITE_TIMEOUT = 180.0
 
 
 @dataclass(frozen=True)
+class Write:
+    """Times are on the monotonic clock. A batch is sent late if the one before it was slow."""
+
+    due: float
+    acknowledged: float
+    snapshot: int
+
+
+@dataclass(frozen=True)
 class WriteLog:
     """All that the reference needs to know about the writes."""
 
@@ -47,7 +56,7 @@ class Ingest:
         writers = WRITERS if records_per_second > 0 else 0
         batch_records = math.ceil(records_per_second * BATCH_INTERVAL / WRITERS)
         self.log = WriteLog(batch_records, [[] for _ in range(writers)])
-        self.waits: list[float] = []  # From when each batch was due.
+        self.writes: list[Write] = []
         self._table = table
         self._dataset = dataset
         self._rate = records_per_second
@@ -75,5 +84,5 @@ class Ingest:
                 if self._stopping.wait(due - time.monotonic()):
                     return
                 ack = self._table.write_page(page, timeout=WRITE_TIMEOUT)
-                self.waits.append(time.monotonic() - due)
+                self.writes.append(Write(due, time.monotonic(), ack.snapshot))
                 self.log.snapshots[writer].append(ack.snapshot)

@@ -1,10 +1,14 @@
 """The benchmark's figures, as printed tables."""
 
+import csv
 import math
+import time
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 
 from .alone import Timing
+from .ingest import Ingest
 from .traffic import Run
 
 CLASSES = {
@@ -78,3 +82,26 @@ def print_alone(timings: Mapping[str, Timing]) -> None:
 def print_failures(runs: Sequence[Run]) -> None:
     for failure, count in Counter(f"{r.job}: {r.error}" for r in runs if r.error).most_common(10):
         print(f"FAILED {count} times: {failure}")
+
+
+def print_ingest(ingest: Ingest, seconds: float) -> None:
+    waits = [write.acknowledged - write.due for write in ingest.writes]
+    print(
+        f"{ingest.log.records / seconds:,.0f} records written a second, acknowledged in "
+        f"p50 {percentile(waits, 0.5)} ms and p99 {percentile(waits, 0.99)} ms"
+    )
+
+
+def write_events(path: Path, runs: Sequence[Run], ingest: Ingest) -> None:
+    """Every job and write, with its start in Unix time, to set beside a list of faults."""
+    events = [
+        (r.finished - r.seconds, r.seconds, r.job, r.snapshot if r.receipt else 0, r.error or "")
+        for r in runs
+    ]
+    events += [(w.due, w.acknowledged - w.due, "write", w.snapshot, "") for w in ingest.writes]
+    offset = time.time() - time.monotonic()
+    with path.open("w", newline="") as file:
+        rows = csv.writer(file)
+        rows.writerow(["start", "wait", "kind", "snapshot", "error"])
+        for start, wait, *rest in sorted(events):
+            rows.writerow([f"{start + offset:.4f}", f"{wait:.4f}", *rest])

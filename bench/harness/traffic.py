@@ -6,13 +6,12 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 import chunkwise
 from workload import jobs
 
-from .dataset import TABLE
+from .target import Target
 
 CLIENTS_PER_PROCESS = 8  # Each process has its own interpreter lock.
 START_DELAY = 1.0  # Seconds for the processes to start, so that all clients begin together.
@@ -65,7 +64,7 @@ def run_job(
 
 @dataclass(frozen=True)
 class Mix:
-    folder: Path
+    target: Target
     accounts: int
     seed: int
     jobs: Sequence[str]
@@ -86,8 +85,8 @@ class Mix:
             return [run for part in parts for run in part.result()], start
 
     def _run_clients(self, clients: range, start: float) -> list[Run]:
-        with chunkwise.connect(self.folder) as db, ThreadPoolExecutor(len(clients)) as pool:
-            table = db.table(TABLE)
+        with self.target.connect() as db, ThreadPoolExecutor(len(clients)) as pool:
+            table = db.table(self.target.table)
             parts = pool.map(lambda client: self._run_client(table, client, start), clients)
             return [run for part in parts for run in part]
 
