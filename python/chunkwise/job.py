@@ -104,6 +104,7 @@ class Job:
 
     def _attempt(self, attempt: Attempt) -> bytes:
         self._watch(None)
+        self._request.query["start_timeout"] = f"{attempt.share:.3f}"
         with self._transport.exchange(attempt, self._request, attempt.remaining) as exchange:
             self._request.query["snapshot"] = exchange.response.headers["Chunkwise-Snapshot"]
             self._watch(exchange.connection.sock)

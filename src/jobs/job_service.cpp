@@ -64,13 +64,15 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
   StoreNode& store = parts_->context.store;
   ReadPoint point{.started = parts_->context.env.now()};
   point.deadline = point.started + std::min(options.timeout, kLongestTimeout);
+  const Time opened_by =
+      point.started + std::min(point.deadline - point.started, options.start_timeout);
   // The log is never behind a client unless it has lost history, which must not go unnoticed.
   Completions<> verified;
-  verified.add(store.log().verify(options.seen, point.deadline));
+  verified.add(store.log().verify(options.seen, opened_by));
   if (options.snapshot) {
-    point.snapshot = co_await store.snapshots().at(*options.snapshot, point.deadline);
+    point.snapshot = co_await store.snapshots().at(*options.snapshot, opened_by);
   } else {
-    point.snapshot = co_await store.snapshots().latest(point.deadline);
+    point.snapshot = co_await store.snapshots().latest(opened_by);
   }
   (co_await verified.next()).result.take();
   if (point.snapshot.stamp.epoch < options.seen.epoch) {
@@ -79,7 +81,7 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
   }
   // Otherwise the name could still mean a table that has been dropped and made again.
   co_await parts_->context.catch_up(point.snapshot.stamp.epoch);
-  point.table = co_await store.client().find_table(std::move(table), point.deadline);
+  point.table = co_await store.client().find_table(std::move(table), opened_by);
   co_return point;
 }
 

@@ -16,6 +16,7 @@ struct ReadOptions {
   std::optional<Epoch> snapshot;  // None: the latest.
   Stamp seen;                     // The newest that the client has seen.
   Duration timeout = 10min;
+  Duration start_timeout = Duration::max();  // For `open` alone.
 };
 
 // A table at a snapshot, which stays readable while this lives.

@@ -98,6 +98,9 @@ Task<ReadPoint> ApiCall::open_table() const {
   ReadOptions options{.seen = parse_seen(std::string(request.header("chunkwise-seen"))),
                       .timeout = timeout_};
   if (const auto snapshot = number("snapshot")) options.snapshot = Epoch{*snapshot};
+  if (const auto found = parameters_.find("start_timeout"); found != parameters_.end()) {
+    options.start_timeout = parse_timeout(found->second);
+  }
   return context.jobs.open(table_name, options);
 }
 

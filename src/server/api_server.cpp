@@ -40,7 +40,7 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/tables/*/abandon", routes::abandon, "load"},
     {"POST", "/v1/tables/*/get", routes::get, "snapshot"},
     {"POST", "/v1/tables/*/scan", routes::scan, "snapshot"},
-    {"POST", "/v1/tables/*/jobs", routes::run_job, "snapshot", 10min},
+    {"POST", "/v1/tables/*/jobs", routes::run_job, "snapshot start_timeout", 10min},
 };
 
 // Replaces the table's name in `path` with *, and returns it.
