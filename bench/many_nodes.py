@@ -103,7 +103,7 @@ def exercise(db: Any, meter: Meter, options: argparse.Namespace) -> None:
     shuffled = draw.sample(rows, len(rows))
     with meter.phase("writing"):
         batches = (shuffled[i : i + BATCH_RECORDS] for i in range(0, len(rows), BATCH_RECORDS))
-        time_each("a write across all keys", table.write, batches)
+        time_each("a write across all keys", table.write, list(batches) * options.rounds)
     records = list(table.scan())
     if [dict(record) for record in records] != rows:
         sys.exit("a scan differs from what was written")
@@ -131,6 +131,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=100)
     parser.add_argument("--rest", type=float, default=5, help="seconds to watch it idle")
+    parser.add_argument("--rounds", type=int, default=1, help="how often to write each record")
     parser.add_argument("--jobs", type=int, default=10)
     parser.add_argument("--dir", type=Path, help="keep the cluster's folder there")
     options = parser.parse_args()
