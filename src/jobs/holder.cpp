@@ -72,7 +72,6 @@ HolderRole::HolderRole(Context& context)
     return with_timeout(left, run(std::move(call.sent).open(context_.env.now())));
   });
   service_.serve<DescribeRanges>([this](DescribeRanges call) { return describe(std::move(call)); });
-  service_.serve<Ping>([](Ping) { return Empty{}; });
 }
 
 Task<Answer> HolderRole::run(Order order) {

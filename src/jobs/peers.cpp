@@ -14,6 +14,11 @@ constexpr double kMostSavedHedges = 4;
 
 }  // namespace
 
+Peers::Peers(Env& env, const ClusterView& view, Duration silence_limit)
+    : env_(env), view_(view), silence_limit_(silence_limit) {
+  service_.serve<Ping>([](Ping) { return Empty{}; });
+}
+
 void Peers::check(NodeId node, Time asked) {
   if (node == view_.self()) return;
   if (env_.now() - std::max(asked, peers_[node].heard) >= silence_limit_ / 4) start_pinging(node);

@@ -11,8 +11,7 @@ namespace chunkwise::jobs {
 
 class Peers {
  public:
-  Peers(Env& env, const ClusterView& view, Duration silence_limit)
-      : env_(env), view_(view), silence_limit_(silence_limit) {}
+  Peers(Env& env, const ClusterView& view, Duration silence_limit);
 
   // How often a round that is waiting should call `check`.
   Duration check_interval() const { return silence_limit_ / 8; }
@@ -54,7 +53,8 @@ class Peers {
   Duration silence_limit_;
   std::map<NodeId, Peer> peers_;
   double hedges_ = 1;
-  TaskGroup tasks_;
+  TaskGroup tasks_{Priority::kUrgent};
+  Service service_{env_.rpc(), Priority::kUrgent};
 };
 
 }  // namespace chunkwise::jobs

@@ -32,6 +32,16 @@ std::vector<pid_t> children_of(pid_t pid) {
   return {std::istream_iterator<pid_t>(list), {}};
 }
 
+// One that has run for 50 ms, which a spare driver never does.
+std::optional<pid_t> busy_child_of(pid_t pid) {
+  for (const pid_t child : children_of(pid)) {
+    std::ifstream stat(fmt::format("/proc/{}/stat", child));
+    const std::vector<std::string> fields{std::istream_iterator<std::string>(stat), {}};
+    if (fields.size() > 13 && std::stoi(fields[13]) >= sysconf(_SC_CLK_TCK) / 20) return child;
+  }
+  return std::nullopt;
+}
+
 class ExecutorTest : public testing::Test {
  protected:
   ExecutorTest() {
@@ -111,13 +121,12 @@ TEST_F(ExecutorTest, SaysHowADriverEndedAndOutlivesItsZygote) {
     for (const auto& [signal, words] : {std::pair(SIGXCPU, "crashed"), {SIGKILL, "was killed"}}) {
       Completions<std::string> job;
       job.add(run("while True: pass"));
-      while (job.pending() > 0) {
-        for (const pid_t driver : children_of(zygote)) {
-          kill(driver, signal);
-        }
-        if (auto ended = co_await job.next_within(100ms))
-          EXPECT_THAT(*ended->result, HasSubstr(words));
+      std::optional<pid_t> driver;
+      while (!(driver = busy_child_of(zygote))) {
+        co_await env->sleep(5ms);
       }
+      kill(*driver, signal);
+      EXPECT_THAT(*(co_await job.next()).result, HasSubstr(words));
     }
     kill(zygote, SIGKILL);
     while (!children_of(getpid()).empty()) {

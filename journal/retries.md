@@ -1,0 +1,43 @@
+# When to give a node's work to another
+
+## The problem
+
+A killed, paused or cut-off node may add at most 1 s to a job. With 40 jobs in flight a healthy node
+may take several seconds to answer: in the simulator's test of 40 jobs on 5 nodes, the last takes over
+2 s with nothing wrong.
+
+## Options
+
+The first three were rejected by reasoning, and not measured.
+
+- **A timeout on the request.** Any value under 1 s fires for every request under load, and doubles
+  the load.
+- **Hedge at a percentile of recent waits.** Waits differ a hundredfold between programs, and a new
+  program has no history.
+- **The cluster's own list of suspects.** It takes about 2 s, and says nothing of a cut between two
+  particular nodes.
+- **Ping whoever is being waited for.** Job code runs in other processes at lower priority, so a
+  loaded node still answers. A round pings after 100 ms of quiet and replans after 400 ms more. All
+  rounds share one ping for each peer, and any answer counts as one.
+
+A node that answers pings but hardly works is hedged by comparison with the round's other nodes, from
+a budget of 2% of requests.
+
+A job has many rounds, and must not pay for one fault in each. It keeps the same heads throughout,
+and the driver's node passes its list of silent nodes to a new head, since a paused head is usually a
+holder too.
+
+## Which results to keep
+
+Keeping every result and searching for a tiling would waste the least work, but holds duplicates in
+memory. The ledger keeps a disjoint set, and lets a result replace those that it encloses. That covers the
+common race, in which a retry is in two halves and the original arrives after one of them.
+
+## Evidence
+
+In the simulator (`tests/jobs/retries_test.cpp`), on the real store:
+
+- Each of 8 nodes in three cells is killed, paused or cut off during a job of five rounds. None adds 1 s.
+- 40 jobs on 5 nodes cause no hedge for silence, and at most 5 for slowness.
+- 600 seeds of random rounds, with splits, merges, moves, duplicated and delayed messages and a
+  fault in every job, gave no wrong answer. CI runs 20.
