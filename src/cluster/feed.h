@@ -41,7 +41,7 @@ struct ReadFeed {
   Epoch through;           // At most.
   uint64_t max_bytes = 0;  // Of intake chunks; it ends with the epoch that passes this.
   uint32_t wait_ms = 0;
-  // With these, `after` may be trimmed if they are all parked. The feed is then only for them.
+  // If there are any, only their chunks and no changes. If all are parked, `after` may be trimmed.
   TableKeys only;
 
   CW_FIELDS(after, through, max_bytes, wait_ms, only)

@@ -16,10 +16,11 @@ Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, Clust
       state_(state),
       client_(client),
       settings_(settings),
-      service_(env.rpc()) {
+      service_(env.rpc()),
+      reports_(env.rpc(), Priority::kUrgent) {
   service_.serve<ReadFeed>([this](ReadFeed request) { return on_read_feed(request); });
   service_.serve<ReadLayout>([this](ReadLayout request) { return on_read_layout(request); });
-  service_.serve<ReportCell>([this](ReportCell request) { return on_report(std::move(request)); });
+  reports_.serve<ReportCell>([this](ReportCell request) { return on_report(std::move(request)); });
   tasks_.spawn(watch_forever());
   tasks_.spawn(clean_up_forever());
 }

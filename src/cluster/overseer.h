@@ -46,6 +46,7 @@ class Overseer {
   std::deque<Sample> samples_;
 
   Service service_;
+  Service reports_;
   TaskGroup tasks_;
 };
 

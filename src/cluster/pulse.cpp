@@ -10,6 +10,8 @@ namespace {
 constexpr int kBeatsShunned = 10;
 constexpr int kMonitorsTriedEachBeat = 3;
 constexpr int kFailedReportsTolerated = 6;
+// If this many have lost the leader, the fault is the leader's, and more monitors would add to it.
+constexpr int kMonitorsTriedForLeader = 2;
 
 }  // namespace
 
@@ -30,7 +32,7 @@ Pulse::Pulse(Env& env, ClusterView& view, MemberLink& members, const ClusterSett
       settings_(settings),
       make_report_(std::move(make_report)),
       monitor_(env.address()),
-      service_(env.rpc()) {
+      service_(env.rpc(), Priority::kUrgent) {
   service_.serve<Heartbeat>(
       [this](Heartbeat beat) { return on_heartbeat(std::move(beat.report)); });
   tasks_.spawn(beat_forever());
@@ -59,7 +61,8 @@ Task<bool> Pulse::beat() {
   if (reply && *reply) {
     // A monitor's own list is the newer one.
     if (monitor != view_.self()) view_.set_suspects(std::move(**reply));
-  } else {
+    if (shunned_until_.empty()) monitors_without_leader_ = 0;
+  } else if (!reply || ++monitors_without_leader_ <= kMonitorsTriedForLeader) {
     CW_PROBE("cluster.monitor_failed_over");
     shunned_until_[monitor] = env_.now() + kBeatsShunned * settings_.heartbeat_interval;
   }

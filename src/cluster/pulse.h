@@ -59,6 +59,7 @@ class Pulse {
   Address monitor_;
   WaitList monitor_changed_;
   std::map<NodeId, Time> shunned_until_;
+  int monitors_without_leader_ = 0;  // In a row.
 
   // As a monitor.
   std::map<NodeId, Heard> heard_;
@@ -66,7 +67,7 @@ class Pulse {
   int failed_reports_ = 0;
 
   Service service_;
-  TaskGroup tasks_;
+  TaskGroup tasks_{Priority::kUrgent};
 };
 
 }  // namespace chunkwise

@@ -121,6 +121,7 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates)
   }
   for (const ReplicaPtr& replica : spare) {
     CW_PROBE("cluster.replica_replaced");
+    if (replica->damaged()) damage_found_.notify();
     store_.drop(replica);
   }
   merge_neighbours(range);

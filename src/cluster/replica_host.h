@@ -32,6 +32,8 @@ class ReplicaHost {
   // Wakes after every apply and reconcile.
   WaitList& changed() { return changed_; }
 
+  Signal& damage_found() { return damage_found_; }
+
   // The replicas in use that overlap `keys`, in key order, and the keys that they leave out.
   std::vector<ReplicaPtr> replicas_in(TableId table, const KeyInterval& keys) const;
   KeySet missing(TableId table, const KeyInterval& keys) const;
@@ -96,6 +98,7 @@ class ReplicaHost {
   bool disk_failing_ = false;
   Epoch reconciled_trim_;
   WaitList changed_;
+  Signal damage_found_;
 
   std::vector<ReplicaPtr> to_scrub_;
   Signal scrub_wanted_;

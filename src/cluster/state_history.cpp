@@ -26,10 +26,12 @@ Feed ClusterState::read_feed(const ReadFeed& request) const {
   uint64_t bytes = 0;
   for (auto chunk = first_after(writes_.chunks, request.after);
        chunk != writes_.chunks.end() && chunk->epoch <= through; ++chunk) {
+    if (!request.only.empty() && !request.only.overlaps(chunk->info.bounds)) continue;
     feed.chunks.push_back(*chunk);
     bytes += bytes_of(*chunk, ChunkKind::kBatches) + bytes_of(*chunk, ChunkKind::kParked);
     if (bytes >= request.max_bytes) through = chunk->epoch;
   }
+  if (!request.only.empty()) return feed;
   for (auto change = first_after(writes_.changes, request.after);
        change != writes_.changes.end() && change->epoch <= through; ++change) {
     feed.changes.push_back(*change);

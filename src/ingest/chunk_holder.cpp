@@ -21,7 +21,7 @@ ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>
 }  // namespace
 
 ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files,
-                         ReplicaStore& store, const IngestSettings& settings)
+                         ReplicaStore& store, Signal& damage_found, const IngestSettings& settings)
     : env_(env),
       view_(view),
       log_(log),
@@ -49,6 +49,7 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
   service_.serve<ReadSlices>(
       [this](ReadSlices request) { return read_slices(std::move(request)); });
   tasks_.spawn(clean_up_forever());
+  tasks_.spawn(check_parts_forever(damage_found));
 }
 
 void ChunkHolder::note_commit(const ChunkRef& chunk) {
@@ -64,6 +65,11 @@ SegmentPtr ChunkHolder::load_part(ChunkId id) const {
 Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
   if (checksum(bytes) != info.checksum) {
     throw Error(ErrorCode::kCorrupt, "intake chunk {} arrived damaged", info.id);
+  }
+  std::erase_if(damaged_parts_, [](const auto& entry) { return entry.second.expired(); });
+  if (damaged_parts_.contains(info.id)) {
+    throw Error(ErrorCode::kDiskFailure, "{} still has a damaged copy of chunk {}", env_.address(),
+                info.id);
   }
   if (info.kind == ChunkKind::kLoadPart) {
     Result<SegmentPtr> staged = co_await attempt(store_.stage(info.id.value, std::move(bytes)));
@@ -167,6 +173,19 @@ Task<> ChunkHolder::clean_up_forever() {
     co_await env_.sleep(1s);
     co_await attempt(files_.drop_through(view_.trim()));
     if (!parts_.empty()) co_await attempt(drop_parts());
+  }
+}
+
+// A replica that is rebuilt from a damaged part would be damaged again.
+Task<> ChunkHolder::check_parts_forever(Signal& damage_found) {
+  while (true) {
+    co_await damage_found.wait();
+    for (const auto& [id, part] : std::map(store_.staged())) {
+      if (co_await attempt(env_.offload([part] { part->verify(); }))) continue;
+      CW_PROBE("ingest.corrupt_load_part");
+      store_.unstage(id);
+      damaged_parts_[ChunkId{id}] = part;
+    }
   }
 }
 

@@ -16,7 +16,7 @@ class ChunkHolder {
  public:
   // `files` and `store` must be open, and the node must have joined.
   ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files, ReplicaStore& store,
-              const IngestSettings& settings);
+              Signal& damage_found, const IngestSettings& settings);
 
   void note_commit(const ChunkRef& chunk);
   // Null if it is not here.
@@ -46,6 +46,7 @@ class ChunkHolder {
 
   Task<> clean_up_forever();
   Task<> drop_parts();
+  Task<> check_parts_forever(Signal& damage_found);
 
   Env& env_;
   ClusterView& view_;
@@ -55,6 +56,8 @@ class ChunkHolder {
   const IngestSettings& settings_;
 
   std::map<ChunkId, Part> parts_;
+  // Until its file has gone, a damaged part cannot be staged again.
+  std::map<ChunkId, std::weak_ptr<const Segment>> damaged_parts_;
   std::map<ChunkId, Cached> cache_;
   std::deque<ChunkId> cache_order_;
   uint64_t cached_bytes_ = 0;

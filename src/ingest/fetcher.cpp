@@ -129,7 +129,7 @@ class Fetcher::Gathering {
 Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait, TableKeys only) {
   const ReadFeed request{after, through, settings_.delivery_bytes,
                          static_cast<uint32_t>(wait / 1ms), std::move(only)};
-  return members_.call(request, wait + 400ms);
+  return members_.call(request, wait + 300ms);
 }
 
 Task<Delivery> Fetcher::gather(Feed feed, TableKeys keys) {

@@ -7,7 +7,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxRounds = 1024;
-constexpr Duration kFeedWait = 1s;
+constexpr Duration kFeedWait = 500ms;
 // A round costs a message for each node and each holder. Spacing rounds by this much for each keeps
 // the relay from spending its whole core on a busy log, and costs a small cell almost no delay.
 constexpr Duration kPausePerMessage = 250us;
@@ -20,7 +20,9 @@ Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, const IngestSettings
       fetcher_(fetcher),
       settings_(settings),
       listening_(view.listen([this](const LayoutChange*) { keys_.reset(); })),
-      service_(env.rpc()) {
+      service_(env.rpc()),
+      pings_(env.rpc(), Priority::kUrgent) {
+  pings_.serve<PingRelay>([](PingRelay) { return Empty{}; });
   service_.serve<Pull>([this](Pull pull) { return on_pull(std::move(pull)); });
   tasks_.spawn(follow_forever());
 }
@@ -58,7 +60,7 @@ Task<Pull::Reply> Relay::on_pull(Pull pull) {
 
 Task<> Relay::wait_for_news(Epoch after) {
   while (position_ <= after) {
-    if (failing_) throw Error(ErrorCode::kUnavailable, "the relay is not getting new epochs");
+    if (failing_) throw Error(ErrorCode::kUnavailable, "the relay cannot get new epochs");
     co_await progressed_.wait();
   }
 }
@@ -72,17 +74,21 @@ Task<> Relay::follow_forever() {
       co_await wanted_.wait();
       continue;
     }
-    const Result<> fetched = co_await attempt(fetch_round());
-    failing_ = !fetched;
-    progressed_.wake_all();
-    if (fetched) continue;
+    // When the log is slow its nodes wait, since asking it themselves would only make it slower.
+    Result<Feed> feed = co_await attempt(fetcher_.read_feed(position_, kLastEpoch, kFeedWait));
+    if (feed) {
+      failing_ = !co_await attempt(fetch_round(feed.take()));
+      if (!failing_) continue;
+    } else if (feed.error().code() == ErrorCode::kStale) {
+      failing_ = true;
+    }
     if (position_ < view_.epoch()) restart();
+    progressed_.wake_all();
     co_await env_.sleep(50ms);
   }
 }
 
-Task<> Relay::fetch_round() {
-  Feed feed = co_await fetcher_.read_feed(position_, kLastEpoch, kFeedWait);
+Task<> Relay::fetch_round(Feed feed) {
   if (feed.horizon.epoch == position_) co_return;
   const Time started = env_.now();
   std::set<NodeId> sources;

@@ -9,7 +9,7 @@ namespace chunkwise {
 
 // "Everything for these keys after this epoch", answered as soon as there is a later one. The reply
 // is none if the log stayed idle for kPullWait. Throws kStale if the relay does not have those keys
-// or epochs, and kUnavailable if it is cut off from their sources.
+// or epochs, and kUnavailable if it cannot get their chunks.
 struct Pull {
   static constexpr std::string_view kMethod = "ingest.pull";
   static constexpr bool kCancellable = true;
@@ -20,6 +20,12 @@ struct Pull {
   Epoch after;
 
   CW_FIELDS(node, keys, after)
+};
+
+// Tells a relay that is merely waiting for the log from one that is gone.
+struct PingRelay : Empty {
+  static constexpr std::string_view kMethod = "ingest.ping_relay";
+  using Reply = Empty;
 };
 
 inline constexpr Duration kPullWait = 5s;
@@ -39,7 +45,7 @@ class Relay {
   Task<Pull::Reply> on_pull(Pull pull);
   Task<> wait_for_news(Epoch after);
   Task<> follow_forever();
-  Task<> fetch_round();
+  Task<> fetch_round(Feed feed);
   void restart();
   std::shared_ptr<const TableKeys> cell_keys();
 
@@ -60,6 +66,7 @@ class Relay {
   std::shared_ptr<void> listening_;
 
   Service service_;
+  Service pings_;
   TaskGroup tasks_;
 };
 

@@ -23,8 +23,9 @@ struct StoreNode::Parts {
   // The parts that need the disk read and the node joined.
   struct Joined {
     explicit Joined(Parts& node)
-        : holder(node.env, node.view, node.log, *node.files, *node.store, node.settings.ingest),
-          host(node.env, node.view, *node.store, node.settings.cluster),
+        : host(node.env, node.view, *node.store, node.settings.cluster),
+          holder(node.env, node.view, node.log, *node.files, *node.store, host.damage_found(),
+                 node.settings.ingest),
           copier(node.env, node.view, *node.store, host, node.settings.cluster),
           pulse(node.env, node.view, node.members, node.settings.cluster,
                 [this, &node] {
@@ -41,8 +42,8 @@ struct StoreNode::Parts {
                    node.fetcher, node.intake, node.slow},
                   node.settings.cluster) {}
 
-    ChunkHolder holder;
     ReplicaHost host;
+    ChunkHolder holder;
     ReplicaCopier copier;
     Pulse pulse;
     Relay relay;

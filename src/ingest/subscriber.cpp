@@ -6,10 +6,10 @@
 namespace chunkwise {
 namespace {
 
-constexpr Duration kReaderPatience = 100ms;
+constexpr Duration kReaderPatience = 50ms;
+constexpr Duration kPingTimeout = 150ms;
 constexpr Duration kRetryDelay = 100ms;
-// An election should not send every node to the new leader at once.
-constexpr int kRelayFailuresTolerated = 15;
+constexpr int kRelayFailuresTolerated = 5;
 
 }  // namespace
 
@@ -81,6 +81,12 @@ Task<Subscriber::Arrival> Subscriber::hedge(const Position& position) {
   co_await node_.view.until_wanting();
   while (true) {
     co_await env_.sleep(kReaderPatience);
+    const Address relay = node_.pulse.monitor();
+    if (relay_failures_ == 0 &&
+        co_await attempt(env_.rpc().call(relay, PingRelay{}, kPingTimeout))) {
+      co_await env_.sleep(kPingTimeout);
+      continue;
+    }
     auto arrival = co_await attempt(from_sources(position, kReaderPatience));
     if (arrival || arrival.error().code() == ErrorCode::kStale) {
       CW_PROBE("ingest.relay_bypassed");

@@ -1,9 +1,9 @@
 // Keeps this node's view and replicas following the log, and serves reads from them.
 //
 // The stream pulls from the cell's relay, one delivery at a time, so a slow node slows nobody else.
-// It goes to the sources itself when the relay cannot help, or keeps a reader waiting. Replicas
-// that are behind the view (new, restarted, or short of a load's part) catch up from the sources on
-// the side, and then join the stream. For the node's thread only.
+// It goes to the sources itself when the relay cannot help, or is silent while a reader waits.
+// Replicas that are behind the view (new, restarted, or short of a load's part) catch up from the
+// sources on the side, and then join the stream. For the node's thread only.
 #pragma once
 
 #include "cluster/membership.h"

@@ -32,7 +32,7 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "cluster.no_majority",
                             "cluster.replica_replaced",
                             "cluster.stale_incarnation",
-                            "cluster.trim_held_by_new_holder",
+
                             "cluster.witness_restarted",
                             "ingest.back_pressure",
                             "ingest.corrupt_chunk",

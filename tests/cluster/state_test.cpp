@@ -1,0 +1,141 @@
+// The conditions on commands, one at a time, on the bare state machine.
+#include "cluster/state.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+
+namespace chunkwise {
+namespace {
+
+class State : public testing::Test {
+ protected:
+  static constexpr TableId kTable{7};
+
+  State() {
+    for (uint64_t node = 1; node <= 4; ++node) {
+      run(JoinNode{fmt::format("n{}", node), "", Incarnation{node}, {}, 32});
+    }
+    run(CreateTable{kTable, "t", Schema::make({{"key"}}, {"key"})});
+  }
+
+  CommandResult run(const Command& command) {
+    const Bytes bytes = encode(command);
+    return decode<CommandResult>(state.apply({epoch().next()}, {&bytes, 1}).front());
+  }
+  Epoch epoch() const { return state.horizon().epoch; }
+  Range range() const { return state.layout().range_at(kTable, {}); }
+
+  static CommitChunk chunk(uint64_t sequence, Epoch expiry = kLastEpoch) {
+    return {{.id = ChunkId{sequence}, .bytes = 10, .expiry = expiry, .bounds = {{kTable, {}}}},
+            {{NodeId{1}, Incarnation{1}}},
+            {{kTable, {WriterId{1}, sequence}}},
+            10};
+  }
+  BatchOutcome commit(const CommitChunk& command) { return run(command).batches.front(); }
+
+  ClusterState state;
+};
+
+TEST_F(State, AChunkCommitsThroughItsExpiryEpochAndNoLater) {
+  const Epoch expiry = epoch().next();
+  EXPECT_EQ(commit(chunk(1, expiry)).fate, BatchFate::kCommitted);
+  EXPECT_EQ(commit(chunk(2, expiry)).fate, BatchFate::kExpired);
+  EXPECT_EQ(commit(chunk(1, expiry)).epoch, expiry);
+  EXPECT_EQ(state.chunks().size(), 1);
+}
+
+TEST_F(State, AChunkDoesNotCommitOnceItsSyncedHolderHasRestarted) {
+  run(JoinNode{"n1", "", Incarnation{11}, Incarnation{1}, 32});
+  EXPECT_EQ(commit(chunk(1)).fate, BatchFate::kExpired);
+}
+
+TEST_F(State, ALateJoinDoesNotOustANewerOne) {
+  run(JoinNode{"n1", "", Incarnation{12}, Incarnation{1}, 32});
+  EXPECT_EQ(run(JoinNode{"n1", "", Incarnation{11}, Incarnation{1}, 32}).refusal,
+            ErrorCode::kStale);
+}
+
+TEST_F(State, ABatchBelowTheWritersWindowIsForgottenRatherThanRepeated) {
+  for (uint64_t sequence = 1; sequence <= Writers::kRemembered + 1; ++sequence) {
+    commit(chunk(sequence));
+  }
+  EXPECT_EQ(commit(chunk(1)).fate, BatchFate::kForgotten);
+  EXPECT_EQ(commit(chunk(2)).fate, BatchFate::kCommitted);
+}
+
+TEST_F(State, ATrimStopsAtWhatAHolderAddedMeanwhileHasSynced) {
+  const Epoch first = commit(chunk(1)).epoch;
+  const Trim planned{{}, commit(chunk(2)).epoch, state.layout().version()};
+  NodeId spare{1};
+  while (range().holder(spare) != nullptr) {
+    spare = spare.next();
+  }
+  run(MoveRange{range().id, range().version, {}, {{spare, Incarnation{spare.value}, first}}});
+  run(planned);
+  EXPECT_EQ(state.horizon().trim, first);
+  EXPECT_EQ(state.horizon().untrimmed_bytes, 10);
+  EXPECT_THROW(state.read_feed({first.previous(), kLastEpoch}), Error);
+}
+
+TEST_F(State, AMoveNeedsTheRangesVersionAndLeavesAMajority) {
+  const Range before = range();
+  const auto remove = [&](size_t holder) {
+    return run(MoveRange{before.id, range().version, {before.holders[holder].node}}).refusal;
+  };
+  EXPECT_EQ(remove(0), std::nullopt);
+  EXPECT_EQ(remove(1), ErrorCode::kStale);
+  EXPECT_EQ(run(SplitRange{before.id, before.version, {Key{"m"}}}).refusal, ErrorCode::kStale);
+}
+
+TEST_F(State, ALateRepeatDoesNotBringADroppedTableBack) {
+  run(DropTable{kTable});
+  run(CreateTable{kTable, "t", Schema::make({{"key"}}, {"key"})});
+  EXPECT_TRUE(state.layout().tables().empty());
+  EXPECT_EQ(commit(chunk(1)).fate, BatchFate::kNoTable);
+}
+
+TEST_F(State, ALeaseHoldsRetentionUntilItLapses) {
+  const Epoch snapshot = commit(chunk(1)).epoch;
+  const Epoch later = commit(chunk(2)).epoch;
+  const Epoch renewed = run(RenewLease{Incarnation{1}, snapshot}).epoch;
+  run(AdvanceRetention{later});
+  EXPECT_EQ(state.horizon().retention, snapshot);
+  run(AdvanceRetention{renewed});
+  EXPECT_EQ(run(RenewLease{Incarnation{1}, snapshot}).refusal, ErrorCode::kSnapshotExpired);
+}
+
+TEST_F(State, ASavedStateGoesOnAsTheOriginalDoes) {
+  commit(chunk(1));
+  ClusterState copy;
+  copy.restore({epoch()}, state.save());
+  const Bytes command = encode(Command(SplitRange{range().id, range().version, {Key{"m"}}}));
+  const Stamp next{epoch().next()};
+  EXPECT_EQ(copy.apply(next, {&command, 1}), state.apply(next, {&command, 1}));
+  EXPECT_EQ(copy.save(), state.save());
+}
+
+TEST(Cells, EachSpansThreeDomainsEvenWhenNodesJoinRackByRack) {
+  ClusterState state;
+  for (uint64_t node = 0; node < 18; ++node) {
+    const Bytes join = encode(Command(JoinNode{
+        fmt::format("n{}", node), fmt::format("rack{}", node / 6), Incarnation{1}, {}, 6}));
+    state.apply({Epoch{node + 1}}, {&join, 1});
+  }
+  const Bytes create = encode(Command(CreateTable{
+      TableId{1}, "t", Schema::make({{"key"}}, {"key"}), {{"a"}, {"b"}, {"c"}, {"d"}}}));
+  state.apply({Epoch{19}}, {&create, 1});
+  const Layout& layout = state.layout();
+  EXPECT_EQ(layout.cells().size(), 3);
+  for (const auto& [id, range] : layout.ranges()) {
+    std::set<std::string> domains;
+    for (const NodeId holder : range.nodes()) {
+      domains.insert(layout.node(holder)->domain);
+      EXPECT_EQ(layout.node(holder)->cell, layout.cell_of(range));
+    }
+    EXPECT_EQ(domains.size(), 3);
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise
