@@ -82,6 +82,7 @@ class Mix:
                 pool.submit(self._run_clients, range(first, self.clients, processes), start)
                 for first in range(processes)
             ]
+            time.sleep(START_DELAY + self.seconds)
             return [run for part in parts for run in part.result()], start
 
     def _run_clients(self, clients: range, start: float) -> list[Run]:

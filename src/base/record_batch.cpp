@@ -200,6 +200,7 @@ RecordBatch RecordBatch::select(std::span<const uint32_t> rows) const {
   out.columns.reserve(columns.size());
   for (const ColumnData& column : columns) {
     out.columns.push_back({column.index, column.type, column.nullable});
+    if (size > 0) out.columns.back().text.reserve(column.text.size() * rows.size() / size);
     out.columns.back().append(column.view(), rows);
   }
   return out;

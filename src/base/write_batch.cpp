@@ -88,10 +88,11 @@ WriteBatch WriteBatch::make(const Schema& schema, RecordBatch records, std::stri
   batch.records_ = complete_columns(schema, std::move(records), has_puts);
   batch.encode_keys(schema);
 
-  // On one key later operations go first, so that the one that `unique` keeps is the last.
   std::vector<uint32_t> rows(batch.size());
   std::iota(rows.begin(), rows.end(), 0);
   const auto key_of = [&](uint32_t row) { return batch.key(row); };
+  if (std::ranges::adjacent_find(rows, std::greater_equal(), key_of) == rows.end()) return batch;
+  // On one key later operations go first, so that the one that `unique` keeps is the last.
   std::ranges::sort(rows, {}, [&](uint32_t row) { return std::pair(key_of(row), ~row); });
   rows.erase(std::ranges::unique(rows, {}, key_of).begin(), rows.end());
   return batch.select(rows);

@@ -16,8 +16,10 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxBoundBytes = 64;
-// After this many records, text that has hardly repeated is taken to be unique.
-constexpr size_t kDictionaryTrialRecords = 1024;
+// After this many records, text that has hardly repeated is taken to be unique. Wide text gets a
+// shorter trial, as hashing it is costly and compression finds its repeats anyway.
+constexpr size_t kTrialRecords = 1024;
+constexpr size_t kWideTrialRecords = 128;
 // Shorter entries, such as names, are mostly read by every scan that asks for them: keep in place.
 constexpr size_t kWideEntryBytes = 48;
 constexpr size_t kLeastCompressedBytes = 4096;
@@ -102,7 +104,8 @@ Dictionary build_dictionary(const ColumnView& view, size_t records) {
   Dictionary dictionary{.codes = std::vector<uint32_t>(records)};
   std::vector<uint32_t> recoded(view.dictionary_size, kUnseen);
   absl::flat_hash_map<std::string_view, uint32_t, TextHash> known;
-  const auto trial = std::min(kDictionaryTrialRecords, std::max<size_t>(records / 2, 64));
+  const bool wide = view.offsets[view.dictionary_size] >= view.dictionary_size * kWideEntryBytes;
+  const size_t trial = wide ? kWideTrialRecords : kTrialRecords;
   bool repeats = true;
   for (size_t row = 0; row < records; ++row) {
     if (row == trial && known.size() > trial * 9 / 10) repeats = false;
@@ -131,11 +134,24 @@ void set_text_bounds(ColumnBlock& block, const Column& column, const Dictionary&
 Bytes compress_text(std::string_view text) {
   thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
                                                                                 ZSTD_freeCCtx);
-  Bytes out(text.size() * 3 / 4, '\0');
-  const size_t size = ZSTD_compressCCtx(context.get(), out.data(), out.size(), text.data(),
-                                        text.size(), kCompressionLevel);
-  out.resize(ZSTD_isError(size) != 0 ? 0 : size);
-  return out;
+  const size_t room = text.size() * 3 / 4;
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays): most of it is never touched, so it is not zeroed.
+  const auto out = std::make_unique_for_overwrite<char[]>(room);
+  const size_t size = ZSTD_compressCCtx(context.get(), out.get(), room, text.data(), text.size(),
+                                        kCompressionLevel);
+  return {out.get(), ZSTD_isError(size) != 0 ? 0 : size};
+}
+
+// Unique text is usually in a row already, and is then not copied to `buffer`.
+std::string_view join(std::span<const std::string_view> entries, Bytes& buffer) {
+  const auto apart = [](std::string_view a, std::string_view b) { return a.end() != b.begin(); };
+  if (std::ranges::adjacent_find(entries, apart) == entries.end()) {
+    return {entries.front().begin(), entries.back().end()};
+  }
+  for (const std::string_view entry : entries) {
+    buffer += entry;
+  }
+  return buffer;
 }
 
 void append_dictionary(Bytes& out, ColumnBlock& block, const Dictionary& dictionary,
@@ -150,16 +166,15 @@ void append_dictionary(Bytes& out, ColumnBlock& block, const Dictionary& diction
   block.text_bytes = offsets.back();
   block.sorted_dictionary = dictionary.sorted;
 
-  const size_t start = out.size();
-  for (const std::string_view entry : dictionary.entries) {
-    out += entry;
+  Bytes joined;
+  const std::string_view text = join(dictionary.entries, joined);
+  Bytes compressed;
+  if (compress && text.size() >= kLeastCompressedBytes &&
+      text.size() >= block.dictionary_size * kWideEntryBytes) {
+    compressed = compress_text(text);
   }
-  if (compress && block.text_bytes >= kLeastCompressedBytes &&
-      block.text_bytes >= block.dictionary_size * kWideEntryBytes) {
-    const Bytes compressed = compress_text(std::string_view(out).substr(start));
-    block.compressed_bytes = static_cast<uint32_t>(compressed.size());
-    if (!compressed.empty()) out.replace(start, Bytes::npos, compressed);
-  }
+  block.compressed_bytes = static_cast<uint32_t>(compressed.size());
+  out += compressed.empty() ? text : compressed;
   out.resize(padded(out.size()));
 }
 

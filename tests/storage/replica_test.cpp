@@ -1,0 +1,187 @@
+#include <gtest/gtest.h>
+
+#include "io/error_code.h"
+#include "io/sim/simulator.h"
+#include "storage/model.h"
+#include "storage/replica_store.h"
+
+namespace chunkwise {
+namespace {
+
+class ReplicaTest : public testing::Test {
+ protected:
+  ReplicaTest() {
+    run([&] { return store().open(); });
+    replica_ = store().create({TableId{1}, RangeId{1}, schema_, {}}, {});
+  }
+
+  ReplicaStore& store() { return node_.program<ReplicaStore>(); }
+  template <class Work>
+  ValueOf<Work> run(Work work) {
+    return simulator_.run_on(node_, work);
+  }
+
+  Key key(std::vector<Field> fields) const { return make_key(schema_, fields); }
+
+  // Writes the keys (account_of(n), n) for n in [begin, end), in one epoch.
+  template <class AccountOf>
+  void write(int64_t begin, int64_t end, AccountOf account_of, bool is_delete = false) {
+    RecordBatch records = RecordBatch::with_all_columns(schema_);
+    records.size = end - begin;
+    for (int64_t n = begin; n < end; ++n) {
+      records.columns[0].append(int64_t{account_of(n)});
+      records.columns[1].append(n);
+      records.columns[2].append(static_cast<double>(n) / 3);
+    }
+    const Bytes deletes(records.size, static_cast<char>(is_delete));
+    const Epoch epoch = replica_->complete().next();
+    const Change change{epoch,
+                        std::make_shared<WriteBatch>(WriteBatch::make(schema_, records, deletes))};
+    run([&]() -> Task<> { co_return replica_->apply(epoch.previous(), epoch, {&change, 1}); });
+  }
+  void write(int64_t begin, int64_t end) { write(begin, end, hundreds); }
+  static int64_t hundreds(int64_t n) { return n / 100; }
+
+  void settle() {
+    run([&] { return store().sync(); });
+    simulator_.run_for(1s);
+    run([&] { return store().save(); });
+    simulator_.run_for(1s);  // Nobody waits for a file's removal.
+  }
+  void forget_history() {
+    run([&]() -> Task<> { co_return store().set_retention(replica_->complete()); });
+  }
+  void restart(const std::function<void()>& meanwhile = [] {}) {
+    node_.crash();
+    meanwhile();
+    node_.start();
+    run([&] { return store().open(); });
+    replica_ = store().replicas().empty() ? nullptr : store().replicas().front();
+  }
+  size_t segment_files() { return node_.copy_disk().size() - 1; }
+
+  Schema schema_ = Schema::make({{"account"}, {"n"}, {"x", ColumnType::kFloat}}, {"account", "n"});
+  Simulator simulator_{1};
+  SimNode& node_ = simulator_.add_node("n", [](Env& env) {
+    return std::make_shared<ReplicaStore>(env, StorageSettings{.block_records = 256});
+  });
+  ReplicaPtr replica_;
+};
+
+TEST_F(ReplicaTest, ServesAllOfTheKeysAtTheSnapshotOrRefuses) {
+  write(0, 1000);
+  const ReplicaPtr left = store().split(replica_, key({5L}), RangeId{2}, RangeId{3}).first;
+  EXPECT_EQ(scan_records(left->view(left->keys(), Epoch{1})).size(), 500);
+  EXPECT_EQ(error_code_of([&] { left->view({}, Epoch{1}); }), ErrorCode::kStale);
+  EXPECT_EQ(error_code_of([&] { left->view(left->keys(), Epoch{2}); }), ErrorCode::kStale);
+  EXPECT_EQ(error_code_of([&] { left->apply(Epoch{2}, Epoch{3}, {}); }), ErrorCode::kStale);
+  EXPECT_EQ(error_code_of([&] { replica_->apply(Epoch{1}, Epoch{2}, {}); }), ErrorCode::kStale);
+  Scanner scanner(left->view(left->keys(), Epoch{1}));
+  EXPECT_EQ(error_code_of([&] { scanner.scan(KeySet::all(), {}); }), ErrorCode::kStale);
+}
+
+TEST_F(ReplicaTest, ARunningScanOutlivesCompactionAndThenTheSpaceIsFreed) {
+  write(0, 1000);
+  settle();
+  std::optional<View> running = replica_->view({}, Epoch{1});
+  write(0, 1000, hundreds, true);
+  settle();
+  EXPECT_EQ(scan_records(replica_->view({}, Epoch{1})).size(), 1000);
+  forget_history();
+  settle();
+  EXPECT_EQ(error_code_of([&] { replica_->view({}, Epoch{1}); }), ErrorCode::kSnapshotExpired);
+  EXPECT_EQ(replica_->records(), 0);
+  EXPECT_EQ(scan_records(*running).size(), 1000);
+  EXPECT_EQ(segment_files(), 1);
+  running.reset();
+  settle();
+  EXPECT_EQ(segment_files(), 0);
+}
+
+TEST_F(ReplicaTest, ASplitCopiesNothing) {
+  write(0, 1000);
+  settle();
+  const auto [left, right] = store().split(replica_, key({3L}), RangeId{2}, RangeId{3});
+  settle();
+  EXPECT_EQ(segment_files(), 1);
+  EXPECT_EQ(store().compacted_bytes(), 0);
+  EXPECT_EQ(left->records(), 300);
+  EXPECT_EQ(right->records(), 700);
+}
+
+TEST_F(ReplicaTest, AnIdleReplicaIsSyncedByTheManifestAlone) {
+  replica_->apply({}, Epoch{9}, {});
+  EXPECT_EQ(replica_->synced(), Epoch{});
+  run([&] { return store().save(); });
+  EXPECT_EQ(replica_->synced(), Epoch{9});
+  write(0, 1);
+  run([&] { return store().save(); });
+  restart();
+  EXPECT_EQ(replica_->complete(), Epoch{9});
+}
+
+TEST_F(ReplicaTest, CutsBetweenAccountsUnlessOneIsTooLarge) {
+  write(0, 1);
+  EXPECT_EQ(replica_->choose_cut(), std::nullopt);
+  write(0, 1000);
+  EXPECT_EQ(replica_->choose_cut(), key({5L}));
+  write(1000, 20'000, [](int64_t) { return 7; });
+  const Key cut = replica_->choose_cut().value();
+  EXPECT_TRUE(may_straddle(schema_, cut));
+  EXPECT_NEAR(static_cast<double>(scan_records(replica_->view({{}, cut}, Epoch{3})).size()), 10'000,
+              500);
+}
+
+TEST_F(ReplicaTest, LayersAndRewritingStayBounded) {
+  const auto scattered = [](int64_t n) { return n * 7919 % 500; };
+  for (int64_t n = 0; n < 30'000; n += 100) {
+    write(n, n + 100, scattered);
+    forget_history();
+    settle();
+    ASSERT_LE(replica_->export_state().layers.size(), 5);
+  }
+  EXPECT_LT(store().compacted_bytes(), 14 * store().flushed_bytes());
+}
+
+TEST_F(ReplicaTest, DamageMakesTheCopyMissing) {
+  write(0, 5000);
+  settle();
+  EXPECT_TRUE(run([&] { return store().scrub(replica_); }));
+  const DiskCopy sound = node_.copy_disk();
+  restart([&] {
+    DiskCopy disk = sound;
+    disk.rbegin()->second[100] ^= 1;
+    node_.restore_disk(disk);
+  });
+  EXPECT_EQ(error_code_of([&] { scan_records(replica_->view({}, Epoch{1})); }),
+            ErrorCode::kCorrupt);
+  EXPECT_FALSE(run([&] { return store().scrub(replica_); }));
+  EXPECT_EQ(error_code_of([&] { replica_->export_state(); }), ErrorCode::kCorrupt);
+
+  restart([&] { node_.restore_disk({*sound.find("manifest")}); });
+  EXPECT_EQ(replica_, nullptr);
+  restart([&] {
+    node_.restore_disk(sound);
+    node_.corrupt_file("manifest");
+  });
+  EXPECT_EQ(replica_, nullptr);
+}
+
+TEST_F(ReplicaTest, ADamagedCopyIsNotInstalledAndLeavesNoFile) {
+  write(0, 1000);
+  const ReplicaState state = replica_->export_state();
+  const auto fetch = [&](size_t layer, uint64_t, uint64_t) -> Task<Bytes> {
+    Bytes bytes(state.layers[layer].segment->image()->bytes());
+    bytes[5] ^= 1;
+    co_return bytes;
+  };
+  EXPECT_EQ(error_code_of([&] { run([&] { return store().install(state, fetch); }); }),
+            ErrorCode::kCorrupt);
+  run([&] { return store().save(); });
+  simulator_.run_for(1s);
+  EXPECT_EQ(store().replicas().size(), 1);
+  EXPECT_EQ(segment_files(), 0);
+}
+
+}  // namespace
+}  // namespace chunkwise
