@@ -1,0 +1,1 @@
+chunkwise_library(analysis cw_program)

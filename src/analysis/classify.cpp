@@ -1,0 +1,223 @@
+#include "analysis/classify.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "analysis/carry.h"
+#include "analysis/normalize.h"
+#include "analysis/simplify.h"
+#include "analysis/taint.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+// The loop cut down to what advances `variables`. Nothing after a stop counts, so stops can go.
+Loop slice_for(Loop loop, const IndexSet& variables) {
+  loop.program.finish.reset();
+  for (bool changed = true; changed;) {
+    const Inference inference(loop);
+    slice(loop, inference, [&](const Instruction& instruction, bool in_try) {
+      return (in_try && inference.of(instruction).may_raise) ||
+             inference.writes_of(instruction).intersects(variables);
+    });
+    changed = straighten(loop.body());
+  }
+  return loop;
+}
+
+class Classifier {
+ public:
+  explicit Classifier(const Loop& loop) : loop_(loop), inference_(loop) {}
+
+  Classification run() {
+    while (true) {
+      Classification result = attempt();
+      if (!result.split.entangled.empty()) {
+        demote(result.split.entangled);
+      } else if (!promote(result.split)) {
+        result.refusals = refusals_;
+        return result;
+      }
+    }
+  }
+
+ private:
+  struct Influence {
+    IndexSet variables;  // Those whose new values depend on this one.
+    bool stops = false;
+  };
+
+  IndexSet moved() const {
+    IndexSet variables = carried_;
+    for (const Cell& cell : cells_) {
+      variables.insert(cell.container);
+    }
+    return variables;
+  }
+
+  Loop with_cells(std::vector<Cell>& cells) const {
+    Loop loop = loop_;
+    if (cells.empty()) return loop;
+    use_cells(loop, cells);
+    simplify(loop);
+    return loop;
+  }
+
+  std::optional<Loop> totals_of(const Loop& loop, const IndexSet& prefix) const {
+    const Loop sliced = slice_for(loop, prefix);
+    const Inference inference(sliced);
+    Split split = split_off(sliced, inference, (inference_.written - moved()) | prefix);
+    const bool is_exact = split.logged.empty() && split.entangled.empty() &&
+                          ((inference.written & inference_.written) - moved() - prefix).empty();
+    return is_exact ? std::optional(std::move(split.loop)) : std::nullopt;
+  }
+
+  Classification attempt() {
+    std::vector<Cell> cells = cells_;
+    Loop loop = with_cells(cells);
+    std::optional<Loop> totals = prefix_.empty() ? std::nullopt : totals_of(loop, prefix_);
+    for (size_t i = loop.facts.size(); totals && i < totals->facts.size(); ++i) {
+      loop.add_variable(totals->name_of(i), totals->facts[i].value);
+    }
+    const Inference inference(loop);
+    Split split = split_off(loop, inference, inference_.written - moved());
+
+    IndexSet carry = carried_;
+    for (const Cell& cell : cells) {
+      carry.insert(cell.value);
+    }
+    IndexSet entangled;
+    const auto check = [&](VariableIndex variable, VariableIndex origin) {
+      const VariableFacts& facts = loop.facts[origin];
+      std::string reason = why_not_carried(loop, inference, carry, variable, facts);
+      if (split.entangled.contains(variable))
+        reason = "changes along with state that cannot be split";
+      if (reason.empty()) return;
+      refusals_[origin] = std::move(reason);
+      entangled.insert(origin);
+    };
+    for (const VariableIndex variable : carried_) {
+      check(variable, variable);
+    }
+    for (const Cell& cell : cells) {
+      check(cell.value, cell.container);
+    }
+    split.entangled = std::move(entangled);
+    const IndexSet serial = totals ? serial_ : serial_ | prefix_;
+    return {std::move(split), std::move(cells),  carried_,         totals ? prefix_ : IndexSet{},
+            serial,           inference.rebound, std::move(totals)};
+  }
+
+  void demote(const IndexSet& variables) {
+    std::erase_if(cells_, [&](const Cell& cell) { return variables.contains(cell.container); });
+    carried_ = carried_ - variables;
+    prefix_ = prefix_ - variables;
+    serial_ = serial_ - variables;
+  }
+
+  const Influence& influence_of(VariableIndex variable) {
+    const auto [known, is_new] = influences_.try_emplace(variable);
+    if (is_new) {
+      const Taint taint(loop_, inference_, {variable});
+      known->second = {taint.variables_reached(), taint.stops()};
+    }
+    return known->second;
+  }
+
+  IndexSet spread(IndexSet variables) {
+    for (IndexSet done; done != variables;) {
+      done = variables;
+      for (const VariableIndex variable : done) {
+        variables.merge(influence_of(variable).variables);
+      }
+    }
+    return variables;
+  }
+
+  // Moves one group of variables that depend on one another, and on none of the driver's.
+  bool promote(const Split& split) {
+    const IndexSet drivers = inference_.written - moved();
+    for (const VariableIndex variable : (split.logged | split.gated) - tried_) {
+      IndexSet sources;
+      for (const VariableIndex other : inference_.written) {
+        if (spread({other}).contains(variable)) sources.insert(other);
+      }
+      const IndexSet group = sources & drivers;
+      if (!(group - spread({variable})).empty() || group.intersects(tried_)) continue;
+      tried_.merge(group);
+      if (move(group, sources - group, split.logged.intersects(group))) return true;
+    }
+    return false;
+  }
+
+  bool move(const IndexSet& group, const IndexSet& sources, bool is_logged) {
+    std::vector<Cell> cells;
+    IndexSet others;
+    bool is_read = false;
+    for (const VariableIndex variable : group) {
+      const auto cell = find_cell(loop_, inference_, variable);
+      cell ? cells.push_back(*cell) : void(others.insert(variable));
+      is_read |=
+          influence_of(variable).stops || !(influence_of(variable).variables - group).empty();
+    }
+    if (!is_logged && !others.empty()) return false;
+    std::vector<Cell> earlier = cells_;
+    const std::optional<Loop> totals =
+        is_logged ? totals_of(with_cells(earlier), group) : std::nullopt;
+    // It is logged only because of its neighbours.
+    if (totals && !is_read) return false;
+
+    for (const VariableIndex variable : others) {
+      if (is_bounded(loop_, inference_, variable, !sources.empty())) continue;
+      const Schema& schema = loop_.program.schema;
+      refusals_[variable] = fmt::format(
+          "grows with the table, and is both read and written at keys other than `t.{}`; gather it "
+          "in one loop and read it in a second",
+          schema.columns[schema.key[0]].name);
+      return false;
+    }
+    std::ranges::copy(cells, std::back_inserter(cells_));
+    carried_.merge(others);
+    const bool follows_prefix = sources.intersects(prefix_ | serial_);
+    const auto remembers = [](const Sink& sink) { return sink.fold != Fold::kLast; };
+    if (totals && cells.empty() && !follows_prefix &&
+        std::ranges::any_of(totals->program.sinks, remembers)) {
+      prefix_.merge(others);
+      return true;
+    }
+    for (const VariableIndex variable : others) {
+      if (never_forgets(loop_, inference_, variable, !follows_prefix)) serial_.insert(variable);
+    }
+    return true;
+  }
+
+  const Loop& loop_;
+  const Inference inference_;
+  std::map<VariableIndex, Influence> influences_;
+
+  std::vector<Cell> cells_;
+  IndexSet carried_;
+  IndexSet prefix_;
+  IndexSet serial_;
+  IndexSet tried_;
+  std::map<VariableIndex, std::string> refusals_;
+};
+
+}  // namespace
+
+Classification classify(Loop& loop) {
+  while (true) {
+    Classification result = Classifier(loop).run();
+    if (result.split.logged.empty()) return result;
+    const Inference inference(loop);
+    if (std::ranges::none_of(result.split.logged, [&](VariableIndex list) {
+          return count_appends(loop, inference, list);
+        })) {
+      return result;
+    }
+    simplify(loop);
+  }
+}
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,28 @@
+// Decides which variables pieces must hold themselves. All begin as the driver's. While some code
+// is left with no fold, the variables that it reads first are moved to the pieces, if they can be.
+#pragma once
+
+#include <map>
+
+#include "analysis/keyed.h"
+#include "analysis/sinks.h"
+
+namespace chunkwise::analysis {
+
+struct Classification {
+  Split split;
+
+  std::vector<Cell> cells;
+  IndexSet carried;  // The prefix variables too.
+  IndexSet prefix;
+  IndexSet serial;  // Carried, but a wrong guess of it stays wrong.
+  IndexSet rebound;
+  std::optional<Loop> totals;  // With the first of the split's variables.
+
+  std::map<VariableIndex, std::string> refusals;  // Why each could not be moved.
+};
+
+// May rewrite `loop`, which is normalised, keeping its meaning.
+Classification classify(Loop& loop);
+
+}  // namespace chunkwise::analysis

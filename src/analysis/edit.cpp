@@ -1,0 +1,208 @@
+#include "analysis/edit.h"
+
+#include <algorithm>
+
+namespace chunkwise::analysis {
+
+void Builder::keep(Block block) {
+  std::ranges::move(block, std::back_inserter(*block_));
+}
+
+void Builder::effect(Instruction instruction) {
+  instruction.line = line;
+  keep(std::move(instruction));
+}
+
+Register Builder::value(Instruction instruction) {
+  const Register result = instruction.result = new_register();
+  effect(std::move(instruction));
+  return result;
+}
+
+Register Builder::constant(Value value) {
+  return this->value({.op = Op::kConstant, .constant = std::move(value)});
+}
+
+Register Builder::is_bound(VariableIndex variable) {
+  return value({.op = Op::kIsBound, .index = variable});
+}
+
+Register Builder::compare(Register left, std::string relation, Register right) {
+  return value({.op = Op::kCompare, .arguments = {left, right}, .name = std::move(relation)});
+}
+
+Register Builder::binary(Register left, std::string symbol, Register right) {
+  return value({.op = Op::kBinary, .arguments = {left, right}, .name = std::move(symbol)});
+}
+
+Register Builder::get_item(Register container, Register key) {
+  return value({.op = Op::kGetItem, .arguments = {container, key}});
+}
+
+Register Builder::call(std::string library_name, std::vector<Register> arguments) {
+  return value(
+      {.op = Op::kCallLibrary, .arguments = std::move(arguments), .name = std::move(library_name)});
+}
+
+Register Builder::call_method(std::string name, std::vector<Register> receiver_and_arguments) {
+  return value({.op = Op::kCallMethod,
+                .arguments = std::move(receiver_and_arguments),
+                .name = std::move(name)});
+}
+
+void Builder::move(Register to, Register from) {
+  if (to != kNoRegister) effect({.op = Op::kMove, .result = to, .arguments = {from}});
+}
+
+void Builder::store(VariableIndex variable, Register value) {
+  effect({.op = Op::kStore, .arguments = {value}, .index = variable});
+}
+
+void Builder::set_item(Register container, Register key, Register value) {
+  effect({.op = Op::kSetItem, .arguments = {container, key, value}});
+}
+
+void Builder::emit(SinkIndex sink, std::vector<Register> arguments) {
+  effect({.op = Op::kEmit, .arguments = std::move(arguments), .index = sink});
+}
+
+void Builder::branch(Register condition, const Fill& then, const Fill& otherwise) {
+  nest({.op = Op::kIf, .arguments = {condition}}, {then, otherwise});
+}
+
+void Builder::nest(Instruction compound, std::initializer_list<Fill> fills) {
+  for (const Fill& contents : fills) {
+    fill(compound.blocks.emplace_back(), contents);
+  }
+  effect(std::move(compound));
+}
+
+void Builder::fill(Block& block, const Fill& contents) {
+  Block* const outer = std::exchange(block_, &block);
+  if (contents) contents();
+  block_ = outer;
+}
+
+void Builder::attempt(const Fill& body, std::string name, const Fill& handler) {
+  nest({.op = Op::kTry, .arguments = {constant(Value::library(std::move(name)))}}, {body, handler});
+}
+
+void rewrite(Function& function, Block& block, const Replace& replace) {
+  Block result;
+  result.reserve(block.size());
+  Builder out(function, result);
+  for (Instruction& instruction : block) {
+    for (Block& inner : instruction.blocks) {
+      rewrite(function, inner, replace);
+    }
+    out.line = instruction.line;
+    if (!replace(instruction, out)) out.keep(std::move(instruction));
+  }
+  block = std::move(result);
+}
+
+bool has_label(const Instruction& instruction) {
+  return instruction.op == Op::kBlock || is_loop(instruction);
+}
+
+bool is_loop(const Instruction& instruction) {
+  return instruction.op == Op::kLoop || instruction.op == Op::kForEach;
+}
+
+bool is_jump(const Instruction& instruction) {
+  switch (instruction.op) {
+    case Op::kLeave:
+    case Op::kContinue:
+    case Op::kReturn:
+    case Op::kRaise:
+    case Op::kStop:
+      return true;
+    case Op::kIf:
+      return std::ranges::none_of(instruction.blocks, falls_through);
+    default:
+      return false;
+  }
+}
+
+bool falls_through(const Block& block) {
+  return block.empty() || !is_jump(block.back());
+}
+
+IndexSet assigned_in(const Instruction& statement) {
+  IndexSet registers;
+  for_each_within(statement, [&](const Instruction& instruction) {
+    if (instruction.result != kNoRegister) registers.insert(instruction.result);
+  });
+  return registers;
+}
+
+IndexSet read_in(const Instruction& statement) {
+  IndexSet registers;
+  for_each_within(statement, [&](const Instruction& instruction) {
+    for (const Register argument : instruction.arguments) {
+      registers.insert(argument);
+    }
+  });
+  return registers;
+}
+
+std::vector<const Instruction*> exits_of(const Instruction& statement) {
+  if (statement.op == Op::kLeave || statement.op == Op::kContinue || statement.op == Op::kReturn) {
+    return {&statement};
+  }
+  std::vector<const Instruction*> exits;
+  for (const Block& block : statement.blocks) {
+    for (const Instruction& inner : block) {
+      for (const Instruction* exit : exits_of(inner)) {
+        const bool ends_here =
+            has_label(statement) && exit->op != Op::kReturn && exit->index == statement.index;
+        if (!ends_here) exits.push_back(exit);
+      }
+    }
+  }
+  return exits;
+}
+
+std::vector<const Instruction*> sole_definitions(const Function& function) {
+  std::vector<const Instruction*> definitions(function.registers);
+  IndexSet assigned;
+  for (Register r = 0; r < function.captures + function.parameters; ++r) {
+    assigned.insert(r);
+  }
+  for_each_instruction(function.body, [&](const Instruction& instruction) {
+    if (instruction.result == kNoRegister) return;
+    definitions[instruction.result] = assigned.insert(instruction.result) ? &instruction : nullptr;
+  });
+  return definitions;
+}
+
+bool same_operation(const Instruction& left, const Instruction& right) {
+  return left.op == right.op && left.index == right.index && left.name == right.name &&
+         left.keywords == right.keywords && left.constant == right.constant;
+}
+
+bool same_code(const Block& left, const Block& right) {
+  return std::ranges::equal(left, right, [](const Instruction& a, const Instruction& b) {
+    return same_operation(a, b) && a.result == b.result && a.arguments == b.arguments &&
+           std::ranges::equal(a.blocks, b.blocks, same_code);
+  });
+}
+
+void renumber(Function& function, std::span<const Register> parameters) {
+  std::vector<Register> numbers(function.registers, kNoRegister);
+  function.registers = 0;
+  const auto number = [&](Register old) {
+    if (numbers[old] == kNoRegister) numbers[old] = function.new_register();
+    return numbers[old];
+  };
+  std::ranges::for_each(parameters, number);
+  function.parameters = parameters.size();
+  for_each_instruction(function.body, [&](Instruction& instruction) {
+    for (Register& argument : instruction.arguments) {
+      argument = number(argument);
+    }
+    if (instruction.result != kNoRegister) instruction.result = number(instruction.result);
+  });
+}
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,34 @@
+// State that is only ever used at the record's leading key. Records come in key order, so a piece
+// needs just the current key's entry: it becomes a variable of its own, a *cell*, which is logged
+// and loaded afresh whenever the key changes.
+#pragma once
+
+#include "analysis/edit.h"
+#include "analysis/inference.h"
+
+namespace chunkwise::analysis {
+
+struct Cell {
+  VariableIndex container = 0;
+  // Set where keys are tuples: the leading key's position. The cell is then a container like the
+  // original, with the current key's entries. Otherwise it is the entry, unbound while absent.
+  std::optional<size_t> position;
+  bool deletes = false;
+
+  VariableIndex value = 0;
+  // Whether the entry has been deleted since the key began, which moves it to the dict's end.
+  std::optional<VariableIndex> deleted;
+};
+
+// None unless the variable is a dict or set that is keyed in this way.
+std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, VariableIndex variable);
+
+// Rewrites the loop to use these cells, whose variables it adds. Sets its current_key and finish.
+void use_cells(Loop& loop, std::vector<Cell>& cells);
+
+// Writes the driver's code that puts a cell's state in its container. `present` and `deleted` hold
+// bools, or are kNoRegister for true and for false.
+void put_back(Loop& loop, const Cell& cell, Builder& out, Register key, Register value,
+              Register present, Register deleted);
+
+}  // namespace chunkwise::analysis

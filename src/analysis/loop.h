@@ -1,0 +1,46 @@
+// A loop as the analysis rewrites it: the program, and what is known of each variable. A plain
+// value, copied whenever a way to split it is tried.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "analysis/index_set.h"
+#include "analysis/plan.h"
+
+namespace chunkwise::analysis {
+
+// Where the driver keeps a variable that stands for a part of another: `parent`[`key`], or the
+// attribute named `key`.
+struct Home {
+  VariableIndex parent = 0;
+  Value key;
+  bool attribute = false;
+};
+
+struct Loop {
+  explicit Loop(const LoweredLoop& lowered);
+
+  Function& body() { return program.functions[program.body]; }
+  const Function& body() const { return program.functions[program.body]; }
+  const std::string& name_of(VariableIndex variable) const {
+    return program.variables[variable].name;
+  }
+  // "`a`", "`a` and `b`", "`a`, `b` and `c`".
+  std::string names_of(const IndexSet& variables) const;
+
+  // A variable that only the analysis's code uses, so nothing reads it after the loop.
+  VariableIndex add_variable(std::string name, Value value);
+  FunctionIndex add_function(Function function);
+  uint32_t new_label() { return labels++; }
+
+  Program program;
+  std::vector<VariableFacts> facts;
+  std::vector<std::optional<Home>> homes;
+  std::vector<Remark> remarks;
+  SourceLine line;
+  uint32_t labels = 0;  // Above every label in use.
+};
+
+}  // namespace chunkwise::analysis

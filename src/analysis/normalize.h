@@ -1,0 +1,56 @@
+// Rewrites that keep a loop's meaning and leave fewer cases for the rest of the analysis. Each
+// expects a simplified body, and says whether it changed anything.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "analysis/edit.h"
+#include "analysis/inference.h"
+#include "analysis/loop.h"
+
+namespace chunkwise::analysis {
+
+// Simplifies the loop and applies the rewrites below, but for count_appends, while any applies.
+void normalize(Loop& loop);
+
+// A variable that every record writes before it reads becomes a register.
+bool promote_privates(Loop& loop, const Inference& inference);
+
+// Each part of a dict, list or object that is used only at constant keys becomes a variable.
+bool split_records(Loop& loop, const Inference& inference);
+
+// A lookup that relies on `except KeyError` gets a membership test.
+bool test_before_lookups(Loop& loop, const Inference& inference);
+
+// A defaultdict that is only looked into becomes a constant.
+bool freeze_defaultdicts(Loop& loop, const Inference& inference);
+
+// Membership in a dict whose values change, but never its keys, is tested on a constant.
+bool freeze_keys(Loop& loop, const Inference& inference);
+
+// The length of a list that is only appended to is read from a counter.
+bool count_appends(Loop& loop, const Inference& inference, VariableIndex list);
+
+// An instruction that takes a variable's object as its argument at `position`.
+struct Use {
+  const Instruction* instruction = nullptr;
+  size_t position = 0;
+
+  bool is(Op op) const { return instruction->op == op && position == 0; }
+  bool calls(std::string_view methods) const;
+  bool tests_membership() const;
+  bool takes_length() const;
+  // The key of a subscript, a membership test or a method.
+  Register key() const { return instruction->arguments[1 - position]; }
+};
+
+// None if the variable is rebound, or if not all its uses can be seen.
+std::optional<std::vector<Use>> uses_of(const Loop& loop, const Inference& inference,
+                                        VariableIndex variable);
+
+// Replaces each use's instruction with what `replace` writes.
+void replace_uses(Loop& loop, const std::vector<Use>& uses,
+                  const std::function<void(const Use&, Builder&)>& replace);
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,127 @@
+#include "analysis/sharing.h"
+
+#include <algorithm>
+#include <map>
+
+#include "analysis/edit.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+// Finds the instructions that put a mutable object in a container, other than a new object once.
+class Placements {
+ public:
+  Placements(const Loop& loop, const Inference& inference) : inference_(inference) {
+    index(loop.body().body, nullptr);
+    for (const auto& [instruction, behaviour] : inference.behaviours) {
+      if (behaviour.reached) visit(*instruction, behaviour);
+    }
+  }
+
+  IndexSet placed_twice;
+
+ private:
+  void index(const Block& block, const Instruction* loop) {
+    for (const Instruction& instruction : block) {
+      loops_[&instruction] = loop;
+      if (instruction.result != kNoRegister) definitions_.emplace(instruction.result, &instruction);
+      for (const Block& inner : instruction.blocks) {
+        index(inner, is_loop(instruction) ? &instruction : loop);
+      }
+    }
+  }
+
+  void visit(const Instruction& instruction, const Behaviour& behaviour) {
+    const Heap& heap = inference_.heap;
+    const bool makes = instruction.op >= Op::kMakeTuple && instruction.op <= Op::kMakeObject;
+    if (!makes && behaviour.mutated.empty()) return;
+    Abstract inside;
+    for (const uint32_t id : makes ? behaviour.result.objects : behaviour.mutated) {
+      inside.merge(heap.contents(heap[id]));
+    }
+    const IndexSet held = heap.mutable_reach(inside);
+    for (size_t i = makes ? 0 : 1; i < instruction.arguments.size(); ++i) {
+      const IndexSet placed = heap.mutable_reach(behaviour.arguments[i]) & held;
+      if (placed.empty()) continue;
+      if (!loops_.contains(&instruction) || !is_moved(instruction.arguments[i], instruction, 0)) {
+        placed_twice.merge(placed);
+      }
+    }
+  }
+
+  // Whether the register holds a new object that nothing else places, or the one that is already
+  // where `placement` puts it.
+  bool is_moved(Register value, const Instruction& placement, int depth) {
+    constexpr int kMaxCopies = 8;
+    const auto [first, last] = definitions_.equal_range(value);
+    return depth < kMaxCopies &&
+           std::all_of(
+               first, last,
+               [&](const auto& entry) {
+                 const Instruction& source = *entry.second;
+                 const Behaviour& behaviour = inference_.of(source);
+                 if (inference_.heap.mutable_reach(behaviour.result).empty()) return true;
+                 if (source.op == Op::kMove)
+                   return is_moved(source.arguments[0], placement, depth + 1);
+                 // A variable holds one object, so shared_among sees it if it is also somewhere
+                 // else.
+                 if (source.op == Op::kLoad) return claim(source, placement);
+                 const bool looks_up = source.op == Op::kGetItem ||
+                                       (source.op == Op::kCallMethod && source.name == "get");
+                 if (looks_up && placement.op == Op::kSetItem &&
+                     source.arguments[1] == placement.arguments[1] &&
+                     definitions_.count(source.arguments[1]) == 1 &&
+                     behaviour.arguments[0].objects ==
+                         inference_.of(placement).arguments[0].objects) {
+                   return source.arguments.size() == 2 ||
+                          is_moved(source.arguments[2], placement, depth + 1);
+                 }
+                 const bool is_new =
+                     source.blocks.empty() && !behaviour.runs_job_code &&
+                     std::ranges::none_of(behaviour.arguments, [&](const Abstract& argument) {
+                       return inference_.heap.reach(argument).intersects(behaviour.result.objects);
+                     });
+                 const bool is_literal =
+                     source.op >= Op::kMakeTuple && source.op <= Op::kMakeObject;
+                 return (is_new || is_literal) && claim(source, placement);
+               });
+  }
+
+  bool claim(const Instruction& source, const Instruction& placement) {
+    return loops_.at(&source) == loops_.at(&placement) &&
+           claimed_.try_emplace(&source, &placement).first->second == &placement;
+  }
+
+  const Inference& inference_;
+  std::map<const Instruction*, const Instruction*> loops_;  // The innermost around each.
+  std::multimap<Register, const Instruction*> definitions_;
+  std::map<const Instruction*, const Instruction*> claimed_;
+};
+
+}  // namespace
+
+Sharing::Sharing(const Loop& loop, const Inference& inference)
+    : heap_(inference.heap), placed_twice_(Placements(loop, inference).placed_twice) {}
+
+IndexSet Sharing::shared_among(const std::vector<Abstract>& values) const {
+  IndexSet met;
+  Abstract shared;
+  Abstract all;
+  const auto hold = [&](const Abstract& value) {
+    shared.objects.merge(value.objects & met);
+    met.merge(value.objects);
+  };
+  for (const Abstract& value : values) {
+    hold(value);
+    all.merge(value);
+  }
+  for (const uint32_t id : heap_.reach(all)) {
+    const Object& object = heap_[id];
+    // Within one container, only a placement can make two paths to an object.
+    hold(heap_.contents(object));
+    if (placed_twice_.contains(id)) shared.objects.insert(id);
+  }
+  return heap_.mutable_reach(shared);
+}
+
+}  // namespace chunkwise::analysis
