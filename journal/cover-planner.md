@@ -51,7 +51,7 @@ ranges one triple.
 - **Fixed costs fed back.** With speed taken from the node's wait for a piece, a job over 100 records
   settled at six pieces on a busy machine: each piece's overhead looked like slow records, which called for
   more pieces. Workers now report processor time, which the node caps by the wait. The same job
-  takes four pieces, the fewest that its placement allowed in that run.
+  then took four pieces, on two nodes.
 
 ## Epochs
 
