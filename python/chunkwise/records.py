@@ -55,8 +55,9 @@ class PackedColumn:
 
     def _converted(self) -> list[Any]:
         """For the types where the value that stands under a None may not convert."""
-        stored = array("q" if self.type == "timestamp" else "I", self.values)
         offsets = array("I", self.offsets)
+        codes = array("q" if self.type == "timestamp" else "I", self.values)
+        stored = codes or range(len(offsets) - 1)
 
         @functools.cache
         def convert(value: int) -> Any:

@@ -1,0 +1,57 @@
+# Scanning while writes stream in
+
+**Problem.** The table is keyed by account, so new records land all over it, and 5% of them overwrite
+old ones. Every scan therefore reads a large sorted base and several small newer layers. A job costs
+1 to 3 ns a record, so a merge that compares keys for every record would be most of its time.
+
+## Options
+
+Only the last was built.
+
+- *A k-way merge on keys.* It decodes the three key columns even when the job reads none of them.
+  Compaction does work this way.
+- *Hand the job alternating batches from each layer.* No copying, but with 1% new records a batch would
+  average 50 records, and each costs the job a call and new dictionaries.
+- *Cache the merged columns.* That doubles memory, and every write invalidates it.
+- *Cache only where the rows go.* For one block from each layer, keep the list of runs of live rows.
+  Build it layer by layer, and cache each step, so that a new top layer reuses all the steps below it.
+
+A simpler cache would hold each newer record's position in the base. It fails on this workload: all
+new records of an account fall at the same position, after its last one, so ordering the layers among
+themselves would still compare keys on every scan.
+
+The cache lives in the worker, with the open segment. Having the node compute splices and send them
+would help a new worker, but a new worker also pays for page faults and checksums, which are of the
+same order (the "cold" column).
+
+## Measurements
+
+`storage_bench`, 2 million records, one thread of a shared AMD EPYC VM with a load average of 12 to 30.
+Repeats differed by up to 1.5x. Nanoseconds a record, first version:
+
+| written since the load | layers above it | 2 columns | 5 columns | 5 columns, cold |
+|---|--:|--:|--:|--:|
+| none | 0 | 0.93 | 1.94 | 3.2 |
+| 0.1% | 3 | 2.18 | 3.47 | 5.9 |
+| 1% | 6 | 2.99 | 4.69 | 10.2 |
+| 10% | 6 | 3.32 | 5.53 | 10.9 |
+
+I had guessed 0.3 ns a column for the splice. A profile gave 25% of the scan to `memmove` and 25% to
+laying the newest layer over the cache. The second was waste: most stripes have no record in that
+layer, but it searched the base for the stripe's ends anyway, through cold key columns.
+
+With that search skipped, and runs copied in whole 64-byte lines instead of by `memmove`, the 10% row
+became 2.87 and 4.44 in the same run. The 0.1% row did not move. That was a wrong guess about the
+benchmark: two clean columns of 2 million records are 24 MB, which can stay in the last-level cache.
+At 6 million records a clean scan took 1.2 to 1.8 ns and one with 0.1% written took 1.8, and a profile
+showed the time in the first loads of each column.
+
+Prefetching was tried twice, for the batch being decoded and for the next one. The first was slower
+and the second was within the noise (1.6 against 1.8 ns), so neither was kept. It deserves another try
+on a quiet machine.
+
+## Checks
+
+A model test runs random schemas, writes, loads, splits, merges, copies, crashes and failed writes in
+the simulator, and compares scans at random snapshots and key sets with a `std::map`. It passed 2,000
+seeds and found no fault in the first version.

@@ -1,0 +1,58 @@
+"""Dicts, DataFrames and Arrow tables all pack to the same records."""
+
+import datetime
+import decimal
+
+import chunkwise
+import numpy
+import pandas
+import pytest
+from chunkwise.batches import pack_batch
+from chunkwise.loading import paginate
+from chunkwise.records import unpack
+
+COLUMNS = dict(id="int", n="int?", x="float", s="str", b="bool?", at="timestamp?", d="decimal?")
+NOON = datetime.datetime(2026, 1, 1, 12, tzinfo=datetime.UTC)
+ROWS = [
+    dict(zip(COLUMNS, [i, i or None, i / 3, "é" * i, i > 2 or None, None, None])) for i in range(5)
+]
+ROWS[3].update(at=NOON, d=decimal.Decimal("1.50"))
+
+
+def round_trip(rows, columns=COLUMNS):
+    return unpack(pack_batch(columns, rows))
+
+
+def test_dicts_and_frames():
+    assert round_trip(ROWS) == ROWS
+    assert round_trip(pandas.DataFrame(ROWS)) == ROWS
+    assert round_trip(pandas.DataFrame(ROWS).convert_dtypes()[1:]) == ROWS[1:]
+    assert round_trip(pandas.DataFrame(ROWS).astype({"s": "category", "id": "int32"})) == ROWS
+    assert round_trip([]) == []
+
+
+def test_arrow():
+    pyarrow = pytest.importorskip("pyarrow")
+    table = pyarrow.Table.from_pylist(ROWS)
+    assert round_trip(table) == ROWS
+    assert round_trip(table.to_batches()[0][2:4]) == ROWS[2:4]
+    assert round_trip(pyarrow.concat_tables([table[1:], table])) == ROWS[1:] + ROWS
+
+
+def test_values_convert_only_when_nothing_is_lost():
+    given = {"id": numpy.int32(1), "x": 2, "s": "", "at": NOON.replace(tzinfo=None), "d": "1e3"}
+    (record,) = round_trip([given])
+    assert repr([record.id, record.x, record.at, record.d]) == repr(
+        [1, 2.0, NOON, decimal.Decimal("1e3")]
+    )
+    for name, value in [("id", 1.0), ("x", 2**53 + 1), ("d", 0.1), ("s", "\ud800"), ("b", 1)]:
+        with pytest.raises(chunkwise.InvalidInput, match=f"column '{name}' of record 1"):
+            round_trip([{**given, name: value}])
+    with pytest.raises(chunkwise.InvalidInput, match="column 'n' of record 1: 0.5"):
+        round_trip(pandas.DataFrame({"n": [0.5, None]}))
+
+
+def test_pages_hold_every_record_once():
+    rows = [{"id": i} for i in range(2500)]
+    pages = list(paginate({"id": "int"}, [pandas.DataFrame(rows), iter(rows)]))
+    assert len(pages) > 2 and [record for page in pages for record in unpack(page)] == rows * 2

@@ -1,0 +1,96 @@
+"""The client's retries, against stand-in nodes that fail on cue."""
+
+import http.server
+import json
+import pickle
+import threading
+import urllib.parse
+
+import chunkwise
+import pytest
+from chunkwise.transport import Transport
+
+TABLE = {"name": "t", "columns": {"id": "int"}, "key": ["id"]}
+HANG_UP = "hang up"
+
+
+def error(status, code):
+    return status, {}, json.dumps({"error": {"code": code, "message": f"it is {code}"}}).encode()
+
+
+def ack(epoch):
+    body = json.dumps({"snapshot": epoch, "records": 1}).encode()
+    return 200, {"Chunkwise-Seen": f"{epoch}.1"}, body
+
+
+@pytest.fixture
+def scripted():
+    """A table on two nodes that give these replies in turn, and then the last one for ever."""
+    replies, requests = [], []
+
+    class Node(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            query = dict(urllib.parse.parse_qsl(self.path.partition("?")[2]))
+            requests.append({**query, "node": self.server, "seen": self.headers["Chunkwise-Seen"]})
+            reply = replies.pop(0) if len(replies) > 1 else replies[0]
+            if reply != HANG_UP:
+                self.send_response_only(reply[0])
+                for name, value in reply[1].items():
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(reply[2])
+
+    nodes = [http.server.HTTPServer(("127.0.0.1", 0), Node) for _ in range(2)]
+    for node in nodes:
+        threading.Thread(target=node.serve_forever, args=[0.01]).start()
+    transport = Transport(lambda: [f"127.0.0.1:{node.server_port}" for node in nodes], "x", None)
+
+    def script(*given):
+        replies[:] = given
+        return chunkwise.Database(transport)._open(TABLE), requests
+
+    yield script
+    for node in nodes:
+        node.shutdown()
+        node.server_close()
+
+
+def test_a_write_is_repeated_elsewhere_under_the_same_id(scripted):
+    table, requests = scripted(ack(4), HANG_UP, error(503, "Unavailable"), ack(9))
+    assert [table.write({"id": 1}).snapshot for _ in range(2)] == [4, 9]
+    assert len({request["writer"] for request in requests}) == 1
+    assert [request["sequence"] for request in requests] == ["1", "2", "2", "2"]
+    assert [request.get("first_tried_after") for request in requests] == [None, None, "4", "4"]
+    assert requests[1]["node"] is not requests[2]["node"]
+
+
+def test_a_write_that_every_node_turned_away_is_unavailable(scripted):
+    table, _ = scripted(error(503, "Unavailable"))
+    with pytest.raises(chunkwise.Unavailable, match="it is Unavailable"):
+        table.write({"id": 1}, timeout=0.2)
+
+
+@pytest.mark.parametrize("later", [error(503, "Unavailable"), error(400, "InvalidInput")])
+def test_after_silence_a_write_is_never_called_refused(scripted, later):
+    table, requests = scripted(HANG_UP, later)
+    with pytest.raises(chunkwise.OutcomeUnknown):
+        table.write({"id": 1}, timeout=0.2)
+    scripted(ack(1))
+    table.write({"id": 1})
+    assert requests[-1]["writer"] != requests[0]["writer"]
+
+
+def test_the_newest_epoch_seen_goes_with_every_request(scripted):
+    table, requests = scripted(ack(10), ack(9), ack(11))
+    for _ in range(3):
+        table.write({"id": 1})
+    assert [request["seen"] for request in requests] == [None, "10.1", "10.1"]
+
+
+def test_a_job_whose_node_dies_is_resubmitted_at_its_snapshot(scripted):
+    started = {"Chunkwise-Snapshot": "7"}
+    answer = b'  {"receipt": {"snapshot": 7}}\n' + pickle.dumps(42)
+    table, requests = scripted((200, started, b"  "), (200, started, answer))
+    assert table.run(len) == 42
+    assert [request.get("snapshot") for request in requests] == [None, "7"]
