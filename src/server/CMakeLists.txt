@@ -11,8 +11,3 @@ chunkwise_test(api cw_api)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(cw_server STATIC ${sources})
 target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker)
-
-if(NOT TARGET cw_worker)
-  add_library(cw_worker STATIC no_jobs.cc ../worker/settings.cpp)
-  target_link_libraries(cw_worker PUBLIC cw_jobs)
-endif()

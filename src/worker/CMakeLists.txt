@@ -1,6 +1,3 @@
-if(NOT TARGET cw_driver OR NOT TARGET cw_codegen)
-  return()
-endif()
 chunkwise_library(worker cw_jobs cw_driver cw_codegen seccomp)
 target_compile_definitions(cw_worker PUBLIC CHUNKWISE_PYTHON_STDLIB="${Python3_STDLIB}"
                            CHUNKWISE_PYTHON_VERSION="${Python3_VERSION}"
