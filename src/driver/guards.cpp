@@ -180,8 +180,8 @@ void check_import(const std::string& module) {
   constexpr std::array<std::string_view, 10> kOutward = {
       "ctypes", "_ctypes", "posix", "mmap", "fcntl", "resource", "signal", "_random",
       "multiprocessing", "asyncio"};
-  static const py::handle standard =
-      py::object(py::module_::import("sys").attr("stdlib_module_names")).release();
+  // Importing sys here would come back to this function.
+  const py::handle standard = PySys_GetObject("stdlib_module_names");
   const std::string package = module.substr(0, module.find('.'));
   if (!standard.contains(package)) {
     refuse_for_job(fmt::format("import {}; only the standard library is on the cluster", module));
