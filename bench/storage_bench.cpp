@@ -58,7 +58,7 @@ uint64_t consume(const View& view, const KeySet& keys, std::span<const ColumnInd
   return records;
 }
 
-// As a worker that has just started would see it: nothing verified and no splices.
+// As a worker that has just started would see it: no footer read and no splices.
 View reopened(View view) {
   for (Layer& layer : view.layers) {
     layer.segment = open_segment(layer.segment->image());

@@ -21,8 +21,8 @@ new records of an account fall at the same position, after its last one, so orde
 themselves would still compare keys on every scan.
 
 The cache lives in the worker, with the open segment. Having the node compute splices and send them
-would help a new worker, but a new worker also pays for page faults and checksums, which are of the
-same order (the "cold" column).
+would help a new worker, but a new worker also pays for page faults, which should be of the same
+order. The "cold" column shows the cost of building all splices again.
 
 ## Measurements
 
@@ -46,8 +46,8 @@ benchmark: two clean columns of 2 million records are 24 MB, which can stay in t
 At 6 million records a clean scan took 1.2 to 1.8 ns and one with 0.1% written took 1.8, and a profile
 showed the time in the first loads of each column.
 
-Prefetching was tried twice, for the batch being decoded and for the next one. The first was slower
-and the second was within the noise (1.6 against 1.8 ns), so neither was kept. It deserves another try
+Prefetching was tried twice, for the batch being decoded and for the next one. The first showed no
+gain and the second's was within the noise (1.6 against 1.8 ns), so neither was kept. It deserves another try
 on a quiet machine.
 
 ## Checks

@@ -16,7 +16,7 @@ row is read as one run. This was reasoned, not measured.
 Integers are stored as their distance from the block's least, in 0, 1, 2, 4 or 8 bytes. Bit packing
 would save up to half on some columns, but any row of a whole-byte column can be read in place, so a
 binary search on the key decodes nothing. That is what makes a scan cheap to start anywhere: 1,000
-random accounts took 1 to 6 µs each, 200 records of two columns included. Bit packing was not tried.
+random accounts took 1 to 5 µs each, 200 records of two columns included, before checksums. Bit packing was not tried.
 
 ## zstd for wide text
 
@@ -32,6 +32,26 @@ The `raw` column is 518 of a record's 630 bytes. One block of it, best of 30, fo
 Level 1 makes the whole record 125 bytes, against about 190 with lz4. The column is rarely read, and a
 node holds three copies' worth, so size won. The price is a point read of a whole record, which
 decompresses its block: about 0.3 ms.
+
+## Checksums on every scan
+
+The plan was to check each column block once for each process, on the guess that checking it on every
+scan would be too slow. That leaves a hole: a file is mapped, so damage after the first scan shows in the
+mapping, and a worker would return a wrong answer until the next scrub.
+
+The guess was wrong for scans. They wait for memory, and the checksum loads the block into the cache for
+the decoder. Two runs of each, side by side, on 3 million records, with XXH3's AVX-512 version:
+
+| written since the load | checked | 2 columns, ns | 5 columns, ns | one account, µs |
+|---|---|--:|--:|--:|
+| none | once | 1.22, 1.28 | 2.07, 2.27 | 0.7, 0.8 |
+| none | always | 1.59, 1.54 | 2.68, 2.10 | 5.1, 4.8 |
+| 0.1% | once | 2.05, 2.06 | 3.32, 3.32 | 1.6, 1.6 |
+| 0.1% | always | 1.91, 1.82 | 3.22, 3.40 | 6.5, 6.7 |
+
+A clean scan pays up to 0.3 ns and a live one nothing. A read of one account pays 4 to 5 µs, as it
+checks whole blocks of the key columns too. Every scan now checks. Smaller checksum units would win back
+the point reads.
 
 ## One manifest for a node
 

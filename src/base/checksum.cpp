@@ -1,6 +1,10 @@
 #include "base/checksum.h"
 
+#if defined(__x86_64__)
+#include <xxh_x86dispatch.h>  // The same function, with this processor's widest vectors.
+#else
 #include <xxhash.h>
+#endif
 
 namespace chunkwise {
 

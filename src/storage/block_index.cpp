@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace chunkwise {
 
@@ -20,12 +21,11 @@ void BlockIndex::load_columns() {
   };
   epochs_ = parts(schema.columns.size()).values;
   marks_ = parts(schema.columns.size() + 1).values;
+  std::vector<KeyColumn> columns = std::exchange(key_columns_, {});  // A failure leaves none.
   for (const ColumnIndex index : schema.key) {
-    segment_->column_bytes(number_, index);  // So that a failure leaves nothing half loaded.
+    columns.push_back({&schema.columns[index], parts(index)});
   }
-  for (const ColumnIndex index : schema.key) {
-    key_columns_.push_back({&schema.columns[index], parts(index)});
-  }
+  key_columns_ = std::move(columns);
 }
 
 Field BlockIndex::KeyColumn::field(size_t row) const {

@@ -8,7 +8,7 @@ namespace chunkwise {
 
 class BlockIndex {
  public:
-  // Cheap: columns are checked on first use, so the methods below throw kCorrupt.
+  // Cheap: columns are checked when first needed, so the methods below throw kCorrupt.
   void open(const Segment& segment, size_t block);
 
   const Segment& segment() const { return *segment_; }

@@ -80,8 +80,6 @@ Segment::Segment(ImagePtr image)
     check_layout(block, label().schema, image_->bytes().size());
     records_ += block.records;
   }
-  verified_ = std::vector<std::atomic<bool>>(blocks().size() *
-                                             (label().schema.columns.size() + kHiddenColumns));
 }
 
 Segment::~Segment() = default;
@@ -93,28 +91,20 @@ size_t Segment::find_block(std::string_view key) const {
 }
 
 std::string_view Segment::column_bytes(size_t block, size_t column) const {
-  const std::vector<ColumnBlock>& columns = blocks()[block].columns;
-  std::atomic<bool>& verified = verified_[block * columns.size() + column];
-  if (!verified.load(std::memory_order_relaxed)) {
-    verify_column(block, column);
-    verified.store(true, std::memory_order_relaxed);
-  }
-  return image_->bytes().substr(columns[column].offset, columns[column].size);
-}
-
-void Segment::verify_column(size_t block, size_t column) const {
   const ColumnBlock& described = blocks()[block].columns[column];
-  if (checksum(image_->bytes().substr(described.offset, described.size)) != described.checksum) {
+  const std::string_view bytes = image_->bytes().substr(described.offset, described.size);
+  if (checksum(bytes) != described.checksum) {
     throw Error(ErrorCode::kCorrupt, "a segment of table {} is damaged in column {} of block {}",
                 label().table, column, block);
   }
+  return bytes;
 }
 
 void Segment::verify() const {
   checked_footer(image_->bytes());
   for (size_t block = 0; block < blocks().size(); ++block) {
     for (size_t column = 0; column < blocks()[block].columns.size(); ++column) {
-      verify_column(block, column);
+      column_bytes(block, column);
     }
   }
 }

@@ -1,10 +1,9 @@
 // An open segment (segment_format.h), read in place from its image. Thread-safe.
 //
-// It remembers which column blocks have passed their checksum and where newer records fall among
-// its own, so keep it open between scans: a worker caches it under the sender's image id.
+// It remembers where newer records fall among its own, so keep it open between scans: a worker
+// caches it under the sender's image id.
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "io/image.h"
@@ -28,21 +27,19 @@ class Segment {
   // The block that holds `key` if any does: the last that starts at or below it, or else the first.
   size_t find_block(std::string_view key) const;
 
-  // The bytes of a column block, checked on first use. Throws kCorrupt.
+  // The bytes of a column block, checked on every call: a mapped file can go bad at any time, and
+  // the check mostly pays for itself by loading them into the cache. Throws kCorrupt.
   std::string_view column_bytes(size_t block, size_t column) const;
 
-  // Checks every byte again, whatever was checked before. Throws kCorrupt.
+  // Checks every byte. Throws kCorrupt.
   void verify() const;
 
   SpliceCache& splices() const { return *splices_; }
 
  private:
-  void verify_column(size_t block, size_t column) const;
-
   ImagePtr image_;
   SegmentFooter footer_;
   uint64_t records_ = 0;
-  mutable std::vector<std::atomic<bool>> verified_;
   std::unique_ptr<SpliceCache> splices_;
 };
 

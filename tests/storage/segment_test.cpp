@@ -54,6 +54,22 @@ TEST(Segment, EveryFlippedByteIsFoundAndNoneChangesAnAnswer) {
   }
 }
 
+TEST(Segment, DamageAfterAScanIsFoundByTheNext) {
+  // As a mapped file is, when the disk changes under it.
+  struct ChangingImage final : Image {
+    Bytes contents;
+    std::string_view bytes() const override { return contents; }
+    Descriptor open_descriptor() const override { return {}; }
+  };
+  View view = numbered("int", 100, 10, [](int64_t id) { return id; });
+  const auto image = std::make_shared<ChangingImage>();
+  image->contents = view.layers[0].segment->image()->bytes();
+  view.layers[0].segment = open_segment(image);
+  ASSERT_EQ(scan_records(view).size(), 100);
+  image->contents[view.layers[0].segment->blocks()[3].columns[1].offset] ^= 1;
+  EXPECT_EQ(error_code_of([&] { scan_records(view); }), ErrorCode::kCorrupt);
+}
+
 TEST(Segment, ALaterFormatIsRefusedByName) {
   Model model(2);
   Bytes bytes = encode_bulk_segment(kTable, model.schema, *model.draw_batch(3, 0));
