@@ -9,3 +9,6 @@ target_link_libraries(generate_txns PRIVATE txns cw_api CLI11::CLI11)
 
 add_executable(storage_bench storage_bench.cpp)
 target_link_libraries(storage_bench PRIVATE txns cw_storage cw_sim)
+
+add_executable(log_bench log_bench.cpp)
+target_link_libraries(log_bench PRIVATE cw_log)
