@@ -67,8 +67,8 @@ class Job {
         return run_once();
       } catch (const StartOver&) {
         CW_PROBE("driver.start_over");
-      } catch (const ModelUnfaithful&) {
-        use_models_ = false;
+      } catch (const ModelUnfaithful& unfaithful) {
+ CW_CHECK(banned_models_.insert(unfaithful.model).second);
       }
     }
   }
@@ -106,7 +106,7 @@ class Job {
   void run_in(JobWorld& world) {
     std::optional<RecordClass> records;
     std::optional<StreamContext> context;
-    const JobTable table([&] { return open_stream(*context); }, use_models_);
+    const JobTable table([&] { return open_stream(*context); }, table_.schema(), source_, banned_models_);
     try {
       const py::dict globals = world.run_units(source_);
       const py::object function = world.function(globals);
@@ -144,7 +144,7 @@ class Job {
   JobSource source_;
   Setbacks setbacks_;
   Explanation explanation_;
-  bool use_models_ = true;
+  Names banned_models_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/probe.h"
+#include "frontend/deferred.h"
 #include "frontend/lower.h"
 
 namespace chunkwise {
@@ -91,7 +92,9 @@ class TableStream : public RecordStream {
     const std::optional<std::string> reason =
         ++passes_ > kMaxPassesPerStream ? too_many_stops_ : try_pass(nest, position.line);
     receipt().seconds += std::chrono::duration<double>(Clock::now() - start).count();
-    if (reason) read_in_order(*reason);
+    if (!reason) return;
+    review_nest(nest, nullptr, nullptr);
+    read_in_order(*reason);
   }
 
   // Returns why it could not be done.
@@ -105,6 +108,7 @@ class TableStream : public RecordStream {
     if (const auto* failure = std::get_if<NotLowered>(&lowered)) return failure->reason;
     auto& loop = std::get<LiveLoop>(lowered);
     const Plan plan = plan_loop(loop.lowered);
+    if (plan.mode != Mode::kSequential && review_nest(nest, &loop, &plan)) return try_pass(nest, line);
     if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
     if (plan.mode == Mode::kSequential) return plan.reason;
     if (std::string reason = why_it_stops(loop.lowered.program); !reason.empty()) {

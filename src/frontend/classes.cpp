@@ -70,6 +70,12 @@ bool is_job_class(py::handle type) {
   return !library_name(type) && !py::str(type.attr("__module__")).equal(py::str("chunkwise"));
 }
 
+bool is_code(py::handle object) {
+  PyObject* const raw = object.ptr();
+  if (PyModule_Check(raw) || PyType_Check(raw)) return true;
+  return PyCallable_Check(raw) != 0 && !is_job_class(py::type::handle_of(object));
+}
+
 ClassKind kind_of_class(py::handle type) {
   if (PyExceptionClass_Check(type.ptr())) return ClassKind::kException;
   if (derives_from(type, "enum.Enum")) return ClassKind::kEnum;

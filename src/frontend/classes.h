@@ -11,6 +11,9 @@ namespace chunkwise {
 
 bool is_job_class(py::handle type);
 
+// Whether the object is a function, class or module rather than data.
+bool is_code(py::handle object);
+
 ClassKind kind_of_class(py::handle type);
 
 // What a class, or a base after `after` in its order, defines under `name`.

@@ -6,25 +6,12 @@
 #include <utility>
 #include <vector>
 
+#include "frontend/scoped.h"
 #include "program/ir.h"
 
 namespace chunkwise {
 
 using Label = uint32_t;
-
-// Gives `slot` another value until the end of the scope.
-template <class T>
-class Scoped {
- public:
-  Scoped(T& slot, T value) : slot_(slot), saved_(std::exchange(slot, std::move(value))) {}
-  Scoped(const Scoped&) = delete;
-  Scoped& operator=(const Scoped&) = delete;
-  ~Scoped() { slot_ = std::move(saved_); }
-
- private:
-  T& slot_;
-  T saved_;
-};
 
 // A way out of a construct: a kLeave, kContinue, kReturn or kStop.
 struct Jump {

@@ -16,6 +16,9 @@ namespace chunkwise {
 struct NestedLoop {
   py::object frame;
   const Node* loop = nullptr;
+  // Set if the frame is a model that reads ahead of whoever takes its items. It may not give any
+  // until this is cleared.
+  bool* unapproved = nullptr;
 };
 
 // The first loop takes records from the table; each other takes what the one before yields.
@@ -48,7 +51,11 @@ class JobTable {
  public:
   using Open = std::function<std::unique_ptr<RecordStream>()>;
 
-  JobTable(Open open, bool use_models);
+  // Past this many items a list may be deferred (deferred.h). Tests on small tables lower it.
+  static inline size_t longest_built_list = 20'000;
+
+  // `banned` names the models that are not to be used.
+  JobTable(Open open, const Schema& schema, const JobSource& source, const Names& banned);
   JobTable(const JobTable&) = delete;
   JobTable& operator=(const JobTable&) = delete;
   ~JobTable();

@@ -5,13 +5,16 @@
 #include <pybind11/pybind11.h>
 
 #include <exception>
+#include <string>
 
 namespace chunkwise {
 
 namespace py = pybind11;
 
-// The job must run again from the top, with the real built-ins in place of their models.
-struct ModelUnfaithful {};
+// The job must run again from the top, with the real function in place of this model.
+struct ModelUnfaithful {
+  std::string model;
+};
 
 // Keeps the first reason, and leaves a Python error set.
 void interrupt_job(std::exception_ptr reason);

@@ -57,7 +57,7 @@ Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& r
   program_.record_columns.assign(columns.begin(), columns.end());
 
   bool more_may_follow = false;
-  for (const auto& [frame, loop] : nest) {
+  for (const auto& [frame, loop, unapproved] : nest) {
     Activation& activation = activations_.emplace_back();
     activation.function = &loop->enclosing_scope();
     activation.path = {frame.ptr()};
@@ -78,6 +78,8 @@ std::optional<LiveLoop> Lowerer::run() {
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
 
+  result_.settled.assign(settled_.begin(), settled_.end());
+  result_.may_read_ahead = may_read_ahead();
   const auto refuse = [](py::handle object) -> uint32_t {
     throw NotPlainData(py::repr(object).cast<std::string>());
   };
@@ -101,6 +103,7 @@ void Lowerer::lower_body() {
 void Lowerer::lower_turn(size_t level, const Operand& item) {
   Activation& activation = activations_[level];
   const Scoped current(here_, &activation);
+  const Scoped depth(level_, level);
   const Scoped line(line_, line_of(*activation.loop));
   activation.on_return = {};
   if (level + 1 < nest_.size()) {
@@ -165,6 +168,25 @@ void Lowerer::check_receivers() {
   };
   outdated_ = !std::ranges::equal(found, assumptions_.receivers, same);
   assumptions_.receivers = std::move(found);
+}
+
+// The inner loops must keep to themselves what they change, and use nothing that the outer change.
+bool Lowerer::may_read_ahead() const {
+  const auto ahead = std::ranges::find_if(nest_.rbegin(), nest_.rend(), &NestedLoop::unapproved);
+  if (ahead == nest_.rend()) return true;
+  const auto last_inner = static_cast<size_t>(nest_.rend() - ahead) - 1;
+  for (VariableIndex index = 0; index < origins_.size(); ++index) {
+    const VariableOrigin& origin = origins_[index];
+    const VariableFacts& facts = result_.lowered.facts[index];
+    if (origin.innermost > last_inner) continue;
+    const bool assigned = assumptions_.assigned.contains(result_.places[index]);
+    const bool shared = origin.outermost > last_inner || !facts.shares_with.empty();
+    if ((shared && (assigned || !origin.mutables.empty())) ||
+        (assigned && !result_.places[index].is_slot()) || !facts.opaque.empty()) {
+      return false;
+    }
+  }
+  return first_printing_level_ > last_inner && !stops_for_code_;
 }
 
 SourcePosition position_of(const Nest& nest, const JobSource& source) {

@@ -17,6 +17,9 @@ struct LiveLoop {
   LoweredLoop lowered;
   Definitions definitions;
   std::vector<Place> places;  // By variable.
+  std::vector<Place> settled;  // Others, whose functions and classes are built into the program.
+  // No loop of the nest can tell if an inner one takes its records early.
+  bool may_read_ahead = false;
 };
 
 // Why the loop must run in the driver.

@@ -6,6 +6,7 @@
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
 #include "frontend/scopes.h"
+#include "frontend/versioned_sum.h"
 
 namespace chunkwise {
 namespace {
@@ -63,6 +64,7 @@ Operand Lowerer::call_expression(const Node& node) {
     return call(callee, arguments_of(node, nullptr));
   }
   const Operand receiver = expression(function.at("value"));
+  if (auto view = known_view(receiver, node)) return *view;
   const bool known = receiver.form == Form::kLive || receiver.form == Form::kInstance;
   if (!known) return call_method(node, receiver, arguments_of(node, nullptr));
   const Operand callee = attribute(receiver, name, &function);
@@ -118,6 +120,7 @@ Operand Lowerer::call(const Operand& callee, Arguments arguments) {
 
 Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (is_job_class(callee)) return construct(callee, std::move(arguments));
+  if (const auto name = model_of_sum(callee)) return call_library(*name, callee, std::move(arguments));
   if (const auto name = library_name(callee)) {
     return call_library(*name, callee, std::move(arguments));
   }

@@ -185,6 +185,7 @@ Operand Lowerer::subscript(const Operand& container, const Operand& index) {
     const Py_ssize_t position = PyNumber_AsSsize_t(index.object.ptr(), nullptr);
     if (position >= -size && position < size) return container.items[(position + size) % size];
   }
+  if (auto item = known_item(container, index)) return *item;
   if (container.form == Form::kLive) throw Unsupported{"a subscript of a class"};
   return emit(Op::kGetItem, {container, index});
 }

@@ -70,19 +70,20 @@ void Lowerer::describe_variables() {
   facts.resize(origins_.size());
   describe_sharing();
 
-  bool driver_may_look = raise_reads_state_;
+  
   for (const Function& function : program_.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
-      driver_may_look =
-          driver_may_look || (instruction.op == Op::kStop && !instruction.name.empty());
+      stops_for_code_ = stops_for_code_ || (instruction.op == Op::kStop && !instruction.name.empty());
       if (defaults_dropped_ && instruction.op == Op::kTry) {
         unusable_ = "a function with default arguments is used as a value beside a try statement";
       }
     });
   }
+  // The driver runs code that was not lowered, which may look at anything.
+  if (stops_for_code_ || raise_reads_state_) return;
   const bool sets =
       makes_sets(program_) || std::ranges::any_of(facts, holds_set, &VariableFacts::value);
-  for (VariableIndex index = 0; index < facts.size() && !driver_may_look; ++index) {
+  for (VariableIndex index = 0; index < facts.size(); ++index) {
     describe_uses(index, sets);
   }
 }
@@ -176,7 +177,7 @@ void Lowerer::describe_model_lists() {
     }
     result_.lowered.facts.resize(origins_.size());
     result_.lowered.facts[index].best_only = best;
-    result_.lowered.facts[index].exact_sum_only = name == "exact_addends";
+    result_.lowered.facts[index].exact_sum_only = name.starts_with("exact_");
   }
 }
 

@@ -53,6 +53,8 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
                               Arguments arguments) {
   if (auto result = call_intrinsic(name, arguments)) return *result;
   if (auto result = call_model(name, callee, arguments)) return *result;
+  if (name.starts_with('<')) throw Unsupported{"a call with the wrong arguments"};
+  if (name == "builtins.print") first_printing_level_ = std::min(first_printing_level_, level_);
   if (name == "collections.defaultdict" && !arguments.positional.empty()) {
     arguments.positional.front() = factory(arguments.positional.front());
   }
@@ -63,15 +65,10 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
                                            Arguments arguments) {
   static const Names take_functions = {"builtins.map", "builtins.filter", "functools.reduce"};
   const std::vector<Operand>& given = arguments.positional;
-  const bool calls_ours =
-      take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr;
+  const bool calls_ours = name == "<compensated sum>" ||
+      (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
   if (!calls_ours && std::ranges::none_of(given, is_generator)) return std::nullopt;
-  if (name.starts_with("heapq.n") && given.size() > 1 && out_->try_depth() == 0) {
-    const Operand items = call_helper("to_list", {given[1]});
-    arguments.positional[1] = emit(Op::kCallLibrary, {items}, "builtins.iter");
-    return emit_call(Op::kCallLibrary, name, arguments);
-  }
-  const Model* model = Models::get().find(name, given.size(), arguments.names);
+  const Model* model = Models::get().find(name, given.size(), arguments.names, Where::kBody);
   if (model == nullptr || (model->errors_differ && out_->try_depth() > 0)) return std::nullopt;
   if (model->takes_function) arguments.prepend(Operand::live(callee));
   return call_function(Operand::live(model->function), std::move(arguments));
@@ -95,6 +92,9 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   if (name == "builtins.len" && given.size() == 1 && first.form == Form::kTuple) {
     return Operand::constant(py::int_(first.items.size()));
   }
+  if (name == "builtins.len" && given.size() == 1 && first.form == Form::kContainer) {
+ return Operand::constant(py::int_(py::len(first.object)));
+}
   if (name == "builtins.iter" && given.size() == 1 && is_generator(first)) return first;
   if (name == "operator.index" && first.form == Form::kConstant &&
       PyLong_CheckExact(first.object.ptr())) {

@@ -10,12 +10,7 @@
 namespace chunkwise {
 namespace {
 
-// Whether the object is code rather than data.
-bool is_code(py::handle object) {
-  PyObject* const raw = object.ptr();
-  if (PyModule_Check(raw) || PyType_Check(raw)) return true;
-  return PyCallable_Check(raw) != 0 && !is_job_class(py::type::handle_of(object));
-}
+
 
 // A statement may be lowered more than once: a finally clause, or the body of a loop over a
 // generator. Then a use after it could not tell which copy's operand to take.
@@ -171,6 +166,8 @@ VariableIndex Lowerer::variable(const Place& place, const std::string& name,
     program_.variables.push_back({.name = name});
     origins_.push_back({.frame = frame});
   }
+  origins_[index].innermost = std::min(origins_[index].innermost, level_);
+  origins_[index].outermost = std::max(origins_[index].outermost, level_);
   return index;
 }
 
@@ -184,6 +181,11 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
     if (is_option || is_instance || is_code(object)) settled_.insert(place);
     if (is_option) return Operand::constant(object);
     if (is_code(object)) return Operand::live(object);
+    if (is_table_of_code(object) && !assumptions_.whole.contains(object.ptr())) {
+      settled_.insert(place);
+      exploded_.insert(object.ptr());
+      return {.form = Form::kContainer, .object = object, .names = {name}};
+    }
     if (is_instance && why_not_plain(py::type::handle_of(object), source_).empty()) {
       type = py::type::of(object);
       const ClassKind kind = kind_of_class(type);
@@ -237,6 +239,7 @@ Register Lowerer::reg(const Operand& operand) {
       return out_->value({.op = Op::kRecord});
     case Form::kTuple:
       return emit(Op::kMakeTuple, operand.items).reg;
+    case Form::kContainer:
     case Form::kInstance:
       assumptions_.whole.insert(operand.object.ptr());
       return out_->constant(Value::none());

@@ -145,7 +145,8 @@ std::vector<Operand> Lowerer::unpack(const Operand& value, Nodes targets) {
   const auto number = [](ptrdiff_t n) { return Operand::constant(py::int_(n)); };
   std::vector<Operand> parts;
   if (star == count) {
-    if (value.form == Form::kTuple && std::ssize(value.items) == count) return value.items;
+    const auto known = value.form == Form::kTuple ? value.items : unrolled(value);
+    if (known && std::ssize(*known) == count) return *known;
     return unpack(value, static_cast<uint32_t>(count));
   }
   const Operand all = call_helper("to_list", {value});
@@ -288,12 +289,6 @@ void Lowerer::for_statement(const Node& node) {
     }
     statements(node.list("orelse"));
   });
-}
-
-// The items of a tuple that holds more than registers can: functions to call, say.
-std::optional<std::vector<Operand>> Lowerer::unrolled(const Operand& iterable) {
-  if (iterable.form == Form::kTuple && iterable.reg == kNoRegister) return iterable.items;
-  return std::nullopt;
 }
 
 }  // namespace chunkwise

@@ -40,6 +40,9 @@ class Lowerer {
   struct VariableOrigin {
     const Activation* frame = nullptr;  // Set if it is a local of a frame of the nest.
     std::vector<const void*> mutables;
+    // The levels of the nest whose code uses it.
+    size_t innermost = SIZE_MAX;
+    size_t outermost = 0;
   };
 
   struct Site {
@@ -55,6 +58,7 @@ class Lowerer {
   SourceLine line_of(const Node& node);
   void check_assumptions();
   void check_receivers();
+  bool may_read_ahead() const;
 
   // lower_facts.cpp: the variables' values and uses.
   void describe_variables();
@@ -99,7 +103,7 @@ class Lowerer {
   void while_statement(const Node& node);
   void for_statement(const Node& node);
   void loop_body(const Node& node, Activation::Loop exits);
-  std::optional<std::vector<Operand>> unrolled(const Operand& iterable);
+  
   void raise(const Node* detail, const std::function<Register()>& exception);
 
   // lower_try.cpp
@@ -108,6 +112,12 @@ class Lowerer {
   void try_except(const Node& node);
   void handle(Nodes handlers, Register error);
   std::vector<Register> exception_classes(const Node& handler);
+
+  // lower_tables.cpp: small containers of functions or instances, such as a list of rules.
+  bool is_table_of_code(py::handle object, int depth = 0) const;
+  std::optional<std::vector<Operand>> unrolled(const Operand& iterable);
+  std::optional<Operand> known_item(const Operand& container, const Operand& index);
+  std::optional<Operand> known_view(const Operand& container, const Node& call);
 
   // lower_match.cpp
   void match_statement(const Node& node);
@@ -206,6 +216,8 @@ class Lowerer {
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
   bool raise_reads_state_ = false;
+  bool stops_for_code_ = false;  // Some statement was not lowered.
+  size_t first_printing_level_ = SIZE_MAX;
   // A call that passes more arguments than such a function takes raises, as CPython would not.
   bool defaults_dropped_ = false;
   std::string unusable_;  // Why the result would be wrong, if it would.
@@ -213,6 +225,7 @@ class Lowerer {
 
   std::deque<Activation> activations_;
   std::vector<const Activation*> inlining_;
+  size_t level_ = 0;
   Activation* here_ = nullptr;
   const Node* call_site_ = nullptr;
   Emitter* out_ = nullptr;

@@ -39,11 +39,16 @@ Models::Models() : unit_(compile_unit("<chunkwise>", kSource, {})) {
   namespace_["__name__"] = "<chunkwise>";
   namespace_["__builtins__"] = hooked_builtins();
   py::module_::import("builtins").attr("exec")(unit_->code, namespace_);
+  namespace_["unfaithful"] = namespace_["__builtins__"]["<unfaithful>"];
   for (py::handle entry : namespace_["MODELS"]) {
-    auto [name, function, lazy, errors_differ] =
-        entry.cast<std::tuple<std::string, py::object, bool, bool>>();
+    const auto [name, function, lazy, errors_differ, only] =
+        entry.cast<std::tuple<std::string, py::object, bool, bool, std::string>>();
+    Model model{function, lazy, errors_differ};
+    if (!only.empty()) model.only = only == "driver" ? Where::kDriver : Where::kBody;
+    const Node& definition = *unit_->definitions.at(PyFunction_GET_CODE(function.ptr()));
+    model.takes_function = std::ranges::count(signature_of(definition).names, "real_function") > 0;
     last_names_.insert(name.substr(name.rfind('.') + 1));
-    models_.emplace(name, Model{function, lazy, errors_differ, function.is(helper("gathered"))});
+    models_.emplace(name, std::move(model));
   }
 }
 
@@ -53,9 +58,10 @@ const Models& Models::get() {
 }
 
 const Model* Models::find(const std::string& name, size_t positional,
-                          std::span<const std::string> keywords) const {
+                          std::span<const std::string> keywords, Where where) const {
   const auto [begin, end] = models_.equal_range(name);
   for (auto entry = begin; entry != end; ++entry) {
+    if (entry->second.only.value_or(where) != where) continue;
     PyObject* code = PyFunction_GET_CODE(entry->second.function.ptr());
     const size_t count = positional + (entry->second.takes_function ? 1 : 0);
     if (accepts(*unit_->definitions.at(code), count, keywords)) return &entry->second;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,10 +13,14 @@
 
 namespace chunkwise {
 
+// Where a model serves: run by CPython over the table, or inlined into a loop's body.
+enum class Where : uint8_t { kDriver, kBody };
+
 struct Model {
   py::object function;
   bool lazy = false;            // A generator that stands for an iterator.
   bool errors_differ = false;   // If it raises, the real function might have raised something else.
+  std::optional<Where> only;
   bool takes_function = false;  // The real function comes before its arguments.
 };
 
@@ -25,7 +30,7 @@ class Models {
 
   // The model of a library function, such as "heapq.nlargest", that takes these arguments.
   const Model* find(const std::string& name, size_t positional,
-                    std::span<const std::string> keywords) const;
+                    std::span<const std::string> keywords, Where where) const;
 
   py::object helper(const char* name) const { return namespace_[name]; }
   const Names& last_names() const { return last_names_; }

@@ -3,28 +3,39 @@
 Each model does what the real function does, in the same order. Where a call could fail without a
 single item, the model calls the real function so that the message is CPython's own.
 
-The lowering knows three names: only the `limit` best of `greatest_pairs` and `least_pairs` matter,
-and only the exact sum of `exact_addends`.
+The lowering goes by some of the names here: only the `limit` best of `greatest_pairs` and
+`least_pairs` matter, and only the exact sum of a list whose name begins with `exact_`. A parameter
+called `real_function` is given the function that the model stands for.
 """
 
 import collections
 import functools
 import heapq
+import itertools
 import math
 import operator
+import statistics
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, TypeVar
+from fractions import Fraction
+from typing import Any, NoReturn, TypeVar
 
 F = TypeVar("F")
 Items = Iterable[Any]
 Function = Callable[..., Any]
 
-MODELS: list[tuple[str, Any, bool, bool]] = []
+MODELS: list[tuple[str, Any, bool, bool, str]] = []
+
+# Starts the job again without the named model. The front end provides it.
+unfaithful: Callable[[str], NoReturn]
 
 
-def model(*names: str, lazy: bool = False, errors_differ: bool = False) -> Callable[[F], F]:
+def model(
+    *names: str, lazy: bool = False, errors_differ: bool = False, only: str = ""
+) -> Callable[[F], F]:
+    """See Model in models.h. `only` is "driver" or "body"."""
+
     def register(function: F) -> F:
-        MODELS.extend((name, function, lazy, errors_differ) for name in names)
+        MODELS.extend((name, function, lazy, errors_differ, only) for name in names)
         return function
 
     return register
@@ -43,6 +54,17 @@ def to_list(iterable: Items, /) -> list[Any]:
     for item in iterable:
         items.append(item)
     return items
+
+
+def gather_some(iterable: Items, limit: int | None) -> tuple[list[Any], int]:
+    """The first `limit` items, and how many there are in all."""
+    items: list[Any] = []
+    count = 0
+    for item in iterable:
+        count += 1
+        if limit is None or len(items) < limit:
+            items.append(item)
+    return items, count
 
 
 @model("builtins.tuple")
@@ -145,7 +167,45 @@ def add_up(iterable: Items, /, start: Any = 0) -> Any:
     return total
 
 
-@model("math.fsum", errors_differ=True)
+@model("<compensated sum>", only="driver")
+def add_up_with_care(real_function: Function, iterable: Items, /, start: Any = 0) -> Any:
+    total = real_function((), start)
+    floats = []
+    mixed = False
+    for item in iterable:
+        if isinstance(item, float):
+            floats.append(item)
+        else:
+            total = total + item
+            if not isinstance(item, int) or item != 0:
+                mixed = True
+    if floats and mixed:
+        unfaithful("<compensated sum>")
+    return real_function(floats, total)
+
+
+@model("<compensated sum>", only="body")
+def neumaier_sum(iterable: Items, /, start: Any = 0) -> Any:
+    total = start if isinstance(start, (int, float)) else sum((), start)
+    lost = 0.0
+    careful = isinstance(start, (int, float)) and not isinstance(start, bool)
+    for item in iterable:
+        if isinstance(item, float):
+            after = total + item
+            if careful and isinstance(total, float):
+                lost += (total - after) + item if abs(total) >= abs(item) else (item - after) + total
+            total = after
+        elif isinstance(item, int) and abs(item) < 2**62 and abs(total) < 2**62:
+            total = total + item
+        elif careful and isinstance(item, int) or lost != 0:
+            unfaithful("<compensated sum>")
+        else:
+            careful = False
+            total = total + item
+    return total + lost if lost != 0 and math.isfinite(lost) else total
+
+
+@model("math.fsum", errors_differ=True, only="driver")
 def fsum(iterable: Items, /) -> float:
     exact_addends = []
     for item in iterable:
@@ -262,33 +322,45 @@ def fold_from(function: Function, iterable: Items, total: Any, /) -> Any:
     return total
 
 
-def choose(select: Function, n: int, pairs: list[Any], iterable: Items) -> list[Any]:
+def greatest_with_keys(limit: int, iterable: Items, key: Any) -> list[Any]:
+    greatest_pairs = []
+    for item in iterable:
+        greatest_pairs.append((item if key is None else key(item), item))
+    return greatest_pairs
+
+
+def least_with_keys(limit: int, iterable: Items, key: Any) -> list[Any]:
+    least_pairs = []
+    for item in iterable:
+        least_pairs.append((item if key is None else key(item), item))
+    return least_pairs
+
+
+@model("heapq.nlargest", "heapq.nsmallest", errors_differ=True, only="driver")
+def select(real_function: Function, n: int, iterable: Items, key: Any = None) -> list[Any]:
+    with_keys = greatest_with_keys if real_function is heapq.nlargest else least_with_keys
+    pairs = with_keys(operator.index(n), iterable, key) if n > 0 else []
     # heapq takes another path when it can tell the length, and with NaN the paths differ.
     candidates = pairs if hasattr(iterable, "__len__") else iter(pairs)
-    return [pair[1] for pair in select(n, candidates, key=operator.itemgetter(0))]
+    return [pair[1] for pair in real_function(n, candidates, key=operator.itemgetter(0))]
 
 
-@model("heapq.nlargest", errors_differ=True)
-def nlargest(n: int, iterable: Items, key: Any = None) -> list[Any]:
-    limit = operator.index(n)
-    greatest_pairs = []
-    if limit > 0:
-        for item in iterable:
-            greatest_pairs.append((item if key is None else key(item), item))
-    return choose(heapq.nlargest, limit, greatest_pairs, iterable)
+@model("heapq.nlargest", "heapq.nsmallest", errors_differ=True, only="body")
+def select_gathered(real_function: Function, n: int, iterable: Items, key: Any = None) -> Any:
+    return real_function(n, iter(to_list(iterable)), key=key)
 
 
-@model("heapq.nsmallest", errors_differ=True)
-def nsmallest(n: int, iterable: Items, key: Any = None) -> list[Any]:
-    limit = operator.index(n)
-    least_pairs = []
-    if limit > 0:
-        for item in iterable:
-            least_pairs.append((item if key is None else key(item), item))
-    return choose(heapq.nsmallest, limit, least_pairs, iterable)
+@model("<sorted head>", errors_differ=True)
+def sorted_head(n: int, iterable: Items, /, *, key: Any = None, reverse: bool = False) -> Any:
+    """Stands for sorted(...) when only its first n items are taken."""
+    pairs = (greatest_with_keys if reverse else least_with_keys)(n, iterable, key)
+    return [pair[1] for pair in sorted(pairs, key=operator.itemgetter(0), reverse=reverse)]
 
 
-@model("statistics.fmean", errors_differ=True)
+# Statistics
+
+
+@model("statistics.fmean", errors_differ=True, only="driver")
 def fmean(data: Items) -> float:
     count = 0
     exact_addends = []
@@ -298,14 +370,76 @@ def fmean(data: Items) -> float:
     return math.fsum(exact_addends) / count
 
 
-STATISTICS = """mean median median_low median_high mode multimode stdev pstdev variance pvariance
-quantiles harmonic_mean geometric_mean""".split()
+def as_fraction(addends: list[float]) -> Fraction:
+    """Their exact sum."""
+    total = Fraction(0)
+    while part := math.fsum(addends):
+        total += Fraction(part)
+        addends.append(-part)
+    return total
 
 
-@model(*("statistics." + name for name in STATISTICS), errors_differ=True)
-def gathered(function: Function, data: Items, /, *rest: Any, **options: Any) -> Any:
+def moments(data: Items, squared: bool) -> tuple[int, Fraction, Fraction, bool, list[Any]]:
+    """The count, sum and sum of squares of the ints and ordinary floats; whether any was a float;
+    and the other items."""
+    count = floats = whole = whole_squares = 0
+    exact_addends, exact_highs, exact_middles, exact_lows, others = [], [], [], [], []
+    for item in data:
+        if isinstance(item, float) and (1e-120 < abs(item) < 1e120 or item == 0):
+            floats += 1
+            exact_addends.append(item)
+            if squared:
+                # Veltkamp's split, after which each product is exact.
+                scaled = 134217729.0 * item
+                high = scaled - (scaled - item)
+                low = item - high
+                exact_highs.append(high * high)
+                exact_middles.append(2.0 * high * low)
+                exact_lows.append(low * low)
+        elif isinstance(item, int):
+            count += 1
+            whole += item
+            if squared:
+                whole_squares += item * item
+        else:
+            others.append(item)
+    squares = whole_squares + as_fraction(exact_highs + exact_middles + exact_lows)
+    return count + floats, whole + as_fraction(exact_addends), squares, floats > 0, others
+
+
+MOMENTS = ["statistics." + name for name in "mean variance pvariance stdev pstdev".split()]
+
+
+@model(*MOMENTS, errors_differ=True, only="driver")
+def from_moments(real_function: Function, data: Items) -> Any:
+    name = real_function.__name__
+    count, total, squares, any_float, others = moments(data, name != "mean")
+    if count == 0:
+        return real_function(others)
+    if others:
+        unfaithful("statistics." + name)
+    if name == "mean":
+        value = total / count
+    else:
+        value = (squares - total * total / count) / (count if name[0] == "p" else count - 1)
+    if name.endswith("stdev"):
+        return getattr(statistics, "_float_sqrt_of_frac")(value.numerator, value.denominator)
+    return float(value) if any_float or value.denominator != 1 else int(value)
+
+
+@model("statistics.mode", errors_differ=True, only="driver")
+def mode(data: Items) -> Any:
+    return to_counter(data).most_common(1)[0][0]
+
+
+GATHERING = """fmean median median_low median_high mode multimode quantiles harmonic_mean
+geometric_mean""".split()
+
+
+@model(*MOMENTS, *("statistics." + name for name in GATHERING), "math.fsum", errors_differ=True)
+def gathered(real_function: Function, data: Items, /, *rest: Any, **options: Any) -> Any:
     """Stands for any function that reads all of its first argument, once."""
-    return function(to_list(data), *rest, **options)
+    return real_function(to_list(data), *rest, **options)
 
 
 # Iterators
@@ -413,3 +547,38 @@ def running(iterable: Items, func: Any = None, *, initial: Any = None) -> Iterat
         for item in iterator:
             total = total + item if func is None else func(total, item)
             yield total
+
+
+@model("builtins.zip", lazy=True, only="driver")
+def zip_with_count(left: Any, right: Any, /) -> Iterator[Any]:
+    if isinstance(left, itertools.count):
+        for pair in numbered(right, next(left)):
+            yield pair
+    else:
+        for index, item in numbered(left, next(right)):
+            yield item, index
+
+
+def each(items: list[Any]) -> Iterator[Any]:
+    for item in items:
+        yield item
+
+
+@model("itertools.groupby", lazy=True, errors_differ=True, only="driver")
+def grouped(iterable: Items, key: Any = None) -> Iterator[Any]:
+    """Reads each group to its end before it gives it."""
+    group: list[Any] = []
+    current = None
+    for item in iterable:
+        label = item if key is None else key(item)
+        if not group:
+            current = label
+        elif current != label:
+            yield current, each(group)
+            group.clear()
+            group = []
+            current = label
+        group.append(item)
+    if group:
+        yield current, each(group)
+        group.clear()

@@ -26,6 +26,7 @@ enum class Form : uint8_t {
   kConstant,   // `object`, which is immutable.
   kLive,       // `object`: a function, class or module.
   kInstance,   // `object`, found at `place` as `names[0]`. Its attributes are variables.
+  kContainer,  // `object`, a small list, tuple or dict of code, named `names[0]`; never changed.
   kRecord,     // The current record.
   kTuple,      // `items`, and in `reg` too if that is set.
   kKeywords,   // A function's **keywords: `names` and `items`.

@@ -30,6 +30,9 @@ class Place {
   py::object get() const;            // Null if unbound.
   void set(py::handle value) const;  // Null unbinds.
 
+  // Whether it is a local that no closure shares, of any frame or of this one.
+  bool is_slot() const { return form_ == Form::kSlot; }
+  bool is_in(py::handle frame) const { return is_slot() && holder_.is(frame); }
   bool is_fixed() const { return form_ == Form::kFixed; }
 
   bool operator<(const Place& other) const { return identity() < other.identity(); }

@@ -3,25 +3,34 @@
 #include <algorithm>
 #include <map>
 
+#include "frontend/scopes.h"
+#include "frontend/sequence_uses.h"
+
 namespace chunkwise {
 namespace {
 
-// False for what is plainly not the table, which then costs no hook.
-bool may_be_table(const Node& expression) {
-  static const Names never = {"range", "items", "values", "keys", "split", "most_common", "len"};
-  switch (expression.kind) {
-    case Syntax::kCall:
-      return !never.contains(last_name(expression.at("func")));
-    case Syntax::kName:
-    case Syntax::kAttribute:
-    case Syntax::kSubscript:
-    case Syntax::kGeneratorExp:
-    case Syntax::kIfExp:
-    case Syntax::kNamedExpr:
-      return true;
-    default:
-      return false;
+// Whether the name has a value that no call can change.
+bool is_steady(const Node& name) {
+  const Node* owner = owner_of(name.word("id"), name.enclosing_scope());
+  if (owner != nullptr) return !owner->scope->written_inside.contains(name.word("id"));
+  return std::ranges::none_of(name.tree->nodes, [&](const Node& node) {
+    return node.scope && node.scope->globals.contains(name.word("id"));
+  });
+}
+
+bool assigns_outside(const Node& comprehension) {
+  return !comprehension.scope->nonlocals.empty();
+}
+
+// Whether it is `[x for x in ... if ...]`.
+bool only_filters(const Node& comprehension) {
+  const Node& target = comprehension.at("body").at("target");
+  const Node* inner = comprehension.at("body").child("body");
+  while (inner->kind == Syntax::kIf) {
+    inner = inner->child("body");
   }
+  return inner->kind == Syntax::kExpr && target.kind == Syntax::kName &&
+         inner->at("value").at("value").is_name(target.word("id"));
 }
 
 class Rewriter {
@@ -47,11 +56,7 @@ class Rewriter {
     visit_children(object);
     if (node.kind == Syntax::kFor) hook_loop(object, node);
     if (node.kind == Syntax::kCall) hook_call(object, node);
-    if (node.kind == Syntax::kLambda && lambdas_[node.line] > 1) {
-      object.attr("lineno") = py::int_(kLambdaLineBase + node.id);
-object.attr("end_lineno") = py::int_(kLambdaLineBase + node.id + 1);
-      object.attr("col_offset") = py::int_(0);
-    }
+    if (node.kind == Syntax::kLambda && lambdas_[node.line] > 1) set_apart(object, node);
     return node.is_comprehension() ? hook_comprehension(result, node) : result;
   }
 
@@ -103,15 +108,25 @@ object.attr("end_lineno") = py::int_(kLambdaLineBase + node.id + 1);
     }
   }
 
+  // `...` for a list that is only read as a sequence; n for one that is cut to [:n]; else None.
+  py::object use_of(py::handle object, const Node& call) {
+    const std::string_view name = last_name(call.at("func"));
+    if (name != "sorted" && name != "list") return make("Constant", object, py::none());
+    const Node* slice = call.role == "value" ? call.parent->child("slice") : nullptr;
+    const Node* end = slice != nullptr && slice->fields.size() == 1 ? slice->child("upper") : nullptr;
+    if (end != nullptr && end->kind == Syntax::kConstant) return make("Constant", object, end->constant);
+    if (end != nullptr && end->kind == Syntax::kName && is_steady(*end)) {
+      return hook(end->word("id").c_str(), object);
+    }
+    const bool only_read = is_only_read_as_sequence(call, modelled_);
+    return make("Constant", object, only_read ? py::object(py::ellipsis()) : py::none());
+  }
+
   void hook_call(py::handle object, const Node& node) {
-    const Nodes arguments = node.list("args");
-    const std::string_view name = last_name(node.at("func"));
-    if (!modelled_.contains(name)) return;
-    const bool compares_arguments = (name == "min" || name == "max") && arguments.size() > 1;
-    const bool hopeless =
-        std::ranges::none_of(arguments, [](const Node* each) { return may_be_table(*each); });
-    if (compares_arguments || hopeless) return;
-    object.attr("args").attr("insert")(0, object.attr("func"));
+    if (!is_hooked_call(node, modelled_)) return;
+    const py::object insert = object.attr("args").attr("insert");
+    insert(0, object.attr("func"));
+    insert(0, use_of(object, node));
     object.attr("func") = hook("<call>", object);
   }
 
@@ -144,15 +159,38 @@ object.attr("end_lineno") = py::int_(kLambdaLineBase + node.id + 1);
     const py::object first = object.attr("generators")[py::int_(0)];
     const py::object offer = call("<offer>", object, py::object(first.attr("iter")));
     first.attr("iter") = call("<take>", object);
-    const py::object element =
-        node.kind == Syntax::kDictComp ? pair_of(object) : object.attr("elt");
-    const py::object generator =
-        make("GeneratorExp", object, element, linked_clauses(object, node));
+    const bool deferrable = node.kind == Syntax::kListComp && !assigns_outside(node) &&
+                            node.enclosing_scope().kind != Syntax::kClassDef &&
+                            is_only_read_as_sequence(node, modelled_);
+    return make("IfExp", object, offer, deferrable ? deferred(object, node) : collected(object, node),
+                object);
+  }
+
+  py::object collected(py::handle object, const Node& node) {
+    const py::object element = node.kind == Syntax::kDictComp ? pair_of(object) : object.attr("elt");
     const char* collect = node.kind == Syntax::kListComp  ? "<list>"
                           : node.kind == Syntax::kSetComp ? "<set>"
                                                           : "<dict>";
-    return make("IfExp", object, offer, call("<call>", object, hook(collect, object), generator),
-                object);
+    return call("<call>", object, make("Constant", object, py::none()), hook(collect, object),
+                make("GeneratorExp", object, element, linked_clauses(object, node)));
+  }
+
+  py::object deferred(py::handle object, const Node& node) {
+    const py::list clauses = linked_clauses(object, node);
+    clauses[0].attr("iter") = linked(hook("<source>", object), node.at("body"));
+    const py::list parameters(py::make_tuple(make("arg", object, "<source>")));
+    const py::object function = make(
+        "Lambda", object,
+        ast_.attr("arguments")(py::list(), parameters, py::none(), py::list(), py::list(), py::none(), py::list()),
+        make("GeneratorExp", object, object.attr("elt"), clauses));
+    set_apart(function, node);
+    return call("<defer>", object, function, call("<take>", object),
+                make("Constant", object, only_filters(node)));
+  }
+
+  static void set_apart(py::handle lambda, const Node& node) {
+    lambda.attr("lineno") = py::int_(kLambdaLineBase + node.id);
+    lambda.attr("end_lineno") = py::int_(kLambdaLineBase + node.id + 1);
   }
 
   py::object pair_of(py::handle object) {

@@ -2,9 +2,11 @@
 // calls what it is given, unless that draws on the table. See hooks.h for what happens then.
 //
 //   for x in E        for x in <loop>(site, E)
-//   sum(E)            <call>(sum, E)            for the functions that have models
+//   sum(E)            <call>(use, sum, E), for the functions that have models
 //   [F for x in E]    <list>(F for x in <loop>(site, <take>())) if <offer>(E)
 //                     else [F for x in <take>()]
+//
+// A list that is only read as a sequence goes to <defer> in place of <list>; see deferred.h.
 #pragma once
 
 #include <unordered_map>

@@ -1,0 +1,217 @@
+#include "frontend/deferred.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "frontend/models.h"
+#include "frontend/scoped.h"
+#include "frontend/scopes.h"
+#include "frontend/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr const char* kDeferredLists = "<deferred lists>";
+
+// A list that is looped over this often had better be built.
+constexpr int kMaxRecomputations = 32;
+
+// What a deferred list was computed from, and must still be when it is computed again.
+class Inputs {
+ public:
+  explicit Inputs(const LiveLoop& loop) : definitions_(loop.definitions) {
+    for (const Place& place : loop.settled) {
+      if (!place.is_slot()) objects_.emplace_back(place, place.get());
+    }
+    for (const Place& place : loop.places) {
+      if (!place.is_slot()) values_.emplace_back(place, to_value(place.get(), definitions_));
+    }
+  }
+
+  bool unchanged() {
+    try {
+      return std::ranges::all_of(objects_, [](auto& then) { return then.first.get().is(then.second); }) &&
+             std::ranges::all_of(values_, [&](auto& then) {
+               return to_value(then.first.get(), definitions_) == then.second;
+             });
+    } catch (const NotPlainData&) {
+      return false;
+    }
+  }
+
+  // Whether a change to one of `items` could be told from a change to a copy.
+  bool any_mutable(py::handle items) {
+    std::vector<const void*> mutables;
+    try {
+      to_value(items, definitions_, &mutables);
+    } catch (const NotPlainData&) {
+      return true;
+    }
+    return mutables.size() > 1;
+  }
+
+ private:
+  Definitions definitions_;
+  std::vector<std::pair<Place, py::object>> objects_;
+  std::vector<std::pair<Place, Value>> values_;
+};
+
+// Set by review_nest for the defer_list that is waiting.
+std::shared_ptr<Inputs>*& waiting_inputs() {
+  static std::shared_ptr<Inputs>* inputs = nullptr;
+  return inputs;
+}
+
+// The same function with cells of its own, which later assignments do not reach.
+py::object with_own_cells(py::handle function) {
+  py::list cells;
+  PyObject* closure = PyFunction_GET_CLOSURE(function.ptr());
+  for (py::handle cell : closure != nullptr ? py::reinterpret_borrow<py::tuple>(closure) : py::tuple()) {
+    cells.append(owned(PyCell_New(PyCell_GET(cell.ptr()))));
+  }
+  return py::type::of(function)(function.attr("__code__"), function.attr("__globals__"), py::none(),
+                                py::none(), py::tuple(cells));
+}
+
+py::object recomputing(py::object make, py::object source, py::object length,
+                       const std::shared_ptr<Inputs>& inputs) {
+  CW_PROBE("frontend.deferred_list");
+  const auto check = [inputs] {
+    if (!inputs->unchanged()) note_interruption(std::make_exception_ptr(ModelUnfaithful{kDeferredLists}));
+  };
+  auto iterate = [=, uses = 0, items = py::object()]() mutable -> py::object {
+    if (items) return py::iter(items);
+    check();
+    py::object stage = NativeType<Stage>::make({
+        .generator = make(source),
+        .model = kDeferredLists,
+        .watch = std::shared_ptr<void>(nullptr, [check](void*) {
+          const py::error_scope unwinding;
+          if (job_running()) check();
+        }),
+    });
+    if (++uses < kMaxRecomputations) return stage;
+    items = Models::get().helper("to_list")(stage);
+    return py::iter(items);
+  };
+  return NativeType<Table>::make({.iterate = std::move(iterate), .length = std::move(length)});
+}
+
+// Whether running the nest again, with the same values, gives the same items and does nothing else.
+bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
+  if (plan.mode != Mode::kParallel) return false;
+  bool repeatable = true;
+  for (const Function& function : loop.lowered.program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      if (instruction.op == Op::kLoad || instruction.op == Op::kStore) {
+        const bool gathers = loop.places[instruction.index].is_in(nest.back().frame);
+        repeatable &= gathers || plan.program.variables[instruction.index].role == Role::kConstant;
+      }
+      repeatable &= instruction.name != "builtins.print" &&
+                    (instruction.op != Op::kStop || instruction.name.empty());
+    });
+  }
+  return repeatable;
+}
+
+// The attribute names that a key function returns, if that is all it does.
+std::optional<std::vector<std::string>> attributes_of_key(py::handle key) {
+  std::vector<std::string> names;
+  if (library_name(py::type::handle_of(key)) == "operator.attrgetter") {
+    for (py::handle name : key.attr("__reduce__")()[py::int_(1)]) {
+      names.push_back(name.cast<std::string>());
+    }
+    return names;
+  }
+  if (!PyFunction_Check(key.ptr())) return std::nullopt;
+  const Node* function = current_run().source.definition_of(PyFunction_GET_CODE(key.ptr()));
+  if (function == nullptr || function->at("body").kind != Syntax::kReturn) return std::nullopt;
+  const Signature signature = signature_of(*function);
+  const Node* value = function->at("body").child("value");
+  if (value == nullptr || signature.names.size() != 1 || signature.positional != 1) return std::nullopt;
+  for (const Node* part : value->kind == Syntax::kTuple ? value->list("elts") : Nodes(&value, 1)) {
+    if (part->kind != Syntax::kAttribute || !part->at("value").is_name(signature.names.front())) {
+      return std::nullopt;
+    }
+    names.push_back(part->word("attr"));
+  }
+  return names;
+}
+
+}  // namespace
+
+py::object defer_list(py::handle make, py::handle source, bool only_filters) {
+  const Models& models = Models::get();
+  const auto consume = [&](const char* model, py::handle function, auto... more) {
+    try {
+      return models.helper(model)(function(source), more...);
+    } catch (const py::error_already_set& error) {
+      if (is_converted_stop(error)) give_up_model(kComprehensions);
+      throw;
+    }
+  };
+  if (!NativeType<Table>::is(source.ptr()) || current_run().banned.contains(kDeferredLists)) {
+    return consume("to_list", make);
+  }
+  std::shared_ptr<Inputs> inputs;
+  const Scoped waiting(waiting_inputs(), &inputs);
+  const py::object frozen = with_own_cells(make);
+  const py::tuple gathered = consume("gather_some", frozen, JobTable::longest_built_list);
+  py::object items = gathered[0];
+  if (py::len(items) == gathered[1].cast<size_t>()) return items;
+  if (inputs->any_mutable(items)) return consume("to_list", frozen);
+  py::object list = recomputing(frozen, py::reinterpret_borrow<py::object>(source), gathered[1], inputs);
+  const Table& from = NativeType<Table>::of(source.ptr());
+  NativeType<Table>::of(list.ptr()).in_key_order = only_filters && (!from.iterate || from.in_key_order);
+  return list;
+}
+
+py::object defer_copy(py::handle source) {
+  const Table& table = NativeType<Table>::of(source.ptr());
+  // A list that has been built may yet be changed.
+  if (table.iterate && table.items) return {};
+  if (table.iterate) return NativeType<Table>::make(table);
+  return NativeType<Table>::make({
+      .iterate = [whole = py::reinterpret_borrow<py::object>(source)]() -> py::object { return py::iter(whole); },
+      .length = table.length,
+      .in_key_order = true,
+  });
+}
+
+bool is_deferred(py::handle object) {
+  return NativeType<Table>::is(object.ptr()) && NativeType<Table>::of(object.ptr()).iterate;
+}
+
+bool is_already_sorted(py::handle source, const py::dict& keywords) {
+  const Table& table = NativeType<Table>::of(source.ptr());
+  if (table.iterate && !table.in_key_order) return false;
+  if (keywords.size() != 1 || !keywords.contains("key")) return false;
+  const auto names = attributes_of_key(keywords["key"]);
+  const Schema& schema = current_run().schema;
+  if (!names || names->size() > schema.key.size()) return false;
+  return std::ranges::equal(*names, std::span(schema.key).first(names->size()), {}, {},
+                            [&](ColumnIndex column) { return schema.columns[column].name; });
+}
+
+bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
+  for (const NestedLoop& level : nest) {
+    if (level.unapproved == nullptr) continue;
+    if (loop == nullptr || !loop->may_read_ahead) give_up_model("itertools.groupby");
+    *level.unapproved = false;
+  }
+  if (nest.empty() || !Models::get().holds(*nest.back().loop) ||
+      nest.back().loop->enclosing_scope().word("name") != "gather_some") {
+    return false;
+  }
+  const Place limit = *Place::in_frame(nest.back().frame, "limit");
+  if (limit.get().is_none()) return false;
+  if (loop != nullptr && is_repeatable(nest, *loop, *plan)) {
+    *waiting_inputs() = std::make_shared<Inputs>(*loop);
+    return false;
+  }
+  if (*waiting_inputs()) give_up_model(kDeferredLists);
+  limit.set(py::none());
+  return true;
+}
+
+}  // namespace chunkwise

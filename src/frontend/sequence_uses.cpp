@@ -1,0 +1,130 @@
+#include "frontend/sequence_uses.h"
+
+#include <algorithm>
+
+#include "frontend/scopes.h"
+
+namespace chunkwise {
+namespace {
+
+class SequenceUses {
+ public:
+  explicit SequenceUses(const Names& modelled) : modelled_(modelled) {}
+
+  bool harmless(const Node& value) {
+    const Node& user = *value.parent;
+    if (value.role == "iter" || value.role == "test") return user.kind != Syntax::kOther;
+    switch (user.kind) {
+      case Syntax::kUnaryOp:
+        return user.word("op") == "Not";
+      case Syntax::kBoolOp:
+        return harmless(user);
+      case Syntax::kSubscript:
+        return value.role == "value" && user.word("ctx") == "Load";
+      case Syntax::kCall:
+        return value.role == "args" && harmless_argument(user, value);
+      case Syntax::kAssign:
+      case Syntax::kAnnAssign: {
+        const Nodes targets = user.list(user.kind == Syntax::kAssign ? "targets" : "target");
+        return value.role == "value" && targets.size() == 1 &&
+               targets.front()->kind == Syntax::kName &&
+               harmless_local(targets.front()->word("id"), user.enclosing_scope());
+      }
+      default:
+        return false;
+    }
+  }
+
+ private:
+  bool harmless_local(const std::string& name, const Node& function) {
+    if (function.kind != Syntax::kFunctionDef || !function.scope->locals.contains(name) ||
+        function.scope->introspects) {
+      return false;
+    }
+    if (!visited_.insert({&function, name}).second) return true;
+    bool all = true;
+    walk(function, [&](const Node& node) {
+      if (node.is_name(name) && owner_of(name, node.enclosing_scope()) == &function) {
+        all = node.word("ctx") == "Load" ? harmless(node) : node.parent->kind != Syntax::kAugAssign;
+      }
+      return all;
+    });
+    return all;
+  }
+
+  bool harmless_argument(const Node& call, const Node& argument) {
+    static const Names takes_second = {"filter",    "filterfalse", "map",       "starmap",
+                                       "takewhile", "dropwhile",   "nlargest",  "nsmallest",
+                                       "reduce",    "zip",         "chain"};
+    const Nodes arguments = call.list("args");
+    if (std::ranges::count(arguments, Syntax::kStarred, &Node::kind) > 0) return false;
+    const auto position = static_cast<size_t>(std::ranges::find(arguments, &argument) - arguments.begin());
+    const Node& callee = call.at("func");
+    if (is_hooked_call(call, modelled_)) {
+      return position == 0 || (position == 1 && takes_second.contains(last_name(callee)));
+    }
+    if (callee.kind != Syntax::kName) return false;
+    const std::string& name = callee.word("id");
+    const std::vector<const Node*> bindings = bindings_of(name, callee);
+    if (bindings.empty()) return name == "len" || name == "bool" || name == "iter";
+    const Node& function = *bindings.front();
+    if (bindings.size() > 1 || function.kind != Syntax::kFunctionDef ||
+        !function.list("decorator_list").empty()) {
+      return false;
+    }
+    const Signature signature = signature_of(function);
+    return position < signature.positional && harmless_local(signature.names[position], function);
+  }
+
+  // Everything in the unit that binds the variable that `use` reads, parameters included.
+  static std::vector<const Node*> bindings_of(const std::string& name, const Node& use) {
+    const Node* owner = owner_of(name, use.enclosing_scope());
+    std::vector<const Node*> bindings;
+    walk(use.tree->nodes.front(), [&](const Node& node) {
+      const bool binds = bound_name(node) == name && owner_of(name, node.enclosing_scope()) == owner;
+      const bool receives = node.type == "arg" && node.word("arg") == name && node.parent->parent == owner;
+      if (binds || receives) bindings.push_back(&node);
+      return true;
+    });
+    return bindings;
+  }
+
+  const Names& modelled_;
+  std::set<std::pair<const Node*, std::string>> visited_;
+};
+
+}  // namespace
+
+bool is_only_read_as_sequence(const Node& expression, const Names& modelled) {
+  return SequenceUses(modelled).harmless(expression);
+}
+
+bool is_hooked_call(const Node& call, const Names& modelled) {
+  const Nodes arguments = call.list("args");
+  const std::string_view name = last_name(call.at("func"));
+  const bool compares_arguments = (name == "min" || name == "max") && arguments.size() > 1;
+  return modelled.contains(name) && !compares_arguments &&
+         std::ranges::any_of(arguments, [](const Node* each) { return may_be_table(*each); });
+}
+
+bool may_be_table(const Node& expression) {
+  static const Names never = {"range", "items", "values", "keys", "split", "most_common", "len"};
+  switch (expression.kind) {
+    case Syntax::kCall:
+      return !never.contains(last_name(expression.at("func")));
+    case Syntax::kListComp:
+      return may_be_table(expression.at("iter"));
+    case Syntax::kName:
+    case Syntax::kAttribute:
+    case Syntax::kSubscript:
+    case Syntax::kGeneratorExp:
+    case Syntax::kIfExp:
+    case Syntax::kBoolOp:
+    case Syntax::kNamedExpr:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,217 @@
+#include "frontend/table_object.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/probe.h"
+#include "frontend/models.h"
+#include "frontend/place.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kMaxPipelineDepth = 24;
+
+std::unique_ptr<Run>& the_run() {
+  static auto& run = *new std::unique_ptr<Run>;
+  return run;
+}
+
+PyObject* next_record(PyObject* self) {
+  return for_python([&] {
+    const auto& stream = NativeType<TableIterator>::of(self).stream;
+    return stream ? stream->next(Asker(self)) : py::object();
+  });
+}
+
+PyObject* iterate_table(PyObject* self) {
+  return for_python([&]() -> py::object {
+    const Table& table = NativeType<Table>::of(self);
+    if (table.iterate) return table.items ? py::iter(table.items) : table.iterate();
+    py::object iterator = NativeType<TableIterator>::make({});
+    auto& stream = NativeType<TableIterator>::of(iterator.ptr()).stream;
+    stream = current_run().open();
+    current_run().streams.insert(&stream);
+    return iterator;
+  });
+}
+
+Py_ssize_t table_length(PyObject* self) {
+  Table& table = NativeType<Table>::of(self);
+  if (table.items) return PyList_GET_SIZE(table.items.ptr());
+  if (!table.length) {
+    table.length = py::reinterpret_steal<py::object>(
+        for_python([&] { return Models::get().helper("length")(py::handle(self)); }));
+  }
+  return table.length ? PyLong_AsSsize_t(table.length.ptr()) : -1;
+}
+
+PyObject* table_subscript(PyObject* self, PyObject* index) {
+  return for_python([&] { return owned(PyObject_GetItem(Table::as_list(self).ptr(), index)); });
+}
+
+PyObject* table_item(PyObject* self, Py_ssize_t index) {
+  return table_subscript(self, py::int_(index).ptr());
+}
+
+PyObject* next_of_link(PyObject* self) {
+  Link& link = NativeType<Link>::of(self);
+  link.outer = std::exchange(Link::innermost, &link);
+  PyObject* item = Py_TYPE(link.iterator.ptr())->tp_iternext(link.iterator.ptr());
+  Link::innermost = link.outer;
+  return item;
+}
+
+// `yield from` looks here for send, throw and close.
+PyObject* attribute_of_link(PyObject* self, PyObject* name) {
+  return PyObject_GetAttr(NativeType<Link>::of(self).iterator.ptr(), name);
+}
+
+PyObject* next_of_stage(PyObject* self) {
+  return for_python([&] {
+    Stage& stage = NativeType<Stage>::of(self);
+    if (stage.failed) give_up_model(stage.model);
+    auto item = py::reinterpret_steal<py::object>(PyIter_Next(stage.generator.ptr()));
+    if (item && stage.needs_approval) give_up_model(stage.model);
+    if (item) return item;
+    if (PyErr_Occurred() == nullptr) {
+      stage.watch.reset();
+      return item;
+    }
+    stage.failed = true;
+    py::error_already_set error;
+    if (stage.errors_differ || is_converted_stop(error)) give_up_model(stage.model);
+    throw error;
+  });
+}
+
+bool is_table(py::handle object) {
+  if (!NativeType<Table>::is(object.ptr())) return false;
+  const Table& table = NativeType<Table>::of(object.ptr());
+  return !table.iterate || !table.items;
+}
+
+// The table may also be an attribute of `self`, or one of `*args`.
+bool holds_table(py::handle object) {
+  if (PyTuple_CheckExact(object.ptr()) && PyTuple_GET_SIZE(object.ptr()) < 8) {
+    return std::any_of(object.begin(), object.end(), is_table);
+  }
+  if (!PyType_HasFeature(Py_TYPE(object.ptr()), Py_TPFLAGS_MANAGED_DICT)) return false;
+  const py::dict attributes = owned(PyObject_GenericGetDict(object.ptr(), nullptr));
+  return std::any_of(attributes.begin(), attributes.end(),
+                     [](auto entry) { return is_table(entry.second); });
+}
+
+bool reads_table(PyObject* object, int& budget) {
+  if (is_table(object) || NativeType<TableIterator>::is(object) || NativeType<Link>::is(object) ||
+      NativeType<Stage>::is(object)) {
+    return true;
+  }
+  if (!PyGen_CheckExact(object) || --budget < 0) return false;
+  return any_variable_of(object, [&](py::handle value) {
+    return reads_table(value.ptr(), budget) || holds_table(value);
+  });
+}
+
+}  // namespace
+
+Run& current_run() {
+  if (!the_run()) throw Error(ErrorCode::kRefused, "the table was used after its job ended");
+  return *the_run();
+}
+
+bool job_running() {
+  return the_run() != nullptr;
+}
+
+std::vector<PyType_Slot> Table::slots() {
+  return {slot(Py_tp_iter, iterate_table), slot(Py_sq_length, table_length),
+          slot(Py_sq_item, table_item), slot(Py_mp_subscript, table_subscript)};
+}
+
+py::object Table::as_list(py::handle table) {
+  py::object& items = NativeType<Table>::of(table.ptr()).items;
+  if (!items) items = Models::get().helper("to_list")(table);
+  return items;
+}
+
+std::vector<PyType_Slot> TableIterator::slots() {
+  return {slot(Py_tp_iter, PyObject_SelfIter), slot(Py_tp_iternext, next_record)};
+}
+
+TableIterator::~TableIterator() {
+  if (the_run()) the_run()->streams.erase(&stream);
+}
+
+std::vector<PyType_Slot> Link::slots() {
+  return {slot(Py_tp_iter, PyObject_SelfIter), slot(Py_tp_iternext, next_of_link),
+          slot(Py_tp_getattro, attribute_of_link)};
+}
+
+std::vector<PyType_Slot> Stage::slots() {
+  return {slot(Py_tp_iter, PyObject_SelfIter), slot(Py_tp_iternext, next_of_stage)};
+}
+
+void give_up_model(std::string name) {
+  CW_PROBE("frontend.model_unfaithful");
+  throw ModelUnfaithful{std::move(name)};
+}
+
+bool is_converted_stop(const py::error_already_set& error) {
+  return error.matches(PyExc_RuntimeError) &&
+         py::isinstance(error.value().attr("__cause__"), PyExc_StopIteration);
+}
+
+uint64_t Asker::identity() const {
+  const Link* link = Link::innermost;
+  if (link == nullptr || link->iterator.ptr() != iterator_) return 0;
+  uint64_t identity = 0;
+  for (; link != nullptr; link = link->outer) {
+    identity = identity * 0x9E3779B97F4A7C15 + link->serial;
+  }
+  return identity;
+}
+
+Nest Asker::nest(const JobSource& source) const {
+  Nest nest;
+  if (identity() == 0) return nest;
+  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  for (const Link* link = Link::innermost; link != nullptr; link = link->outer) {
+    if (!nest.empty()) {
+      PyObject* iterator = link->iterator.ptr();
+      Stage* stage = NativeType<Stage>::is(iterator) ? &NativeType<Stage>::of(iterator) : nullptr;
+      if (!is_frame_of(stage != nullptr ? stage->generator.ptr() : iterator, frame)) break;
+      if (stage != nullptr && stage->errors_differ) nest.back().unapproved = &stage->needs_approval;
+      frame = frame.attr("f_back");
+    }
+    const Node* function = source.definition_of(frame.attr("f_code"));
+    if (function == nullptr) break;
+    nest.push_back({frame, &function->tree->nodes.at(link->site)});
+  }
+  return nest;
+}
+
+JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, const Names& banned)
+    : object_(NativeType<Table>::make({})) {
+  [[maybe_unused]] static const py::handle registered = py::module_::import("collections.abc")
+                                                            .attr("Sequence")
+                                                            .attr("register")(py::type::of(object_))
+                                                            .release();
+  CW_CHECK(!the_run());
+  the_run() = std::make_unique<Run>(Run{std::move(open), schema, source, banned});
+}
+
+JobTable::~JobTable() {
+  const std::unique_ptr<Run> ended = std::move(the_run());
+  for (std::unique_ptr<RecordStream>* stream : ended->streams) {
+    stream->reset();
+  }
+  NativeType<Table>::of(object_.ptr()).items = {};
+}
+
+bool draws_on_table(py::handle object) {
+  int budget = kMaxPipelineDepth;
+  return reads_table(object.ptr(), budget);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,84 @@
+// The Python objects through which a job reads the table; internal to the front end.
+#pragma once
+
+#include <memory>
+#include <unordered_set>
+
+#include "frontend/hooks.h"
+#include "frontend/native_type.h"
+
+namespace chunkwise {
+
+// What lasts for one run of a job.
+struct Run {
+  JobTable::Open open;
+  const Schema& schema;
+  const JobSource& source;
+  const Names& banned;  // Models that proved unfaithful in an earlier run.
+  
+  std::unordered_set<std::unique_ptr<RecordStream>*> streams;  // Of the living iterators.
+  py::object offered;  // Between <offer> and <take>.
+};
+
+Run& current_run();
+bool job_running();
+
+// The name under which the models of all three kinds of comprehension are banned.
+inline constexpr const char* kComprehensions = "<comprehensions>";
+
+// The table, or a list that stands for something computed from it (see deferred.h).
+struct Table {
+  static constexpr const char* kName = "chunkwise.Table";
+  static std::vector<PyType_Slot> slots();
+
+  // All the items, which from then on are the truth.
+  static py::object as_list(py::handle table);
+
+  std::function<py::object()> iterate;  // Empty for the table itself.
+  py::object length;
+  py::object items;
+  bool in_key_order = false;  // A deferred list of records, in the table's order.
+};
+
+struct TableIterator {
+  static constexpr const char* kName = "chunkwise.table_iterator";
+  static std::vector<PyType_Slot> slots();
+
+  TableIterator() = default;
+  TableIterator(TableIterator&&) = default;
+  ~TableIterator();
+
+  std::unique_ptr<RecordStream> stream;
+};
+
+// Stands between one run of a for statement and its iterator, to say who is asking.
+struct Link {
+  static constexpr const char* kName = "chunkwise.loop";
+  static std::vector<PyType_Slot> slots();
+  static inline Link* innermost = nullptr;  // Of those that are waiting for an item.
+
+  py::object iterator;
+  size_t site = 0;
+  uint64_t serial = 0;
+  Link* outer = nullptr;
+};
+
+// A generator that stands for another kind of iterator, and notices when that could be told.
+struct Stage {
+  static constexpr const char* kName = "chunkwise.iterator";
+  static std::vector<PyType_Slot> slots();
+
+  py::object generator;
+  std::string model;
+  bool errors_differ = false;
+  bool needs_approval = false;  // It reads ahead, which only the lowering can show to be harmless.
+  bool failed = false;          // Unlike the real iterator, it cannot go on after an exception.
+  std::shared_ptr<void> watch;  // Dropped at its end.
+};
+
+[[noreturn]] void give_up_model(std::string name);
+
+// A generator turns StopIteration into RuntimeError, where what it stands for would not.
+bool is_converted_stop(const py::error_already_set& error);
+
+}  // namespace chunkwise
