@@ -163,6 +163,7 @@ py::object defer_list(py::handle make, py::handle source, bool only_filters) {
   py::object list = recomputing(frozen, py::reinterpret_borrow<py::object>(source), gathered[1], inputs);
   const Table& from = NativeType<Table>::of(source.ptr());
   NativeType<Table>::of(list.ptr()).in_key_order = only_filters && (!from.iterate || from.in_key_order);
+  NativeType<Table>::of(list.ptr()).head = items;
   return list;
 }
 

@@ -119,6 +119,10 @@ Operand Lowerer::call(const Operand& callee, Arguments arguments) {
 }
 
 Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
+  if (callee.is(Models::get().helper("unfaithful"))) {
+ out_->stop("");
+ return Operand::none();
+}
   if (is_job_class(callee)) return construct(callee, std::move(arguments));
   if (const auto name = model_of_sum(callee)) return call_library(*name, callee, std::move(arguments));
   if (const auto name = library_name(callee)) {

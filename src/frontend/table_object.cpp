@@ -46,8 +46,22 @@ Py_ssize_t table_length(PyObject* self) {
   return table.length ? PyLong_AsSsize_t(table.length.ptr()) : -1;
 }
 
+// Whether an index or a slice takes only from the first `size` items.
+bool is_within(py::handle index, Py_ssize_t size) {
+  const auto fits = [&](py::handle bound) {
+    return PyLong_CheckExact(bound.ptr()) && bound >= py::int_(0) && bound < py::int_(size);
+  };
+  if (!PySlice_Check(index.ptr())) return fits(index);
+  const py::object start = index.attr("start");
+  return (start.is_none() || fits(start)) && fits(index.attr("stop")) && index.attr("step").is_none();
+}
+
 PyObject* table_subscript(PyObject* self, PyObject* index) {
-  return for_python([&] { return owned(PyObject_GetItem(Table::as_list(self).ptr(), index)); });
+  return for_python([&] {
+    const Table& table = NativeType<Table>::of(self);
+    const bool early = table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
+    return owned(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));
+  });
 }
 
 PyObject* table_item(PyObject* self, Py_ssize_t index) {

@@ -37,6 +37,7 @@ struct Table {
   std::function<py::object()> iterate;  // Empty for the table itself.
   py::object length;
   py::object items;
+  py::object head;  // The first items of a deferred list.
   bool in_key_order = false;  // A deferred list of records, in the table's order.
 };
 

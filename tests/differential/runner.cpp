@@ -9,6 +9,7 @@
 #include "cpython/embed.h"
 #include "cpython/scalars.h"
 #include "driver/driver.h"
+#include "frontend/hooks.h"
 #include "random_link.h"
 
 namespace chunkwise {
@@ -61,6 +62,8 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
                        .explain = request["explain"].cast<bool>(),
                        .python_minor = request["python_minor"].cast<uint32_t>()};
   table.random.seed(request["seed"].cast<uint64_t>());
+  // So that small tables have deferred lists too.
+  JobTable::longest_built_list = 3 * request["piece_records"].cast<size_t>();
   RandomLink link(table, worker,
                   {request["piece_records"].cast<size_t>(), request["native"].cast<bool>()});
   py::dict reply = describe(run_job(job, link));
