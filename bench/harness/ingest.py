@@ -11,7 +11,8 @@ import chunkwise
 
 from .dataset import Dataset
 
-WRITERS = 4
+LEAST_WRITERS = 4
+MOST_BATCH_RECORDS = 1000  # A higher rate takes more writers.
 BATCH_INTERVAL = 0.1  # Seconds between one writer's batches.
 # Long enough to outlast any fault, since a write with an unknown outcome cannot be checked.
 WRITE_TIMEOUT = 180.0
@@ -53,15 +54,17 @@ class Ingest:
     """Writes for as long as its `with` block. A failed write is raised when the block ends."""
 
     def __init__(self, table: chunkwise.Table, dataset: Dataset, records_per_second: float) -> None:
-        writers = WRITERS if records_per_second > 0 else 0
-        batch_records = math.ceil(records_per_second * BATCH_INTERVAL / WRITERS)
+        per_interval = records_per_second * BATCH_INTERVAL
+        threads = max(LEAST_WRITERS, math.ceil(per_interval / MOST_BATCH_RECORDS))
+        writers = threads if records_per_second > 0 else 0
+        batch_records = math.ceil(per_interval / threads)
         self.log = WriteLog(batch_records, [[] for _ in range(writers)])
         self.writes: list[Write] = []
         self._table = table
         self._dataset = dataset
         self._rate = records_per_second
         self._stopping = threading.Event()
-        self._pool = ThreadPoolExecutor(WRITERS)
+        self._pool = ThreadPoolExecutor(threads)
 
     def __enter__(self) -> "Ingest":
         self._writers = [self._pool.submit(self._write, w) for w in range(len(self.log.snapshots))]
@@ -74,13 +77,14 @@ class Ingest:
             writer.result()
 
     def _write(self, writer: int) -> None:
-        interval = self.log.batch_records * WRITERS / self._rate
+        writers = len(self.log.snapshots)
+        interval = self.log.batch_records * writers / self._rate
         with contextlib.closing(
             self._dataset.pages((), **self.log.generator_options(writer))
         ) as pages:
             due = 0.0
             for page in pages:
-                due = due + interval if due else time.monotonic() + interval * writer / WRITERS
+                due = due + interval if due else time.monotonic() + interval * writer / writers
                 if self._stopping.wait(due - time.monotonic()):
                     return
                 ack = self._table.write_page(page, timeout=WRITE_TIMEOUT)

@@ -37,8 +37,8 @@ struct ChunkInfo {
   ChunkId id;
   ChunkKind kind = ChunkKind::kBatches;
   uint64_t checksum = 0;
-  uint64_t bytes = 0;
-  Epoch expiry;  // The last epoch in which it may commit.
+  uint64_t bytes = 0;  // Of its batches before compression, or of its segment.
+  Epoch expiry;        // The last epoch in which it may commit.
   std::vector<NodeId> holders;
   std::map<TableId, KeyInterval> bounds;  // Of its keys.
 

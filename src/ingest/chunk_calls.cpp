@@ -1,8 +1,28 @@
 #include "ingest/chunk_calls.h"
 
+#include <zstd.h>
+
 #include "base/checksum.h"
 
 namespace chunkwise {
+namespace {
+
+// A chunk lives for seconds and is on the path of every write, so speed counts for more than size.
+constexpr int kCompressionLevel = -3;
+
+Bytes encode_sized(const ChunkBatches& batches) {
+  size_t size = 0;
+  for (const TableBatch& each : batches) {
+    size += each.batch->byte_size() + 1024;
+  }
+  Bytes out;
+  out.reserve(size);
+  Encoder encoder(out);
+  encoder(batches);
+  return out;
+}
+
+}  // namespace
 
 std::optional<TableBatch> TableBatch::slice(const TableKeys& keys) const {
   if (keys.contains(table, bounds_of(*batch))) return *this;
@@ -21,10 +41,29 @@ StoreChunk pack_chunk(ChunkInfo info, const ChunkBatches& batches) {
     KeyInterval& bounds = info.bounds.try_emplace(each.table, own).first->second;
     bounds = bounds.hull(own);
   }
-  StoreChunk chunk{std::move(info), encode(batches)};
-  chunk.info.bytes = chunk.bytes.size();
-  chunk.info.checksum = checksum(chunk.bytes);
-  return chunk;
+  const Bytes plain = encode_sized(batches);
+  Bytes packed(ZSTD_compressBound(plain.size()), '\0');
+  const size_t size =
+      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kCompressionLevel);
+  CW_CHECK(ZSTD_isError(size) == 0);
+  packed.resize(size);
+  info.bytes = plain.size();
+  info.checksum = checksum(packed);
+  return {std::move(info), std::move(packed)};
+}
+
+ChunkBatches unpack_chunk(std::string_view bytes) {
+  Bytes plain(unpacked_size(bytes), '\0');
+  if (ZSTD_decompress(plain.data(), plain.size(), bytes.data(), bytes.size()) != plain.size()) {
+    throw Error(ErrorCode::kCorrupt, "an intake chunk does not decompress");
+  }
+  return decode<ChunkBatches>(plain);
+}
+
+uint64_t unpacked_size(std::string_view bytes) {
+  const uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
+  if (size > kMaxMessageBytes) throw Error(ErrorCode::kCorrupt, "an intake chunk has a bad header");
+  return size;
 }
 
 }  // namespace chunkwise

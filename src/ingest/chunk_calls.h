@@ -30,7 +30,7 @@ struct TableBatch {
   }
 };
 
-// A load's part is a segment. Any other chunk is these, encoded.
+// A load's part is a segment. Any other chunk is these, encoded and compressed.
 using ChunkBatches = std::vector<TableBatch>;
 
 // From a batch's first key to just past its last. It must not be empty.
@@ -54,6 +54,9 @@ struct StoreChunk {
 
 // Encodes `batches` as the chunk that `info` names, and fills in its size, checksum and bounds.
 StoreChunk pack_chunk(ChunkInfo info, const ChunkBatches& batches);
+// These two throw kCorrupt.
+ChunkBatches unpack_chunk(std::string_view bytes);
+uint64_t unpacked_size(std::string_view bytes);
 
 // Throws kStale if the node has no sound copy.
 struct ReadChunk {

@@ -78,8 +78,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
     staged.take();
   } else {
     Task<> synced = files_.append(info, bytes);
-    const uint64_t size = bytes.size();
-    cache(info.id, {size, std::make_shared<const Bytes>(std::move(bytes))});
+    cache(info.id, {info.bytes, std::make_shared<const Bytes>(std::move(bytes))});
     co_await synced;
     if (info.kind == ChunkKind::kParked) parts_.try_emplace(info.id, Part{info.expiry});
   }
@@ -94,19 +93,20 @@ Task<Bytes> ChunkHolder::read(ChunkId id) {
 
 Task<ReadSlices::Reply> ChunkHolder::read_slices(ReadSlices request) {
   auto keys = std::make_shared<const TableKeys>(std::move(request.keys));
-  ReadSlices::Reply reply;
+  std::vector<Task<std::optional<ChunkBatches>>> cuts;
   for (ReadSlices::Chunk& chunk : request.chunks) {
-    const Cached found = co_await find(chunk.id);
-    if (!found.batches) {
-      reply.emplace_back();
-      continue;
-    }
-    reply.push_back(co_await offload_if_large(
-        env_, found.size, [batches = found.batches, skipped = std::move(chunk.skipped), keys] {
-          return cut_slices(*batches, skipped, *keys);
-        }));
+    cuts.push_back(slice(std::move(chunk), keys));
   }
-  co_return reply;
+  co_return co_await when_all(std::move(cuts));
+}
+
+Task<std::optional<ChunkBatches>> ChunkHolder::slice(ReadSlices::Chunk chunk,
+                                                     std::shared_ptr<const TableKeys> keys) {
+  const Cached found = co_await find(chunk.id);
+  if (!found.batches) co_return std::nullopt;
+  co_return co_await offload_if_large(env_, found.size, [batches = found.batches, chunk, keys] {
+    return cut_slices(*batches, chunk.skipped, *keys);
+  });
 }
 
 Task<ChunkHolder::Cached> ChunkHolder::find(ChunkId id) {
@@ -115,12 +115,12 @@ Task<ChunkHolder::Cached> ChunkHolder::find(ChunkId id) {
     found = cached->second;
   } else if (auto bytes = co_await attempt(files_.read(id)); bytes && *bytes) {
     CW_PROBE("ingest.chunk_read_from_disk");
-    found.size = (*bytes)->size();
+    found.size = unpacked_size(**bytes);
     found.bytes = std::make_shared<const Bytes>(std::move(**bytes));
   }
   if (!found.bytes) co_return found;
   found.batches = co_await offload_if_large(env_, found.size, [bytes = std::move(found.bytes)] {
-    return std::make_shared<const ChunkBatches>(decode<ChunkBatches>(*bytes));
+    return std::make_shared<const ChunkBatches>(unpack_chunk(*bytes));
   });
   cache(id, found);
   co_return found;

@@ -40,6 +40,8 @@ class ChunkHolder {
   Task<> store(ChunkInfo info, Bytes bytes);
   Task<Bytes> read(ChunkId id);
   Task<ReadSlices::Reply> read_slices(ReadSlices request);
+  Task<std::optional<ChunkBatches>> slice(ReadSlices::Chunk chunk,
+                                          std::shared_ptr<const TableKeys> keys);
   Task<Cached> find(ChunkId id);
   void cache(ChunkId id, Cached cached);
   Task<> keep(KeepChunks request);

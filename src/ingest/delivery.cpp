@@ -2,7 +2,27 @@
 
 namespace chunkwise {
 
-uint64_t Delivery::byte_size() const {
+Delivery Delivery::outline(Feed feed, const TableKeys& keys) {
+  Delivery delivery{feed.horizon, std::move(feed.changes)};
+  for (const CommittedChunk& chunk : feed.chunks) {
+    for (const NodeId holder : chunk.info.holders) {
+      delivery.committed[holder].push_back(chunk.ref());
+    }
+    if (keys.overlaps(chunk.info.bounds)) delivery.writes.push_back({chunk.epoch, chunk});
+  }
+  return delivery;
+}
+
+uint64_t Delivery::unfetched_bytes() const {
+  uint64_t bytes = 0;
+  for (const DeliveredWrite& write : writes) {
+    const auto* chunk = std::get_if<CommittedChunk>(&write.content);
+    if (chunk != nullptr && chunk->info.kind != ChunkKind::kLoadPart) bytes += chunk->info.bytes;
+  }
+  return bytes;
+}
+
+uint64_t Delivery::memory_bytes() const {
   constexpr uint64_t kBytesChargedPerItem = 256;
   uint64_t bytes = (1 + changes.size() + writes.size()) * kBytesChargedPerItem;
   for (const DeliveredWrite& write : writes) {
@@ -19,8 +39,8 @@ void Delivery::append(const Delivery& round, Epoch after, NodeId node, const Tab
                        [&](const LayoutChange& change) { return change.epoch > after; });
   for (const DeliveredWrite& write : round.writes) {
     if (write.epoch <= after) continue;
-    if (const auto* part = std::get_if<ChunkInfo>(&write.content)) {
-      if (keys.overlaps(part->bounds)) writes.push_back(write);
+    if (const auto* chunk = std::get_if<CommittedChunk>(&write.content)) {
+      if (keys.overlaps(chunk->info.bounds)) writes.push_back(write);
     } else if (auto slice = std::get<TableBatch>(write.content).slice(keys)) {
       writes.push_back({write.epoch, std::move(*slice)});
     }

@@ -7,10 +7,10 @@
 
 namespace chunkwise {
 
-// A batch's slice, or a part of a bulk load, which is only named.
+// A batch's slice, or a chunk that is only named: a load's part, or one not yet fetched.
 struct DeliveredWrite {
   Epoch epoch;
-  std::variant<TableBatch, ChunkInfo> content;
+  std::variant<TableBatch, CommittedChunk> content;
 
   CW_FIELDS(epoch, content)
 };
@@ -21,7 +21,11 @@ struct Delivery {
   std::vector<DeliveredWrite> writes;                 // In commit order.
   std::map<NodeId, std::vector<ChunkRef>> committed;  // The chunks that each node holds.
 
-  uint64_t byte_size() const;
+  // With every chunk named, and none fetched.
+  static Delivery outline(Feed feed, const TableKeys& keys);
+
+  uint64_t memory_bytes() const;
+  uint64_t unfetched_bytes() const;
   // Adds the part of `round` that is after `after` and concerns `node` and its `keys`.
   void append(const Delivery& round, Epoch after, NodeId node, const TableKeys& keys);
 

@@ -8,15 +8,16 @@ namespace chunkwise {
 // or lacks the chunk.
 class Fetcher::Gathering {
  public:
-  Gathering(Fetcher& fetcher, const Feed& feed, const TableKeys& keys)
-      : fetcher_(fetcher), feed_(feed), keys_(keys) {}
+  Gathering(Fetcher& fetcher, const Delivery& delivery, const TableKeys& keys)
+      : fetcher_(fetcher), delivery_(delivery), keys_(keys) {}
 
-  // The slices of each needed chunk, by its index in the feed.
-  Task<std::map<size_t, ChunkBatches>> run() {
+  // The slices of each needed chunk, by its index in the delivery.
+  Task<std::map<size_t, ChunkBatches>> run(uint64_t largest) {
     uint64_t bytes = 0;
-    for (size_t index = 0; index < feed_.chunks.size(); ++index) {
-      const ChunkInfo& chunk = feed_.chunks[index].info;
-      if (chunk.kind == ChunkKind::kLoadPart || !keys_.overlaps(chunk.bounds)) continue;
+    for (size_t index = 0; index < delivery_.writes.size(); ++index) {
+      if (!std::holds_alternative<CommittedChunk>(delivery_.writes[index].content)) continue;
+      const ChunkInfo& chunk = chunk_at(index).info;
+      if (chunk.kind == ChunkKind::kLoadPart || chunk.bytes > largest) continue;
       untried_[index] = chunk.holders;
       bytes += chunk.bytes;
     }
@@ -39,6 +40,10 @@ class Fetcher::Gathering {
     std::vector<size_t> chunks;  // Emptied when it answers.
   };
 
+  const CommittedChunk& chunk_at(size_t index) const {
+    return std::get<CommittedChunk>(delivery_.writes[index].content);
+  }
+
   std::vector<size_t> still_needed() const {
     std::vector<size_t> chunks;
     for (const auto& [index, holders] : untried_) {
@@ -55,7 +60,7 @@ class Fetcher::Gathering {
     for (auto& [holder, indexes] : by_holder) {
       ReadSlices request{{}, keys_};
       for (const size_t index : indexes) {
-        request.chunks.push_back({feed_.chunks[index].info.id, feed_.chunks[index].skipped});
+        request.chunks.push_back({chunk_at(index).info.id, chunk_at(index).skipped});
       }
       asked_.push_back({holder, std::move(indexes)});
       calls_.add(fetcher_.env_.rpc().call(*address_of(holder), request, 1s + 8 * patience_));
@@ -79,7 +84,7 @@ class Fetcher::Gathering {
   // A holder may have joined in these very epochs.
   const Address* address_of(NodeId node) const {
     if (const NodeInfo* known = fetcher_.view_.layout().node(node)) return &known->address;
-    for (const LayoutChange& change : feed_.changes) {
+    for (const LayoutChange& change : delivery_.changes) {
       auto joined = std::ranges::find(change.nodes, node, &NodeInfo::id);
       if (joined != change.nodes.end()) return &joined->address;
     }
@@ -113,11 +118,11 @@ class Fetcher::Gathering {
 
   Error unavailable_error() const {
     return {ErrorCode::kUnavailable, "no holder could supply the writes of epoch {}",
-            feed_.chunks[untried_.begin()->first].epoch};
+            chunk_at(untried_.begin()->first).epoch};
   }
 
   Fetcher& fetcher_;
-  const Feed& feed_;
+  const Delivery& delivery_;
   const TableKeys& keys_;
   Duration patience_{};
   std::map<size_t, std::vector<NodeId>> untried_;  // For each chunk that is still needed.
@@ -132,20 +137,17 @@ Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait, TableKe
   return members_.call(request, wait + 300ms);
 }
 
-Task<Delivery> Fetcher::gather(Feed feed, TableKeys keys) {
-  Gathering gathering(*this, feed, keys);
-  std::map<size_t, ChunkBatches> slices = co_await gathering.run();
-  Delivery delivery{feed.horizon, std::move(feed.changes)};
-  for (size_t index = 0; index < feed.chunks.size(); ++index) {
-    const CommittedChunk& chunk = feed.chunks[index];
-    for (const NodeId holder : chunk.info.holders) {
-      delivery.committed[holder].push_back(chunk.ref());
-    }
-    if (chunk.info.kind == ChunkKind::kLoadPart && keys.overlaps(chunk.info.bounds)) {
-      delivery.writes.push_back({chunk.epoch, chunk.info});
+Task<Delivery> Fetcher::fetch(Delivery delivery, const TableKeys& keys, uint64_t largest) {
+  Gathering gathering(*this, delivery, keys);
+  std::map<size_t, ChunkBatches> slices = co_await gathering.run(largest);
+  std::vector<DeliveredWrite> named = std::exchange(delivery.writes, {});
+  for (size_t index = 0; index < named.size(); ++index) {
+    if (!slices.contains(index)) {
+      delivery.writes.push_back(std::move(named[index]));
+      continue;
     }
     for (TableBatch& slice : slices[index]) {
-      delivery.writes.push_back({chunk.epoch, std::move(slice)});
+      delivery.writes.push_back({named[index].epoch, std::move(slice)});
     }
   }
   co_return delivery;

@@ -19,8 +19,12 @@ class Fetcher {
   // The next epochs after `after`, up to `through`; none if the log has stayed idle for `wait`.
   // Throws kStale if `after` has been trimmed.
   Task<Feed> read_feed(Epoch after, Epoch through, Duration wait, TableKeys only = {});
-  // Throws kUnavailable if no holder of some chunk could supply it.
-  Task<Delivery> gather(Feed feed, TableKeys keys);
+  // Replaces the named chunks, up to `largest` bytes each, by their slices; a load's parts stay
+  // named. Throws kUnavailable if no holder of some chunk could supply it.
+  Task<Delivery> fetch(Delivery delivery, const TableKeys& keys, uint64_t largest = UINT64_MAX);
+  Task<Delivery> gather(Feed feed, const TableKeys& keys) {
+    return fetch(Delivery::outline(std::move(feed), keys), keys);
+  }
 
  private:
   class Gathering;

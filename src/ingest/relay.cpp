@@ -39,10 +39,12 @@ Task<Pull::Reply> Relay::on_pull(Pull pull) {
   if (round != rounds_.begin()) --round;
   std::vector<std::shared_ptr<const Delivery>> rounds;
   uint64_t bytes = 0;
-  for (; round != rounds_.end() && bytes < settings_.delivery_bytes; ++round) {
+  uint64_t unfetched = 0;
+  for (; round != rounds_.end() && bytes + unfetched < settings_.delivery_bytes; ++round) {
     if ((rounds.empty() && round->after > pull.after) || !round->keys->contains(pull.keys)) break;
     rounds.push_back(round->delivery);
     bytes += round->bytes;
+    unfetched += round->delivery->unfetched_bytes();
   }
   if (rounds.empty()) {
     CW_PROBE("ingest.relay_miss");
@@ -96,9 +98,12 @@ Task<> Relay::fetch_round(Feed feed) {
     sources.insert(chunk.info.holders.front());
   }
   Round round{position_, cell_keys()};
-  round.delivery =
-      std::make_shared<const Delivery>(co_await fetcher_.gather(std::move(feed), *round.keys));
-  round.bytes = round.delivery->byte_size();
+  // Where each node's share of a chunk is worth a message of its own, passing it through here would
+  // save none, and would make one thread carry all of the cell's writes.
+  const uint64_t largest = settings_.relayed_bytes * view_.layout().nodes().size();
+  round.delivery = std::make_shared<const Delivery>(co_await fetcher_.fetch(
+      Delivery::outline(std::move(feed), *round.keys), *round.keys, largest));
+  round.bytes = round.delivery->memory_bytes();
   position_ = round.delivery->horizon.epoch;
   cached_bytes_ += round.bytes;
   rounds_.push_back(std::move(round));

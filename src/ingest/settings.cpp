@@ -16,6 +16,8 @@ void IngestSettings::declare(Settings& settings) {
                "Memory in which a holder keeps its newest intake chunks.");
   settings.add("delivery_bytes", delivery_bytes,
                "The most intake chunks that one round of delivery covers.", 1);
+  settings.add("relayed_bytes", relayed_bytes,
+               "Nodes fetch an intake chunk themselves if it has more than this for each node.");
   settings.add("relay_cache_bytes", relay_cache_bytes,
                "Memory in which a relay keeps its newest rounds.");
   settings.add("chunk_expiry_epochs", chunk_expiry_epochs,

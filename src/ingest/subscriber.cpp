@@ -62,7 +62,11 @@ Task<Subscriber::Arrival> Subscriber::from_relay(const Position& position) {
     auto reply = co_await attempt(env_.rpc().call(node_.pulse.monitor(), pull, kPullWait + 2s));
     if (reply) {
       relay_failures_ = 0;
-      co_return Arrival{reply.take()};
+      if (!*reply) co_return Arrival{};
+      auto whole = co_await attempt(node_.fetcher.fetch(std::move(**reply), position.keys));
+      if (whole) co_return Arrival{whole.take()};
+      // The chunks may have moved or gone since the relay heard of them.
+      co_return co_await from_sources(position, 0s);
     }
     if (reply.error().code() == ErrorCode::kStale || reply.error().code() == ErrorCode::kTimeout ||
         ++relay_failures_ > kRelayFailuresTolerated) {
@@ -125,8 +129,8 @@ Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_pa
   Feed feed = co_await node_.fetcher.read_feed(position.complete, through, 0ms, position.keys);
   const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), position.keys);
   for (const DeliveredWrite& write : delivery.writes) {
-    const auto* part = std::get_if<ChunkInfo>(&write.content);
-    if (part != nullptr && fetch_parts) co_await node_.holder.obtain({*part, write.epoch});
+    const auto* part = std::get_if<CommittedChunk>(&write.content);
+    if (part != nullptr && fetch_parts) co_await node_.holder.obtain(*part);
   }
   CW_PROBE("ingest.caught_up_from_intake");
   ++direct_deliveries_;
@@ -142,7 +146,8 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
       changes[slice->table].push_back({write.epoch, slice->batch});
       continue;
     }
-    const auto& part = std::get<ChunkInfo>(write.content);
+    const ChunkInfo& part = std::get<CommittedChunk>(write.content).info;
+    CW_CHECK(part.kind == ChunkKind::kLoadPart);
     const auto& [table, bounds] = *part.bounds.begin();
     if (SegmentPtr segment = node_.holder.load_part(part.id)) {
       changes[table].push_back({write.epoch, std::move(segment)});

@@ -41,13 +41,14 @@ Task<> Trimmer::repack(Trim& trim) {
     keys[range.table].push_back(range.keys);
   }
   Feed feed = co_await node_.fetcher.read_feed(trim.after, trim.through, 0ms);
-  const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), TableKeys(keys));
+  const TableKeys stuck(std::move(keys));
+  const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), stuck);
   trim.through = delivery.horizon.epoch;
 
   std::map<size_t, ChunkBatches> repacked;  // By their place in `trim.kept`.
   for (const DeliveredWrite& write : delivery.writes) {
-    if (const auto* part = std::get_if<ChunkInfo>(&write.content)) {
-      trim.kept.push_back({*part, write.epoch});
+    if (const auto* part = std::get_if<CommittedChunk>(&write.content)) {
+      trim.kept.push_back(*part);
       continue;
     }
     if (trim.kept.empty() || trim.kept.back().epoch != write.epoch ||

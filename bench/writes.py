@@ -1,0 +1,67 @@
+"""Loads a table and writes to it at a steady rate, with no jobs. It can stop a node meanwhile."""
+
+import argparse
+import json
+import os
+import signal
+import time
+from pathlib import Path
+
+import chunkwise
+from harness import report
+from harness.dataset import Dataset
+from harness.ingest import Ingest
+
+FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+
+
+def cpu_seconds(pid: int) -> float:
+    user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
+
+def write(
+    table: chunkwise.Table, dataset: Dataset, pids: list[int], options: argparse.Namespace
+) -> None:
+    before = [cpu_seconds(pid) for pid in pids]
+    started = time.monotonic()
+    with Ingest(table, dataset, options.rate) as ingest:
+        time.sleep(options.seconds / 2)
+        cores = [(cpu_seconds(pid) - old) / (options.seconds / 2) for pid, old in zip(pids, before)]
+        if options.fault:
+            os.kill(pids[options.victim], FAULTS[options.fault])
+        time.sleep(options.seconds / 2)
+    if options.fault == "pause":
+        os.kill(pids[options.victim], signal.SIGCONT)
+    report.print_ingest(ingest, time.monotonic() - started)
+    worst = max(write.acknowledged - write.due for write in ingest.writes)
+    print(f"the slowest write took {1000 * worst:.0f} ms")
+    print("cores used by each node: " + " ".join(f"{share:.2f}" for share in cores))
+    started = time.monotonic()
+    next(iter(table.scan()))
+    print(f"the newest snapshot was readable after {1000 * (time.monotonic() - started):.0f} ms")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=5)
+    parser.add_argument("--records", type=int, default=4_000_000)
+    parser.add_argument("--rate", type=float, default=250_000, help="records a second")
+    parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--fault", choices=FAULTS, help="what happens halfway")
+    parser.add_argument("--victim", type=int, default=1, help="to which node; 0 leads the log")
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
+    options = parser.parse_args()
+    settings = dict(setting.partition("=")[::2] for setting in options.set)
+    dataset = Dataset(options.records, seed=1)
+    with chunkwise.local(options.nodes, None, **settings) as db:
+        assert db.folder is not None
+        started = time.monotonic()
+        table, _ = dataset.load(db)
+        print(f"loaded {dataset.records / (time.monotonic() - started):,.0f} records a second")
+        nodes = json.loads((db.folder / "cluster.json").read_text())["nodes"]
+        write(table, dataset, [node["pid"] for node in nodes], options)
+
+
+if __name__ == "__main__":
+    main()
