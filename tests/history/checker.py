@@ -1,0 +1,117 @@
+"""Checks a record against the promises, and says how much of it was verified."""
+
+import re
+from collections import Counter, defaultdict, namedtuple
+
+from . import answers, rules
+from .model import NEVER, Model, is_unknown
+from .record import BATCH_KINDS, READ_KINDS
+
+Violation = namedtuple("Violation", "rule op why")
+SHOWN_FOR_EACH_RULE = 5
+
+
+class Report:
+    def __init__(self, began):
+        self.violations = []
+        self.figures = defaultdict(Counter)
+        self._began = began
+
+    def __str__(self):
+        lines = []
+        for heading, counts in self.figures.items():
+            lines.append(heading)
+            lines += [f"  {count:>10,}  {name}" for name, count in sorted(counts.items())]
+        shown = Counter()
+        for violation in self.violations:
+            shown[violation.rule] += 1
+            if shown[violation.rule] <= SHOWN_FOR_EACH_RULE:
+                lines.append(self._describe(violation))
+        lines.append(f"{len(self.violations)} violations {dict(shown) or ''}")
+        return "\n".join(lines)
+
+    def _describe(self, violation):
+        op = violation.op
+        wanted = ("id", "kind", "via", "node", "nodes", "job", "parameters", "at", "snapshot")
+        details = " ".join(f"{name}={op[name]}" for name in wanted if op.get(name))
+        when = op["start"] - self._began
+        return f"VIOLATION {violation.rule} at {when:.2f} s, {details}: {violation.why}"
+
+
+def _count_batches(figures, ops, model):
+    placed = {batch.id: batch for batch in model.batches}
+    last_read = max((op["snapshot"] or 0 for op in ops if "found" in op), default=0)
+    for op in ops:
+        if op["kind"] == "resend" and "snapshot" in op:
+            figures["batches"]["sent again after the acknowledgement"] += 1
+        if op["kind"] not in BATCH_KINDS:
+            continue
+        batch = placed.get(op["id"])
+        if batch is None:
+            outcome = "refused"
+        elif not is_unknown(op):
+            outcome = f"acknowledged: {op['kind']}"
+            figures["records"]["written or deleted"] += len(batch.effects)
+        elif batch.latest == NEVER:
+            outcome = "unknown: " + ("never applied" if batch.earliest > last_read else "undecided")
+        else:
+            exact = batch.earliest == batch.latest
+            outcome = "unknown: applied, " + ("at a known snapshot" if exact else "within bounds")
+        figures["batches"][outcome] += 1
+    figures["batches"]["pairs with one number and a common key, order seen"] = len(model.order)
+
+
+def _count_read(figures, op, verdict):
+    figures["reads"][f"{op['kind']}: {verdict}"] += 1
+    figures["reads"]["at an older snapshot"] += bool(op["at"])
+    figures["records"]["returned by get and scan"] += len(op.get("found", ()))
+    if op["kind"] == "job":
+        ways = sorted({f"{one['mode']} {one['engine']}" for one in op["passes"]})
+        figures["jobs"][f"{op['job']} ({', '.join(ways)})"] += 1
+        figures["passes"]["pieces"] += sum(one["pieces"] or 0 for one in op["passes"])
+        figures["passes"]["duplicates dropped"] += sum(one["dropped"] or 0 for one in op["passes"])
+
+
+def _count_setting(figures, ops):
+    for op in ops:
+        if op["kind"] == "fault":
+            figures["faults"][op["fault"]] += 1
+        elif "error" in op:
+            kind = "read" if op["kind"] in READ_KINDS else "batch"
+            figures["errors"][f"{op['via']} {kind}: {op['error']}"] += 1
+    ranges = [op["ranges"] for op in ops if op["kind"] == "layout"]
+    steps = [after - before for before, after in zip(ranges, ranges[1:])]
+    figures["ranges"]["most at once"] = max(ranges, default=0)
+    figures["ranges"]["rises in their number"] = sum(step for step in steps if step > 0)
+    figures["ranges"]["falls in their number"] = -sum(step for step in steps if step < 0)
+    acks = sorted(op["end"] for op in ops if op["kind"] in BATCH_KINDS and "snapshot" in op)
+    gaps = [after - before for before, after in zip(acks, acks[1:])]
+    figures["seconds"]["recorded"] = round(ops[-1]["start"] - ops[0]["start"])
+    figures["seconds"]["longest without an acknowledgement"] = round(max(gaps, default=0))
+
+
+def messages(ops):
+    """Counts the error messages, with their numbers left out."""
+    failed = (op for op in ops if "error" in op)
+    return Counter(re.sub(r"\d+", "N", f"{op['error']}: {op['message']}") for op in failed)
+
+
+def check(ops, processes=4):
+    report = Report(ops[0]["start"])
+    options = next(op for op in ops if op["kind"] == "options")
+    rules.add_bounds(ops)
+    for rule in rules.RULES:
+        report.violations += [Violation(rule.__name__, *found) for found in rule(ops, options)]
+    model = Model(ops)
+    by_id = {op["id"]: op for op in ops}
+    if cycle := model.cycle():
+        why = f"batches {cycle} share a number and were seen in contradictory orders"
+        report.violations.append(Violation("one_order", by_id[cycle[0]], why))
+    _count_batches(report.figures, ops, model)
+    for op_id, verdict, why in answers.judge(model, ops, processes):
+        op = by_id[op_id]
+        _count_read(report.figures, op, verdict)
+        if verdict == answers.WRONG:
+            report.violations.append(Violation(f"{op['kind']}_answer", op, why))
+    _count_setting(report.figures, ops)
+    return report

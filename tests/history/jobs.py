@@ -1,0 +1,141 @@
+"""The jobs that the recorder submits and the checker repeats in CPython.
+
+Each returns built-in types only, so that its repr shows every type, float bit and dict order.
+"""
+
+import time
+
+
+def count(txns):
+    records = 0
+    batches = 0
+    for t in txns:
+        records += 1
+        batches += t.batch
+    return records, batches, len(txns)
+
+
+def count_by_status(txns, least):
+    counts = {}
+    for t in txns:
+        if t.amount >= least:
+            counts[t.status] = counts.get(t.status, 0) + 1
+    return counts
+
+
+def float_sum(txns, scale):
+    total = 0.0
+    for t in txns:
+        total += t.amount * scale
+    return total
+
+
+def spend_by_device(txns):
+    spend = {}
+    for t in txns:
+        spend[t.device] = spend.get(t.device, 0.0) + t.amount
+    return spend
+
+
+def hash_by_account(txns, factor):
+    hashes = {}
+    for t in txns:
+        hashes[t.account] = (hashes.get(t.account, 0) * factor + t.id + t.batch) % 1000003
+    return hashes
+
+
+def longest_streak(txns, status):
+    longest = {}
+    account = None
+    streak = 0
+    for t in txns:
+        if t.account != account:
+            account = t.account
+            streak = 0
+        if t.status == status:
+            streak += 1
+            if streak > longest.get(account, 0):
+                longest[account] = streak
+        else:
+            streak = 0
+    return longest
+
+
+def first_and_last(txns, least):
+    first = {}
+    last = {}
+    for t in txns:
+        if t.amount >= least:
+            if t.device not in first:
+                first[t.device] = t.id
+            last[t.device] = (t.id, t.batch)
+    return first, last
+
+
+def large_in_order(txns, least):
+    return [(t.id, t.batch) for t in txns if t.amount > least and t.device == 3]
+
+
+def above_mean(txns, times):
+    total = 0.0
+    for t in txns:
+        total += t.amount
+    limit = times * total / max(len(txns), 1)
+    above = 0
+    batches = 0
+    for t in txns:
+        if t.amount > limit:
+            above += 1
+            batches += t.batch
+    return limit, above, batches
+
+
+def one_account(txns, account):
+    digest = 0
+    total = 0.0
+    for t in txns:
+        if t.account == account:
+            digest = (digest * 31 + t.batch) % 1000003
+            total += t.amount
+    return digest, total
+
+
+def chained(txns, state):
+    for t in txns:
+        if state % 3 == 0:
+            state = (state * state + t.batch) % 2147483647
+        else:
+            state = ((state ^ t.id) + t.ts) % 2147483647
+    return state
+
+
+def raise_at_first(txns, least):
+    seen = 0
+    for t in txns:
+        if t.amount > least and t.status == "declined" and t.account > 40:
+            raise ValueError(f"record {t.id} of batch {t.batch}")
+        seen += 1
+    return seen
+
+
+def reads_clock(txns):
+    return time.time() + len(txns)
+
+
+# For each job, how to draw its parameters from a random source and an account that has records.
+PARAMETERS = {
+    "count": lambda rng, account: {},
+    "count_by_status": lambda rng, account: {"least": rng.uniform(-10, 10)},
+    "float_sum": lambda rng, account: {"scale": rng.uniform(0.5, 2)},
+    "spend_by_device": lambda rng, account: {},
+    "hash_by_account": lambda rng, account: {"factor": rng.randrange(2, 1000)},
+    "longest_streak": lambda rng, account: {"status": rng.choice(["ok", "declined"])},
+    "first_and_last": lambda rng, account: {"least": rng.uniform(0, 1000)},
+    "large_in_order": lambda rng, account: {"least": rng.uniform(6e5, 9e5)},
+    "above_mean": lambda rng, account: {"times": rng.uniform(0.5, 5)},
+    "one_account": lambda rng, account: {"account": account},
+    "chained": lambda rng, account: {"state": rng.randrange(1000)},
+    "raise_at_first": lambda rng, account: {"least": rng.uniform(1e5, 1e6)},
+    "reads_clock": lambda rng, account: {},
+}
+MUST_BE_REFUSED = "reads_clock"

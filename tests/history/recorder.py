@@ -1,0 +1,148 @@
+"""Runs the client processes for a while, and then the closing round on the healed cluster."""
+
+import multiprocessing
+import random
+import threading
+import time
+import traceback
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from .record import COLUMNS, KEY, TABLE, Failure, Log
+from .workload import Analyst, Client, Detective, Reader, Writer
+
+
+@dataclass
+class Options:
+    seconds: float = 60.0
+    seed: int = 1
+    processes: int = 4
+    records: int = 20000  # The table's size at high tide.
+    tide_seconds: float = 60.0
+    pause: float = 0.05  # A reader's mean pause. Writers take twice that, and analysts 4 times.
+    timeout: float = 9.0
+    recovery_seconds: float = 90.0
+    # The cluster's snapshot_retention, or 0 if clocks jump, which may expire snapshots early.
+    retention_seconds: float = 0.0
+
+
+def _repeat(role, pause, rng, log, stop):
+    try:
+        while not stop.wait(rng.expovariate(1 / pause)):
+            role.step()
+    except Exception:
+        log.note("crash", message=traceback.format_exc())
+
+
+def _run_client(cluster, folder, options, number, began, ready, stop):
+    log = Log(folder, f"client{number}", number)
+    client = Client(cluster, log, options, began)
+    ready.wait()
+    rngs = [random.Random(f"{options.seed} {number} {role}") for role in range(6)]
+    roles = [
+        (Writer(client, rngs[0], over_http=False), 2),
+        (Writer(client, rngs[1], over_http=True), 2),
+        (Reader(client, rngs[2]), 1),
+        (Analyst(client, rngs[3]), 4),
+        (Analyst(client, rngs[4]), 4),
+        (Detective(client, rngs[5]), 1),
+    ]
+    threads = [
+        threading.Thread(
+            target=_repeat, args=(role, pauses * options.pause, rng, log, stop), daemon=True
+        )
+        for (role, pauses), rng in zip(roles, rngs)
+    ]
+    for thread in threads:
+        thread.start()
+    stop.wait()
+    # A thread that outlasts this leaves an operation without an end, for the checker to find.
+    deadline = time.monotonic() + 3 * options.timeout + 10
+    for thread in threads:
+        thread.join(max(0, deadline - time.monotonic()))
+    Detective(client, random.Random(number)).step()
+
+
+def _watch_layout(client, stop):
+    rng = random.Random()
+    while not stop.wait(1):
+        try:
+            table = client.http.fetch(client.node(rng), f"/v1/tables/{TABLE}")
+        except Failure:
+            continue
+        client.log.note("layout", ranges=table["ranges"])
+
+
+def _closing_round(client):
+    """Every node must take a write and run a job again. Then the whole table is read."""
+    deadline = time.monotonic() + client.options.recovery_seconds
+    client.log.note("healed", nodes=client.addresses)
+
+    def insist(transport, **request):
+        while time.monotonic() < deadline:
+            if "error" not in client.perform(transport, closing=True, **request):
+                return
+            time.sleep(0.5)
+
+    for node in client.addresses:
+        insist(client.http, kind="job", job="count", parameters={}, at=None, node=node)
+        while time.monotonic() < deadline and "error" in _write_through(client, node):
+            time.sleep(0.5)
+    insist(client.library, kind="job", job="hash_by_account", parameters={"factor": 31}, at=None)
+    whole = {"from": None, "before": None}
+    insist(client.http, kind="scan", at=None, node=client.addresses[0], **whole)
+
+
+def _write_through(client, node):
+    batch = client.log.new_id()
+    return client.perform(
+        client.http,
+        id=batch,
+        kind="write",
+        closing=True,
+        rows=[[1, 0, batch, batch, 1.0, "ok", None]],
+        witness=[1, 0, batch],
+        nodes=[node],
+        writer=random.randrange(1, 2**64),
+        sequence=1,
+    )
+
+
+def record(cluster, folder, options, disturb=None):
+    """Records into a new folder. `disturb(log, seconds)` must leave the cluster healed."""
+    Path(folder).mkdir(parents=True)
+    with cluster.connect() as database:
+        database.create_table(TABLE, columns=COLUMNS, key=KEY)
+    log = Log(folder, "main", 0)
+    log.note("options", **asdict(options))
+    began = time.monotonic()
+    client = Client(cluster, log, options, began)
+    context = multiprocessing.get_context("spawn")
+    ready, stop = context.Barrier(options.processes + 1), context.Event()
+    processes = [
+        context.Process(
+            target=_run_client,
+            args=(cluster, folder, options, number, began, ready, stop),
+            daemon=True,
+        )
+        for number in range(1, options.processes + 1)
+    ]
+    for process in processes:
+        process.start()
+    watcher = threading.Thread(target=_watch_layout, args=(client, stop))
+    watcher.start()
+    try:
+        ready.wait(60)
+        if disturb:
+            disturb(log, options.seconds)
+        else:
+            time.sleep(options.seconds)
+    finally:
+        stop.set()
+        for worker in (*processes, watcher):
+            worker.join()
+    for process in processes:
+        if process.exitcode:
+            log.note("crash", message=f"a client process ended with status {process.exitcode}")
+    _closing_round(client)
+    log.close()

@@ -1,0 +1,210 @@
+"""Two ways to send a logged request: the Python client, and bare HTTP to one chosen node.
+
+The client's failover and its memory of the newest snapshot could hide a stale node. Bare HTTP has
+neither, and it is the only way to learn the snapshot of a `get` or `scan`. Both are thread-safe.
+"""
+
+import contextlib
+import http.client
+import inspect
+import json
+import random
+import ssl
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import chunkwise
+
+from . import jobs
+from .record import COLUMNS, NO_REPLY, TABLE, UNKNOWN_OUTCOMES, UNREACHABLE, Failure
+
+GRACE_SECONDS = 1
+
+
+@dataclass
+class Cluster:
+    addresses: list
+    credentials: Path
+
+    @property
+    def token(self):
+        return (self.credentials / "token").read_text().strip()
+
+    @property
+    def ca_file(self):
+        path = self.credentials / "ca.pem"
+        return str(path) if path.exists() else None
+
+    def connect(self):
+        return chunkwise.connect(self.addresses, token=self.token, ca_file=self.ca_file)
+
+
+def _as_dicts(rows):
+    return [dict(zip(COLUMNS, row)) for row in rows]
+
+
+def _as_lists(records):
+    return [[record[column] for column in COLUMNS] for record in records]
+
+
+def _from_receipt(receipt):
+    wanted = ("mode", "engine", "pieces", "nodes", "dropped")
+    passes = [{name: one.get(name) for name in wanted} for one in receipt["passes"]]
+    return {"snapshot": receipt["snapshot"], "passes": passes}
+
+
+class Library:
+    name = "python"
+
+    def __init__(self, database):
+        self._table = database.table(TABLE)
+
+    def __call__(self, request):
+        try:
+            return getattr(self, request["kind"])(request)
+        except chunkwise.Error as error:
+            raise Failure(type(error).__name__, str(error)) from error
+        except Exception as error:  # Not documented, so the checker will object to it.
+            raise Failure(f"Python {type(error).__name__}", str(error)) from error
+
+    def write(self, request):
+        ack = self._table.write(_as_dicts(request["rows"]), timeout=request["timeout"])
+        return {"snapshot": ack.snapshot}
+
+    def load(self, request):
+        ack = self._table.load(iter(_as_dicts(request["rows"])), timeout=request["timeout"])
+        return {"snapshot": ack.snapshot}
+
+    def delete(self, request):
+        ack = self._table.delete(map(tuple, request["keys"]), timeout=request["timeout"])
+        return {"snapshot": ack.snapshot}
+
+    def get(self, request):
+        key = tuple(request["key"])
+        found = self._table.get(key, snapshot=request["at"], timeout=request["timeout"])
+        return {"snapshot": request["at"], "found": _as_lists([found] if found else [])}
+
+    def scan(self, request):
+        start, before = (bound and tuple(bound) for bound in (request["from"], request["before"]))
+        found = self._table.scan(
+            start=start, before=before, snapshot=request["at"], timeout=request["timeout"]
+        )
+        return {"snapshot": request["at"], "found": _as_lists(found)}
+
+    def job(self, request):
+        job = self._table.submit(
+            getattr(jobs, request["job"]),
+            request["parameters"],
+            snapshot=request["at"],
+            timeout=request["timeout"],
+        )
+        try:
+            answer = repr(job.result())
+        except chunkwise.Error:
+            raise
+        except Exception as error:
+            answer = f"raises {type(error).__name__}: {error}"
+        return {"answer": answer, **_from_receipt(job.receipt)}
+
+
+class Http:
+    name = "http"
+
+    def __init__(self, cluster):
+        self._addresses = cluster.addresses
+        self._headers = {"Authorization": f"Bearer {cluster.token}"}
+        self._tls = cluster.ca_file and ssl.create_default_context(cafile=cluster.ca_file)
+
+    def __call__(self, request):
+        return getattr(self, request["kind"])(request)
+
+    def write(self, request):
+        return self._send_batch("write", _as_dicts(request["rows"]), request)
+
+    def delete(self, request):
+        return self._send_batch("delete", request["keys"], request)
+
+    def resend(self, request):
+        return self.write(request) if "rows" in request else self.delete(request)
+
+    def get(self, request):
+        reply = self._read(request["node"], "get", {"key": request["key"]}, request, request["at"])
+        return {"snapshot": reply["snapshot"], "found": _as_lists(reply["rows"])}
+
+    def scan(self, request):
+        body = {name: request[name] for name in ("from", "before", "limit") if request.get(name)}
+        deadline = time.monotonic() + request["timeout"]
+        reply = self._read(request["node"], "scan", body, request, request["at"])
+        snapshot, found = reply["snapshot"], reply["rows"]
+        while reply["resume"] is not None:
+            if time.monotonic() > deadline:
+                raise Failure(NO_REPLY, "the recorder gave up between pages")
+            body["resume"] = reply["resume"]
+            node = random.choice(self._addresses) if request.get("roam") else request["node"]
+            reply = self._read(node, "scan", body, request, snapshot)
+            found += reply["rows"]
+        return {"snapshot": snapshot, "found": _as_lists(found)}
+
+    def job(self, request):
+        body = {
+            "source": "import time\n" + inspect.getsource(getattr(jobs, request["job"])),
+            "function": request["job"],
+            "parameters": request["parameters"],
+            "result_format": "repr",
+        }
+        reply = self._read(request["node"], "jobs", body, request, request["at"])
+        raised = reply.get("exception")
+        answer = f"raises {raised['type']}: {raised['message']}" if raised else reply["value"]
+        return {"answer": answer, **_from_receipt(reply["receipt"])}
+
+    def fetch(self, node, path, body=None, patience=2, hang_up_after=None):
+        """One request on a connection of its own; `patience` limits each silence."""
+        if self._tls:
+            connection = http.client.HTTPSConnection(node, timeout=1, context=self._tls)
+        else:
+            connection = http.client.HTTPConnection(node, timeout=1)
+        with contextlib.closing(connection):
+            try:
+                connection.connect()
+            except OSError as error:
+                raise Failure(UNREACHABLE, repr(error)) from error
+            try:
+                connection.sock.settimeout(patience)
+                payload = None if body is None else json.dumps(body).encode()
+                connection.request("POST" if payload else "GET", path, payload, self._headers)
+                connection.sock.settimeout(hang_up_after or patience)
+                text = connection.getresponse().read()
+            except (OSError, http.client.HTTPException) as error:
+                raise Failure(NO_REPLY, repr(error)) from error
+        try:
+            reply = json.loads(text)
+        except ValueError as error:
+            raise Failure("Malformed", repr(text[-200:])) from error
+        if reply.get("error"):
+            raise Failure(reply["error"]["code"], reply["error"]["message"])
+        return reply
+
+    def _read(self, node, verb, body, request, snapshot):
+        query = f"timeout={request['timeout']}" + (f"&snapshot={snapshot}" if snapshot else "")
+        patience = request["timeout"] + GRACE_SECONDS
+        return self.fetch(node, f"/v1/tables/{TABLE}/{verb}?{query}", body, patience)
+
+    def _send_batch(self, verb, body, request):
+        """Tries each of the request's nodes under one writer id and sequence number."""
+        timeout = request["timeout"] / len(request["nodes"])
+        query = f"timeout={timeout:.3f}&writer={request['writer']}&sequence={request['sequence']}"
+        failures = []
+        for node in request["nodes"]:
+            retry = failures or request["kind"] == "resend"
+            suffix = f"&first_tried_after={request['first_tried_after']}" if retry else ""
+            path = f"/v1/tables/{TABLE}/{verb}?{query}{suffix}"
+            hang_up_after = None if failures else request.get("hang_up_after")
+            try:
+                reply = self.fetch(node, path, body, timeout + GRACE_SECONDS, hang_up_after)
+                return {"snapshot": reply["snapshot"], "attempts": len(failures) + 1}
+            except Failure as failure:
+                failures.append(failure)
+                if failure.code not in ("Unavailable", UNREACHABLE, *UNKNOWN_OUTCOMES):
+                    break
+        raise next((one for one in failures if one.code in UNKNOWN_OUTCOMES), failures[-1])
