@@ -1,0 +1,187 @@
+"""A local cluster, and the faults that it is documented to survive.
+
+It knows only the command line and cluster.json. One fault is in force at a time, and each ends
+with every node running again.
+"""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from .transports import Cluster
+
+PROGRAM = os.environ.get("CHUNKWISE_BIN") or Path(__file__).parents[2] / "build/bin/chunkwise"
+RETENTION_SECONDS = 15
+# Tiny ranges and short waits, so that the layout changes and nodes are replaced all the time.
+SETTINGS = (
+    "range_bytes=16K",
+    "block_records=64",
+    "merge_after=2s",
+    "flush_interval=2s",
+    "replace_after=3s",
+    "rehome_after=2s",
+    "log_snapshot_epochs=512",
+    "scrub_interval=5s",
+    f"snapshot_retention={RETENTION_SECONDS}s",
+)
+PROCESS_FAULTS = (
+    "kill",
+    "kill_leader",
+    "kill_two",
+    "kill_all",
+    "pause",
+    "pause_leader",
+    "pause_two",
+    "reboot",
+    "reboot_all",
+)
+DISK_FAULTS = ("old_disk", "old_disk_reboot", "empty_disk", "corrupt_disk")
+FAULTS = PROCESS_FAULTS + DISK_FAULTS
+# One disk may be lost at a time. This is ample to copy a node's few megabytes, or to scrub them.
+REPAIR_SECONDS = 12
+
+
+def _is_running(node):
+    try:
+        stat = Path(f"/proc/{node['pid']}/stat").read_text()
+    except OSError:
+        return False
+    # A process whose first thread has ended holds its files until the other threads have too.
+    fields = stat.rpartition(")")[2].split()
+    return fields[0] != "Z" or int(fields[17]) > 1
+
+
+class LocalCluster:
+    def __init__(self, folder, nodes, settings=()):
+        self.folder = Path(folder)
+        self._size = nodes
+        self._settings = [f"--set={one}" for one in (*SETTINGS, *settings)]
+
+    def __enter__(self):
+        self.command("up", f"--nodes={self._size}", *self._settings).check_returncode()
+        return self
+
+    def __exit__(self, *error):
+        self.send(signal.SIGCONT, self.nodes())
+        self.command("down")
+
+    def command(self, *words):
+        line = [PROGRAM, *words, "--dir", self.folder]
+        return subprocess.run(line, stdout=subprocess.PIPE, text=True)
+
+    def nodes(self):
+        return json.loads((self.folder / "cluster.json").read_text())["nodes"]
+
+    def for_clients(self):
+        return Cluster([node["address"] for node in self.nodes()], self.folder)
+
+    def status(self):
+        return json.loads(self.command("status", "--json").stdout or "{}")
+
+    def send(self, number, nodes):
+        for node in filter(_is_running, nodes):
+            os.kill(node["pid"], number)
+
+    def kill(self, nodes):
+        self.send(signal.SIGKILL, nodes)
+        while any(map(_is_running, nodes)):
+            time.sleep(0.01)
+
+
+class Nemesis:
+    def __init__(self, cluster, seed, faults=FAULTS, longest=6.0):
+        self._cluster = cluster
+        self._rng = random.Random(seed)
+        self._faults = faults
+        self._longest = longest
+        self._disks_sound_at = 0
+
+    def __call__(self, log, seconds):
+        self._log = log
+        end = time.monotonic() + seconds
+        deck = []
+        while time.monotonic() < end:
+            time.sleep(self._rng.uniform(0.2, 0.6) * self._longest)
+            deck = deck or self._rng.sample(self._faults, len(self._faults))
+            repaired = time.monotonic() > self._disks_sound_at and self._is_healthy()
+            fault = next((one for one in deck if repaired or one not in DISK_FAULTS), None)
+            if fault:
+                deck.remove(fault)
+                self._inflict(fault)
+
+    def _is_healthy(self):
+        status = self._cluster.status()
+        return (
+            status.get("serving")
+            and not status["ranges_without_majority"]
+            and all(member["standing"] == "sound" for member in status["log"]["members"])
+        )
+
+    def _victims(self, fault):
+        nodes = self._cluster.nodes()
+        if fault.endswith("_all"):
+            return nodes
+        if fault.endswith("_leader"):
+            leader = self._cluster.status().get("log", {}).get("leader")
+            nodes = [node for node in nodes if node["address"] == leader] or nodes
+        return self._rng.sample(nodes, 2 if fault.endswith("_two") else 1)
+
+    def _inflict(self, fault):
+        cluster = self._cluster
+        for node in cluster.nodes():
+            if not _is_running(node):
+                self._log.note("exit", node=node["address"])
+        victims = self._victims(fault)
+        self._log.note("fault", fault=fault, nodes=[node["dir"] for node in victims])
+        if fault.startswith("pause"):
+            cluster.send(signal.SIGSTOP, victims)
+        elif fault.startswith("old_disk"):
+            self._roll_back(victims[0])
+        else:
+            cluster.kill(victims)
+        for node in victims:
+            if "reboot" in fault:
+                shutil.rmtree(node["marks"], ignore_errors=True)
+            if fault == "empty_disk":
+                shutil.rmtree(node["dir"])
+            if fault == "corrupt_disk":
+                self._corrupt(node)
+        time.sleep(self._longest * self._rng.random() ** 2)
+        cluster.send(signal.SIGCONT, victims)
+        started = cluster.command("up")
+        self._log.note("restored", status=started.returncode)
+        if fault in DISK_FAULTS:
+            self._disks_sound_at = time.monotonic() + REPAIR_SECONDS
+
+    def _roll_back(self, node):
+        """Copies the folder of a node that is standing still, and later puts the copy back."""
+        backup = self._cluster.folder / "backup"
+        self._cluster.send(signal.SIGSTOP, [node])
+        time.sleep(0.1)
+        shutil.copytree(node["dir"], backup)
+        self._cluster.send(signal.SIGCONT, [node])
+        time.sleep(self._rng.uniform(0.2, 1) * self._longest)
+        self._cluster.kill([node])
+        shutil.rmtree(node["dir"])
+        backup.rename(node["dir"])
+
+    def _corrupt(self, node):
+        """Flips bytes in, cuts short or removes some files, chosen by their kind's folder."""
+        rng = self._rng
+        for entry in sorted(Path(node["dir"]).iterdir()):
+            files = sorted(entry.rglob("*")) if entry.is_dir() else [entry]
+            files = [path for path in files if path.is_file() and path.stat().st_size]
+            for path in rng.sample(files, rng.randint(0, min(len(files), 5))):
+                content = bytearray(path.read_bytes())
+                how = rng.choice(["flip", "flip", "flip", "cut", "remove"])
+                at = rng.randrange(len(content))
+                self._log.note("damage", path=str(path), how=how, offset=at, size=len(content))
+                content[at] ^= 1 << rng.randrange(8)
+                path.write_bytes(content[:at] if how == "cut" else content)
+                if how == "remove":
+                    path.unlink()
