@@ -33,12 +33,12 @@ class Classifier {
   Classification run() {
     while (true) {
       Classification result = attempt();
-      if (!result.split.entangled.empty()) {
-        demote(result.split.entangled);
-      } else if (!promote(result.split)) {
+      if (promote(result.split)) continue;
+      if (result.split.entangled.empty()) {
         result.refusals = refusals_;
         return result;
       }
+      demote(result.split.entangled);
     }
   }
 
