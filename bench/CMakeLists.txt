@@ -12,3 +12,7 @@ target_link_libraries(storage_bench PRIVATE txns cw_storage cw_sim)
 
 add_executable(log_bench log_bench.cpp)
 target_link_libraries(log_bench PRIVATE cw_log)
+if(TARGET cw_driver)
+  add_executable(native_bench native_bench.cpp)
+  target_link_libraries(native_bench PRIVATE txns cw_driver CLI11::CLI11)
+endif()

@@ -19,6 +19,7 @@ inline constexpr size_t kBlockRows = 2048;
 inline constexpr int kFilterLanes = 8;
 inline constexpr size_t kMaxSinks = 256;
 inline constexpr size_t kMaxKeyIndexes = 512;
+inline constexpr size_t kMaxEntryTables = 256;
 
 // How a sink's fold is carried out.
 enum class Strategy : uint8_t {
@@ -86,6 +87,7 @@ struct Frame {
   // clear if the row can have no effect, and then has `selection` and `end` set from them.
   int64_t filter_groups = 0;
   std::array<uint8_t, kBlockRows / kFilterLanes> filter_bits{};
+  std::array<Cell*, kMaxEntryTables> entry_tables{};  // By code; unbound until first asked for.
   std::array<SinkState, kMaxSinks> sinks;
   std::array<KeyIndexState, kMaxKeyIndexes> indexes;
 };
@@ -104,6 +106,15 @@ struct KeyIndexPlan {
   CW_FIELDS(sink, words, exact)
 };
 
+// An operation on a text field and constants. It is done once for each entry of the dictionary.
+struct EntryTablePlan {
+  uint32_t operation = 0;
+  ColumnIndex column = 0;
+  uint32_t argument = 0;  // Which of them the field is.
+
+  CW_FIELDS(operation, column, argument)
+};
+
 struct SinkPlan {
   uint64_t addend_tags = 0;
   bool counts = false;  // Some addends are bools or literals that are not negative.
@@ -119,9 +130,11 @@ struct Manifest {
   std::vector<uint64_t> variable_tags;  // What each variable may be when the body starts.
   std::vector<SinkPlan> sinks;
   std::vector<KeyIndexPlan> indexes;
+  std::vector<EntryTablePlan> entry_tables;
   bool has_filter = false;
 
-  CW_FIELDS(machine_code, operations, constants, variable_tags, sinks, indexes, has_filter)
+  CW_FIELDS(machine_code, operations, constants, variable_tags, sinks, indexes, entry_tables,
+            has_filter)
 };
 
 }  // namespace chunkwise::codegen

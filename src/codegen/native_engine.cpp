@@ -28,8 +28,7 @@ class NativeEngine : public Engine {
 
   bool start(std::span<const Value> carry) override {
     session_.clear_calls();
-    for (Session::Dictionary& dictionary : session_.dictionaries)
-      dictionary.id = 0;
+    session_.dictionaries.begin_cursor();
     if (session_.machine.heap().collection_due()) session_.collect_garbage();
     try {
       for (size_t i = 0; i < carry_.size(); ++i) {
@@ -42,7 +41,7 @@ class NativeEngine : public Engine {
   }
 
   size_t run(const ColumnBatch& batch, size_t begin, size_t end) override {
-    session_.begin_batch(batch);
+    session_.dictionaries.begin_batch(batch);
     Frame& frame = session_.frame;
     Selection& selection = session_.selection;
     for (size_t base = begin; base < end; base += kBlockRows) {

@@ -9,6 +9,7 @@
 #include "codegen/compile.h"
 #include "cpython/embed.h"
 #include "frontend/lower_source.h"
+#include "runtime/totals.h"
 
 namespace chunkwise {
 namespace {
@@ -52,6 +53,30 @@ void expect_same_carry(const Stretch& native, const Stretch& python, const std::
                                         << "\nwant " << to_string(wanted).substr(0, 600);
 }
 
+std::string to_string(const ValueColumn& column) {
+  std::string text;
+  for (size_t row = 0; row < column.size(); ++row) {
+    const Value value = column.at(row);
+    // One Decimal can be written in several ways.
+    text += to_string(value.kind() == Kind::kDecimal ? add_exactly(value, value) : value) + " ";
+  }
+  return text;
+}
+
+void expect_same_calls(const CallTable& native, const CallTable& python) {
+  ASSERT_EQ(native.size(), python.size());
+  for (size_t i = 0; i < python.keys.size(); ++i) {
+    EXPECT_EQ(to_string(native.keys[i]), to_string(python.keys[i]));
+  }
+  for (size_t i = 0; i < python.operands.size(); ++i) {
+    EXPECT_EQ(to_string(native.operands[i]), to_string(python.operands[i]));
+  }
+  EXPECT_EQ(native.addend_rows, python.addend_rows);
+  EXPECT_EQ(to_string(native.addends), to_string(python.addends));
+  EXPECT_GE(native.magnitude, python.magnitude);
+  EXPECT_GE(native.has_bools, python.has_bools);
+}
+
 }  // namespace
 
 TestTable::TestTable(const std::vector<std::string>& columns) {
@@ -80,6 +105,17 @@ TestLoop::TestLoop(const std::string& body, const Schema& schema) {
     variable.type = type_of(lowered.facts[i].value);
     inputs.values.push_back(lowered.facts[i].value);
   }
+}
+
+void TestLoop::add_sink(Sink sink, SinkOptions options) {
+  for_each_instruction(program.functions[program.body].body, [&](Instruction& instruction) {
+    if (instruction.name != "math.ulp") return;
+    sink.operands = instruction.arguments.size() - sink.keys;
+    instruction = {.op = Op::kEmit, .arguments = instruction.arguments};
+  });
+  if (options.limit > 1) sink.limit = program.body;
+  program.sinks.push_back(sink);
+  inputs.sinks.push_back(options);
 }
 
 EnginePair::EnginePair(TestLoop loop, const TestTable& table, const std::string& cpu_level)
@@ -134,6 +170,10 @@ void EnginePair::compare_stretch() {
   ASSERT_TRUE(python) << to_string(loop_.program);
   ASSERT_TRUE(native) << to_string(loop_.program);
   expect_same_carry(*native, *python, "after all rows");
+  for (size_t sink = 0; sink < python->calls.size(); ++sink) {
+    verify(native->calls[sink], loop_.program.sinks[sink]);
+    expect_same_calls(native->calls[sink], python->calls[sink]);
+  }
 }
 
 }  // namespace chunkwise

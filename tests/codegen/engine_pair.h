@@ -26,6 +26,9 @@ struct TestLoop {
   EngineInputs inputs;
 
   TestLoop(const std::string& body, const Schema& schema);
+
+  // Turns each call of `math.ulp` into a call of `sink`.
+  void add_sink(Sink sink, SinkOptions options = {});
 };
 
 class EnginePair {

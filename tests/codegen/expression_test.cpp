@@ -255,6 +255,14 @@ TEST(NativeExpressions, Times) {
              "datetime.utcfromtimestamp(k * 99999).date()"});
 }
 
+TEST(NativeExpressions, Decimals) {
+  for (const char* op : {"+", "-", "*", "<", "=="}) {
+    check(fmt::format("Decimal(i).scaleb(k * k * k // 4) {} Decimal(j).scaleb(m or -7)", op));
+    check(fmt::format("k {} Decimal(str(x))", op));
+  }
+  check_all({"float(Decimal(i).scaleb(k))", "Decimal(i) / 7"});
+}
+
 TEST(NativeExpressions, Containers) {
   check_all({"[1, 2, 3][k]",
              "(s, u, i)[k]",

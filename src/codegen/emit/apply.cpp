@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/texts.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -21,6 +22,14 @@ bool can_hoist(const Instruction& operation, const Refs& arguments, StaticType r
   return operation.op == Op::kCallLibrary && !result.tags.has(kCompounds) &&
          (operation.name.starts_with("datetime.") ||
           among(operation.name, {"decimal.Decimal", "builtins.float", "builtins.len"}));
+}
+
+// Whether, given constants, it changes nothing and gives the same each time.
+bool only_computes(const Instruction& operation, const Refs& arguments) {
+  const auto is_mutable = [](Ref argument) { return argument->tags().has(kMutables); };
+  if (operation.op == Op::kCompare || std::ranges::none_of(arguments, is_mutable)) return true;
+  if (operation.op == Op::kGetItem) return !arguments[0]->tags().has(Tag::kDefaultDict);
+  return operation.op == Op::kCallMethod && among(operation.name, {"get", "index"});
 }
 
 Refs box_all(Flow& f, const Refs& arguments) {
@@ -49,6 +58,8 @@ Ref apply(Flow& f, const Instruction& operation, const Refs& arguments, StaticTy
                                    .name = operation.name,
                                    .keywords = operation.keywords,
                                    .line = f.knowledge.line});
+  if (is_per_entry(boxed) && only_computes(operation, boxed))
+    return emit_per_entry(f, index, boxed, result);
   const auto call = [&] {
     const Wire cell =
         f.call("apply", {f.frame(), f.getInt64(index), f.spill(boxed), f.getInt64(boxed.size())});

@@ -1,5 +1,6 @@
 // Truth, equality, order, identity and membership.
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/texts.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -49,6 +50,10 @@ bool words_decide_equality(Ref left, Ref right) {
 
 Wire same_words(Flow& f, Ref left, Ref right) {
   if (!left->tags().has(right->tags())) return f.getFalse();
+  for (const Ref side : {left, right}) {
+    if (!side->invariant || !side->tags().has(Tag::kStr | Tag::kBytes)) continue;
+    f.reads.texts[side->payload] = side->unchecked_tag != nullptr ? side->unchecked_tag : side->tag;
+  }
   const Wire none = f.both(f.has_tag(left, Tag::kNone), f.getInt1(right->tags().has(Tag::kNone)));
   return f.both(f.CreateICmpEQ(left->tag, right->tag),
                 f.either(none, f.CreateICmpEQ(f.as_word(left), f.as_word(right))));
@@ -130,7 +135,8 @@ Ref contains(Flow& f, Ref container, Ref item) {
     return f.boolean(f.both(f.CreateICmpSGE(f.as_word(item), container->items[0]->payload),
                             f.CreateICmpSLT(f.as_word(item), container->items[1]->payload)));
   }
-  if (container->is(kSets | kDicts) && !item->tags().has(Tag::kDecimal | Tag::kSet)) {
+  if (container->is(kSets | kDicts) && !is_per_entry({container, item}) &&
+      !item->tags().has(Tag::kDecimal | Tag::kSet)) {
     return f.boolean(f.CreateIsNotNull(emit_lookup(f, container, item)));
   }
   return f.boolean(by_machine(f, "in", item, container));

@@ -1,5 +1,6 @@
 // Reads the current record's fields from the batch's columns.
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
 
 namespace chunkwise::codegen {
@@ -16,26 +17,6 @@ Wire load_element(Flow& f, ColumnIndex column, size_t array_offset, llvm::Type* 
   return load;
 }
 
-// The atom of a dictionary entry. It is interned the first time that it is read.
-Wire load_text(Flow& f, ColumnIndex column, Tag tag, Wire is_none) {
-  Wire code = f.CreateZExt(load_element(f, column, offsetof(ColumnView, values), f.getInt32Ty()),
-                           f.getInt64Ty());
-  if (is_none != nullptr) code = f.CreateSelect(is_none, f.word(0), code);
-  const Wire atoms = f.hoist([&] {
-    return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, texts)),
-                          column * sizeof(Atom*));
-  });
-  const Wire known = f.CreateLoad(f.getInt64Ty(), f.CreateGEP(f.getInt64Ty(), atoms, code));
-  f.reads.gathers[known] = code;
-  const auto intern = [&] {
-    return f.make({tag}, f.call_checked("read_text", {f.frame(), f.word(column), code}));
-  };
-  return f
-      .choose(
-          f.CreateIsNull(known), intern, [&] { return f.make({tag}, known); }, Odds::kUnlikely)
-      ->payload;
-}
-
 }  // namespace
 
 Ref emit_field(Flow& f, ColumnIndex index) {
@@ -48,7 +29,10 @@ Ref emit_field(Flow& f, ColumnIndex index) {
   }
   Wire payload = nullptr;
   if (is_text(column.type)) {
-    payload = load_text(f, index, tag, is_none);
+    Wire code = f.CreateZExt(load_element(f, index, offsetof(ColumnView, values), f.getInt32Ty()),
+                             f.getInt64Ty());
+    if (is_none != nullptr) code = f.CreateSelect(is_none, f.word(0), code);
+    payload = emit_text_read(f, index, code);
   } else if (tag == Tag::kBool) {
     payload =
         f.CreateIsNotNull(load_element(f, index, offsetof(ColumnView, values), f.getInt8Ty()));

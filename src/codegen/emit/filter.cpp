@@ -23,38 +23,46 @@ class FilterEmitter {
 
   // A mask of the rows from `row` on that may have an effect.
   Wire emit(Wire row) {
-    Lanes lanes(f_, row, in_loop_, [&](llvm::PHINode* phi, size_t i) {
-      return edges_[{phi->getIncomingBlock(i), phi->getParent()}];
-    });
+    Lanes lanes(f_, row, paths_);
     Wire passes = lanes.none();
     for (BasicBlock* block : order_) {
       if (!quiet_.contains(block)) continue;
-      Reach reach{block == loop_.start ? lanes.all() : lanes.none(), true};
+      Reach& reach = paths_.blocks[block] = {block == loop_.start ? lanes.all() : lanes.none()};
       for (BasicBlock* from : predecessors(block)) {
-        const Reach edge = edges_[{from, block}];
+        const Reach edge = paths_.edges[{from, block}];
         if (edge.rows != nullptr)
           reach = {f_.either(reach.rows, edge.rows), reach.exact && edge.exact};
       }
-      if (block == loop_.latch) {
-        const Wire changes = carry_may_change(lanes);
-        return changes == lanes.all() ? changes : f_.either(passes, f_.both(reach.rows, changes));
-      }
-      auto* branch = llvm::cast<llvm::BranchInst>(block->getTerminator());
-      const Truth truth = branch->isConditional() ? lanes.truth(branch->getCondition())
-                                                  : Truth{lanes.all(), lanes.none(), true};
-      for (unsigned i = 0; i < branch->getNumSuccessors(); ++i) {
-        const Wire rows = f_.both(reach.rows, i == 0 ? truth.may_be_true : truth.may_be_false);
-        if (quiet_.contains(branch->getSuccessor(i))) {
-          edges_[{block, branch->getSuccessor(i)}] = {rows, reach.exact && truth.exact};
-        } else {
-          passes = f_.either(passes, rows);
-        }
-      }
+      if (block != loop_.latch) passes = f_.either(passes, follow(lanes, *block));
     }
-    return lanes.all();
+    const Wire changes = carry_may_change(lanes);
+    if (changes == lanes.all()) return changes;
+    return f_.either(f_.either(passes, lanes.in_doubt()),
+                     f_.both(paths_.blocks[loop_.latch].rows, changes));
   }
 
  private:
+  // Sends a block's rows along its edges, and returns those that go on to an effect.
+  Wire follow(Lanes& lanes, BasicBlock& block) {
+    const Reach reach = paths_.blocks[&block];
+    auto* branch = llvm::cast<llvm::BranchInst>(block.getTerminator());
+    if (reach.rows == lanes.none()) return reach.rows;
+    Wire taken = branch->isConditional() ? lanes.widen(branch->getCondition()) : lanes.all();
+    // In a row that never gets here the condition may be poison.
+    if (taken != nullptr && !llvm::isa<llvm::Constant>(taken)) taken = f_.CreateFreeze(taken);
+    Wire leaving = lanes.none();
+    for (unsigned i = 0; i < branch->getNumSuccessors(); ++i) {
+      const Wire rows =
+          taken == nullptr ? reach.rows : f_.both(reach.rows, i == 0 ? taken : f_.CreateNot(taken));
+      if (!quiet_.contains(branch->getSuccessor(i))) {
+        leaving = f_.either(leaving, rows);
+      } else if (rows != lanes.none()) {
+        paths_.edges[{&block, branch->getSuccessor(i)}] = {rows, reach.exact && taken != nullptr};
+      }
+    }
+    return leaving;
+  }
+
   // A block is quiet if it has no effect, and the latch can be reached through such blocks alone.
   void find_quiet_blocks() {
     llvm::SmallPtrSet<BasicBlock*, 32> seen = {loop_.head};
@@ -77,7 +85,7 @@ class FilterEmitter {
       if (leads_on && !acts && !inner_heads.contains(block)) quiet_.insert(block);
     }
     std::ranges::reverse(order_);
-    in_loop_.insert(seen.begin(), seen.end());
+    paths_.in_loop.insert(seen.begin(), seen.end());
     if (quiet_.size() > kMaxBlocks) quiet_.clear();
   }
 
@@ -101,7 +109,7 @@ class FilterEmitter {
     Wire rows = lanes.none();
     bool always = true;
     for (unsigned i = 0; i < phi->getNumIncomingValues(); ++i) {
-      const Reach edge = edges_[{phi->getIncomingBlock(i), phi->getParent()}];
+      const Reach edge = paths_.into(*phi, i);
       if (edge.rows == nullptr) continue;
       const Wire differs = may_differ(lanes, phi->getIncomingValue(i), before);
       always &= differs == lanes.all();
@@ -114,8 +122,7 @@ class FilterEmitter {
   const RowLoop& loop_;
   std::vector<BasicBlock*> order_;  // Every block before those that it leads to.
   std::set<BasicBlock*> quiet_;
-  std::set<BasicBlock*> in_loop_;
-  std::map<std::pair<BasicBlock*, BasicBlock*>, Reach> edges_;
+  Paths paths_;
   std::map<Wire, Wire> differences_;
 };
 

@@ -69,7 +69,10 @@ class Join {
 struct RowReads {
   Wire row = nullptr;
   std::map<Wire, Wire> columns;  // A load of the row's element, and its array.
-  std::map<Wire, Wire> gathers;  // A load from an array, and its index.
+  // A load by a dictionary code: the array, and the index.
+  std::map<Wire, std::pair<Wire, Wire>> gathers;
+  // The word of an invariant that a text field is compared with, and its tag in the prologue.
+  std::map<Wire, Wire> texts;
   // A load from the frame for which an old value only passes more rows, and its offset.
   std::map<Wire, size_t> thresholds;
 };

@@ -5,6 +5,7 @@
 
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/filter.h"
+#include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
 
 namespace chunkwise::codegen {
@@ -84,6 +85,7 @@ void emit_body(Flow& f) {
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
   f.manifest.has_filter = emit_filter(f, loop);
   if (!f.manifest.has_filter) selected->replaceAllUsesWith(position);
+  expand_text_reads(f);
 }
 
 void emit_finish(Flow& f, FunctionIndex finish) {

@@ -2,10 +2,13 @@
 
 #include <llvm/IR/IntrinsicInst.h>
 
+#include "codegen/emit/texts.h"
+
 namespace chunkwise::codegen {
 namespace {
 
-constexpr int kMaxDepth = 100;
+// Adding this to a whole double in [0, 2^52) puts its value in the low bits.
+constexpr double kWholeShift = 0x1p52;
 
 llvm::VectorType* lanes_of(llvm::Type* type) {
   return llvm::FixedVectorType::get(type, kFilterLanes);
@@ -13,27 +16,25 @@ llvm::VectorType* lanes_of(llvm::Type* type) {
 
 }  // namespace
 
-Lanes::Lanes(Flow& f, Wire first_row, const std::set<llvm::BasicBlock*>& in_loop, Incoming incoming)
+Lanes::Lanes(Flow& f, Wire first_row, Paths& paths)
     : f_(f),
       first_row_(first_row),
-      in_loop_(in_loop),
-      incoming_(std::move(incoming)),
+      paths_(paths),
       all_(f.CreateVectorSplat(kFilterLanes, f.getTrue())),
-      none_(f.CreateVectorSplat(kFilterLanes, f.getFalse())) {}
+      none_(f.CreateVectorSplat(kFilterLanes, f.getFalse())),
+      doubt_(none_) {}
 
-Truth Lanes::truth(Wire condition) {
-  const Wire lanes = widen(condition);
-  if (lanes == nullptr) return {all_, all_, false};
-  // In a row that never gets here the condition may be poison.
-  const Wire frozen = llvm::isa<llvm::Constant>(lanes) ? lanes : f_.CreateFreeze(lanes);
-  return {frozen, f_.CreateNot(frozen), true};
+void Lanes::doubt_unless(llvm::Instruction& where, Wire holds) {
+  // In a row that never gets here it may be poison.
+  const Wire fails = f_.CreateNot(f_.CreateFreeze(holds));
+  doubt_ = f_.either(doubt_, f_.both(paths_.blocks.at(where.getParent()).rows, fails));
 }
 
 Wire Lanes::widen(Wire value) {
   if (const auto known = widened_.find(value); known != widened_.end()) return known->second;
   if (value->getType()->isPointerTy() || depth_ >= kMaxDepth) return nullptr;
   auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
-  if (instruction == nullptr || !in_loop_.contains(instruction->getParent())) {
+  if (instruction == nullptr || !paths_.in_loop.contains(instruction->getParent())) {
     return widened_[value] =
                value->getType()->isStructTy() ? nullptr : f_.CreateVectorSplat(kFilterLanes, value);
   }
@@ -51,9 +52,8 @@ Wire Lanes::widen_load(llvm::LoadInst& load) {
                                 llvm::Align(1));
   }
   if (const auto gather = reads.gathers.find(&load); gather != reads.gathers.end()) {
-    const Wire array =
-        llvm::cast<llvm::GetElementPtrInst>(load.getPointerOperand())->getPointerOperand();
-    return f_.CreateMaskedGather(lanes_of(type), f_.CreateGEP(type, array, widen(gather->second)),
+    const auto& [array, index] = gather->second;
+    return f_.CreateMaskedGather(lanes_of(type), f_.CreateGEP(type, array, widen(index)),
                                  load.getAlign());
   }
   if (const auto threshold = reads.thresholds.find(&load); threshold != reads.thresholds.end()) {
@@ -63,22 +63,55 @@ Wire Lanes::widen_load(llvm::LoadInst& load) {
   return nullptr;
 }
 
-Wire Lanes::widen_phi(llvm::PHINode& phi) {
-  std::vector<std::pair<Reach, Wire>> choices;
-  for (size_t i = 0; i < phi.getNumIncomingValues(); ++i) {
-    const Reach edge = incoming_(&phi, i);
+Wire Lanes::merge(llvm::PHINode& phi, llvm::function_ref<Wire(Wire)> lanes_for) {
+  Wire merged = nullptr;
+  for (unsigned i = 0; i < phi.getNumIncomingValues(); ++i) {
+    const Reach edge = paths_.into(phi, i);
     if (edge.rows == nullptr) continue;
-    const Wire lanes = widen(phi.getIncomingValue(i));
-    if (lanes == nullptr) return nullptr;
-    choices.emplace_back(edge, lanes);
-  }
-  if (choices.empty()) return nullptr;
-  Wire merged = choices[0].second;
-  for (const auto& [edge, lanes] : std::span(choices).subspan(1)) {
-    if (!edge.exact) return nullptr;
-    merged = f_.CreateSelect(edge.rows, lanes, merged);
+    const Wire lanes = lanes_for(phi.getIncomingValue(i));
+    if (lanes == nullptr || (merged != nullptr && !edge.exact)) return nullptr;
+    merged = merged == nullptr ? lanes : f_.CreateSelect(edge.rows, lanes, merged);
   }
   return merged;
+}
+
+// No CPU divides vectors of words. Below 2^52, rounding a quotient of doubles down is exact.
+Wire Lanes::widen_division(llvm::Instruction& division, Wire dividend, Wire divisor) {
+  const Wire limit = splat_word(int64_t{1} << 52);
+  doubt_unless(division, f_.both(f_.CreateICmpULT(f_.CreateOr(dividend, divisor), limit),
+                                 f_.CreateIsNotNull(divisor)));
+  const Wire shift = splat(kWholeShift);
+  const Wire shift_bits = f_.CreateBitCast(shift, limit->getType());
+  const auto to_double = [&](Wire words) {
+    return f_.CreateFSub(f_.CreateBitCast(f_.CreateOr(words, shift_bits), shift->getType()), shift);
+  };
+  const Wire a = to_double(dividend);
+  const Wire b = to_double(divisor);
+  Wire result = f_.CreateUnaryIntrinsic(llvm::Intrinsic::floor, f_.CreateFDiv(a, b));
+  if (division.getOpcode() == llvm::Instruction::SRem)
+    result = f_.CreateFSub(a, f_.CreateFMul(result, b));
+  return f_.CreateXor(f_.CreateBitCast(f_.CreateFAdd(result, shift), limit->getType()), shift_bits);
+}
+
+// A text field is compared with a constant by its code. If the dictionary repeats that text, the
+// codes up to its last one are in doubt.
+Wire Lanes::widen_text_equality(llvm::CmpInst& compare) {
+  for (const unsigned side : {0, 1}) {
+    const std::optional<TextRead> read = as_text_read(compare.getOperand(side));
+    auto* wanted = llvm::dyn_cast<llvm::Instruction>(compare.getOperand(1 - side));
+    const auto tag = f_.reads.texts.find(wanted);
+    if (!read || !compare.isEquality() || tag == f_.reads.texts.end()) continue;
+    const auto [first, last] = f_.hoist([&] {
+      const Wire range = f_.call("codes_of", {f_.frame(), read->column, tag->second, wanted});
+      return std::pair(f_.CreateAnd(range, UINT32_MAX), f_.CreateLShr(range, 32));
+    });
+    const Wire beyond = f_.CreateSub(widen(read->code), widen(first));
+    const Wire same = f_.CreateIsNull(beyond);
+    doubt_unless(compare, f_.either(same, f_.CreateICmpUGT(
+                                              beyond, f_.CreateSub(widen(last), widen(first)))));
+    return compare.getPredicate() == llvm::CmpInst::ICMP_EQ ? same : f_.CreateNot(same);
+  }
+  return nullptr;
 }
 
 Wire Lanes::widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands) {
@@ -99,12 +132,19 @@ Wire Lanes::widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands) {
 
 Wire Lanes::widen_instruction(llvm::Instruction& instruction) {
   if (auto* load = llvm::dyn_cast<llvm::LoadInst>(&instruction)) return widen_load(*load);
-  if (auto* phi = llvm::dyn_cast<llvm::PHINode>(&instruction)) return widen_phi(*phi);
+  if (auto* phi = llvm::dyn_cast<llvm::PHINode>(&instruction)) {
+    return merge(*phi, [&](Wire value) { return widen(value); });
+  }
+  if (auto* compare = llvm::dyn_cast<llvm::ICmpInst>(&instruction)) {
+    if (const Wire same = widen_text_equality(*compare)) return same;
+  }
   auto* call = llvm::dyn_cast<llvm::CallInst>(&instruction);
   llvm::SmallVector<Wire> operands;
   for (const Wire operand : call != nullptr ? call->args() : instruction.operands()) {
     operands.push_back(widen(operand));
-    if (operands.back() == nullptr) return nullptr;
+    if (operands.back() != nullptr) continue;
+    auto* compare = llvm::dyn_cast<llvm::FCmpInst>(&instruction);
+    return compare != nullptr ? compare_by_bounds(*compare) : nullptr;
   }
   if (call != nullptr) return widen_call(*call, operands);
   if (const auto* compare = llvm::dyn_cast<llvm::CmpInst>(&instruction)) {
@@ -118,10 +158,9 @@ Wire Lanes::widen_instruction(llvm::Instruction& instruction) {
   }
   if (llvm::isa<llvm::SelectInst>(instruction))
     return f_.CreateSelect(operands[0], operands[1], operands[2]);
-  if (instruction.isIntDivRem()) {
-    // Any other divisor could trap in a row that never gets here.
-    const auto* divisor = llvm::dyn_cast<llvm::ConstantInt>(instruction.getOperand(1));
-    if (divisor == nullptr || divisor->getSExtValue() <= 0) return nullptr;
+  // The emitter divides narrower numbers only by constants, which cannot trap.
+  if (instruction.isIntDivRem() && instruction.getType()->isIntegerTy(64)) {
+    return widen_division(instruction, operands[0], operands[1]);
   }
   if (!instruction.isBinaryOp() && !instruction.isUnaryOp()) return nullptr;
   return f_.CreateNAryOp(instruction.getOpcode(), operands);

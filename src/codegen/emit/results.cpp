@@ -158,7 +158,8 @@ class Inference {
     if (among(name_, {"strftime", "isoformat", "hex", "decode"})) return StaticType{Tag::kStr};
     if (among(name_, {"bit_length", "bit_count"})) return StaticType{Tag::kInt};
     if (name_.starts_with("is_")) return StaticType{Tag::kBool};
-    if (arguments_[0]->is(Tag::kDecimal) && among(name_, {"quantize", "sqrt", "normalize"}))
+    if (arguments_[0]->is(Tag::kDecimal) &&
+        among(name_, {"quantize", "sqrt", "normalize", "scaleb", "to_integral_value"}))
       return type(0);
     if (!arguments_[0]->is(kTimes)) return {};
     if (name_ == "isocalendar") return container(Tag::kTuple, {Tag::kInt});

@@ -11,10 +11,6 @@ namespace {
 constexpr size_t kMostBetweenCollections = size_t{512} << 20;
 constexpr size_t kLargestSpareBuffer = 64;
 
-int64_t count_code_points(std::string_view text) {
-  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
-}
-
 size_t footprint(const Sequence& sequence) {
   return sizeof sequence + sequence.capacity() * sizeof(Cell);
 }
@@ -35,6 +31,14 @@ size_t sweep_atoms(Map& atoms) {
 }
 
 }  // namespace
+
+int64_t count_code_points(std::string_view text) {
+  char all_bits = 0;
+  for (const char byte : text)
+    all_bits = static_cast<char>(all_bits | byte);
+  if ((all_bits & 0x80) == 0) return std::ssize(text);
+  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
 
 template <class T>
 T& Heap::Pool<T>::take() {

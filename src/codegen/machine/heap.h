@@ -13,6 +13,8 @@
 
 namespace chunkwise::codegen {
 
+int64_t count_code_points(std::string_view text);
+
 class Heap {
  public:
   // `alarm` is set to zero when a collection is due.

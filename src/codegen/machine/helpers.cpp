@@ -89,7 +89,17 @@ Cell snapshot(Frame* frame, Tag tag, int64_t word) {
 }
 
 int64_t read_text(Frame* frame, uint64_t column, uint64_t code) {
-  return guarded_word(frame, [&](Session& s) { return s.read_text(column, code).word; });
+  return guarded_word(frame, [&](Session& s) { return s.dictionaries.read(column, code).word; });
+}
+
+int64_t codes_of(Frame* frame, uint64_t column, Tag tag, int64_t word) {
+  const auto [first, last] = frame->session->dictionaries.codes_of(column, {tag, word});
+  return static_cast<int64_t>(uint64_t{last} << 32 | first);
+}
+
+Cell apply_to_entry(Frame* frame, uint64_t table, uint64_t code, Cell* cells, size_t count) {
+  return guarded(frame,
+                 [&](Session& s) { return s.dictionaries.apply(table, code, {cells, count}); });
 }
 
 int64_t open_only_group(Frame* frame, uint64_t sink, const Cell* cells, size_t count) {
@@ -174,6 +184,8 @@ std::vector<Helper> all_helpers() {
       helper("advance", advance),
       helper("snapshot", snapshot),
       helper("read_text", read_text),
+      helper("codes_of", codes_of),
+      helper("apply_to_entry", apply_to_entry),
       helper("open_only_group", open_only_group),
       helper("open_group", open_group),
       helper("keep", keep),

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "codegen/machine/builtins.h"
+#include "codegen/machine/decimals.h"
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/order.h"
 #include "codegen/machine/table.h"
@@ -135,7 +136,10 @@ Cell compare(const Call& call) {
   if (name.starts_with("is"))
     return Cell::boolean(identical(machine, call[0], call[1]) == (name == "is"));
   constexpr Tags kForeign = Tag::kDecimal | Tag::kBigInt | Tag::kBuilt;
-  if (is(call[0], kForeign) || is(call[1], kForeign)) return kDeclined;
+  if ((is(call[0], kForeign) || is(call[1], kForeign)) &&
+      (name.ends_with("in") || !compare_decimals(call[0], call[1]))) {
+    return kDeclined;
+  }
   if (name.ends_with("in")) {
     if (is(call[1], Tag::kBytes | Tag::kRange)) return kDeclined;
     return Cell::boolean(contains(machine, call[1], call[0]) == (name == "in"));

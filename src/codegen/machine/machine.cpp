@@ -30,6 +30,13 @@ int mutable_depth(Cell cell, int nesting = 0) {
   return inner + (is(cell, kMutables) ? 1 : 0);
 }
 
+Cell try_builtins(std::span<const Builtin> builtins, const Call& call) {
+  for (const Builtin builtin : builtins) {
+    if (const Cell result = builtin(call); result.bound()) return result;
+  }
+  return kDeclined;
+}
+
 // CPython gets copies, so it may only be asked to read them.
 bool only_reads(const Call& call) {
   const Instruction& operation = call.operation;
@@ -118,9 +125,7 @@ Cell Machine::evaluate(const Call& call) {
 
 Cell Machine::run(const Operation& operation, std::span<const Cell> arguments) {
   const Call call{*this, *operation.instruction, arguments};
-  for (const Builtin builtin : operation.builtins) {
-    if (const Cell result = builtin(call); result.bound()) return result;
-  }
+  if (const Cell result = try_builtins(operation.builtins, call); result.bound()) return result;
   if (!library_can_evaluate(call.operation)) give_up();
   return evaluate(call);
 }
@@ -136,6 +141,11 @@ Cell Machine::apply(uint32_t operation_index, std::span<const Cell> arguments) {
                     [&] { return run(operation, arguments); });
   }
   return run(operation, arguments);
+}
+
+Cell Machine::apply_builtin(uint32_t operation_index, std::span<const Cell> arguments) {
+  const Operation& operation = operations_[operation_index];
+  return try_builtins(operation.builtins, {*this, *operation.instruction, arguments});
 }
 
 Cell Machine::call_library(Cell function, std::span<const Cell> arguments) {

@@ -51,6 +51,8 @@ class Machine {
 
   // Runs one of the manifest's operations. May return a kFailed cell in place of raising.
   Cell apply(uint32_t operation, std::span<const Cell> arguments);
+  // The same by builtins alone, with no memo. kDeclined if there is none for it.
+  Cell apply_builtin(uint32_t operation, std::span<const Cell> arguments);
   // Calls a function of the standard library with positional arguments.
   Cell call_library(Cell function, std::span<const Cell> arguments);
   // Asks CPython, unless it has been asked before.
@@ -64,6 +66,8 @@ class Machine {
 
   // Marks what the machine itself holds, and forgets what it only remembers.
   void prepare_sweep();
+
+  std::optional<bool> decimal_context_is_roomy;  // Once CPython has been asked.
 
  private:
   struct Operation {

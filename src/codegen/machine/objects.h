@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -29,10 +30,16 @@ struct Object {
   bool marked = false;
 };
 
+struct SmallDecimal {
+  int64_t coefficient = 0;
+  int exponent = 0;
+};
+
 // An immutable value that is not a number. Atoms are interned: equal strs have one address.
 struct Atom : Object {
   Value value;
   std::string_view text;
+  std::optional<SmallDecimal> decimal;  // Once it has been parsed.
 
   bool is_ascii() const { return size == std::ssize(text); }
 };

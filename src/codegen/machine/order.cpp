@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "codegen/machine/decimals.h"
 #include "codegen/machine/table.h"
 
 namespace chunkwise::codegen {
@@ -112,6 +113,9 @@ bool truth(const Machine& machine, Cell cell) {
 bool equal(const Machine& machine, Cell left, Cell right, int depth) {
   if (is(left, kNumbers) && is(right, kNumbers)) return compare_numbers(left, right) == 0;
   if (left.tag == Tag::kNone || right.tag == Tag::kNone) return left.tag == right.tag;
+  if (left.tag == Tag::kDecimal || right.tag == Tag::kDecimal) {
+    if (const auto ordering = compare_decimals(left, right)) return *ordering == 0;
+  }
   if (is(left, kForeign) || is(right, kForeign) || depth > kMaxNesting) give_up();
   if (same_family(left, right)) {
     return same_items(machine, sequence_of(left).cells(), sequence_of(right).cells(), depth);
@@ -150,6 +154,7 @@ std::partial_ordering order(const Machine& machine, Cell left, Cell right, int d
     return order_items(machine, compared_fields(machine, left), compared_fields(machine, right),
                        depth);
   }
+  if (const auto ordering = compare_decimals(left, right)) return *ordering;
   constexpr Tags kKnown = kImmediates | Tag::kStr | Tag::kBytes | kIndexables;
   raise(is(left, kKnown) && is(right, kKnown) ? Failure::kTypeError : Failure::kGiveUp);
 }

@@ -27,9 +27,8 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
                  Library& library)
     : manifest(manifest),
       machine(program, manifest, library, frame.end),
-      variables(program.variables.size()),
-      dictionaries(program.schema.columns.size()),
-      texts(program.schema.columns.size()) {
+      dictionaries(machine, manifest, frame),
+      variables(program.variables.size()) {
   for (VariableIndex i = 0; i < variables.size(); ++i) {
     if (program.variables[i].role == Role::kConstant)
       variables[i] = machine.to_cell(inputs.values.at(i));
@@ -44,13 +43,9 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
   for (size_t i = 0; i < manifest.indexes.size(); ++i) {
     indexes.emplace_back(frame.indexes[i], manifest.indexes[i].words);
   }
-  for (const ColumnIndex column : program.columns()) {
-    if (is_text(program.schema.columns[column].type)) text_columns.push_back(column);
-  }
   frame.session = this;
   frame.variables = variables.data();
   frame.constants = constants.data();
-  frame.texts = texts.data();
 }
 
 void Session::clear_calls() {
@@ -69,31 +64,9 @@ void Session::collect_garbage() {
   heap.mark(constants);
   for (const NativeSink& sink : sinks)
     sink.mark();
-  for (Dictionary& dictionary : dictionaries)
-    std::ranges::fill(dictionary.atoms, nullptr);
+  dictionaries.prepare_sweep();
   machine.prepare_sweep();
   heap.sweep();
-}
-
-void Session::begin_batch(const ColumnBatch& batch) {
-  frame.columns = batch.columns.data();
-  for (const ColumnIndex column : text_columns) {
-    const ColumnView& view = batch.columns[column];
-    Dictionary& dictionary = dictionaries[column];
-    if (view.dictionary_id != 0 && view.dictionary_id == dictionary.id) continue;
-    dictionary.id = view.dictionary_id;
-    // Compiled code reads a None as code 0, which an empty dictionary lacks.
-    dictionary.atoms.assign(std::max(view.dictionary_size, 1U), nullptr);
-    texts[column] = dictionary.atoms.data();
-  }
-}
-
-Cell Session::read_text(ColumnIndex column, uint32_t code) {
-  const ColumnView& view = frame.columns[column];
-  const Tag tag = tag_of(machine.program().schema.columns[column].type);
-  const Cell text = machine.heap().text(tag, view.dictionary_size > 0 ? view.entry(code) : "");
-  dictionaries[column].atoms[code] = &atom_of(text);
-  return text;
 }
 
 }  // namespace chunkwise::codegen

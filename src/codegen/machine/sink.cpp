@@ -4,10 +4,15 @@
 #include <cmath>
 
 #include "base/probe.h"
+#include "codegen/machine/decimals.h"
 #include "codegen/machine/order.h"
+#include "runtime/totals.h"
 
 namespace chunkwise::codegen {
 namespace {
+
+// A magnitude is a bound, so its own rounding must not lower it.
+constexpr double kRoundingAllowance = 1 + 1e-6;
 
 Cell lead_of(Cell operand) {
   if (is(operand, kTuples) && sequence_of(operand).size > 0)
@@ -224,9 +229,9 @@ void NativeSink::take_totals(CallTable& table) {
     if (wide != 0) totals.set(group, Value::wide_integer(wide + totals_[group]));
     sizes += std::fabs(static_cast<double>(wide)) + std::fabs(static_cast<double>(totals_[group]));
   }
-  // The counts are what the totals hold beyond the other addends. The last factor covers rounding.
+  // The counts are what the totals hold beyond the other addends.
   const double others = wide_magnitude_ + static_cast<double>(state_.magnitude);
-  table.magnitude = (plan_.counts ? sizes + 2 * others : others) * (1 + 1e-6);
+  table.magnitude = (plan_.counts ? sizes + 2 * others : others) * kRoundingAllowance;
   table.has_bools = Tags::of_bits(plan_.addend_tags).has(Tag::kBool) && table.size() > 0 &&
                     state_.addend_count == 0;
 }
@@ -244,12 +249,60 @@ void NativeSink::take_addends(CallTable& table) {
   for (const Cell addend : mixed_addends_)
     addends.push_back(machine_, addend);
   table.addends = addends.take();
-  const auto is_float = [](Cell addend) { return addend.tag == Tag::kFloat; };
-  if (options_.ordered || std::ranges::any_of(mixed_addends_, is_float)) return;
-  // The collector knows which other kinds of addends may be totalled.
-  Collector collector(sink_, index_, options_, machine_.program().classes);
-  collector.absorb(table, 0);
-  table = collector.take();
+}
+
+// Addends that were listed for their static type, where their order turns out not to matter.
+bool NativeSink::total_listed(CallTable& table) {
+  Tags tags;
+  for (const Cell addend : mixed_addends_)
+    tags = tags | addend.tag;
+  if (options_.ordered || tags.empty() ||
+      !tags.within(kIntegers | Tag::kDecimal | Tag::kBigInt | Tag::kTimedelta))
+    return false;
+  // Words are added here while they fit, and then moved to a Value.
+  std::vector<std::optional<SmallDecimal>> running(table.size());
+  std::vector<bool> has_decimal(table.size());
+  std::vector<Value> totals(table.size());
+  double magnitude = 0;
+  const auto add = [&](uint32_t group, const Value& amount) {
+    totals[group] = totals[group].bound() ? add_exactly(totals[group], amount) : amount;
+  };
+  const auto flush = [&](uint32_t group) {
+    if (const std::optional<SmallDecimal> sum = std::exchange(running[group], std::nullopt)) {
+      add(group, has_decimal[group] ? Value::of_text(Kind::kDecimal, to_string(*sum))
+                                    : Value::integer(sum->coefficient));
+    }
+  };
+  try {
+    for (size_t i = 0; i < mixed_addends_.size(); ++i) {
+      const uint32_t group = addend_rows_[i];
+      const std::optional<SmallDecimal> small = small_decimal(mixed_addends_[i]);
+      if (!small) {
+        const Value addend = machine_.to_value(mixed_addends_[i]);
+        const std::optional<double> size = magnitude_of(addend);
+        if (!size) return false;
+        magnitude += *size;
+        add(group, addend);
+        continue;
+      }
+      magnitude += std::fabs(static_cast<double>(small->coefficient)) *
+                   std::exp2(std::log2(10.0) * small->exponent);
+      const auto sum = running[group] ? add_decimals(*running[group], *small) : small;
+      if (!sum) flush(group);
+      running[group] = sum.value_or(*small);
+      has_decimal[group] = has_decimal[group] || mixed_addends_[i].tag == Tag::kDecimal;
+    }
+    for (uint32_t group = 0; group < totals.size(); ++group)
+      flush(group);
+  } catch (const CannotFold&) {
+    return false;
+  }
+  table.operands[0] = {};
+  for (const Value& total : totals)
+    table.operands[0].push_back(total);
+  table.magnitude = magnitude * kRoundingAllowance;
+  table.has_bools = tags.has(Tag::kBool);
+  return true;
 }
 
 CallTable NativeSink::take() {
@@ -269,7 +322,7 @@ CallTable NativeSink::take() {
       table.operands.push_back(column.take());
     }
     if (strategy_ == Strategy::kSum) take_totals(table);
-    if (state_.addend_count > 0) take_addends(table);
+    if (state_.addend_count > 0 && !total_listed(table)) take_addends(table);
   }
   clear();
   return table;

@@ -41,6 +41,7 @@ class NativeSink {
   void hand_over_to_collector();
   std::vector<ValueColumn> take_keys();
   void take_totals(CallTable& table);
+  bool total_listed(CallTable& table);
   void take_addends(CallTable& table);
   std::span<Cell> state_of(uint32_t group) { return {&states_[size_t{group} * width_], width_}; }
 

@@ -1,0 +1,161 @@
+// Times the compiler and both engines on one core, on each loop of the jobs in a source file.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <chrono>
+#include <fstream>
+#include <numeric>
+#include <sstream>
+
+#include "base/codec.h"
+#include "base/probe.h"
+#include "codegen/compile.h"
+#include "codegen/native_engine.h"
+#include "cpython/embed.h"
+#include "cpython/python_engine.h"
+#include "frontend/lower_source.h"
+#include "generator/txns.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kPageRecords = 8192;
+constexpr int kRepeats = 7;
+
+struct Options {
+  std::string source = "bench/workload/jobs.py";
+  std::vector<std::string> calls = {"amount_histogram(width=10.0, since=1775000000)",
+                                    "spend_by_category(channel='web', since=1775000000)",
+                                    "most_declined_merchants(floor=100.0, k=20)",
+                                    "riskiest(weights=[-6.0, 0.8, 0.5, 1.1, 0.9], k=100)",
+                                    "velocity(window=40000, limit=5, k=50)",
+                                    "unusual_amounts(alpha=0.2, factor=14.0)",
+                                    "outliers(country='GB', sigmas=4.0)",
+                                    "longest_decline_run(floor=15.0)",
+                                    "reach(seeds=[1, 2, 3, 4, 5], hops=1, floor=170.0)",
+                                    "follow_the_money(source=1, floor=170.0, depth=4)",
+                                    "account_rank(rounds=0, floor=450.0, k=20)"};
+  uint64_t records = 8'000'000;
+  uint64_t piece_records = 250'000;
+  std::string cpu_level = host_cpu_level();
+  bool listing = false;
+};
+
+template <class Action>
+double least_seconds(int repeats, Action action) {
+  std::chrono::duration<double> least = std::chrono::hours(1);
+  for (int i = 0; i < repeats; ++i) {
+    const auto start = std::chrono::steady_clock::now();
+    action();
+    least =
+        std::min<std::chrono::duration<double>>(least, std::chrono::steady_clock::now() - start);
+  }
+  return least.count();
+}
+
+// The limits of top-k sinks are computed in the driver, which is not here.
+EngineInputs inputs_of(const Plan& plan) {
+  EngineInputs inputs{.values = plan.values};
+  for (const Sink& sink : plan.program.sinks)
+    inputs.sinks.push_back({.limit = sink.limit ? 100U : 1U});
+  return inputs;
+}
+
+// In nanoseconds a record, or NaN if the engine gave a record up.
+double time_engine(Engine& engine, const Plan& plan, std::span<const ColumnBatch> pages,
+                   const Options& options, int repeats) {
+  std::vector<Value> carry;
+  for (const VariableIndex index : plan.program.carry())
+    carry.push_back(plan.values[index]);
+  const size_t per_piece = std::max<size_t>(1, options.piece_records / kPageRecords);
+  bool finished = true;
+  // Each piece counts with its best time, which leaves out most of what other processes cost it.
+  std::vector<double> best((pages.size() + per_piece - 1) / per_piece, INFINITY);
+  for (size_t turn = 0; turn < repeats * best.size() && finished; ++turn) {
+    const size_t piece = turn % best.size();
+    const auto rest = pages.subspan(piece * per_piece);
+    const double seconds = least_seconds(1, [&] {
+      finished = engine.start(carry);
+      for (const ColumnBatch& page : rest.first(std::min(per_piece, rest.size()))) {
+        finished = finished && engine.run(page, 0, page.size) == page.size;
+      }
+      finished = finished && engine.take();
+    });
+    best[piece] = std::min(best[piece], seconds);
+  }
+  const double seconds = std::accumulate(best.begin(), best.end(), 0.0);
+  return finished ? 1e9 * seconds / static_cast<double>(pages.size() * kPageRecords) : NAN;
+}
+
+void measure(const std::string& name, const Plan& plan, const Options& options) {
+  const Program& program = plan.program;
+  const Bytes bytes = encode(program);
+  if (options.listing)
+    fmt::print("{}\n{}\n", to_string(program), native_listing(bytes, options.cpu_level));
+  CompiledProgram compiled;
+  const double compiling =
+      least_seconds(kRepeats, [&] { compiled = compile(bytes, options.cpu_level); });
+  if (compiled.object.empty()) return fmt::print("{:28} {}\n", name, compiled.reason);
+
+  const Txns table(options.records, 1);
+  std::vector<RecordBatch> records;
+  for (uint64_t first = 0; first + kPageRecords <= options.records; first += kPageRecords) {
+    records.push_back(table.page(first, first + kPageRecords, program.columns()));
+  }
+  std::vector<ColumnBatch> pages;
+  for (const RecordBatch& page : records)
+    pages.push_back(page.view(Txns::schema()));
+
+  const EngineInputs inputs = inputs_of(plan);
+  PythonEngine python(program);
+  python.set_inputs(inputs);
+  const double loading = least_seconds(
+      kRepeats, [&] { NativeCode(program, compiled.object).make_engine(inputs, python); });
+  const NativeCode code(program, compiled.object);
+  const uint64_t calls_before = probe_counts()["codegen.library_call"];
+  const double native =
+      time_engine(*code.make_engine(inputs, python), plan, pages, options, kRepeats);
+  const uint64_t calls = (probe_counts()["codegen.library_call"] - calls_before) / kRepeats;
+  fmt::print("{:28} {:10.1f} {:8.2f} {:10.2f} {:10.1f} {:14}\n", name, 1e3 * compiling,
+             1e3 * loading, native,
+             time_engine(python, plan, std::span(pages).first(std::min<size_t>(pages.size(), 30)),
+                         options, 1),
+             calls);
+}
+
+void run(const Options& options) {
+  start_python();
+  std::ostringstream source;
+  source << std::ifstream(options.source).rdbuf();
+  fmt::print("{:28} compile ms  load ms  native ns  Python ns  library calls\n", "loop");
+  for (const std::string& call : options.calls) {
+    const std::string name = call.substr(0, call.find('('));
+    const std::string parameters = name == call ? "{}" : "dict" + call.substr(name.size());
+    for (const LoweredLoop& loop : lower_source(source.str(), name, parameters, Txns::schema())) {
+      const Plan plan = plan_loop(loop);
+      if (plan.mode == Mode::kSequential) {
+        fmt::print("{:28} {}\n", name, plan.reason);
+      } else {
+        measure(name, plan, options);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise
+
+int main(int argc, char** argv) {
+  chunkwise::Options options;
+  CLI::App app("Times native code on one core.");
+  app.add_option("calls", options.calls, "Jobs, such as 'velocity(window=60, limit=3, k=5)'");
+  app.add_option("--source", options.source, "The file that defines them");
+  app.add_option("--records", options.records);
+  app.add_option("--piece-records", options.piece_records);
+  app.add_option("--cpu-level", options.cpu_level);
+  app.add_flag("--listing", options.listing,
+               "Print each piece program, its LLVM IR and its assembly");
+  CLI11_PARSE(app, argc, argv);
+  chunkwise::run(options);
+}

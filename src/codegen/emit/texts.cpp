@@ -1,0 +1,108 @@
+#include "codegen/emit/texts.h"
+
+#include <llvm/IR/Module.h>
+
+#include <algorithm>
+
+#include "codegen/emit/unsupported.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr const char* kPlaceholder = "text";
+
+bool is_field(Ref value) {
+  return value->is(kAtoms) && as_text_read(value->payload);
+}
+
+size_t column_of(const TextRead& read) {
+  return llvm::cast<llvm::ConstantInt>(read.column)->getZExtValue();
+}
+
+void expand(Flow& f, llvm::CallInst& placeholder) {
+  const TextRead read = *as_text_read(&placeholder);
+  const Wire atoms = f.hoist([&] {
+    return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, texts)),
+                          column_of(read) * sizeof(Atom*));
+  });
+  llvm::BasicBlock* before = placeholder.getParent();
+  llvm::BasicBlock* after = before->splitBasicBlock(&placeholder);
+  llvm::BasicBlock* intern = f.new_block();
+  before->getTerminator()->eraseFromParent();
+  f.SetInsertPoint(before);
+  const Wire known = f.load_word(f.element(atoms, read.code, sizeof(Atom*)));
+  f.branch(f.CreateIsNull(known), intern, after, Odds::kUnlikely);
+  f.SetInsertPoint(intern);
+  const Wire interned = f.call_checked("read_text", {f.frame(), read.column, read.code});
+  f.CreateBr(after);
+  auto* atom = llvm::PHINode::Create(f.getInt64Ty(), 2, "", after->begin());
+  atom->addIncoming(known, before);
+  atom->addIncoming(interned, f.GetInsertBlock());
+  placeholder.replaceAllUsesWith(atom);
+}
+
+}  // namespace
+
+Wire emit_text_read(Flow& f, ColumnIndex column, Wire code) {
+  llvm::Type* word = f.getInt64Ty();
+  auto* placeholder = llvm::cast<llvm::Function>(
+      f.function().getParent()->getOrInsertFunction(kPlaceholder, word, word, word).getCallee());
+  placeholder->setDoesNotAccessMemory();
+  placeholder->setDoesNotThrow();
+  placeholder->setWillReturn();
+  return f.CreateCall(placeholder, {f.word(column), code});
+}
+
+std::optional<TextRead> as_text_read(Wire word) {
+  const auto* call = llvm::dyn_cast<llvm::CallInst>(word);
+  if (call == nullptr || call->getCalledFunction()->getName() != kPlaceholder) return std::nullopt;
+  return TextRead{call->getArgOperand(0), call->getArgOperand(1)};
+}
+
+void expand_text_reads(Flow& f) {
+  llvm::Function* placeholder = f.function().getParent()->getFunction(kPlaceholder);
+  if (placeholder == nullptr) return;
+  for (llvm::User* user : llvm::make_early_inc_range(placeholder->users())) {
+    auto* call = llvm::cast<llvm::CallInst>(user);
+    if (!call->use_empty()) expand(f, *call);
+    call->eraseFromParent();
+  }
+  placeholder->eraseFromParent();
+}
+
+bool is_per_entry(const Refs& arguments) {
+  return std::ranges::count_if(arguments, is_field) == 1 &&
+         std::ranges::count_if(arguments, &Operand::invariant) + 1 == std::ssize(arguments);
+}
+
+Ref emit_per_entry(Flow& f, size_t operation, const Refs& arguments, StaticType result) {
+  const auto field =
+      static_cast<uint32_t>(std::ranges::find_if(arguments, is_field) - arguments.begin());
+  const TextRead read = *as_text_read(arguments[field]->payload);
+  const size_t index = f.manifest.entry_tables.size();
+  if (index == kMaxEntryTables) throw Unsupported("the loop has too many operations on text");
+  f.manifest.entry_tables.push_back(
+      {static_cast<uint32_t>(operation), static_cast<ColumnIndex>(column_of(read)), field});
+
+  const Wire table = f.hoist([&] {
+    return f.load_pointer(f.frame(), offsetof(Frame, entry_tables) + index * sizeof(Cell*));
+  });
+  const auto load = [&](int64_t word) {
+    const Wire position = f.CreateAdd(f.CreateShl(read.code, 1), f.word(word));
+    const Wire loaded = f.load_word(f.element(table, position, sizeof(int64_t)));
+    f.reads.gathers[loaded] = {table, position};
+    return loaded;
+  };
+  const Wire tag = load(0);
+  const auto compute = [&] {
+    Refs others = arguments;
+    others[field] = f.none();
+    const Wire cell = f.call("apply_to_entry", {f.frame(), f.getInt64(index), read.code,
+                                                f.spill(others), f.getInt64(others.size())});
+    return f.from_helper(f.CreateExtractValue(cell, 0), f.CreateExtractValue(cell, 1), result);
+  };
+  const Wire known = f.has_tag(tag, kAnyValue | Tag::kUnbound | Tag::kFailed, result.tags);
+  return f.choose(known, [&] { return f.make(result, tag, load(1)); }, compute, Odds::kLikely);
+}
+
+}  // namespace chunkwise::codegen

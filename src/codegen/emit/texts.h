@@ -1,0 +1,25 @@
+// Text fields. A field stays a dictionary code for as long as it can: an operation on it and on
+// constants is done once for each entry, and only other uses intern its text.
+#pragma once
+
+#include <optional>
+
+#include "codegen/emit/flow.h"
+
+namespace chunkwise::codegen {
+
+struct TextRead {
+  Wire column;
+  Wire code;
+};
+
+// The field's atom. Until expand_text_reads() it is a placeholder, which costs nothing if unused.
+Wire emit_text_read(Flow& f, ColumnIndex column, Wire code);
+std::optional<TextRead> as_text_read(Wire word);
+void expand_text_reads(Flow& f);
+
+// Whether they are one text field that is not None, and otherwise invariants.
+bool is_per_entry(const Refs& arguments);
+Ref emit_per_entry(Flow& f, size_t operation, const Refs& arguments, StaticType result);
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,124 @@
+// Native sinks against runtime's Collector, and the filter in front of them.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+#include "codegen/compile.h"
+#include "engine_pair.h"
+
+namespace chunkwise {
+namespace {
+
+// Each row has its own dictionary entry for `s`, so entries repeat.
+const TestTable& table() {
+  static const TestTable kTable = [] {
+    TestTable table(
+        {"k int", "big int", "x float", "wild float", "s str", "m int?", "price decimal"});
+    const std::vector<std::string_view> words = {"a", "b c", "", "é", "web"};
+    const std::vector<std::string_view> prices = {"1.50", "1.5", "-2.125", "0"};
+    const std::vector<double> odd = {0.0, -0.0, 1e-320, -1.0, 1e300, -800.0, 700.0, INFINITY, NAN};
+    std::mt19937_64 random(3);
+    std::lognormal_distribution<double> amounts(3, 1.3);
+    for (size_t row = 0; row < 9000; ++row) {
+      const auto small = [&](int limit) { return static_cast<int64_t>(random() % limit); };
+      const double x = amounts(random);
+      table.add({small(700) - 20, static_cast<int64_t>(random()) >> small(60), x,
+                 small(30) == 0 ? odd[random() % odd.size()] : x - 20,
+                 words[random() % words.size()], small(4) == 0 ? Field() : small(5),
+                 prices[random() % prices.size()]});
+    }
+    return table;
+  }();
+  return kTable;
+}
+
+void check(const std::string& statement, const Sink& sink, SinkOptions options = {},
+           const std::string& cpu_level = host_cpu_level()) {
+  SCOPED_TRACE(statement);
+  TestLoop loop("    W, WORD = [-6.0, 0.8, -0.5], 'web'\n    for t in txns:\n        " + statement,
+                table().schema);
+  loop.add_sink(sink, options);
+  EnginePair(std::move(loop), table(), cpu_level).compare_stretch();
+}
+
+// Calls the sink with each kind of key before `operands`.
+void check_keys(const std::string& operands, Sink sink, SinkOptions options = {}) {
+  check(fmt::format("math.ulp({})", operands), sink, options);
+  sink.keys = 1;
+  for (const char* key : {"t.k", "t.s", "t.m", "(t.m, (t.s, t.k > 9))",
+                          "round(t.x) if t.m else t.x // 1 if t.s else t.k > 0", "t.price",
+                          "tuple(t.s.split())", "f'{t.row // 2}' * 40"}) {
+    check(fmt::format("math.ulp({}, {})", key, operands), sink, options);
+  }
+}
+
+TEST(NativeSinks, Sums) {
+  for (const char* operands : {"1", "t.x, t.s", "t.big", "max(0, t.x - 20)"})
+    check_keys(operands, {.fold = Fold::kSum});
+  for (const char* addend : {"t.k > 3", "t.price", "t.m or 0", "t.s", "0 if t.row >= 0 else 0.5"}) {
+    check(fmt::format("math.ulp(t.s, {})", addend), {.fold = Fold::kSum, .keys = 1});
+  }
+  check("math.ulp(t.s, t.k)", {.fold = Fold::kSum, .keys = 1}, {.ordered = true});
+  check("math.ulp(t.k, 1)\n        if t.m: math.ulp(t.k / 2, -2)", {.fold = Fold::kSum, .keys = 1});
+}
+
+TEST(NativeSinks, FirstLastAndAll) {
+  check_keys("t.row, t.s", {.fold = Fold::kFirst});
+  check_keys("t.row", {.fold = Fold::kFirst}, {.limit = 3});
+  check_keys("t.x, [t.m, (t.s,)]", {.fold = Fold::kLast});
+  check_keys("t.x if t.m else t.k", {.fold = Fold::kAll});
+}
+
+TEST(NativeSinks, Best) {
+  check_keys("t.k % 9, t.row", {.fold = Fold::kBest});
+  check_keys("(t.k % 9, t.s), t.row", {.fold = Fold::kBest, .greatest = false, .later_wins = true});
+  check_keys("(t.x, t.price)", {.fold = Fold::kBest});
+  check_keys("(t.k % 50, t.row)", {.fold = Fold::kBest}, {.limit = 3});
+  check_keys("t.x, t.row", {.fold = Fold::kBest, .greatest = false, .keep_displaced = true},
+             {.limit = 5});
+}
+
+TEST(NativeSinks, ANanKeyFailsTheFold) {
+  EXPECT_THROW(check("math.ulp(t.wild, 1)", {.fold = Fold::kSum, .keys = 1}), FoldFailed);
+}
+
+void check_filter(const std::string& condition) {
+  for (const std::string& cpu_level : {host_cpu_level(), std::string("x86-64")}) {
+    check(fmt::format("if {}: math.ulp(t.row)", condition), {.fold = Fold::kAll}, {}, cpu_level);
+  }
+}
+
+TEST(NativeFilter, PassesEveryRowWithAnEffect) {
+  for (const char* condition :
+       {"t.s == WORD and t.k > 5", "t.s != 'a' and not t.m", "t.s == 'absent' or t.m == 2",
+        "t.s in ('a', '')", "t.s.startswith('b') and len(t.s) > 1", "t.big % 7 == 3",
+        "t.big // (t.k or 5) % 100 < 10", "t.big // 1000 > t.k", "t.wild > t.k or not t.wild <= 5",
+        "t.price > 1 and t.m is None"}) {
+    check_filter(condition);
+  }
+}
+
+TEST(NativeFilter, BoundsOnLibmHold) {
+  for (const char* condition :
+       {"math.log(t.x) > 3", "math.log2(t.x) <= 4.5", "W[2] * math.log10(t.x) < -0.7",
+        "math.log1p(abs(t.wild)) >= 2", "t.wild < 709 and math.exp(t.wild) > 20",
+        "math.exp2(-t.x) / t.x < 1e-6", "math.sqrt(math.log1p(t.x)) > 1.9",
+        "(math.log(t.x) - 3) ** 2 > 1.5", "abs(3 - math.log(t.x)) < 0.2",
+        "math.log(t.x) * math.log(t.x / 9) > 4",
+        "t.wild > 0 and 1 / (1 + math.exp(W[1] * math.log(t.wild) * (t.m or -1) / 9)) > 0.4",
+        "math.log(t.k + 21) == 0"}) {
+    check_filter(condition);
+  }
+}
+
+TEST(NativeFilter, AThresholdRulesOutScores) {
+  check(
+      "math.ulp((1 / (1 + math.exp(-(W[0] + W[1] * math.log1p(t.x) + (W[2] if t.m is None else "
+      "0.0)))), t.row))",
+      {.fold = Fold::kBest}, {.limit = 20});
+}
+
+}  // namespace
+}  // namespace chunkwise
