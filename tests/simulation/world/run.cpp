@@ -95,27 +95,35 @@ std::string litter(Machine& machine) {
   return other_files > layers + 8 ? "segment files that no replica uses" : "";
 }
 
-void check_disks_are_bounded(World& world, Clients& clients) {
-  // An orphan may stay until the log passes its expiry, and the trim epoch follows writes.
-  const Epoch target{world.leader() == nullptr
-                         ? 0
-                         : world.leader()->store.member().applied().epoch.value +
-                               world.scenario.store.ingest.chunk_expiry_epochs};
+// An orphan may stay until the log passes its expiry, and the trim epoch follows writes.
+void pass_every_expiry(World& world, Clients& clients) {
   Machine& machine = healthy_machine(world);
-  const auto tick = [](Server& server, Time deadline) {
-    return server.store.client().submit(AbandonLoad{}, deadline);
+  const auto tick = [&] {
+    return world.simulator.run(world.call(machine, 10s, [](Server& server, Time deadline) {
+      return server.store.client().submit(AbandonLoad{}, deadline);
+    })).epoch.value;
   };
-  while (world.simulator.run(world.call(machine, 10s, tick)).epoch <= target) {
+  for (const uint64_t first = tick(); tick() <= first + world.scenario.store.ingest.chunk_expiry_epochs;) {
   }
   world.simulator.run(clients.write_one(machine));
+}
 
-  const Time deadline = world.simulator.now() + kRecoveryLimit;
-  for (Machine* member : members_of_cluster(world)) {
-    for (std::string found; !(found = litter(*member)).empty(); world.simulator.run_for(500ms)) {
-      if (world.simulator.now() < deadline) continue;
-      throw Violation("{} keeps {} for ever", member->node.address(), found);
-    }
+// The cluster may still be making orphans when this begins, so it gets a few turns.
+void check_disks_are_bounded(World& world, Clients& clients) {
+  constexpr int kTurns = 3;
+  std::string found;
+  for (int turn = 0; turn < kTurns; ++turn) {
+    pass_every_expiry(world, clients);
+    const Time deadline = world.simulator.now() + kRecoveryLimit / kTurns;
+    do {
+      world.simulator.run_for(500ms);
+      const std::vector<Machine*> members = members_of_cluster(world);
+      auto untidy = std::ranges::find_if(members, [](Machine* each) { return !litter(*each).empty(); });
+      if (untidy == members.end()) return;
+      found = fmt::format("{} keeps {}", (*untidy)->node.address(), litter(**untidy));
+    } while (world.simulator.now() < deadline);
   }
+  throw Violation("{} for ever", found);
 }
 
 void begin_phase(World& world, std::string_view phase) {
