@@ -17,9 +17,17 @@ Ballot::Ballot(bool trial, std::vector<Address> voters, const std::vector<Addres
 void Ballot::record(const Address& from, Verdict verdict, Standing standing) {
   auto answer = answers_.find(from);
   if (answer == answers_.end()) return;
-  // A repeated request is refused, and must not take back the vote.
+  // A voter that has restarted refuses a repeated request, which must not take back its vote.
   if (answer->second && answer->second->verdict == Verdict::kGranted) return;
   answer->second = {verdict, standing};
+}
+
+std::vector<Address> Ballot::silent() const {
+  std::vector<Address> addresses;
+  for (const auto& [address, answer] : answers_) {
+    if (!answer) addresses.push_back(address);
+  }
+  return addresses;
 }
 
 Tally Ballot::tally() const {
@@ -41,9 +49,8 @@ bool Ballot::won(bool overdue) const {
   if (votes.has_sound_majority()) return true;
   if (!votes.has_quorum()) return false;
   if (!trial_) return true;
-  const bool complete =
-      std::ranges::all_of(answers_, [](const auto& each) { return each.second.has_value(); });
-  return (complete || overdue) && !heard(Verdict::kLogIsAhead) && !heard(Verdict::kMarkIsAhead);
+  return (silent().empty() || overdue) && !heard(Verdict::kLogIsAhead) &&
+         !heard(Verdict::kMarkIsAhead);
 }
 
 std::string Ballot::describe(const Address& address) const {

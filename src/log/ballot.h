@@ -19,6 +19,8 @@ class Ballot {
 
   void record(const Address& from, Verdict verdict, Standing standing);
 
+  std::vector<Address> silent() const;
+
   // A trial that needs recovering members also waits for everybody else, until it is `overdue`,
   // and gives way to any better log or mark that it hears of.
   bool won(bool overdue) const;

@@ -83,7 +83,7 @@ class LogMember::Impl {
   }
 
   void serve() {
-    service_.serve<raft::Message>([this](raft::Message message, const Address& from) {
+    peer_service_.serve<raft::Message>([this](raft::Message message, const Address& from) {
       const Result<> received = capture([&] { raft_->receive(from, std::move(message)); });
       if (!received) env_.halt(received.error().what());
       work_.notify();
@@ -110,7 +110,6 @@ class LogMember::Impl {
     }
   }
 
-  // It runs after all the handlers that are ready, so their effects share entries and messages.
   Task<> run() {
     while (true) {
       apply_committed();
@@ -267,7 +266,9 @@ class LogMember::Impl {
   Watch<Epoch> applied_epoch_;
   Watch<Term> led_term_;  // The last term whose leader it has known.
   Service service_{env_.rpc()};
-  TaskGroup tasks_;
+  // A backlog of clients must not look like a dead leader.
+  Service peer_service_{env_.rpc(), Priority::kUrgent};
+  TaskGroup tasks_{Priority::kUrgent};
 };
 
 LogMember::LogMember(Env& env, StateMachine& machine, std::vector<Address> seeds,

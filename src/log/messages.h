@@ -10,13 +10,17 @@
 
 namespace chunkwise::raft {
 
+// Drawn at random for each term and start. A member that forgot a term may stand in it again, with
+// another log, and the votes of its first try must not count.
+using Candidacy = Id<struct CandidacyTag>;
+
 struct VoteRequest {
   // A trial (pre-vote) asks about the term after the sender's, and changes nothing.
   bool trial = false;
-  Incarnation candidate;
+  Candidacy candidacy;
   Position last;
   Epoch membership;
-  CW_FIELDS(trial, candidate, last, membership)
+  CW_FIELDS(trial, candidacy, last, membership)
 };
 
 enum class Verdict : uint8_t {
@@ -28,13 +32,11 @@ enum class Verdict : uint8_t {
 
 struct VoteReply {
   bool trial = false;
-  // Those of the request. A candidate whose disk went back may stand twice in one term.
-  Term asked_in;
-  Incarnation candidate;
+  Candidacy candidacy;
   Verdict verdict = Verdict::kRefused;
   Standing standing = Standing::kBlank;
   Epoch removed_at;  // A committed membership, newer than the candidate's, that leaves it out.
-  CW_FIELDS(trial, asked_in, candidate, verdict, standing, removed_at)
+  CW_FIELDS(trial, candidacy, verdict, standing, removed_at)
 };
 
 struct Append {

@@ -31,7 +31,8 @@ Raft::Raft(Start start, std::vector<Address> seeds, LogSettings settings, uint64
       written_(log_.last()),
       // What was read may never have been synced, so it is written again before it is relied on.
       state_changed_(has_history_),
-      promise_made_(has_history_) {
+      promise_made_(has_history_),
+      candidacy_{random_.nonzero()} {
   if (log_.membership().voters().size() != 1) reset_election_timer(settings_.election_timeout);
 }
 
@@ -60,6 +61,7 @@ void Raft::tick(Duration elapsed) {
   } else if (holds_messages()) {
     election_deadline_ += std::min(elapsed, 2 * settings_.heartbeat());
   } else if (now_ < election_deadline_) {
+    if (ballot_ && now_ >= canvass_again_) canvass();
     count_ballot();
   } else {
     leader_.clear();
@@ -76,6 +78,8 @@ void Raft::enter_term(Term term) {
   if (leads()) step_down();
   state_.term = term;
   state_.vote.clear();
+  voted_for_ = {};
+  candidacy_ = {random_.nonzero()};
   leader_.clear();
   following_ = {};
   ballot_.reset();
@@ -130,16 +134,22 @@ void Raft::write_failed() {
 }
 
 void Raft::send(const Address& to, Body body) {
-  if (holds_messages() && outbox_.size() >= kMaxHeldMessages) outbox_.pop_front();
+  if (holds_messages() && outbox_.size() >= kMaxHeldMessages) outbox_.erase(outbox_.begin());
   outbox_.push_back({to, {state_.term, std::move(body)}});
 }
 
 std::vector<Envelope> Raft::take_messages() {
-  if (holds_messages()) return {};
-  if (leads()) replicate();
-  std::vector<Envelope> messages(std::move_iterator(outbox_.begin()),
-                                 std::move_iterator(outbox_.end()));
-  outbox_.clear();
+  const bool holding = holds_messages();
+  if (leads() && !holding) replicate();
+  std::vector<Envelope> messages;
+  for (Envelope& envelope : std::exchange(outbox_, {})) {
+    // A request promises nothing. Were it to wait for a slow disk, rivals would stand meanwhile.
+    if (holding && !std::holds_alternative<VoteRequest>(envelope.message.body)) {
+      outbox_.push_back(std::move(envelope));
+    } else {
+      messages.push_back(std::move(envelope));
+    }
+  }
   return messages;
 }
 

@@ -4,12 +4,11 @@
 // thread-safe.
 //
 // Invariants:
-// - No message leaves before the term and vote that it depends on are synced and marked.
+// - Only a request for votes leaves before the term and vote are synced and marked.
 // - A member becomes sound only by syncing a committed entry that names its incarnation.
 // - Committed entries are never replaced. Being asked to means that history was lost.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 
@@ -105,6 +104,7 @@ class Raft {
   bool may_stand() const;
   bool has_live_leader() const;
   void open_ballot(bool trial);
+  void canvass();
   void count_ballot();
   Verdict judge(const VoteRequest& request, Term term) const;
   void on(const Address& from, Term term, const VoteRequest& request);
@@ -162,7 +162,7 @@ class Raft {
   bool promise_made_;
   bool rewrite_ = true;
   std::optional<Writing> writing_;
-  std::deque<Envelope> outbox_;
+  std::vector<Envelope> outbox_;
 
   Address leader_;
   Duration leader_heard_{};
@@ -172,6 +172,9 @@ class Raft {
   Duration election_deadline_{};
   int lost_elections_ = 0;
   std::optional<Ballot> ballot_;
+  Duration canvass_again_{};
+  Candidacy candidacy_;
+  Candidacy voted_for_;      // The one that got state_.vote, if it was cast since the start.
   std::string last_ballot_;  // Why the last one failed.
   Epoch removed_at_;
 };

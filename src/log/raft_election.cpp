@@ -40,11 +40,17 @@ void Raft::open_ballot(bool trial) {
   }
   ballot_.emplace(trial, voters, asked, now_);
   ballot_->record(self(), Verdict::kGranted, standing_);
-  for (const Address& address : asked) {
-    if (address == self()) continue;
-    send(address, VoteRequest{trial, state_.incarnation, log_.position(), log_.membership().epoch});
-  }
+  canvass();
   count_ballot();
+}
+
+// Repeated, since a wide quorum may need every one of the messages.
+void Raft::canvass() {
+  canvass_again_ = now_ + 2 * settings_.heartbeat();
+  for (const Address& address : ballot_->silent()) {
+    send(address,
+         VoteRequest{ballot_->trial(), candidacy_, log_.position(), log_.membership().epoch});
+  }
 }
 
 void Raft::count_ballot() {
@@ -63,13 +69,13 @@ Verdict Raft::judge(const VoteRequest& request, Term term) const {
   if (request.last < state_.floor) return Verdict::kMarkIsAhead;
   if (request.last < log_.position()) return may_stand() ? Verdict::kLogIsAhead : Verdict::kRefused;
   if (term < state_.term) return Verdict::kRefused;
-  // Not even the same address gets a second vote: it may have forgotten what it did with the first.
-  const bool free = request.trial ? !has_live_leader() : state_.vote.empty() && leader_.empty();
+  const bool may_vote = state_.vote.empty() ? leader_.empty() : voted_for_ == request.candidacy;
+  const bool free = request.trial ? !has_live_leader() : may_vote;
   return free ? Verdict::kGranted : Verdict::kRefused;
 }
 
 void Raft::on(const Address& from, Term term, const VoteRequest& request) {
-  VoteReply reply{request.trial, term, request.candidate, judge(request, term), standing_};
+  VoteReply reply{request.trial, request.candidacy, judge(request, term), standing_};
   const Membership& settled = log_.membership_at(committed_);
   if (settled.epoch > request.membership && !settled.is_voter(from)) {
     reply.removed_at = settled.epoch;
@@ -81,8 +87,9 @@ void Raft::on(const Address& from, Term term, const VoteRequest& request) {
         ballot_ && ballot_->trial() && now_ - ballot_->opened() < settings_.heartbeat();
     if (rival && from < self()) ballot_.reset();
     election_deadline_ = std::max(election_deadline_, now_ + 2 * settings_.heartbeat());
-  } else if (reply.verdict == Verdict::kGranted) {
+  } else if (reply.verdict == Verdict::kGranted && state_.vote.empty()) {
     state_.vote = from;
+    voted_for_ = request.candidacy;
     promise();
     ballot_.reset();
     reset_election_timer(settings_.election_timeout * (1 << lost_elections_));
@@ -92,8 +99,7 @@ void Raft::on(const Address& from, Term term, const VoteRequest& request) {
 
 void Raft::on(const Address& from, Term /*term*/, const VoteReply& reply) {
   removed_at_ = std::max(removed_at_, reply.removed_at);
-  if (!ballot_ || reply.trial != ballot_->trial() || reply.asked_in != state_.term ||
-      reply.candidate != state_.incarnation) {
+  if (!ballot_ || reply.trial != ballot_->trial() || reply.candidacy != candidacy_) {
     return;
   }
   ballot_->record(from, reply.verdict, reply.standing);

@@ -239,6 +239,7 @@ uint64_t run_seed(uint64_t seed) {
   for (int i = 0; i < 60; ++i) {
     nemesis.strike();
     log.simulator.run_for(random.between(0ms, random.chance(0.4) ? 20ms : 1s));
+    EXPECT_EQ(log.simulator.node("test").halt_reason(), "");
   }
   nemesis.relent();
   users.cancel();
@@ -250,6 +251,9 @@ uint64_t run_seed(uint64_t seed) {
     EXPECT_TRUE(reckless) << contents.error().what();
   }
   EXPECT_FALSE(log.history.forked());
+  for (size_t i = 0; i < log.addresses.size(); ++i) {
+    EXPECT_EQ(log.node(i).halt_reason(), "");
+  }
   return log.simulator.fingerprint();
 }
 

@@ -104,8 +104,21 @@ TEST(Log, NeitherSlowDisksNorAFlappingMemberCauseAnElection) {
     log.simulator.run_for(1s);
   }
   EXPECT_EQ(log.member(log.wait_for_leader()).status().term, term);
-  log.node(0).kill();
-  log.write("an election works on them too", 30s);
+}
+
+TEST(Log, ElectionsFinishOnSlowDisks) {
+  double worst = 0;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    LogCluster log(seed, 5);
+    for (size_t i = 0; i < 5; ++i) {
+      log.node(i).disk_faults() = {.min_delay = 400ms, .max_delay = 900ms};
+    }
+    log.node(0).kill();
+    const Time began = log.simulator.now();
+    log.write("a", 30s);
+    worst = std::max(worst, to_seconds(log.simulator.now() - began));
+  }
+  RecordProperty("fault_worst", fmt::format("{:.1f} s", worst));
 }
 
 TEST(Log, WithoutAMajorityItSaysWhyAndThenRecovers) {
