@@ -137,6 +137,13 @@ bool Recogniser::is_sum(Update& update) {
   const Term* slot = update.slots[0];
   const Term* tree = update.values[0];
   const Term* start = nullptr;
+  // An int that is false is 0, so `(n or 0) + x` is `n + x`.
+  if (tree->form == Form::kChoice && tree->parts[0] == slot && slot->type.only(kInts) &&
+      terms_.substitute(tree->parts[1], {slot}, {terms_.integer(0)}) == tree->parts[2]) {
+    Update plain = update;
+    plain.values = {tree->parts[1]};
+    return is_sum(plain) && (update = std::move(plain), true);
+  }
   // A sum with no zero of its own starts from its first addend.
   if (const auto vacancy =
           tree->form == Form::kChoice ? Vacancy::of(tree->parts[0]) : std::nullopt) {

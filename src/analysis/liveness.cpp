@@ -17,6 +17,7 @@ Live Liveness::before(const Block& block, Live live) {
     for (const Register argument : instruction.arguments) {
       live.registers.insert(argument);
     }
+    points_[&instruction].before = live.registers;
   }
   live.merge(on_exception_);
   return live;

@@ -197,7 +197,7 @@ void normalize(Loop& loop) {
   for (int i = 0; i < kMaxRewrites; ++i) {
     simplify(loop);
     const Inference inference(loop);
-    if (!promote_privates(loop, inference) && !split_records(loop, inference) &&
+    if (!promote_privates(loop, inference) && !reuse_branches(loop, inference) && !split_records(loop, inference) &&
         !freeze_defaultdicts(loop, inference) && !test_before_lookups(loop, inference) &&
         !freeze_keys(loop, inference)) {
       return;

@@ -14,6 +14,9 @@ namespace chunkwise::analysis {
 // Simplifies the loop and applies the rewrites below, but for count_appends, while any applies.
 void normalize(Loop& loop);
 
+// A pure branch or inlined helper that repeats an earlier one gives way to that one's results.
+bool reuse_branches(Loop& loop, const Inference& inference);
+
 // A variable that every record writes before it reads becomes a register.
 bool promote_privates(Loop& loop, const Inference& inference);
 

@@ -91,6 +91,12 @@ class Propagator {
         instruction.arguments.empty() ? nullptr : source_of(instruction.arguments[0]);
     const Instruction* maker = first == nullptr ? nullptr : first->operation;
     switch (instruction.op) {
+      case Op::kMove:
+        if (maker != nullptr && maker->op == Op::kConstant && instruction.result != kNoRegister &&
+            !is_sole(instruction.result)) {
+          become(instruction, {.op = Op::kConstant, .constant = maker->constant});
+        }
+        break;
       case Op::kGetAttribute:
         if (maker != nullptr && maker->op == Op::kRecord) {
           become(instruction,

@@ -33,6 +33,13 @@ bool is_small(const Block& block) {
          std::ranges::all_of(block, [](const Instruction& i) { return i.blocks.empty(); });
 }
 
+bool always_assigns(const Instruction& statement, Register r) {
+  if (statement.op != Op::kIf) return statement.blocks.empty() && statement.result == r;
+  return std::ranges::all_of(statement.blocks, [&](const Block& side) {
+    return !side.empty() && always_assigns(side.back(), r);
+  });
+}
+
 // Where one branch of an `and` or `or` ends, and the truth of the tested register there.
 struct End {
   Block* block = nullptr;
@@ -70,6 +77,14 @@ void find_ends(Block& block, Register tested, Register condition, bool known,
 
 class Straightener {
  public:
+  explicit Straightener(const Function& function) : reads_(function.registers) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      for (const Register argument : instruction.arguments) {
+        ++reads_[argument];
+      }
+    });
+  }
+
   bool changed = false;
 
   // `implied` is the jump that falling off the block's end amounts to.
@@ -77,7 +92,7 @@ class Straightener {
     for (size_t i = 0; i < block.size(); ++i) {
       visit_inner(block[i], i + 1 == block.size() ? implied : nullptr);
       if (is_jump(block[i]) && i + 1 < block.size()) cut_after(block, i), changed = true;
-      if (flatten(block, i)) {
+      if (flatten(block, i) || coalesce(block, i)) {
         changed = true;
         --i;
       } else if (block[i].op == Op::kIf) {
@@ -114,6 +129,23 @@ class Straightener {
     block.pop_back();
     append(block, std::move(inner));
     append(block, std::move(tail));
+    return true;
+  }
+
+  // A branch's result that is only copied is computed where the copy goes.
+  bool coalesce(Block& block, size_t i) const {
+    if (i == 0 || changed || block[i].op != Op::kMove || block[i - 1].op != Op::kIf) return false;
+    const Register from = block[i].arguments[0];
+    const Register to = block[i].result;
+    Instruction& branch = block[i - 1];
+    if (reads_[from] != 1 || to == kNoRegister || !always_assigns(branch, from) || !exits_of(branch).empty() ||
+        (assigned_in(branch) | read_in(branch)).contains(to)) {
+      return false;
+    }
+    for_each_within(branch, [&](Instruction& inner) {
+      if (inner.result == from) inner.result = to;
+    });
+    block.erase(block.begin() + static_cast<ptrdiff_t>(i));
     return true;
   }
 
@@ -189,6 +221,8 @@ class Straightener {
     }
     return false;
   }
+
+  std::vector<uint32_t> reads_;  // By register; true until something changes.
 };
 
 }  // namespace
@@ -197,7 +231,7 @@ bool straighten(Function& function) {
   const Instruction next_record{.op = Op::kReturn};
   bool changed = false;
   while (true) {
-    Straightener pass;
+    Straightener pass(function);
     pass.visit(function.body, &next_record);
     if (!pass.changed) return changed;
     changed = true;
