@@ -1,0 +1,154 @@
+"""Each check can fail: a small record that keeps every promise, doctored in one place at a time."""
+
+import pytest
+
+from . import checker
+
+A, B, C, D, E, SHARED, OTHER = ([account, 0, account] for account in range(1, 8))
+
+
+def row(key, batch, amount=1.0, status="ok"):
+    return [*key, batch, amount, status, None]
+
+
+def sound_record():
+    """Operations by name. One runs each second, unless it gives its own times."""
+    a1, b1, c1 = row(A, 1, 1e16), row(B, 1, 1.0, "declined"), row(C, 1, -1e16)
+    b2, d4, e4 = row(B, 2, 3.0, "declined"), row(D, 4, 0.0), row(E, 4)
+    shared, other = row(SHARED, 7), row(OTHER, 7)
+
+    def write(batch, rows, **rest):
+        return dict(kind="write", id=batch, rows=rows, witness=rows[0][:3], **rest)
+
+    def get(key, snapshot, found, at=None):
+        return dict(kind="get", key=key, snapshot=snapshot, found=found, at=at)
+
+    def scan(snapshot, found, **rest):
+        whole = {"kind": "scan", "from": None, "before": None, "at": None}
+        return dict(whole, snapshot=snapshot, found=found, **rest)
+
+    def job(name, parameters, at=None, **rest):
+        return dict(kind="job", job=name, parameters=parameters, at=at, passes=[], **rest)
+
+    def tied(batch):
+        rows = [row(SHARED, batch), row(OTHER, batch)]
+        return write(batch, rows, snapshot=50, start=15.0, end=16.0)
+
+    unavailable = dict(error="Unavailable", message="range 3 of history has no majority")
+    unknown = dict(error="OutcomeUnknown", message="")
+    statuses = "{'ok': 2, 'declined': 1}"
+    ops = {
+        "options": dict(kind="options", retention_seconds=15),
+        "first": write(1, [a1, b1, c1], snapshot=10),
+        "overwrite": write(2, [b2], snapshot=20),
+        "older": get(B, 19, [b1], at=19),
+        "sum": job("float_sum", {"scale": 1.0}, at=10, snapshot=10, answer="0.0"),
+        "statuses": job("count_by_status", {"least": -1e17}, snapshot=20, answer=statuses),
+        "refused": write(3, [row(E, 3)], **unavailable),
+        "unknown": write(4, [d4, e4], **unknown),
+        "not yet": get(D, 29, []),
+        "arrived": get(D, 30, [d4]),
+        "whole": scan(30, [a1, b2, c1, d4, e4]),
+        "delete": dict(kind="delete", keys=[A, C], witness=A, snapshot=40),
+        "no snapshot": get(A, None, []),
+        "resend": dict(kind="resend", of=1, snapshot=10),
+        "lost": write(5, [row([9, 0, 9], 5), row(B, 5)], **unknown),
+        "tied": tied(6),
+        "tied too": tied(7),
+        "winner": get(SHARED, 50, [shared], at=50),
+        "winner again": get(OTHER, 50, [other], at=50),
+        "clock": job("reads_clock", {}, error="Refused", message="no clock"),
+        "expired": dict(kind="get", key=A, at=10, error="SnapshotExpired", message=""),
+        "healed": dict(kind="healed", nodes=["n"]),
+        "closing job": job("count", {}, node="n", closing=True, snapshot=50, answer="(5, 24, 5)"),
+        "closing write": write(8, [row(A, 8)], nodes=["n"], closing=True, snapshot=60),
+        "last": scan(60, [row(A, 8), b2, d4, e4, shared, other], closing=True),
+    }
+    return {
+        name: dict(id=100 + second, via="http", timeout=9, start=second, end=second + 0.5) | op
+        for second, (name, op) in enumerate(ops.items())
+    }
+
+
+def check(ops):
+    return checker.check(sorted(ops.values(), key=lambda op: op["start"]), processes=1)
+
+
+def test_a_sound_record_passes_and_every_read_is_compared():
+    report = check(sound_record())
+    assert not report.violations, str(report)
+    assert +report.figures["reads"] == {
+        "get: exact": 6,
+        "scan: exact": 2,
+        "job: exact": 3,
+        "at an older snapshot": 4,
+    }
+    assert report.figures["batches"]["unknown: never applied"] == 1
+    assert report.figures["batches"]["unknown: applied, at a known snapshot"] == 1
+
+
+def change(**fields):
+    return lambda op: op.update(fields)
+
+
+def put(index, new_row):
+    return lambda op: op["found"].__setitem__(index, new_row)
+
+
+def succeed(**fields):
+    def doctor(op):
+        del op["error"]
+        op.update(fields)
+
+    return doctor
+
+
+DOCTORED = {
+    "a write is lost": ("last", lambda op: op["found"].pop(0), "scan_answer"),
+    "an overwrite is lost": ("whole", put(1, row(B, 1, 1.0, "declined")), "scan_answer"),
+    "a write shows early": ("older", put(0, row(B, 2, 3.0, "declined")), "get_answer"),
+    "a deleted record returns": ("no snapshot", change(found=[row(A, 1, 1e16)]), "get_answer"),
+    "a refused write shows": ("whole", put(4, row(E, 3)), "scan_answer"),
+    "half an unknown write shows": ("whole", lambda op: op["found"].pop(), "scan_answer"),
+    "an unknown write goes again": ("last", lambda op: op["found"].pop(2), "scan_answer"),
+    "part of a lost write shows": ("last", put(1, row(B, 5)), "scan_answer"),
+    "records are out of order": ("whole", lambda op: op["found"].reverse(), "scan_answer"),
+    "a record is there twice": ("whole", lambda op: op["found"].append(row(E, 4)), "scan_answer"),
+    "a zero changes sign": ("arrived", put(0, row(D, 4, -0.0)), "get_answer"),
+    "floats are added in another order": ("sum", change(answer="1.0"), "job_answer"),
+    "a float becomes an int": ("sum", change(answer="0"), "job_answer"),
+    "a dict is reordered": ("statuses", change(answer="{'declined': 1, 'ok': 2}"), "job_answer"),
+    "a piece counts twice": ("closing job", change(answer="(6, 26, 5)"), "job_answer"),
+    "tied batches interleave": ("winner again", put(0, row(OTHER, 6)), "one_order"),
+    "tied batches swap": ("last", put(4, row(SHARED, 6)), "scan_answer"),
+    "a read is stale": ("statuses", change(snapshot=19), "real_time"),
+    "a batch is numbered low": ("delete", change(snapshot=30), "real_time"),
+    "another snapshot is read": ("sum", change(snapshot=11), "asked_snapshot"),
+    "a retry is applied again": ("resend", change(snapshot=41), "applied_once"),
+    "an unsafe job runs": ("clock", succeed(snapshot=50, answer="1.5"), "refusals"),
+    "a bad batch is taken": ("overwrite", change(invalid=True), "refusals"),
+    "an error is internal": ("refused", change(error="Internal"), "error_kinds"),
+    "an error names nothing": ("refused", change(message="try later"), "named_causes"),
+    "a snapshot expires early": ("expired", change(at=40), "retention"),
+    "a call is very late": ("clock", change(end=60), "timeouts"),
+    "a call hangs": ("lost", lambda op: op.pop("end"), "timeouts"),
+    "a node does not recover": ("healed", change(nodes=["n", "m"]), "recovery"),
+    "the last read is missing": ("last", change(closing=False), "recovery"),
+    "a node stops": ("resend", change(kind="exit", node="n"), "node_exits"),
+}
+
+
+@pytest.mark.parametrize("case", DOCTORED)
+def test_a_doctored_record_is_caught(case):
+    name, doctor, rule = DOCTORED[case]
+    ops = sound_record()
+    doctor(ops[name])
+    assert rule in {violation.rule for violation in check(ops).violations}
+
+
+def test_an_unseen_order_permits_either_batch_and_nothing_else():
+    for answer, verdict in ("(5, 22, 5)", "ambiguous"), ("(5, 21, 5)", "wrong"):
+        ops = sound_record()
+        del ops["winner"], ops["winner again"]
+        ops["closing job"]["answer"] = answer
+        assert check(ops).figures["reads"][f"job: {verdict}"] == 1

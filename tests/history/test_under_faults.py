@@ -1,0 +1,44 @@
+"""A short run of the recorder, the nemesis and the checker on real processes."""
+
+import pytest
+
+from . import checker, jobs, nemesis, record, recorder
+
+FAULTS = ("kill_leader", "pause", "reboot_all", "old_disk", "empty_disk", "corrupt_disk")
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("history")
+    options = recorder.Options(
+        seconds=40,
+        processes=2,
+        records=4000,
+        tide_seconds=20,
+        retention_seconds=nemesis.RETENTION_SECONDS,
+    )
+    with nemesis.LocalCluster(folder / "cluster", nodes=4) as cluster:
+        faults = nemesis.Nemesis(cluster, options.seed, FAULTS, longest=3)
+        recorder.record(cluster.for_clients(), folder / "record", options, faults)
+    return folder / "record"
+
+
+def test_the_promises_hold_under_faults(folder):
+    report = checker.check(record.read(folder), processes=2)
+    assert not report.violations, f"{folder}\n{report}"
+    figures = report.figures
+    assert figures["faults"] and figures["ranges"]["most at once"] > 3, str(report)
+    assert figures["batches"]["acknowledged: write"] > 50, str(report)
+    for kind in record.READ_KINDS:
+        assert figures["reads"][f"{kind}: exact"] > len(jobs.PARAMETERS), str(report)
+
+
+def test_the_same_record_fails_once_a_write_is_said_to_be_refused(folder):
+    ops = record.read(folder)
+    write = next(
+        op for op in ops if op["kind"] == "write" and op.get("closing") and "snapshot" in op
+    )
+    del write["snapshot"]
+    write.update(error="Unavailable", message="no node answered")
+    rules = {violation.rule for violation in checker.check(ops, processes=2).violations}
+    assert {"job_answer", "scan_answer"} <= rules
