@@ -161,6 +161,7 @@ void guard_system() {
   guard(os, {"times"}, kClock);
   guard(os, {"stat", "lstat", "fstat", "access", "readlink", "read", "write", "pipe", "getcwd"}, kFiles);
   guard(os, {"getpid", "getppid", "getuid", "getlogin", "uname", "cpu_count", "getloadavg"}, kMachine);
+  guard(py::module_::import("_thread"), {"start_new_thread", "start_new"}, kProcesses);
   guard(os, {"_exit", "abort"}, "end its process");
   guard(os.attr("_Environ"), {"__getitem__", "__iter__", "__len__"},
         "read the environment; pass what it needs as a parameter");

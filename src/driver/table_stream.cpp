@@ -17,7 +17,7 @@ constexpr int kMaxPassesPerStream = 8;
 // Later passes are added to the last receipt.
 constexpr size_t kMaxReceipts = 1000;
 
-// The reason that the lowering gave for some stop in the loop.
+// The reason given for some stop in the loop.
 std::string why_it_stops(const Program& program) {
   std::string reason;
   for (const Function& function : program.functions) {
@@ -111,7 +111,7 @@ class TableStream : public RecordStream {
     if (plan.mode != Mode::kSequential && review_nest(nest, &loop, &plan)) return try_pass(nest, line);
     if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
     if (plan.mode == Mode::kSequential) return plan.reason;
-    if (std::string reason = why_it_stops(loop.lowered.program); !reason.empty()) {
+    if (std::string reason = why_it_stops(plan.program); !reason.empty()) {
       too_many_stops_ = std::move(reason);
     }
     while (setback.next != Caution::kSequential) {

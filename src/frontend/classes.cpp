@@ -120,6 +120,11 @@ bool is_literal(py::handle object) {
          PyFloat_CheckExact(raw) || PyUnicode_CheckExact(raw) || PyBytes_CheckExact(raw);
 }
 
+py::tuple keys_of_getter(py::handle getter) {
+  const py::tuple recipe = getter.attr("__reduce__")();
+  return recipe[1];
+}
+
 std::string why_not_plain(py::handle type, const JobSource& source) {
   const ClassKind kind = kind_of_class(type);
   std::string why = is_job_class(py::type::handle_of(type)) ? "which has a metaclass" : "";

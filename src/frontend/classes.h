@@ -32,6 +32,9 @@ bool needs_class(const Member& member);
 // Whether the object is a scalar, or a tuple or frozenset of such.
 bool is_literal(py::handle object);
 
+// What an attrgetter or itemgetter was made with.
+py::tuple keys_of_getter(py::handle getter);
+
 // Why instances of `type` cannot be treated as their attributes and methods; else empty.
 std::string why_not_plain(py::handle type, const JobSource& source);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "frontend/classes.h"
 #include "frontend/models.h"
 #include "frontend/scoped.h"
 #include "frontend/scopes.h"
@@ -118,7 +119,7 @@ bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
 std::optional<std::vector<std::string>> attributes_of_key(py::handle key) {
   std::vector<std::string> names;
   if (library_name(py::type::handle_of(key)) == "operator.attrgetter") {
-    for (py::handle name : key.attr("__reduce__")()[py::int_(1)]) {
+    for (py::handle name : keys_of_getter(key)) {
       names.push_back(name.cast<std::string>());
     }
     return names;

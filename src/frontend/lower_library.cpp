@@ -135,7 +135,7 @@ Operand Lowerer::call_adapter(const py::object& callee, Arguments arguments) {
     throw Unsupported{"a call of " + name_for_people(callee)};
   }
   std::vector<Operand> parts;
-  for (py::handle key : callee.attr("__reduce__")()[py::int_(1)]) {
+  for (py::handle key : keys_of_getter(callee)) {
     Operand part = arguments.positional.front();
     if (!is_literal(key)) throw Unsupported{"this itemgetter"};
     if (!by_name)

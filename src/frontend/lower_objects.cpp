@@ -27,6 +27,10 @@ bool has_own(py::handle instance, const std::string& name) {
          py::hasattr(instance, name.c_str());
 }
 
+bool has_dict(py::handle type) {
+  return reinterpret_cast<PyTypeObject*>(type.ptr())->tp_dictoffset != 0;
+}
+
 bool is_frozen(py::handle type) {
   return kind_of_class(type) == ClassKind::kDataclass && outline_of(type).frozen;
 }
@@ -144,8 +148,8 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
     if (member && is_property(member->value) && !member->value.attr("fset").is_none()) {
       return call(Operand::live(member->value.attr("fset")), {{target, value}});
     }
-    const bool has_dict = reinterpret_cast<PyTypeObject*>(type.ptr())->tp_dictoffset != 0;
-    if (is_frozen(type) || (member ? is_behaviour(member->value) : !has_dict)) {
+    
+    if (is_frozen(type) || (member ? is_behaviour(member->value) : !has_dict(type))) {
       throw Unsupported{"an assignment to " + name};
     }
     if (!exploded || !has_own(target.object, name)) return plain(target);
@@ -230,7 +234,7 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
     const Node* target = initialised_attribute(*body.front(), self);
     if (target == nullptr || std::ranges::count(names, target->word("attr")) > 0) break;
     const auto member = find_member(type, target->word("attr"));
-    if (member && is_behaviour(member->value)) break;
+    if (member ? is_behaviour(member->value) : !has_dict(type)) break;
     const Scoped current(here_, &callee);
     const Scoped line(line_, line_of(*body.front()));
     std::vector<const Activation*> stack = inlining_;

@@ -37,10 +37,9 @@ def job(*lines):
     ],
 )
 def test_refusals_name_the_line_and_cannot_be_caught(statement, what):
-    run = split(
-        job("while True:", "    try:", f"        {statement}", "    except BaseException:", "        pass")
-    )
-    assert run.failure[0] == "Refused"
+    guarded = ["    try:", f"        {statement}", "    except BaseException:", "        print('on')"]
+    run = split(job("for _ in range(2):", *guarded))
+    assert run.failure[0] == "Refused" and run.printed == ""
     assert run.failure[1].startswith("job.py, line 4: a job may not") and what in run.failure[1]
 
 
