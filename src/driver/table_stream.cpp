@@ -139,6 +139,7 @@ class TableStream : public RecordStream {
     for (size_t i = 0; i < loop.places.size(); ++i) {
       if (!loop.places[i].is_fixed()) loop.places[i].set(variables[i]);
     }
+    if (loop.printed) py::handle(PySys_GetObject("stdout")).attr("writelines")(loop.printed);
     picked_.assign(outcome.picked.begin(), outcome.picked.end());
     keys_ = outcome.stop ? keys_.intersect(KeyInterval{*outcome.stop}) : KeySet();
   }

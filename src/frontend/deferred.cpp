@@ -100,7 +100,7 @@ py::object recomputing(py::object make, py::object source, py::object length,
 
 // Whether running the nest again, with the same values, gives the same items and does nothing else.
 bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
-  if (plan.mode != Mode::kParallel) return false;
+  if (plan.mode != Mode::kParallel || loop.printed) return false;
   bool repeatable = true;
   for (const Function& function : loop.lowered.program.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
@@ -108,8 +108,12 @@ bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
         const bool gathers = loop.places[instruction.index].is_in(nest.back().frame);
         repeatable &= gathers || plan.program.variables[instruction.index].role == Role::kConstant;
       }
-      repeatable &= instruction.name != "builtins.print" &&
-                    (instruction.op != Op::kStop || instruction.name.empty());
+      
+    });
+  }
+  for (const Function& function : plan.program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      repeatable &= instruction.op != Op::kStop || instruction.name.empty();
     });
   }
   return repeatable;

@@ -221,36 +221,6 @@ bool is_not_after(const Node& node, const Node& loop) {
   return (otherwise.empty() || node.id < otherwise.front()->id) && !is_in_return(node, loop);
 }
 
-bool ignores_order(const Node& use, const std::function<std::string(const Node&)>& resolve) {
-  static const Names blind = {"builtins.sorted", "builtins.len",  "builtins.min",
-                              "builtins.max",    "builtins.bool", "heapq.nlargest",
-                              "heapq.nsmallest", "heapq.heappop"};
-  const Node& parent = *use.parent;
-  if (use.word("ctx") != "Load") return parent.kind != Syntax::kAugAssign;
-  if (use.role == "test") return true;
-  if (parent.kind == Syntax::kSubscript && use.role == "value" && parent.word("ctx") == "Load") {
-    const Node& index = parent.at("slice");
-    return index.kind == Syntax::kConstant && index.constant.equal(py::int_(0));
-  }
-  if (parent.kind != Syntax::kCall || use.role != "args") return false;
-  const std::string function = resolve(parent.at("func"));
-  const size_t arguments = function.starts_with("heapq.n") ? 2 : 1;
-  return blind.contains(function) && parent.list("args").size() == arguments &&
-         std::ranges::all_of(parent.list("keywords"),
-                             [](const Node* keyword) { return keyword->word("arg") == "reverse"; });
-}
-
-// Whether the statement is `name.sort()`, perhaps reversed.
-bool sorts(const Node& statement, std::string_view name) {
-  if (statement.kind != Syntax::kExpr || statement.at("value").kind != Syntax::kCall) return false;
-  const Node& call = statement.at("value");
-  const Node& function = call.at("func");
-  return function.kind == Syntax::kAttribute && function.word("attr") == "sort" &&
-         function.at("value").is_name(name) &&
-         std::ranges::all_of(call.list("keywords"),
-                             [](const Node* keyword) { return keyword->word("arg") == "reverse"; });
-}
-
 }  // namespace
 
 bool mentions(const Node& node, std::string_view name) {
@@ -261,7 +231,10 @@ bool mentions(const Node& node, std::string_view name) {
 
 size_t count_bindings(const Node& node, std::string_view name) {
   size_t count = 0;
-  for_each_mention(node, name, [&](const Node& use) { count += bound_name(use) == name ? 1 : 0; });
+  const Node* const whole = &node;
+  for (const Node* part : node.scope ? node.list("body") : Nodes(&whole, 1)) {
+    for_each_mention(*part, name, [&](const Node& use) { count += bound_name(use) == name ? 1 : 0; });
+  }
   return count;
 }
 
@@ -284,19 +257,11 @@ bool read_after(const Node& loop, std::string_view name) {
   return live || (returned && read_across_turns(loop, name));
 }
 
-bool order_seen_after(const Node& loop, std::string_view name,
-                      const std::function<std::string(const Node&)>& resolve) {
-  const Nodes body = loop.enclosing_scope().list("body");
-  const bool at_top = loop.parent->scope != nullptr;
-  for (const Node* statement : body) {
-    if (at_top && statement->id > loop.id && sorts(*statement, name)) return false;
-    bool seen = false;
-    for_each_mention(*statement, name, [&](const Node& use) {
-      seen = seen || !(is_not_after(use, loop) || ignores_order(use, resolve));
-    });
-    if (seen) return true;
-  }
-  return false;
+void for_each_use_after(const Node& root, const Node& loop, std::string_view name,
+                        const std::function<void(const Node&)>& visit) {
+  for_each_mention(root, name, [&](const Node& use) {
+    if (!is_not_after(use, loop)) visit(use);
+  });
 }
 
 bool may_yield_after(const Node& loop) {

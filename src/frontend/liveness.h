@@ -12,7 +12,8 @@ namespace chunkwise {
 // Whether `name` appears in `node` as a variable of the scope in which `node` is evaluated.
 bool mentions(const Node& node, std::string_view name);
 
-// How many places in `node` bind or delete that variable.
+// How many places in `node` bind or delete that variable. If `node` opens a scope, it is that
+// scope's own variable.
 size_t count_bindings(const Node& node, std::string_view name);
 
 // Whether `function` may read its local before it has assigned it.
@@ -24,10 +25,9 @@ bool read_across_turns(const Node& loop, std::string_view name);
 // Whether the variable may be read once the loop has ended, in any way.
 bool read_after(const Node& loop, std::string_view name);
 
-// Whether code after the loop may see the order of the list in the variable, beyond its being a
-// heap. `resolve` gives the library's name for a call's function, or nothing.
-bool order_seen_after(const Node& loop, std::string_view name,
-                      const std::function<std::string(const Node&)>& resolve);
+// Calls `visit` on each appearance of the variable in `root` that may run once the loop has ended.
+void for_each_use_after(const Node& root, const Node& loop, std::string_view name,
+                        const std::function<void(const Node&)>& visit);
 
 // Whether the generator that holds `loop` may yield again once the loop has ended.
 bool may_yield_after(const Node& loop);

@@ -18,6 +18,7 @@ struct LiveLoop {
   Definitions definitions;
   std::vector<Place> places;  // By variable.
   std::vector<Place> settled;  // Others, whose functions and classes are built into the program.
+  py::object printed;  // If the loop prints: the list to which it appends the text instead.
   // No loop of the nest can tell if an inner one takes its records early.
   bool may_read_ahead = false;
 };

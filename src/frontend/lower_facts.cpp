@@ -5,6 +5,7 @@
 #include "frontend/liveness.h"
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
+#include "frontend/order_uses.h"
 #include "frontend/scopes.h"
 
 namespace chunkwise {
@@ -41,21 +42,32 @@ bool is_class_value(const Value& value) {
   return value.kind() == Kind::kBuilt && value.text() == kClassValue;
 }
 
-bool holds_set(const Value& value) {
-  return value.kind() == Kind::kSet || value.kind() == Kind::kFrozenSet ||
-         (value.kind() == Kind::kLibrary && value.text().ends_with("set")) ||
-         std::ranges::any_of(value.items(), holds_set);
+bool holds(const Value& value, Kind kind) {
+  const bool makes = value.kind() == Kind::kLibrary && value.text().ends_with(name_of(kind));
+  return value.kind() == kind || makes ||
+         std::ranges::any_of(value.items(), [&](const Value& item) { return holds(item, kind); });
 }
 
-bool makes_sets(const Program& program) {
-  bool found = false;
-  for (const Function& function : program.functions) {
+// Whether the loop has or makes any set or frozenset, as `kind` says. A constant is only searched.
+bool involves(const LoweredLoop& loop, Kind kind) {
+  bool found = std::ranges::any_of(loop.facts, [&](auto& facts) { return holds(facts.value, kind); });
+  for (const Function& function : loop.program.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
-      found = found || instruction.op == Op::kMakeSet || holds_set(instruction.constant) ||
-              (instruction.op == Op::kCallLibrary && instruction.name.ends_with("set"));
+      found = found || (instruction.op == Op::kMakeSet && kind == Kind::kSet) ||
+              (instruction.constant.kind() == Kind::kLibrary && holds(instruction.constant, kind)) ||
+              (instruction.op == Op::kCallLibrary && instruction.name.ends_with(name_of(kind)));
     });
   }
   return found;
+}
+
+Holder holder_of(const Value& value) {
+  if (value.kind() == Kind::kSet) return Holder::kSet;
+  if (value.kind() == Kind::kDefaultDict && value.items().back() == Value::library("builtins.set")) {
+    return Holder::kDictOfSets;
+  }
+  const bool is_dict = value.kind() >= Kind::kDict && value.kind() <= Kind::kDefaultDict;
+  return is_dict ? Holder::kDict : Holder::kUnknown;
 }
 
 }  // namespace
@@ -81,10 +93,8 @@ void Lowerer::describe_variables() {
   }
   // The driver runs code that was not lowered, which may look at anything.
   if (stops_for_code_ || raise_reads_state_) return;
-  const bool sets =
-      makes_sets(program_) || std::ranges::any_of(facts, holds_set, &VariableFacts::value);
   for (VariableIndex index = 0; index < facts.size(); ++index) {
-    describe_uses(index, sets);
+    describe_uses(index);
   }
 }
 
@@ -153,7 +163,7 @@ void Lowerer::describe_sharing() {
   }
 }
 
-void Lowerer::describe_uses(VariableIndex index, bool sets) {
+void Lowerer::describe_uses(VariableIndex index) {
   const Activation* frame = origins_[index].frame;
   VariableFacts& facts = result_.lowered.facts[index];
   if (frame == nullptr || facts.elements_escape || frame->more_may_follow) return;
@@ -162,7 +172,14 @@ void Lowerer::describe_uses(VariableIndex index, bool sets) {
   if (scope.introspects || scope.escaping.contains(name)) return;
   facts.used_after = read_after(*frame->loop, name);
   const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
-  facts.layout_seen = facts.used_after && (sets || order_seen_after(*frame->loop, name, resolve));
+  if (!facts.used_after) {
+    facts.layout_seen = false;
+  } else if (!involves(result_.lowered, Kind::kFrozenSet)) {
+    facts.layout_seen =
+        involves(result_.lowered, Kind::kSet)
+            ? set_order_seen_after(*frame->loop, name, holder_of(facts.value), resolve)
+            : heap_order_seen_after(*frame->loop, name, resolve);
+  }
 }
 
 void Lowerer::describe_model_lists() {

@@ -54,7 +54,7 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
   if (auto result = call_intrinsic(name, arguments)) return *result;
   if (auto result = call_model(name, callee, arguments)) return *result;
   if (name.starts_with('<')) throw Unsupported{"a call with the wrong arguments"};
-  if (name == "builtins.print") first_printing_level_ = std::min(first_printing_level_, level_);
+  if (name == "builtins.print") return print(arguments);
   if (name == "collections.defaultdict" && !arguments.positional.empty()) {
     arguments.positional.front() = factory(arguments.positional.front());
   }
@@ -110,6 +110,34 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const bool present = program_.schema.find(attribute_name).has_value();
   if (!getting) return Operand::constant(py::bool_(present));
   return present ? attribute(first, attribute_name, nullptr) : given[2];
+}
+
+// The text is appended to a list, which the driver writes out after the pass.
+Operand Lowerer::print(const Arguments& arguments) {
+  if (library_name(py::type::handle_of(PySys_GetObject("stdout"))) != "io.StringIO") {
+    throw Unsupported{"print, now that sys.stdout is another object"};
+  }
+  std::map<std::string, Operand> options = {{"sep", Operand::constant(py::str(" "))},
+                                            {"end", Operand::constant(py::str("\n"))}};
+  for (size_t i = 0; i < arguments.names.size(); ++i) {
+    const Operand& value = arguments.values[i];
+    if (arguments.names[i] == "flush") continue;
+    if (!options.contains(arguments.names[i]) || value.form != Form::kConstant ||
+        !PyUnicode_Check(value.object.ptr())) {
+      throw Unsupported{"print with this " + arguments.names[i]};
+    }
+    options[arguments.names[i]] = value;
+  }
+  std::vector<Operand> parts;
+  for (const Operand& value : arguments.positional) {
+    if (!parts.empty()) parts.push_back(options["sep"]);
+    parts.push_back(emit(Op::kFormat, {value, Operand::constant(py::str())}, "s"));
+  }
+  parts.push_back(options["end"]);
+  first_printing_level_ = std::min(first_printing_level_, level_);
+  if (!result_.printed) result_.printed = py::list();
+  emit(Op::kCallMethod, {read_object(result_.printed, "what is printed"), emit(Op::kConcatenate, parts)}, "append");
+  return Operand::none();
 }
 
 // Calls of what functools.partial, operator.attrgetter and operator.itemgetter return.

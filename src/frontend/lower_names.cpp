@@ -18,7 +18,7 @@ bool has_one_source(const Node& region, const std::string& name) {
   if (count_bindings(region, name) != 1) return false;
   bool safe = true;
   walk(region, [&](const Node& node) {
-    if (node.role == "finalbody") safe = safe && count_bindings(node, name) == 0;
+    if (node.role == "finalbody") safe = safe && !mentions(node, name);
     if (node.kind == Syntax::kFor && &node != &region && count_bindings(node, name) > 0) {
       safe = safe && !read_after(node, name);
     }

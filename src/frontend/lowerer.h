@@ -65,7 +65,7 @@ class Lowerer {
   void describe_value(VariableIndex index);
   Value with_factories(const Value& value);
   void describe_sharing();
-  void describe_uses(VariableIndex index, bool sets);
+  void describe_uses(VariableIndex index);
   void describe_model_lists();
   std::string library_callee(const Activation& frame, const Node& callee);
 
@@ -171,6 +171,7 @@ class Lowerer {
   std::optional<Operand> call_model(const std::string& name, const py::object& callee,
                                     Arguments arguments);
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
+  Operand print(const Arguments& arguments);
   Operand call_adapter(const py::object& callee, Arguments arguments);
   static std::string name_for_people(py::handle callable);
   Operand class_test(const Operand& classes);
