@@ -50,20 +50,29 @@ bool holds(const Value& value, Kind kind) {
 
 // Whether the loop has or makes any set or frozenset, as `kind` says. A constant is only searched.
 bool involves(const LoweredLoop& loop, Kind kind) {
-  bool found = std::ranges::any_of(loop.facts, [&](auto& facts) { return holds(facts.value, kind); });
+  bool found =
+      std::ranges::any_of(loop.facts, [&](auto& facts) { return holds(facts.value, kind); });
   for (const Function& function : loop.program.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
-      found = found || (instruction.op == Op::kMakeSet && kind == Kind::kSet) ||
-              (instruction.constant.kind() == Kind::kLibrary && holds(instruction.constant, kind)) ||
-              (instruction.op == Op::kCallLibrary && instruction.name.ends_with(name_of(kind)));
+      found =
+          found || (instruction.op == Op::kMakeSet && kind == Kind::kSet) ||
+          (instruction.constant.kind() == Kind::kLibrary && holds(instruction.constant, kind)) ||
+          (instruction.op == Op::kCallLibrary && instruction.name.ends_with(name_of(kind)));
     });
   }
   return found;
 }
 
+bool is_flat_list(const Value& value) {
+  return value.kind() == Kind::kList && std::ranges::none_of(value.items(), [](const Value& item) {
+           return holds(item, Kind::kList);
+         });
+}
+
 Holder holder_of(const Value& value) {
   if (value.kind() == Kind::kSet) return Holder::kSet;
-  if (value.kind() == Kind::kDefaultDict && value.items().back() == Value::library("builtins.set")) {
+  if (value.kind() == Kind::kDefaultDict &&
+      value.items().back() == Value::library("builtins.set")) {
     return Holder::kDictOfSets;
   }
   const bool is_dict = value.kind() >= Kind::kDict && value.kind() <= Kind::kDefaultDict;
@@ -82,10 +91,10 @@ void Lowerer::describe_variables() {
   facts.resize(origins_.size());
   describe_sharing();
 
-  
   for (const Function& function : program_.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
-      stops_for_code_ = stops_for_code_ || (instruction.op == Op::kStop && !instruction.name.empty());
+      stops_for_code_ =
+          stops_for_code_ || (instruction.op == Op::kStop && !instruction.name.empty());
       if (defaults_dropped_ && instruction.op == Op::kTry) {
         unusable_ = "a function with default arguments is used as a value beside a try statement";
       }
@@ -174,11 +183,13 @@ void Lowerer::describe_uses(VariableIndex index) {
   const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
   if (!facts.used_after) {
     facts.layout_seen = false;
-  } else if (!involves(result_.lowered, Kind::kFrozenSet)) {
+  } else if (!involves(result_.lowered, Kind::kSet)) {
     facts.layout_seen =
-        involves(result_.lowered, Kind::kSet)
-            ? set_order_seen_after(*frame->loop, name, holder_of(facts.value), resolve)
-            : heap_order_seen_after(*frame->loop, name, resolve);
+        !is_flat_list(facts.value) || heap_order_seen_after(*frame->loop, name, resolve);
+  } else if (!involves(result_.lowered, Kind::kFrozenSet)) {
+    const bool rebound = assumptions_.assigned.contains(result_.places[index]);
+    const Holder holder = rebound ? Holder::kUnknown : holder_of(facts.value);
+    facts.layout_seen = set_order_seen_after(*frame->loop, name, holder, resolve);
   }
 }
 

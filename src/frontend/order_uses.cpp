@@ -48,12 +48,20 @@ class SetOrder {
     const bool is_dict = holder == Holder::kDict || holder == Holder::kDictOfSets;
     const Holder inner = holder == Holder::kDictOfSets ? Holder::kSet : Holder::kUnknown;
     if (use.word("ctx") == "Store") return user.kind != Syntax::kAugAssign;
-    if (use.role == "test" || (user.kind == Syntax::kUnaryOp && user.word("op") == "Not")) return true;
+    if (use.role == "test" || (user.kind == Syntax::kUnaryOp && user.word("op") == "Not"))
+      return true;
     if (use.role == "iter") return is_dict;
-    if (user.kind == Syntax::kCompare) return true;
-    if (user.kind == Syntax::kSubscript) return use.role == "value" && hidden(user, inner);
-    if (user.kind == Syntax::kBinOp) return holder == Holder::kSet && hidden(user, Holder::kUnknown);
-    if (user.kind == Syntax::kAttribute) return is_dict && user.role == "func" && hidden_by_method(user, inner);
+    if (user.kind == Syntax::kCompare) {
+      const bool searched =
+          &use == user.list("comparators").back() && user.words("ops").back().ends_with("In");
+      return searched || holder == Holder::kSet;
+    }
+    if (user.kind == Syntax::kSubscript)
+      return is_dict && use.role == "value" && hidden(user, inner);
+    if (user.kind == Syntax::kBinOp)
+      return holder == Holder::kSet && hidden(user, Holder::kUnknown);
+    if (user.kind == Syntax::kAttribute)
+      return is_dict && user.role == "func" && hidden_by_method(user, inner);
     if (user.kind != Syntax::kCall || use.role != "args" || user.fields.size() != 2) return false;
     const std::string function = resolve_(user.at("func"));
     return function == "builtins.len" || function == "builtins.bool" ||
@@ -65,11 +73,13 @@ class SetOrder {
     const std::string& name = method.word("attr");
     const Node& call = *method.parent;
     if (name == "keys") return true;
-    if (name == "get") return hidden(call, call.list("args").size() == 1 ? inner : Holder::kUnknown);
+    if (name == "get")
+      return hidden(call, call.list("args").size() == 1 ? inner : Holder::kUnknown);
     if ((name != "values" && name != "items") || call.role != "iter") return false;
     const Node& loop = call.parent->scope ? call.parent->at("body") : *call.parent;
     const Node* target = loop.child("target");
-    if (name == "items") target = target->list("elts").size() == 2 ? target->list("elts")[1] : nullptr;
+    if (name == "items")
+      target = target->list("elts").size() == 2 ? target->list("elts")[1] : nullptr;
     return target != nullptr && target->kind == Syntax::kName && hidden_in_local(*target, inner);
   }
 

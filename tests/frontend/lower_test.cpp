@@ -142,14 +142,17 @@ TEST(Facts, EveryLaterReaderCounts) {
        }) {
     EXPECT_TRUE(facts_of(lower("def job(txns):\n  seen = {}\n" + body), "seen").used_after) << body;
   }
-  const std::string rebound = "def job(txns):\n  seen = {}\n  " + loop + "\n  seen = 1\n  return seen";
+  const std::string rebound =
+      "def job(txns):\n  seen = {}\n  " + loop + "\n  seen = 1\n  return seen";
   EXPECT_FALSE(facts_of(lower(rebound), "seen").used_after);
 }
 
 TEST(Facts, AHeapsLayoutIsSeenUnlessItIsSorted) {
   const auto seen = [](const std::string& ending) {
     return facts_of(lower("import heapq\ndef job(txns):\n  top = []\n"
-                          "  for t in txns: heapq.heappush(top, t.ts)\n" + ending), "top")
+                          "  for t in txns: heapq.heappush(top, t.ts)\n" +
+                          ending),
+                    "top")
         .layout_seen;
   };
   EXPECT_FALSE(seen("  return sorted(top, reverse=True), len(top), top[0]"));
@@ -157,6 +160,21 @@ TEST(Facts, AHeapsLayoutIsSeenUnlessItIsSorted) {
   EXPECT_TRUE(seen("  return top"));
   EXPECT_TRUE(seen("  return sorted(top, key=abs)"));
   EXPECT_TRUE(seen("  return sorted(top)\nsorted = list"));
+}
+
+TEST(Facts, TheOrderOfSetsIsSeenUnlessTheyAreOnlyMeasuredSearchedOrSorted) {
+  const auto seen = [](const std::string& result) {
+    return facts_of(lower("import collections\ndef job(txns):\n  d = collections.defaultdict(set)\n"
+                          "  for t in txns: d[t.account].add(t.mcc)\n  return " +
+                          result),
+                    "d")
+        .layout_seen;
+  };
+  EXPECT_FALSE(seen("{k: len(s) for k, s in d.items() if 5 in s}, sorted(d[1]), len(d[1] & d[2])"));
+  EXPECT_TRUE(seen("d"));
+  EXPECT_TRUE(seen("[list(s) for s in d.values()]"));
+  EXPECT_TRUE(seen("[x for x in d[0]]"));
+  EXPECT_TRUE(seen("sorted(d[0], key=abs)"));
 }
 
 TEST(Facts, SharedObjectsAreNamed) {
