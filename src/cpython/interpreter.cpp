@@ -2,8 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "cpython/node.h"
 #include "cpython/objects.h"
+#include "cpython/step.h"
 
 namespace chunkwise {
 namespace {
@@ -30,10 +30,10 @@ Flow raise(PyObject* type, const char* message) {
   return Flow::kRaise;
 }
 
-Flow assign(Frame& frame, const Node& node, PyObject* value) {
+Flow assign(Frame& frame, const Step& step, PyObject* value) {
   if (value == nullptr) return Flow::kRaise;
   auto owned = py::reinterpret_steal<py::object>(value);
-  if (node.result != kNoRegister) frame.registers[node.result] = std::move(owned);
+  if (step.result != kNoRegister) frame.registers[step.result] = std::move(owned);
   return Flow::kNext;
 }
 
@@ -87,13 +87,13 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     std::shared_ptr<void> counted;
   };
 
-  const std::vector<Node>& body_of(FunctionIndex function) {
+  const std::vector<Step>& body_of(FunctionIndex function) {
     if (!bodies_[function]) {
-      std::vector<Node> nodes;
+      std::vector<Step> steps;
       for (const Instruction& instruction : program_.functions[function].body) {
-        nodes.push_back(resolve(instruction, definitions_));
+        steps.push_back(resolve(instruction, definitions_));
       }
-      bodies_[function] = std::move(nodes);
+      bodies_[function] = std::move(steps);
     }
     return *bodies_[function];
   }
@@ -123,80 +123,80 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     return frame.result ? frame.result.release().ptr() : Py_NewRef(Py_None);
   }
 
-  Flow run(const std::vector<Node>& block, Frame& frame) {
+  Flow run(const std::vector<Step>& block, Frame& frame) {
     Arguments arguments;
-    for (const Node& node : block) {
+    for (const Step& step : block) {
       arguments.clear();
-      for (const Register argument : node.arguments) {
+      for (const Register argument : step.arguments) {
         arguments.push_back(frame.registers[argument].ptr());
         if (arguments.back() == nullptr) {
           return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
         }
       }
-      if (const Flow flow = step(node, arguments, frame); flow != Flow::kNext) return flow;
+      if (const Flow flow = execute(step, arguments, frame); flow != Flow::kNext) return flow;
     }
     return Flow::kNext;
   }
 
-  Flow step(const Node& node, const Arguments& arguments, Frame& frame) {
-    const auto give = [&](py::object value) { return assign(frame, node, value.release().ptr()); };
-    switch (node.op) {
+  Flow execute(const Step& step, const Arguments& arguments, Frame& frame) {
+    const auto give = [&](py::object value) { return assign(frame, step, value.release().ptr()); };
+    switch (step.op) {
       case Op::kConstant:
-        if (node.result != kNoRegister) frame.registers[node.result] = node.object;
+        if (step.result != kNoRegister) frame.registers[step.result] = step.object;
         return Flow::kNext;
       case Op::kField:
-        return give(field_to_python(program_.schema.columns[node.index].type,
-                                    batch->columns[node.index], row));
+        return give(field_to_python(program_.schema.columns[step.index].type,
+                                    batch->columns[step.index], row));
       case Op::kRecord:
         return give(definitions_.records->make(*batch, row, nullptr));
       case Op::kLoad:
-        if (variables_[node.index]) return give(variables_[node.index]);
+        if (variables_[step.index]) return give(variables_[step.index]);
         return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
       case Op::kStore:
-        variables_[node.index] =
+        variables_[step.index] =
             py::reinterpret_borrow<py::object>(arguments.empty() ? nullptr : arguments[0]);
         return Flow::kNext;
       case Op::kIsBound:
-        return give(py::bool_(static_cast<bool>(variables_[node.index])));
+        return give(py::bool_(static_cast<bool>(variables_[step.index])));
       case Op::kMakeFunction: {
         py::list captures;
         for (PyObject* capture : arguments) {
           captures.append(capture);
         }
-        return give(make_closure(node.index, captures));
+        return give(make_closure(step.index, captures));
       }
       case Op::kCallFunction:
-        return assign(frame, node, invoke(node.index, arguments));
+        return assign(frame, step, invoke(step.index, arguments));
       case Op::kEmit:
-        emit_(node.index, arguments);
+        emit_(step.index, arguments);
         return Flow::kNext;
       case Op::kAddAll:
         return give(add_all(arguments.size() == 2 ? arguments[0] : nullptr, arguments.back()));
       default:
-        if (node.op >= Op::kIf) return control(node, arguments, frame);
-        return assign(frame, node, apply(node, arguments.data(), definitions_));
+        if (step.op >= Op::kIf) return control(step, arguments, frame);
+        return assign(frame, step, apply(step, arguments.data(), definitions_));
     }
   }
 
-  Flow control(const Node& node, const Arguments& arguments, Frame& frame) {
-    switch (node.op) {
+  Flow control(const Step& step, const Arguments& arguments, Frame& frame) {
+    switch (step.op) {
       case Op::kIf: {
         const int truth = PyObject_IsTrue(arguments[0]);
-        return truth < 0 ? Flow::kRaise : run(node.blocks[truth != 0 ? 0 : 1], frame);
+        return truth < 0 ? Flow::kRaise : run(step.blocks[truth != 0 ? 0 : 1], frame);
       }
       case Op::kBlock:
       case Op::kLoop:
       case Op::kForEach:
-        return repeat(node, arguments, frame);
+        return repeat(step, arguments, frame);
       case Op::kLeave:
       case Op::kContinue:
-        frame.label = node.index;
-        return node.op == Op::kLeave ? Flow::kLeave : Flow::kContinue;
+        frame.label = step.index;
+        return step.op == Op::kLeave ? Flow::kLeave : Flow::kContinue;
       case Op::kReturn:
         if (!arguments.empty()) frame.result = py::reinterpret_borrow<py::object>(arguments[0]);
         return Flow::kReturn;
       case Op::kTry:
-        return attempt(node, arguments, frame);
+        return attempt(step, arguments, frame);
       case Op::kRaise:
         if (PyExceptionClass_Check(arguments[0])) {
           PyErr_SetNone(arguments[0]);
@@ -212,30 +212,30 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     }
   }
 
-  Flow repeat(const Node& node, const Arguments& arguments, Frame& frame) {
+  Flow repeat(const Step& step, const Arguments& arguments, Frame& frame) {
     py::object iterator;
-    if (node.op == Op::kForEach) {
+    if (step.op == Op::kForEach) {
       iterator = py::reinterpret_steal<py::object>(PyObject_GetIter(arguments[0]));
       if (!iterator) return Flow::kRaise;
     }
     do {
-      if (iterator && assign(frame, node, PyIter_Next(iterator.ptr())) == Flow::kRaise) {
+      if (iterator && assign(frame, step, PyIter_Next(iterator.ptr())) == Flow::kRaise) {
         return PyErr_Occurred() != nullptr ? Flow::kRaise : Flow::kNext;
       }
-      const Flow flow = run(node.blocks[0], frame);
+      const Flow flow = run(step.blocks[0], frame);
       if (flow == Flow::kNext) continue;
-      if (flow >= Flow::kReturn || frame.label != node.index) return flow;
+      if (flow >= Flow::kReturn || frame.label != step.index) return flow;
       if (flow == Flow::kLeave) break;
-    } while (node.op != Op::kBlock);
+    } while (step.op != Op::kBlock);
     return Flow::kNext;
   }
 
-  Flow attempt(const Node& node, const Arguments& arguments, Frame& frame) {
+  Flow attempt(const Step& step, const Arguments& arguments, Frame& frame) {
     py::list types;
     for (PyObject* type : arguments) {
       types.append(type);
     }
-    const Flow flow = run(node.blocks[0], frame);
+    const Flow flow = run(step.blocks[0], frame);
     if (flow != Flow::kRaise) return flow;
     // Only an Exception is the job's own; these two also depend on where the code runs.
     const auto is = [](py::handle type) { return PyErr_ExceptionMatches(type.ptr()) != 0; };
@@ -244,8 +244,8 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       return flow;
     }
     const py::error_already_set error;
-    assign(frame, node, error.value().inc_ref().ptr());
-    return run(node.blocks[1], frame);
+    assign(frame, step, error.value().inc_ref().ptr());
+    return run(step.blocks[1], frame);
   }
 
   static PyObject* call_closure(PyObject* self, PyObject* const* given, Py_ssize_t count) {
@@ -292,7 +292,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   Definitions& definitions_;
   std::vector<py::object>& variables_;
   Emit emit_;
-  std::vector<std::optional<std::vector<Node>>> bodies_;
+  std::vector<std::optional<std::vector<Step>>> bodies_;
   decltype(Definitions::make_function) outer_make_;
   decltype(Definitions::read_function) outer_read_;
   std::exception_ptr thrown_;
@@ -325,13 +325,13 @@ py::object Interpreter::call(FunctionIndex function, std::span<const py::object>
 
 py::object Interpreter::evaluate(const Instruction& instruction,
                                  std::span<const py::object> arguments) {
-  Node node = resolve(instruction, machine_->definitions());
-  node.arguments.resize(arguments.size());
+  Step step = resolve(instruction, machine_->definitions());
+  step.arguments.resize(arguments.size());
   Arguments raw;
   for (const py::object& argument : arguments) {
     raw.push_back(argument.ptr());
   }
-  return checked(apply(node, raw.data(), machine_->definitions()));
+  return checked(apply(step, raw.data(), machine_->definitions()));
 }
 
 bool Interpreter::has_escaped_closures() const {

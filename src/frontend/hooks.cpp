@@ -21,13 +21,14 @@ PyObject* hook_loop(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t
     CW_CHECK(count == 2);
     auto iterable = py::reinterpret_borrow<py::object>(arguments[1]);
     if (!draws_on_table(iterable)) return iterable;
-    return NativeType<Link>::make({py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial});
+    return NativeType<LoopLink>::make(
+        {py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial});
   });
 }
 
 PyObject* hook_offer(PyObject* /*module*/, PyObject* iterable) {
   return for_python([&]() -> py::object {
-    Run& run = current_run();
+    TableRun& run = current_run();
     run.offered = py::reinterpret_borrow<py::object>(iterable);
     return py::bool_(draws_on_table(iterable) && !run.banned.contains(kComprehensions));
   });
@@ -40,7 +41,7 @@ PyObject* hook_take(PyObject* /*module*/, PyObject* /*nothing*/) {
 PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   return for_python([&] {
     CW_CHECK(count == 3);
- return defer_list(arguments[0], arguments[1], arguments[2] == Py_True);
+    return defer_list(arguments[0], arguments[1], arguments[2] == Py_True);
   });
 }
 
@@ -51,7 +52,8 @@ PyObject* hook_unfaithful(PyObject* /*module*/, PyObject* name) {
 // The model of zip reads a count's state by advancing it, so nothing else may hold it.
 bool zips_with_own_count(Stack arguments) {
   return std::ranges::any_of(arguments, [](PyObject* argument) {
-    return Py_REFCNT(argument) == 1 && library_name(py::type::handle_of(argument)) == "itertools.count" &&
+    return Py_REFCNT(argument) == 1 &&
+           library_name(py::type::handle_of(argument)) == "itertools.count" &&
            !py::repr(argument).contains(",") && !py::repr(argument).contains(".");
   });
 }
@@ -104,11 +106,13 @@ class HookedCall {
     const py::object source = arguments_[0];
     if (use.ptr() == Py_Ellipsis && NativeType<Table>::is(source.ptr())) {
       const bool copies = name_ == "builtins.list" && keywords_.empty();
-      const bool same = copies || (name_ == "builtins.sorted" && is_already_sorted(source, keywords_));
+      const bool same =
+          copies || (name_ == "builtins.sorted" && is_already_sorted(source, keywords_));
       return same ? defer_copy(source) : py::object();
     }
     const bool cut_short = PyLong_CheckExact(use.ptr()) && use > py::int_(0);
-    const Model* model = cut_short && name_ == "builtins.sorted" ? find("<sorted head>", 1) : nullptr;
+    const Model* model =
+        cut_short && name_ == "builtins.sorted" ? find("<sorted head>", 1) : nullptr;
     if (model == nullptr) return {};
     name_ = "<sorted head>";
     arguments_.insert(0, use);
@@ -123,8 +127,8 @@ class HookedCall {
     }
     function_(*harmless, **keywords_);
     // In the lazy models it is reading ahead that makes errors differ.
-    return NativeType<Stage>::make(
-        {model.function(*arguments_, **keywords_), name_, model.errors_differ, model.errors_differ});
+    return NativeType<Stage>::make({model.function(*arguments_, **keywords_), name_,
+                                    model.errors_differ, model.errors_differ});
   }
 
   py::object consume(const Model& model) const {

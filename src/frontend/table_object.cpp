@@ -12,8 +12,8 @@ namespace {
 
 constexpr int kMaxPipelineDepth = 24;
 
-std::unique_ptr<Run>& the_run() {
-  static auto& run = *new std::unique_ptr<Run>;
+std::unique_ptr<TableRun>& the_run() {
+  static auto& run = *new std::unique_ptr<TableRun>;
   return run;
 }
 
@@ -53,13 +53,15 @@ bool is_within(py::handle index, Py_ssize_t size) {
   };
   if (!PySlice_Check(index.ptr())) return fits(index);
   const py::object start = index.attr("start");
-  return (start.is_none() || fits(start)) && fits(index.attr("stop")) && index.attr("step").is_none();
+  return (start.is_none() || fits(start)) && fits(index.attr("stop")) &&
+         index.attr("step").is_none();
 }
 
 PyObject* table_subscript(PyObject* self, PyObject* index) {
   return for_python([&] {
     const Table& table = NativeType<Table>::of(self);
-    const bool early = table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
+    const bool early =
+        table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
     return owned(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));
   });
 }
@@ -69,16 +71,16 @@ PyObject* table_item(PyObject* self, Py_ssize_t index) {
 }
 
 PyObject* next_of_link(PyObject* self) {
-  Link& link = NativeType<Link>::of(self);
-  link.outer = std::exchange(Link::innermost, &link);
+  LoopLink& link = NativeType<LoopLink>::of(self);
+  link.outer = std::exchange(LoopLink::innermost, &link);
   PyObject* item = Py_TYPE(link.iterator.ptr())->tp_iternext(link.iterator.ptr());
-  Link::innermost = link.outer;
+  LoopLink::innermost = link.outer;
   return item;
 }
 
 // `yield from` looks here for send, throw and close.
 PyObject* attribute_of_link(PyObject* self, PyObject* name) {
-  return PyObject_GetAttr(NativeType<Link>::of(self).iterator.ptr(), name);
+  return PyObject_GetAttr(NativeType<LoopLink>::of(self).iterator.ptr(), name);
 }
 
 PyObject* next_of_stage(PyObject* self) {
@@ -117,8 +119,8 @@ bool holds_table(py::handle object) {
 }
 
 bool reads_table(PyObject* object, int& budget) {
-  if (is_table(object) || NativeType<TableIterator>::is(object) || NativeType<Link>::is(object) ||
-      NativeType<Stage>::is(object)) {
+  if (is_table(object) || NativeType<TableIterator>::is(object) ||
+      NativeType<LoopLink>::is(object) || NativeType<Stage>::is(object)) {
     return true;
   }
   if (!PyGen_CheckExact(object) || --budget < 0) return false;
@@ -129,7 +131,7 @@ bool reads_table(PyObject* object, int& budget) {
 
 }  // namespace
 
-Run& current_run() {
+TableRun& current_run() {
   if (!the_run()) throw Error(ErrorCode::kRefused, "the table was used after its job ended");
   return *the_run();
 }
@@ -157,7 +159,7 @@ TableIterator::~TableIterator() {
   if (the_run()) the_run()->streams.erase(&stream);
 }
 
-std::vector<PyType_Slot> Link::slots() {
+std::vector<PyType_Slot> LoopLink::slots() {
   return {slot(Py_tp_iter, PyObject_SelfIter), slot(Py_tp_iternext, next_of_link),
           slot(Py_tp_getattro, attribute_of_link)};
 }
@@ -177,7 +179,7 @@ bool is_converted_stop(const py::error_already_set& error) {
 }
 
 uint64_t Asker::identity() const {
-  const Link* link = Link::innermost;
+  const LoopLink* link = LoopLink::innermost;
   if (link == nullptr || link->iterator.ptr() != iterator_) return 0;
   uint64_t identity = 0;
   for (; link != nullptr; link = link->outer) {
@@ -190,7 +192,7 @@ Nest Asker::nest(const JobSource& source) const {
   Nest nest;
   if (identity() == 0) return nest;
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
-  for (const Link* link = Link::innermost; link != nullptr; link = link->outer) {
+  for (const LoopLink* link = LoopLink::innermost; link != nullptr; link = link->outer) {
     if (!nest.empty()) {
       PyObject* iterator = link->iterator.ptr();
       Stage* stage = NativeType<Stage>::is(iterator) ? &NativeType<Stage>::of(iterator) : nullptr;
@@ -212,11 +214,11 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
                                                             .attr("register")(py::type::of(object_))
                                                             .release();
   CW_CHECK(!the_run());
-  the_run() = std::make_unique<Run>(Run{std::move(open), schema, source, banned});
+  the_run() = std::make_unique<TableRun>(TableRun{std::move(open), schema, source, banned});
 }
 
 JobTable::~JobTable() {
-  const std::unique_ptr<Run> ended = std::move(the_run());
+  const std::unique_ptr<TableRun> ended = std::move(the_run());
   for (std::unique_ptr<RecordStream>* stream : ended->streams) {
     stream->reset();
   }

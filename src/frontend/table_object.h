@@ -10,17 +10,17 @@
 namespace chunkwise {
 
 // What lasts for one run of a job.
-struct Run {
+struct TableRun {
   JobTable::Open open;
   const Schema& schema;
   const JobSource& source;
   const Names& banned;  // Models that proved unfaithful in an earlier run.
-  
+
   std::unordered_set<std::unique_ptr<RecordStream>*> streams;  // Of the living iterators.
-  py::object offered;  // Between <offer> and <take>.
+  py::object offered;                                          // Between <offer> and <take>.
 };
 
-Run& current_run();
+TableRun& current_run();
 bool job_running();
 
 // The name under which the models of all three kinds of comprehension are banned.
@@ -37,7 +37,7 @@ struct Table {
   std::function<py::object()> iterate;  // Empty for the table itself.
   py::object length;
   py::object items;
-  py::object head;  // The first items of a deferred list.
+  py::object head;            // The first items of a deferred list.
   bool in_key_order = false;  // A deferred list of records, in the table's order.
 };
 
@@ -53,15 +53,15 @@ struct TableIterator {
 };
 
 // Stands between one run of a for statement and its iterator, to say who is asking.
-struct Link {
+struct LoopLink {
   static constexpr const char* kName = "chunkwise.loop";
   static std::vector<PyType_Slot> slots();
-  static inline Link* innermost = nullptr;  // Of those that are waiting for an item.
+  static inline LoopLink* innermost = nullptr;  // Of those that are waiting for an item.
 
   py::object iterator;
   size_t site = 0;
   uint64_t serial = 0;
-  Link* outer = nullptr;
+  LoopLink* outer = nullptr;
 };
 
 // A generator that stands for another kind of iterator, and notices when that could be told.

@@ -5,7 +5,7 @@
 
 namespace chunkwise {
 
-struct Fiber : Link {
+struct Fiber : WaitLink {
   Fiber(TaskGroup& owner, Task<> work);
 
   // The fiber that this thread is running, if any.

@@ -90,7 +90,7 @@ void Scheduler::resume_first(Priority priority) {
 }
 
 std::optional<Time> Scheduler::next_turn() const {
-  if (!std::ranges::all_of(ready_, &Link::alone)) return now();
+  if (!std::ranges::all_of(ready_, &WaitLink::alone)) return now();
   if (timers_.empty()) return std::nullopt;
   return timers_.begin()->first;
 }

@@ -22,21 +22,21 @@ struct Fiber;  // A spawned task, with the tasks that it awaits.
 enum class Priority : uint8_t { kNormal, kUrgent };
 
 // A node of a circular list.
-class Link {
+class WaitLink {
  public:
-  Link() = default;
-  Link(const Link&) = delete;
-  Link& operator=(const Link&) = delete;
-  ~Link() { unlink(); }
+  WaitLink() = default;
+  WaitLink(const WaitLink&) = delete;
+  WaitLink& operator=(const WaitLink&) = delete;
+  ~WaitLink() { unlink(); }
 
   bool alone() const { return next_ == this; }
-  Link* next() const { return next_; }
+  WaitLink* next() const { return next_; }
   void unlink() {
     previous_->next_ = next_;
     next_->previous_ = previous_;
     previous_ = next_ = this;
   }
-  void move_before(Link& other) {
+  void move_before(WaitLink& other) {
     unlink();
     previous_ = other.previous_;
     next_ = &other;
@@ -44,11 +44,11 @@ class Link {
   }
 
  private:
-  Link* previous_ = this;
-  Link* next_ = this;
+  WaitLink* previous_ = this;
+  WaitLink* next_ = this;
 };
 
-class Waiter : public Link {
+class Waiter : public WaitLink {
  public:
   // Remembers `handle` as the place where the running fiber goes on.
   void park(std::coroutine_handle<> handle);
@@ -86,7 +86,7 @@ class WaitList {
   }
 
  private:
-  Link head_;
+  WaitLink head_;
 };
 
 class Scheduler {
@@ -141,10 +141,10 @@ class Scheduler {
   friend class Waiter;
   void notify();
 
-  Link& ready(Priority priority) { return ready_[static_cast<size_t>(priority)]; }
+  WaitLink& ready(Priority priority) { return ready_[static_cast<size_t>(priority)]; }
   void resume_first(Priority priority);
 
-  std::array<Link, 2> ready_;
+  std::array<WaitLink, 2> ready_;
   std::multimap<Time, Sleep*> timers_;
   bool in_turn_ = false;
 };

@@ -38,7 +38,7 @@ class TaskGroup {
   void start(Task<> task);
 
   Priority priority_ = Priority::kNormal;
-  Link fibers_;
+  WaitLink fibers_;
   size_t size_ = 0;
   WaitList emptied_;
 };

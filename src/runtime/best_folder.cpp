@@ -41,9 +41,9 @@ bool starts_with_nan(const Value& key) {
   return !key.items().empty() && starts_with_nan(key.items().front());
 }
 
-class BestFolder : public Folder {
+class BestFolder : public SinkFolder {
  public:
-  using Folder::Folder;
+  using SinkFolder::SinkFolder;
 
   void emit(uint64_t tick, std::span<const Value> arguments) override {
     const Value& key = arguments[sink_.keys];
@@ -125,7 +125,7 @@ class BestFolder : public Folder {
 
 }  // namespace
 
-std::unique_ptr<Folder> make_best_folder(const FoldContext& context) {
+std::unique_ptr<SinkFolder> make_best_folder(const FoldContext& context) {
   return std::make_unique<BestFolder>(context);
 }
 

@@ -6,7 +6,7 @@
 
 namespace chunkwise {
 
-void Folder::absorb(const CallTable& table, uint64_t tick_offset) {
+void SinkFolder::absorb(const CallTable& table, uint64_t tick_offset) {
   std::vector<Value> arguments;
   for (size_t row = 0; row < table.size(); ++row) {
     arguments.clear();
@@ -19,26 +19,26 @@ void Folder::absorb(const CallTable& table, uint64_t tick_offset) {
   }
 }
 
-void Folder::add_call(uint64_t tick, std::span<const Value> arguments) {
+void SinkFolder::add_call(uint64_t tick, std::span<const Value> arguments) {
   for (size_t i = 0; i < sink_.keys; ++i) {
     table_.keys[i].push_back(arguments[i]);
   }
   add_operands(tick, arguments.subspan(sink_.keys));
 }
 
-void Folder::add_operands(uint64_t tick, std::span<const Value> operands) {
+void SinkFolder::add_operands(uint64_t tick, std::span<const Value> operands) {
   table_.ticks.push_back(tick);
   for (size_t i = 0; i < operands.size(); ++i) {
     table_.operands[i].push_back(operands[i]);
   }
 }
 
-CallTable Folder::take_groups() {
+CallTable SinkFolder::take_groups() {
   table_.keys = groups_.take_keys();
   return take_table();
 }
 
-CallTable Folder::take_table() {
+CallTable SinkFolder::take_table() {
   groups_.take_keys();
   return std::exchange(table_, {.keys = std::vector<ValueColumn>(sink_.keys),
                                 .operands = std::vector<ValueColumn>(sink_.operands)});
@@ -46,9 +46,9 @@ CallTable Folder::take_table() {
 
 namespace {
 
-class AllFolder : public Folder {
+class AllFolder : public SinkFolder {
  public:
-  using Folder::Folder;
+  using SinkFolder::SinkFolder;
 
   void emit(uint64_t tick, std::span<const Value> arguments) override { add_call(tick, arguments); }
 
@@ -67,9 +67,9 @@ class AllFolder : public Folder {
   CallTable take() override { return take_table(); }
 };
 
-class FirstFolder : public Folder {
+class FirstFolder : public SinkFolder {
  public:
-  using Folder::Folder;
+  using SinkFolder::SinkFolder;
 
   void emit(uint64_t tick, std::span<const Value> arguments) override {
     const uint32_t group = group_of(arguments);
@@ -86,9 +86,9 @@ class FirstFolder : public Folder {
   std::vector<uint64_t> counts_;
 };
 
-class LastFolder : public Folder {
+class LastFolder : public SinkFolder {
  public:
-  using Folder::Folder;
+  using SinkFolder::SinkFolder;
 
   void emit(uint64_t tick, std::span<const Value> arguments) override {
     const uint32_t group = group_of(arguments);
@@ -102,7 +102,7 @@ class LastFolder : public Folder {
   CallTable take() override { return take_groups(); }
 };
 
-std::unique_ptr<Folder> make_folder(const FoldContext& context) {
+std::unique_ptr<SinkFolder> make_folder(const FoldContext& context) {
   switch (context.sink.fold) {
     case Fold::kFirst:
       return std::make_unique<FirstFolder>(context);

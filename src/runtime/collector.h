@@ -18,7 +18,7 @@ struct SinkOptions {
   CW_FIELDS(limit, ordered)
 };
 
-class Folder;
+class SinkFolder;
 
 class Collector {
  public:
@@ -42,7 +42,7 @@ class Collector {
 
  private:
   SinkIndex index_;
-  std::unique_ptr<Folder> folder_;
+  std::unique_ptr<SinkFolder> folder_;
 };
 
 }  // namespace chunkwise

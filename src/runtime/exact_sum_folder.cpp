@@ -7,9 +7,9 @@
 namespace chunkwise {
 namespace {
 
-class ExactSumFolder : public Folder {
+class ExactSumFolder : public SinkFolder {
  public:
-  using Folder::Folder;
+  using SinkFolder::SinkFolder;
 
   void emit(uint64_t tick, std::span<const Value> arguments) override {
     add(row_for(tick, arguments), arguments[sink_.keys]);
@@ -17,7 +17,7 @@ class ExactSumFolder : public Folder {
 
   void absorb(const CallTable& table, uint64_t tick_offset) override {
     absorbing_ = true;
-    Folder::absorb(table, tick_offset);
+    SinkFolder::absorb(table, tick_offset);
     absorbing_ = false;
   }
 
@@ -80,7 +80,7 @@ class ExactSumFolder : public Folder {
 
 }  // namespace
 
-std::unique_ptr<Folder> make_exact_sum_folder(const FoldContext& context) {
+std::unique_ptr<SinkFolder> make_exact_sum_folder(const FoldContext& context) {
   return std::make_unique<ExactSumFolder>(context);
 }
 

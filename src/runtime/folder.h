@@ -15,16 +15,16 @@ struct FoldContext {
   std::span<const Class> classes;
 };
 
-class Folder {
+class SinkFolder {
  public:
-  explicit Folder(const FoldContext& context)
+  explicit SinkFolder(const FoldContext& context)
       : sink_(context.sink),
         options_(context.options),
         classes_(context.classes),
         groups_(sink_.keys, classes_) {
     take_table();
   }
-  virtual ~Folder() = default;
+  virtual ~SinkFolder() = default;
 
   virtual void emit(uint64_t tick, std::span<const Value> arguments) = 0;
   // By default, emits each row.
@@ -50,8 +50,8 @@ class Folder {
   CallTable table_;
 };
 
-std::unique_ptr<Folder> make_sum_folder(const FoldContext& context);
-std::unique_ptr<Folder> make_exact_sum_folder(const FoldContext& context);
-std::unique_ptr<Folder> make_best_folder(const FoldContext& context);
+std::unique_ptr<SinkFolder> make_sum_folder(const FoldContext& context);
+std::unique_ptr<SinkFolder> make_exact_sum_folder(const FoldContext& context);
+std::unique_ptr<SinkFolder> make_best_folder(const FoldContext& context);
 
 }  // namespace chunkwise

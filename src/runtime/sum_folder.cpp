@@ -7,9 +7,9 @@
 namespace chunkwise {
 namespace {
 
-class SumFolder : public Folder {
+class SumFolder : public SinkFolder {
  public:
-  using Folder::Folder;
+  using SinkFolder::SinkFolder;
 
   void emit(uint64_t tick, std::span<const Value> arguments) override {
     const uint32_t group = group_of(arguments);
@@ -128,7 +128,7 @@ class SumFolder : public Folder {
 
 }  // namespace
 
-std::unique_ptr<Folder> make_sum_folder(const FoldContext& context) {
+std::unique_ptr<SinkFolder> make_sum_folder(const FoldContext& context) {
   return std::make_unique<SumFolder>(context);
 }
 

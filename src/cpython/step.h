@@ -10,12 +10,12 @@
 
 namespace chunkwise {
 
-struct Node {
+struct Step {
   Op op = Op::kMove;
   Register result = kNoRegister;
   std::vector<Register> arguments;
   uint32_t index = 0;
-  std::vector<std::vector<Node>> blocks;
+  std::vector<std::vector<Step>> blocks;
 
   py::object object;            // The constant, the attribute's or method's name, or the callee.
   py::object keywords;          // A tuple of names; null if there are none.
@@ -23,9 +23,9 @@ struct Node {
   binaryfunc binary = nullptr;  // Also a comparison.
 };
 
-Node resolve(const Instruction& instruction, Definitions& definitions);
+Step resolve(const Instruction& instruction, Definitions& definitions);
 
-// Runs a node that needs nothing but its arguments. Returns a new reference, or null if it raised.
-PyObject* apply(const Node& node, PyObject* const* arguments, const Definitions& definitions);
+// Runs a step that needs nothing but its arguments. Returns a new reference, or null if it raised.
+PyObject* apply(const Step& step, PyObject* const* arguments, const Definitions& definitions);
 
 }  // namespace chunkwise

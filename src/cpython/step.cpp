@@ -1,4 +1,4 @@
-#include "cpython/node.h"
+#include "cpython/step.h"
 
 #include <map>
 
@@ -89,11 +89,11 @@ py::object unpack(PyObject* iterable, size_t count) {
   throw py::error_already_set();
 }
 
-py::object build(const Node& node, PyObject* const* arguments, const Definitions& definitions) {
-  const size_t count = node.arguments.size();
-  switch (node.op) {
+py::object build(const Step& step, PyObject* const* arguments, const Definitions& definitions) {
+  const size_t count = step.arguments.size();
+  switch (step.op) {
     case Op::kUnpack:
-      return unpack(arguments[0], node.index);
+      return unpack(arguments[0], step.index);
     case Op::kMakeTuple:
       return tuple_of(arguments, count);
     case Op::kMakeList:
@@ -110,13 +110,13 @@ py::object build(const Node& node, PyObject* const* arguments, const Definitions
     case Op::kMakeObject: {
       std::vector<py::handle> names;
       for (size_t i = 0; i < count; ++i) {
-        names.emplace_back(PyTuple_GET_ITEM(node.keywords.ptr(), i));
+        names.emplace_back(PyTuple_GET_ITEM(step.keywords.ptr(), i));
       }
       const std::vector<py::handle> attributes(arguments, arguments + count);
-      return make_instance(definitions.classes.at(node.index), names, attributes);
+      return make_instance(definitions.classes.at(step.index), names, attributes);
     }
     case Op::kFormat:
-      return checked(PyObject_Format(checked(node.unary(arguments[0])).ptr(), arguments[1]));
+      return checked(PyObject_Format(checked(step.unary(arguments[0])).ptr(), arguments[1]));
     case Op::kConcatenate:
       return checked(PyUnicode_Join(py::str().ptr(), tuple_of(arguments, count).ptr()));
     default:
@@ -126,12 +126,12 @@ py::object build(const Node& node, PyObject* const* arguments, const Definitions
 
 }  // namespace
 
-Node resolve(const Instruction& instruction, Definitions& definitions) {
-  Node node{instruction.op, instruction.result, instruction.arguments, instruction.index};
+Step resolve(const Instruction& instruction, Definitions& definitions) {
+  Step step{instruction.op, instruction.result, instruction.arguments, instruction.index};
   for (const Block& block : instruction.blocks) {
-    auto& nodes = node.blocks.emplace_back();
+    auto& steps = step.blocks.emplace_back();
     for (const Instruction& inner : block) {
-      nodes.push_back(resolve(inner, definitions));
+      steps.push_back(resolve(inner, definitions));
     }
   }
   if (!instruction.keywords.empty()) {
@@ -139,50 +139,50 @@ Node resolve(const Instruction& instruction, Definitions& definitions) {
     for (const std::string& keyword : instruction.keywords) {
       names.append(interned(keyword));
     }
-    node.keywords = py::tuple(names);
+    step.keywords = py::tuple(names);
   }
   switch (instruction.op) {
     case Op::kConstant:
-      node.object = to_python(instruction.constant, definitions);
+      step.object = to_python(instruction.constant, definitions);
       break;
     case Op::kUnary:
     case Op::kFormat:
-      node.unary = unary_named(instruction.name);
+      step.unary = unary_named(instruction.name);
       break;
     case Op::kBinary:
     case Op::kInPlace:
-      node.binary = binary_named(instruction.name, instruction.op == Op::kInPlace);
+      step.binary = binary_named(instruction.name, instruction.op == Op::kInPlace);
       break;
     case Op::kCompare:
-      node.binary = comparison_named(instruction.name);
+      step.binary = comparison_named(instruction.name);
       break;
     case Op::kGetAttribute:
     case Op::kSetAttribute:
     case Op::kCallMethod:
-      node.object = interned(instruction.name);
+      step.object = interned(instruction.name);
       break;
     case Op::kCallLibrary:
-      node.object = library_object(instruction.name);
+      step.object = library_object(instruction.name);
       break;
     default:
       break;
   }
-  return node;
+  return step;
 }
 
-PyObject* apply(const Node& node, PyObject* const* arguments, const Definitions& definitions) {
+PyObject* apply(const Step& step, PyObject* const* arguments, const Definitions& definitions) {
   const auto positional = [&] {
-    return node.arguments.size() - (node.keywords ? PyTuple_GET_SIZE(node.keywords.ptr()) : 0);
+    return step.arguments.size() - (step.keywords ? PyTuple_GET_SIZE(step.keywords.ptr()) : 0);
   };
-  switch (node.op) {
+  switch (step.op) {
     case Op::kMove:
       return Py_NewRef(arguments[0]);
     case Op::kUnary:
-      return node.unary(arguments[0]);
+      return step.unary(arguments[0]);
     case Op::kBinary:
     case Op::kInPlace:
     case Op::kCompare:
-      return node.binary(arguments[0], arguments[1]);
+      return step.binary(arguments[0], arguments[1]);
     case Op::kGetItem:
       return PyObject_GetItem(arguments[0], arguments[1]);
     case Op::kSetItem:
@@ -190,22 +190,22 @@ PyObject* apply(const Node& node, PyObject* const* arguments, const Definitions&
     case Op::kDeleteItem:
       return none_unless_failed(PyObject_DelItem(arguments[0], arguments[1]));
     case Op::kGetAttribute:
-      return PyObject_GetAttr(arguments[0], node.object.ptr());
+      return PyObject_GetAttr(arguments[0], step.object.ptr());
     case Op::kSetAttribute:
-      return none_unless_failed(PyObject_SetAttr(arguments[0], node.object.ptr(), arguments[1]));
+      return none_unless_failed(PyObject_SetAttr(arguments[0], step.object.ptr(), arguments[1]));
     case Op::kMakeSlice:
       return PySlice_New(arguments[0], arguments[1], arguments[2]);
     case Op::kCallLibrary:
-      return PyObject_Vectorcall(node.object.ptr(), arguments, positional(), node.keywords.ptr());
+      return PyObject_Vectorcall(step.object.ptr(), arguments, positional(), step.keywords.ptr());
     case Op::kCallMethod:
-      return PyObject_VectorcallMethod(node.object.ptr(), arguments, positional(),
-                                       node.keywords.ptr());
+      return PyObject_VectorcallMethod(step.object.ptr(), arguments, positional(),
+                                       step.keywords.ptr());
     case Op::kCall:
       return PyObject_Vectorcall(arguments[0], arguments + 1, positional() - 1,
-                                 node.keywords.ptr());
+                                 step.keywords.ptr());
     default:
       try {
-        return build(node, arguments, definitions).release().ptr();
+        return build(step, arguments, definitions).release().ptr();
       } catch (py::error_already_set& error) {
         error.restore();
         return nullptr;
