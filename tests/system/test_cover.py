@@ -1,0 +1,83 @@
+"""The covers that the planner chooses on a real cluster, as receipts show them."""
+
+import random
+import time
+
+from ledgers import FIXED_RANGES, Ledger, audit, audit_in_order, probe, range_count, slow_audit
+from local_cluster import wait_until
+
+
+def test_ten_thousand_chunks_are_covered_while_ranges_split_merge_and_move(start_cluster):
+    cluster = start_cluster(4, range_bytes="32K", merge_after="1s", balance_interval="50ms")
+    db = cluster.connect()
+    ledger = Ledger(db, accounts=20_000, ranges=10_000)
+    ledger.fill(range(20_000), 2)
+    chance = random.Random(1)
+    jobs, counts = [], [range_count(db)]
+    assert counts[0] > 9_000
+
+    def hot_and_scattered():
+        hot = [(7, chance.randrange(10**6)) for _ in range(200)]
+        return hot + [(chance.randrange(20_000), chance.randrange(3)) for _ in range(50)]
+
+    def everything_has_happened():
+        jobs.append(ledger.table.submit(audit))
+        jobs[-1].result()
+        counts.append(range_count(db))
+        return len(jobs) >= 10 and all(probe(cluster, name) for name in wanted)
+
+    wanted = ["balance.split", "balance.merge", "balance.swap"]
+    with ledger.writing(hot_and_scattered):
+        cluster.command("drain", cluster.nodes[3]["address"])
+        wait_until(everything_has_happened, 120, "a split, a merge and a move")
+    assert len(set(counts)) > 2
+    for job in jobs:
+        assert ledger.check(job)["mode"] == "parallel"
+    ledger.run(audit_in_order)
+
+
+def test_a_span_stands_in_for_many_small_ranges(start_cluster):
+    ledger = Ledger(start_cluster(3, **FIXED_RANGES).connect(), accounts=2_000, ranges=200)
+    ledger.fill(range(2_000), 1)
+    receipt = ledger.run()
+    assert receipt["chunks"]["span"] >= 1
+    assert sum(receipt["chunks"].values()) < 200
+
+
+def test_a_hot_range_is_covered_by_blocks_on_all_its_holders(start_cluster):
+    cluster = start_cluster(3, workers=2, **FIXED_RANGES)
+    ledger = Ledger(cluster.connect(), accounts=1_000, ranges=10)
+    ledger.fill(range(1_000), 20)
+    ledger.fill([555], 100_000)
+    job = ledger.table.submit(slow_audit, {"effort": ledger.effort_for(0.5)})
+    receipt = ledger.check(job, slow_audit)
+    chunks = receipt["chunks"]
+    assert chunks["block"] >= 3
+    assert sum(chunks.values()) > chunks["block"], "the other ranges should be read whole"
+    assert receipt["nodes"] == 3
+
+
+def test_a_job_about_one_account_is_one_piece(start_cluster):
+    def one_account(entries, account):
+        return [e.amount for e in entries if e.account == account]
+
+    ledger = Ledger(start_cluster(3, **FIXED_RANGES).connect(), accounts=1_000, ranges=10)
+    ledger.fill(range(1_000), 20)
+    receipt = ledger.run(one_account, account=321)
+    assert (receipt["pieces"], receipt["records"]) == (1, 20)
+
+
+def test_intake_chunks_complete_replicas_whose_relay_has_stopped(start_cluster):
+    cluster = start_cluster(5, **FIXED_RANGES)
+    ledger = Ledger(cluster.connect(), accounts=1_000, ranges=10)
+    ledger.fill(range(1_000), 5)
+
+    def uses_intake_without(node):
+        cluster.pause(node)
+        ledger.fill(range(0, 1_000, 50), 6)
+        chunks = ledger.run()["chunks"]
+        cluster.resume(node)
+        time.sleep(1)
+        return "intake" in chunks
+
+    assert any(uses_intake_without(node) for node in range(5))

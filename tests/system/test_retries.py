@@ -1,0 +1,189 @@
+"""Jobs on real processes while nodes fail and ranges change. Each test is named for a fault that
+similar systems have had."""
+
+import itertools
+import os
+import random
+import signal
+from pathlib import Path
+
+import pytest
+from ledgers import (
+    FIXED_RANGES,
+    Ledger,
+    audit,
+    connect_through,
+    probe,
+    range_count,
+    slow_audit,
+)
+from local_cluster import wait_until
+
+import chunkwise
+
+QUICK_BALANCER = {"merge_after": "1s", "balance_interval": "50ms"}
+
+
+def children(pid):
+    return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+
+def busy_workers(cluster, node):
+    busy = []
+    for zygote in children(cluster.nodes[node]["pid"]):
+        for child in children(zygote):
+            try:
+                if "(cw-worker) R" in Path(f"/proc/{child}/stat").read_text():
+                    busy.append(child)
+            except OSError:
+                pass
+    return busy
+
+
+def start_slow_job(start_cluster, **params):
+    """Returns once node 2 is at work on a job that node 0 drives."""
+    cluster = start_cluster(3, workers=1, **FIXED_RANGES)
+    ledger = Ledger(connect_through(cluster, 0), accounts=600, ranges=30)
+    ledger.fill(range(600), 10)
+    effort = ledger.effort_for(1)
+    params = {"effort": effort} | {name: value * effort for name, value in params.items()}
+    job = ledger.table.submit(slow_audit, {"heavy_account": 0, "heavy_effort": effort} | params)
+    wait_until(lambda: busy_workers(cluster, 2), what="a piece on node 2")
+    return cluster, ledger, job
+
+
+def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cluster):
+    # One heavy account keeps the round open until both results have arrived.
+    cluster, ledger, job = start_slow_job(start_cluster, heavy_effort=800)
+    hedges = probe(cluster, "jobs.hedged_silent", [0])
+    cluster.pause(2)
+    wait_until(lambda: probe(cluster, "jobs.hedged_silent", [0]) > hedges, what="the retry")
+    cluster.resume(2)
+    assert ledger.check(job, slow_audit)["dropped"] >= 1
+
+
+def test_a_retry_that_is_cut_differently_keeps_order_and_float_bits(start_cluster):
+    cluster, ledger, job = start_slow_job(start_cluster)
+    cluster.kill(2)
+    assert ledger.check(job, slow_audit)["mode"] == "parallel"
+    assert probe(cluster, "jobs.retried") > 0
+
+
+def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster):
+    cluster, ledger, job = start_slow_job(start_cluster)
+    os.kill(wait_until(lambda: busy_workers(cluster, 2))[0], signal.SIGKILL)
+    ledger.check(job, slow_audit)
+    assert probe(cluster, "worker.killed") == 1
+
+
+def test_an_endless_loop_ends_at_its_timeout_while_other_jobs_run(start_cluster):
+    cluster = start_cluster(3, workers=1, **FIXED_RANGES)
+    ledger = Ledger(cluster.connect(), accounts=600, ranges=30)
+    ledger.fill(range(600), 10)
+    endless = ledger.table.submit(slow_audit, {"effort": 10**15}, timeout=5)
+    wait_until(lambda: any(busy_workers(cluster, node) for node in range(3)))
+    ledger.run()
+    assert not endless.done()
+    with pytest.raises(chunkwise.LimitExceeded, match="timeout"):
+        endless.result()
+    wait_until(lambda: not any(busy_workers(cluster, node) for node in range(3)))
+
+
+def test_workers_die_with_their_node(start_cluster):
+    cluster, _, job = start_slow_job(start_cluster, heavy_effort=10**12, effort=10**12)
+    workers = wait_until(lambda: busy_workers(cluster, 2))
+    cluster.kill(2)
+
+    def is_alive(pid):
+        try:
+            return "(cw-worker) R" in Path(f"/proc/{pid}/stat").read_text()
+        except OSError:
+            return False
+
+    wait_until(lambda: not any(map(is_alive, workers)), what="the workers' end")
+    job.cancel()
+
+
+def test_no_write_vanishes_during_splits_and_no_batch_is_routed_by_its_first_key(start_cluster):
+    db = start_cluster(4, range_bytes="16K", **QUICK_BALANCER).connect()
+    ledger = Ledger(db, accounts=1_000, ranges=1)
+    chance, jobs = random.Random(2), []
+
+    def has_split_often():
+        jobs.append(ledger.table.submit(audit))
+        return jobs[-1].receipt and range_count(db) >= 30
+
+    with ledger.writing(lambda: [(a, chance.randrange(10**6)) for a in range(0, 1_000, 10)]):
+        wait_until(has_split_often, what="thirty ranges")
+    for job in [*jobs, ledger.table.submit(audit)]:
+        ledger.check(job)
+
+
+def test_a_scan_does_not_stop_early_after_a_merge(start_cluster):
+    db = start_cluster(3, **QUICK_BALANCER).connect()
+    ledger = Ledger(db, accounts=400, ranges=40)
+    snapshot = ledger.fill(range(400), 5)
+    scan = ledger.table.scan()
+    seen = list(itertools.islice(scan, 10))
+    before = range_count(db)
+    wait_until(lambda: range_count(db) <= before // 4, what="merges")
+    assert [(r.account, r.n, r.amount) for r in [*seen, *scan]] == ledger.entries(snapshot)
+
+
+def test_a_move_does_not_drop_both_copies(start_cluster):
+    cluster = start_cluster(5, **FIXED_RANGES)
+    db = cluster.connect()
+    ledger = Ledger(db, accounts=1_000, ranges=20)
+    ledger.fill(range(1_000), 20)
+    drained = {node["address"] for node in cluster.nodes[3:]}
+    for address in drained:
+        cluster.command("drain", address)
+
+    def is_drained():
+        ledger.run()
+        return not any(n["ranges"] for n in db.status()["nodes"] if n["address"] in drained)
+
+    wait_until(is_drained, what="the moves")
+    cluster.kill(3, 4)
+    ledger.run()
+
+
+def test_a_range_with_no_route_is_named_and_never_left_out(start_cluster):
+    cluster = start_cluster(7, replace_after="1h", **FIXED_RANGES)
+    db = cluster.connect()
+    ledger = Ledger(db, accounts=700, ranges=28)
+    ledger.fill(range(700), 5)
+    wait_until(lambda: len(db.status()["log"]["voters"]) == 5, what="five voters")
+    for pair in itertools.combinations(range(1, 7), 2):
+        cluster.kill(*pair)
+        wait_until(lambda: sum(not n["up"] for n in db.status()["nodes"]) == 2)
+        if db.status()["ranges_without_majority"]:
+            break
+        cluster.up()
+        wait_until(lambda: all(n["up"] for n in db.status()["nodes"]))
+    with pytest.raises(chunkwise.Unavailable, match=r"range \d+ of ledger"):
+        ledger.table.submit(audit, timeout=3).result()
+    cluster.up()
+    ledger.run()
+
+
+def test_compaction_and_restarts_keep_the_versions_that_a_snapshot_needs(start_cluster):
+    cluster = start_cluster(3, flush_bytes="16K", **FIXED_RANGES)
+    ledger = Ledger(cluster.connect(), accounts=300, ranges=3)
+    old = ledger.fill(range(300), 10)
+
+    def has_compacted():
+        ledger.fill(range(300), 10)
+        return probe(cluster, "storage.compacted") >= 9
+
+    wait_until(has_compacted, what="compaction")
+    ledger.check(ledger.table.submit(audit, snapshot=old))
+
+    cluster.kill(2)
+    missed = ledger.fill(range(0, 300, 2), 12)
+    cluster.up()
+    ledger.table = connect_through(cluster, 2).table("ledger")
+    for snapshot in (missed, old):
+        job = ledger.table.submit(audit, snapshot=snapshot)
+        ledger.check(job)
+        assert job.receipt["snapshot"] == snapshot
