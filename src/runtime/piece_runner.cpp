@@ -165,6 +165,7 @@ class PieceRunner {
         const ColumnIndex leading = program_.schema.key.front();
         const ColumnType type = program_.schema.columns[leading].type;
         progress.first_key = Value::of_field(type, batch->columns[leading].field(type, 0));
+        if (engine != nullptr) leave_earlier_key(*engine, progress.first_key);
       }
       const size_t wanted = std::min<uint64_t>(batch->size, limit - progress.records);
       const size_t reached = wanted == 0 ? 0 : engine->run(*batch, 0, wanted);
@@ -176,6 +177,20 @@ class PieceRunner {
       }
     }
     return progress;
+  }
+
+  // The body logs a key's state when the next key begins. The stretch before this one has logged
+  // it already, and what this one holds of it may be a wrong guess that no seam check will see.
+  void leave_earlier_key(Engine& engine, const Value& first_key) const {
+    std::vector<Value> carry = carry_;
+    const std::vector<VariableIndex> carried = program_.carry();
+    for (size_t i = 0; i < carried.size(); ++i) {
+      if (carried[i] == program_.current_key && carry[i] == first_key) return;
+      if (program_.variables[carried[i]].role == Role::kPerKey) {
+        carry[i] = arguments_.inputs.values[carried[i]];
+      }
+    }
+    if (carry != carry_) CW_CHECK(engine.start(carry));
   }
 
   std::vector<Link> finish() {
