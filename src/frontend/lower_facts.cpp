@@ -69,14 +69,14 @@ bool is_flat_list(const Value& value) {
          });
 }
 
-Holder holder_of(const Value& value) {
-  if (value.kind() == Kind::kSet) return Holder::kSet;
+OrderHolder holder_of(const Value& value) {
+  if (value.kind() == Kind::kSet) return OrderHolder::kSet;
   if (value.kind() == Kind::kDefaultDict &&
       value.items().back() == Value::library("builtins.set")) {
-    return Holder::kDictOfSets;
+    return OrderHolder::kDictOfSets;
   }
   const bool is_dict = value.kind() >= Kind::kDict && value.kind() <= Kind::kDefaultDict;
-  return is_dict ? Holder::kDict : Holder::kUnknown;
+  return is_dict ? OrderHolder::kDict : OrderHolder::kUnknown;
 }
 
 }  // namespace
@@ -188,7 +188,7 @@ void Lowerer::describe_uses(VariableIndex index) {
         !is_flat_list(facts.value) || heap_order_seen_after(*frame->loop, name, resolve);
   } else if (!involves(result_.lowered, Kind::kFrozenSet)) {
     const bool rebound = assumptions_.assigned.contains(result_.places[index]);
-    const Holder holder = rebound ? Holder::kUnknown : holder_of(facts.value);
+    const OrderHolder holder = rebound ? OrderHolder::kUnknown : holder_of(facts.value);
     facts.layout_seen = set_order_seen_after(*frame->loop, name, holder, resolve);
   }
 }

@@ -43,10 +43,11 @@ class SetOrder {
   explicit SetOrder(const Resolver& resolve) : resolve_(resolve) {}
 
   // Whether nothing that is done with the value of `use` shows a set's order.
-  bool hidden(const Node& use, Holder holder) {
+  bool hidden(const Node& use, OrderHolder holder) {
     const Node& user = *use.parent;
-    const bool is_dict = holder == Holder::kDict || holder == Holder::kDictOfSets;
-    const Holder inner = holder == Holder::kDictOfSets ? Holder::kSet : Holder::kUnknown;
+    const bool is_dict = holder == OrderHolder::kDict || holder == OrderHolder::kDictOfSets;
+    const OrderHolder inner =
+        holder == OrderHolder::kDictOfSets ? OrderHolder::kSet : OrderHolder::kUnknown;
     if (use.word("ctx") == "Store") return user.kind != Syntax::kAugAssign;
     if (use.role == "test" || (user.kind == Syntax::kUnaryOp && user.word("op") == "Not"))
       return true;
@@ -54,27 +55,27 @@ class SetOrder {
     if (user.kind == Syntax::kCompare) {
       const bool searched =
           &use == user.list("comparators").back() && user.words("ops").back().ends_with("In");
-      return searched || holder == Holder::kSet;
+      return searched || holder == OrderHolder::kSet;
     }
     if (user.kind == Syntax::kSubscript)
       return is_dict && use.role == "value" && hidden(user, inner);
     if (user.kind == Syntax::kBinOp)
-      return holder == Holder::kSet && hidden(user, Holder::kUnknown);
+      return holder == OrderHolder::kSet && hidden(user, OrderHolder::kUnknown);
     if (user.kind == Syntax::kAttribute)
       return is_dict && user.role == "func" && hidden_by_method(user, inner);
     if (user.kind != Syntax::kCall || use.role != "args" || user.fields.size() != 2) return false;
     const std::string function = resolve_(user.at("func"));
     return function == "builtins.len" || function == "builtins.bool" ||
-           (function == "builtins.sorted" && holder != Holder::kUnknown);
+           (function == "builtins.sorted" && holder != OrderHolder::kUnknown);
   }
 
  private:
-  bool hidden_by_method(const Node& method, Holder inner) {
+  bool hidden_by_method(const Node& method, OrderHolder inner) {
     const std::string& name = method.word("attr");
     const Node& call = *method.parent;
     if (name == "keys") return true;
     if (name == "get")
-      return hidden(call, call.list("args").size() == 1 ? inner : Holder::kUnknown);
+      return hidden(call, call.list("args").size() == 1 ? inner : OrderHolder::kUnknown);
     if ((name != "values" && name != "items") || call.role != "iter") return false;
     const Node& loop = call.parent->scope ? call.parent->at("body") : *call.parent;
     const Node* target = loop.child("target");
@@ -83,7 +84,7 @@ class SetOrder {
     return target != nullptr && target->kind == Syntax::kName && hidden_in_local(*target, inner);
   }
 
-  bool hidden_in_local(const Node& target, Holder holder) {
+  bool hidden_in_local(const Node& target, OrderHolder holder) {
     const std::string& name = target.word("id");
     const Node& function = target.enclosing_scope();
     if (owner_of(name, function) != &function) return false;
@@ -115,7 +116,7 @@ bool heap_order_seen_after(const Node& loop, std::string_view name, const Resolv
   return seen;
 }
 
-bool set_order_seen_after(const Node& loop, std::string_view name, Holder holder,
+bool set_order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
                           const Resolver& resolve) {
   SetOrder order(resolve);
   bool seen = false;

@@ -16,9 +16,9 @@ using Resolver = std::function<std::string(const Node&)>;
 bool heap_order_seen_after(const Node& loop, std::string_view name, const Resolver& resolve);
 
 // What is known of a value that may be or hold sets. No key or member of one is itself a set.
-enum class Holder : uint8_t { kUnknown, kSet, kDict, kDictOfSets };
+enum class OrderHolder : uint8_t { kUnknown, kSet, kDict, kDictOfSets };
 
-bool set_order_seen_after(const Node& loop, std::string_view name, Holder holder,
+bool set_order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
                           const Resolver& resolve);
 
 }  // namespace chunkwise

@@ -68,11 +68,11 @@ inline ModelRecords scan_records(const View& view) {
   return scan_records(scanner, view.schema, KeySet(view.keys));
 }
 
-class Model {
+class TableModel {
  public:
   static constexpr ColumnIndex kAmount = 2;
 
-  explicit Model(uint64_t seed) : random(seed) {
+  explicit TableModel(uint64_t seed) : random(seed) {
     static constexpr std::array kKeyTypes = {"int",   "int",     "str",       "bytes",
                                              "float", "decimal", "timestamp", "bool"};
     std::vector<Column> columns = {Column::parse("a", random.pick(kKeyTypes)),

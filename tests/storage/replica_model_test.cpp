@@ -143,14 +143,14 @@ class Trial {
   void check_bounds(const View& view, const KeySet& keys, const ModelRecords& all) {
     const auto low = static_cast<int64_t>(random_.below(100));
     const int64_t high = low + static_cast<int64_t>(random_.below(20));
-    ColumnBounds bounds{Model::kAmount, Key{}, Key{}};
-    append_key_field(bounds.low->bytes, model_.schema.columns[Model::kAmount], low);
-    append_key_field(bounds.high->bytes, model_.schema.columns[Model::kAmount], high);
+    ColumnBounds bounds{TableModel::kAmount, Key{}, Key{}};
+    append_key_field(bounds.low->bytes, model_.schema.columns[TableModel::kAmount], low);
+    append_key_field(bounds.high->bytes, model_.schema.columns[TableModel::kAmount], high);
     Scanner scanner(view, {bounds});
     const ModelRecords found = scan_records(scanner, model_.schema, keys);
     ASSERT_TRUE(std::ranges::includes(all, found)) << "a hidden version showed through";
     for (const auto& [key, record] : all) {
-      const std::string& amount = record[Model::kAmount];
+      const std::string& amount = record[TableModel::kAmount];
       if (amount == "None" || std::stol(amount) < low || std::stol(amount) > high) continue;
       ASSERT_TRUE(found.contains(key));
     }
@@ -246,7 +246,7 @@ class Trial {
                                                   random_.chance(0.5) ? "str?" : "int?"));
   }
 
-  Model model_;
+  TableModel model_;
   Random& random_;
   Simulator simulator_;
   SimNode* node_ = nullptr;

@@ -41,7 +41,7 @@ size_t records_within(const View& view, const Field& low, const Field& high) {
 }
 
 TEST(Segment, EveryFlippedByteIsFoundAndNoneChangesAnAnswer) {
-  Model model(1);
+  TableModel model(1);
   const auto batch = model.draw_batch(40, 0.2);
   const Bytes sound = encode_bulk_segment(kTable, model.schema, *batch, {.block_records = 16});
   const ModelRecords expected = scan_records(view_of(model.schema, sound));
@@ -71,7 +71,7 @@ TEST(Segment, DamageAfterAScanIsFoundByTheNext) {
 }
 
 TEST(Segment, ALaterFormatIsRefusedByName) {
-  Model model(2);
+  TableModel model(2);
   Bytes bytes = encode_bulk_segment(kTable, model.schema, *model.draw_batch(3, 0));
   SegmentTrailer trailer;
   const size_t end = bytes.size() - sizeof trailer;
