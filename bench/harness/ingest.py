@@ -15,7 +15,7 @@ LEAST_WRITERS = 4
 MOST_BATCH_RECORDS = 1000  # A higher rate takes more writers.
 BATCH_INTERVAL = 0.1  # Seconds between one writer's batches.
 # Long enough to outlast any fault, since a write with an unknown outcome cannot be checked.
-WRITE_TIMEOUT = 180.0
+WRITE_TIMEOUT = 90.0
 
 
 @dataclass(frozen=True)

@@ -14,6 +14,7 @@ from workload import jobs
 from .target import Target
 
 CLIENTS_PER_PROCESS = 8  # Each process has its own interpreter lock.
+JOB_TIMEOUT = 120.0
 START_DELAY = 1.0  # Seconds for the processes to start, so that all clients begin together.
 
 _MIX: list[tuple[Callable[..., Any], int, Any]] = jobs.MIX  # type: ignore[assignment]
@@ -52,7 +53,7 @@ def run_job(
     """The wait counts from `due`, if it is given. A failure is part of the result."""
     run = Run(job, params)
     started = due or time.monotonic()
-    submitted = table.submit(JOBS[job], params)
+    submitted = table.submit(JOBS[job], params, timeout=JOB_TIMEOUT)
     try:
         run.value = submitted.result()
     except Exception as error:
