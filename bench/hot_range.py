@@ -1,19 +1,23 @@
 """Times a scoring job on a table whose one hot account makes a range 50 times the median: with the
 cover that the planner chooses, and with one piece for each range.
 
-    PYTHONPATH=python python3 bench/hot_range.py
+    python3 bench/hot_range.py
 """
 
 import argparse
 import math
 import statistics
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
-import chunkwise
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python"))
+
+import chunkwise  # noqa: E402
 
 RANGES = 12
 ACCOUNTS_PER_RANGE = 1000

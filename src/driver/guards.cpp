@@ -13,7 +13,8 @@ namespace {
 using Test = std::function<bool(const py::args&)>;
 
 constexpr const char* kClock = "read the clock; pass the time as a parameter";
-constexpr const char* kRandom = "use unseeded randomness; call random.seed(n) or use random.Random(n)";
+constexpr const char* kRandom =
+    "use unseeded randomness; call random.seed(n) or use random.Random(n)";
 constexpr const char* kFiles = "use files; pass what it needs as a parameter";
 constexpr const char* kNetwork = "use the network";
 constexpr const char* kProcesses = "start processes or threads";
@@ -58,9 +59,11 @@ std::string calling_line() {
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
     auto* raw = reinterpret_cast<PyFrameObject*>(frame.ptr());
-    const auto module = py::str(frame.attr("f_globals").attr("get")("__name__")).cast<std::string>();
+    const auto module =
+        py::str(frame.attr("f_globals").attr("get")("__name__")).cast<std::string>();
     if (is_job_frame(raw) && module != "<chunkwise>") {
-      return fmt::format("{}, line {}", frame.attr("f_code").attr("co_filename").cast<std::string>(),
+      return fmt::format("{}, line {}",
+                         frame.attr("f_code").attr("co_filename").cast<std::string>(),
                          PyFrame_GetLineNumber(raw));
     }
     if (is_excused(module)) break;
@@ -68,13 +71,20 @@ std::string calling_line() {
   return "";
 }
 
-int audit(const char* event, PyObject* /*arguments*/, void* /*state*/) {
+// zoneinfo's accelerator opens its files from C, so no excused module is on the stack.
+bool opens_time_zone(std::string_view event, PyObject* arguments) {
+  if (event != "open" || !PyUnicode_Check(PyTuple_GET_ITEM(arguments, 0))) return false;
+  const auto path = py::repr(PyTuple_GET_ITEM(arguments, 0)).cast<std::string>();
+  return path.starts_with("'/usr/share/zoneinfo/") && path.find("..") == std::string::npos;
+}
+
+int audit(const char* event, PyObject* arguments, void* /*state*/) {
   const std::string_view name = event;
   const auto found = std::ranges::find_if(
       kEvents, [&](const auto& entry) { return name.starts_with(entry.first); });
   if (found == kEvents.end() || (name == "sys.settrace" && job_interrupted())) return 0;
   const auto done = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
-    refuse_for_job(found->second);
+    if (!opens_time_zone(name, arguments)) refuse_for_job(found->second);
     return py::none();
   }));
   return done ? 0 : -1;
@@ -92,7 +102,8 @@ void guard(py::handle owner, std::initializer_list<const char*> names, const cha
            const Test& applies = {}) {
   for (const char* name : names) {
     const py::object function = guarded(owner.attr(name), what, applies);
-    owner.attr(name) = PyType_Check(owner.ptr()) ? owned(PyInstanceMethod_New(function.ptr())) : function;
+    owner.attr(name) =
+        PyType_Check(owner.ptr()) ? owned(PyInstanceMethod_New(function.ptr())) : function;
   }
 }
 
@@ -159,8 +170,10 @@ void guard_system() {
   const py::module_ os = py::module_::import("os");
   guard(os, {"urandom", "getrandom"}, kRandom);
   guard(os, {"times"}, kClock);
-  guard(os, {"stat", "lstat", "fstat", "access", "readlink", "read", "write", "pipe", "getcwd"}, kFiles);
-  guard(os, {"getpid", "getppid", "getuid", "getlogin", "uname", "cpu_count", "getloadavg"}, kMachine);
+  guard(os, {"stat", "lstat", "fstat", "access", "readlink", "read", "write", "pipe", "getcwd"},
+        kFiles);
+  guard(os, {"getpid", "getppid", "getuid", "getlogin", "uname", "cpu_count", "getloadavg"},
+        kMachine);
   guard(py::module_::import("_thread"), {"start_new_thread", "start_new"}, kProcesses);
   guard(os, {"_exit", "abort"}, "end its process");
   guard(os.attr("_Environ"), {"__getitem__", "__iter__", "__len__"},
@@ -179,8 +192,8 @@ void refuse_for_job(const std::string& what) {
 
 void check_import(const std::string& module) {
   constexpr std::array<std::string_view, 10> kOutward = {
-      "ctypes", "_ctypes", "posix", "mmap", "fcntl", "resource", "signal", "_random",
-      "multiprocessing", "asyncio"};
+      "ctypes", "_ctypes", "posix",           "mmap",   "fcntl", "resource",
+      "signal", "_random", "multiprocessing", "asyncio"};
   // Importing sys here would come back to this function.
   const py::handle standard = PySys_GetObject("stdlib_module_names");
   const std::string package = module.substr(0, module.find('.'));
