@@ -95,8 +95,7 @@ void ClusterView::finish(const Horizon& horizon) {
   if (self_) cell_ = node->cell;
   trim_ = std::max(trim_, horizon.trim);
   retention_ = std::max(retention_, horizon.retention);
-  untrimmed_bytes_ = horizon.untrimmed_bytes;
-  parked_bytes_ = horizon.parked_bytes;
+  horizon_ = horizon;
   epoch_.advance(horizon.epoch);
 }
 

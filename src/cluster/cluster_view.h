@@ -27,8 +27,7 @@ class ClusterView {
   Epoch epoch() const { return epoch_.get(); }
   Epoch trim() const { return trim_; }
   Epoch retention() const { return retention_; }
-  uint64_t untrimmed_bytes() const { return untrimmed_bytes_; }
-  uint64_t parked_bytes() const { return parked_bytes_; }
+  const Horizon& horizon() const { return horizon_; }
   Task<> reach(Epoch epoch);
   // The newest epoch that anybody has waited for, and a wait for that to be one not yet reached.
   Epoch wanted() const { return wanted_.get(); }
@@ -68,8 +67,7 @@ class ClusterView {
   Watch<Epoch> wanted_;
   Epoch trim_;
   Epoch retention_;
-  uint64_t untrimmed_bytes_ = 0;
-  uint64_t parked_bytes_ = 0;
+  Horizon horizon_;
   std::set<NodeId> suspects_;
   mutable std::optional<std::vector<const Range*>> without_majority_;
   std::vector<std::weak_ptr<Listener>> listeners_;

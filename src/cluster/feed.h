@@ -17,8 +17,9 @@ struct Horizon {
   Epoch retention;  // Older snapshots have expired.
   uint64_t untrimmed_bytes = 0;
   uint64_t parked_bytes = 0;
+  uint64_t batches = 0;  // Ever committed.
 
-  CW_FIELDS(epoch, trim, retention, untrimmed_bytes, parked_bytes)
+  CW_FIELDS(epoch, trim, retention, untrimmed_bytes, parked_bytes, batches)
 };
 
 // All that happened after some epoch, through horizon.epoch, in order.

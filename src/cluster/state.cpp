@@ -118,6 +118,7 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
   }
   if (!still_vouch(layout_, commit.witnesses)) return {BatchFate::kExpired};
   is_new = true;
+  ++writes_.horizon.batches;
   writes_.writers.remember(batch.id, epoch(), commit.max_writers);
   note_write(batch.table, /*is_load=*/false);
   return {BatchFate::kCommitted, epoch()};

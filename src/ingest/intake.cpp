@@ -25,17 +25,36 @@ Intake::Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& clien
       cluster_settings_(cluster_settings),
       settings_(settings),
       memory_(settings.intake_bytes),
-      chunk_slots_(kMaxChunksInFlight) {
+      chunk_slots_(kMaxChunksInFlight),
+      funnel_(env, view, slow, settings),
+      service_(env.rpc()) {
+  service_.serve<ForwardWrite>([this](ForwardWrite write) {
+    return write_here(write.id, std::move(write.batch), env_.now() + kForwardTimeout, false);
+  });
   tasks_.spawn(seal_forever());
 }
 
 Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
   if (!id.first_tried_after) id.first_tried_after = known_epoch();
+  const NodeId packer = funnel_.choose(batch.batch->byte_size());
+  const bool forward = packer && !log_in_doubt_ && !obstacle(batch);
+  if (forward) {
+    CW_PROBE("ingest.write_forwarded");
+    auto epoch = co_await attempt(
+        env_.rpc().call(view_.address_of(packer), ForwardWrite{id, batch}, kForwardTimeout));
+    if (epoch) co_return *epoch;
+    slow_.add(packer);
+  }
+  // Even a refusal does not rule out a commit, as the message may arrive again.
+  co_return co_await write_here(id, std::move(batch), deadline, forward);
+}
+
+Task<Epoch> Intake::write_here(BatchId id, TableBatch batch, Time deadline,
+                               bool may_have_committed) {
   const uint64_t bytes = batch.batch->byte_size();
-  const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
-  bool may_have_committed = false;
   while (true) {
     auto outcome = co_await attempt([&]() -> Task<BatchOutcome> {
+      const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
       co_await wait_until_writable(batch, deadline);
       Future<BatchOutcome> decided = queue_.emplace_back(id, batch, deadline).outcome.future();
       queued_bytes_ += bytes;
@@ -53,7 +72,7 @@ Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
                               ? Error(ErrorCode::kUnavailable, "the write took too long to store")
                               : outcome.error();
     may_have_committed = may_have_committed || failure.code() != ErrorCode::kUnavailable;
-    if (env_.now() < deadline) continue;
+    if (env_.now() < deadline && memory_.waiting() < kMaxWaitingWrites) continue;
     if (!may_have_committed) throw Error(failure);
     throw Error(ErrorCode::kOutcomeUnknown, "{}", failure.what());
   }
@@ -88,7 +107,7 @@ std::optional<Error> Intake::obstacle(const TableBatch& batch) const {
       return view_.no_majority_error(*range);
     }
   }
-  if (view_.parked_bytes() > cluster_settings_.max_untrimmed_bytes) {
+  if (view_.horizon().parked_bytes > cluster_settings_.max_untrimmed_bytes) {
     for (const RangeId id : view_.layout().parked()) {
       const Range& range = *view_.layout().range(id);
       if (range.table != batch.table || !batch.batch->overlaps(range.keys)) continue;
@@ -98,12 +117,12 @@ std::optional<Error> Intake::obstacle(const TableBatch& batch) const {
           view_.layout().describe(range));
     }
   }
-  if (view_.untrimmed_bytes() <= cluster_settings_.max_untrimmed_bytes) return std::nullopt;
+  if (view_.horizon().untrimmed_bytes <= cluster_settings_.max_untrimmed_bytes) return std::nullopt;
   CW_PROBE("ingest.back_pressure");
   return Error(ErrorCode::kUnavailable,
                "replicas have yet to save {} bytes of earlier writes, which is over the "
                "max_untrimmed_bytes setting; write more slowly, or look for a node that is down",
-               view_.untrimmed_bytes());
+               view_.horizon().untrimmed_bytes);
 }
 
 Task<> Intake::seal_forever() {

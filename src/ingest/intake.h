@@ -8,7 +8,7 @@
 #include "cluster/cluster_client.h"
 #include "cluster/settings.h"
 #include "ingest/chunk_spreader.h"
-#include "ingest/settings.h"
+#include "ingest/funnel.h"
 
 namespace chunkwise {
 
@@ -33,6 +33,7 @@ class Intake {
     Promise<BatchOutcome> outcome;
   };
 
+  Task<Epoch> write_here(BatchId id, TableBatch batch, Time deadline, bool may_have_committed);
   Epoch known_epoch() const { return std::max(newest_epoch_, view_.epoch()); }
   Task<> wait_until_writable(const TableBatch& batch, Time deadline);
   std::optional<Error> obstacle(const TableBatch& batch) const;
@@ -57,6 +58,9 @@ class Intake {
   Epoch newest_epoch_;
   bool log_in_doubt_ = false;  // The last commit failed.
 
+  Funnel funnel_;
+
+  Service service_;
   TaskGroup tasks_;
 };
 

@@ -112,6 +112,29 @@ TEST_F(Writes, ARangeThatIsWhollyDownIsParkedAndLosesNothing) {
   EXPECT_EQ(files_in(0, "intake") + files_in(1, "intake") + files_in(2, "intake"), 0);
 }
 
+TEST_F(Writes, ManySmallOnesShareChunksWhicheverNodesTakeThem) {
+  settings.ingest.funnel_above = 100;
+  start(10);
+  create_table();
+  uint64_t acknowledged = 0;
+  for (size_t index = 0; index < 10; ++index) {
+    simulator.spawn_on(machine(index), [&, index]() -> Task<> {
+      Env& env = machine(index).env();
+      for (uint64_t next = 1;; ++next, ++acknowledged) {
+        const WriteRequest request{
+            table, {WriterId{index + 1}, next}, WriteBatch::make(schema, records({{index, 1}}))};
+        co_await node(index).write(request, env.now() + 10s);
+      }
+    });
+  }
+  simulator.run_for(2s);
+  const Epoch epoch = node(0).view().epoch();
+  const uint64_t before = acknowledged;
+  simulator.run_for(1s);
+  EXPECT_GT(acknowledged - before, 500);
+  EXPECT_LE(node(0).view().epoch().value - epoch.value, 110);
+}
+
 TEST_F(Writes, TheyWaitWhileTooMuchIsUntrimmed) {
   settings.cluster.max_untrimmed_bytes = 1;
   start(3);

@@ -34,6 +34,8 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "cluster.stale_incarnation",
 
                             "cluster.witness_restarted",
+                            "cluster.range_parked",
+                            "ingest.write_forwarded",
                             "ingest.back_pressure",
                             "ingest.corrupt_chunk",
                             "ingest.extra_holder",

@@ -78,6 +78,7 @@ void Clients::start() {
   tasks_.spawn(analyse());
   tasks_.spawn(analyse());
   tasks_.spawn(inspect());
+ if (random_.chance(0.3)) tasks_.spawn(churn_tables());
 }
 
 Task<> Clients::pause() {
@@ -180,12 +181,34 @@ Task<> Clients::write_impatiently() {
   }
 }
 
-Task<> Clients::load() {
-  while (true) {
-    const Time next = world_.env().now() + random_.between(0s, 6s);
-    while (!stopping_ && world_.env().now() < next) {
-      co_await world_.env().sleep(200ms);
+Task<> Clients::rest_for(Duration duration) {
+ const Time end = world_.env().now() + duration;
+ while (!stopping_ && world_.env().now() < end) { co_await world_.env().sleep(200ms); }
+}
+
+// Other tables share the main one's chunks and nodes, and must not disturb it.
+Task<> Clients::churn_tables() {
+  while (!stopping_) {
+    const std::string name = fmt::format("other{}", random_.below(2));
+    const WriteBatch batch = world_.write_batch({{{shared_key(), -1}, {shared_key(), -1}}});
+    const BatchId id{WriterId{++writers_}, 1};
+    const uint64_t action = random_.below(6);
+    auto use = [name, batch, id, action, schema = world_.schema, cut = world_.key(shared_key())](Server& server, Time deadline) -> Task<> {
+      ClusterClient& client = server.store.client();
+      if (action == 0) co_return void(co_await client.create_table(name, schema, deadline));
+      const TableId table = (co_await client.find_table(name, deadline)).id;
+      if (action == 1) co_await client.drop_table(table, deadline);
+      if (action == 2) co_await client.presplit(table, {cut}, deadline);
+      if (action > 2) co_await server.store.write({table, id, batch}, deadline);
+    };
+    if (auto done = co_await attempt(world_.call(any_machine(), 1s, use)); !done) {
+      expect_failure(done.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown, ErrorCode::kInvalidInput});
     }
+    co_await pause();
+  }
+}
+
+Task<> Clients::load() { while (true) { co_await rest_for(random_.between(0s, 6s));
     if (stopping_) co_return;
     ++loads_begun_;
     co_await load_once();

@@ -37,7 +37,9 @@ class Clients {
   Task<Epoch> send(Machine& machine, const Batch& batch, BatchId id, Duration timeout);
   Task<> load();
   Task<> load_once();
-  Task<> analyse();
+  Task<> churn_tables();
+ Task<> rest_for(Duration duration);
+ Task<> analyse();
   Task<> inspect();
 
   World& world_;

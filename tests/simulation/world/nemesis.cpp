@@ -18,7 +18,7 @@ void Nemesis::strike() {
     void (Nemesis::*apply)(Machine&);
     int weight;
   };
-  static constexpr std::array<Fault, 15> kFaults{{
+  static constexpr std::array<Fault, 18> kFaults{{
       {"stop", &Nemesis::stop_process, 6},
       {"pause", &Nemesis::pause, 4},
       {"reboot", &Nemesis::reboot, 2},
@@ -34,6 +34,9 @@ void Nemesis::strike() {
       {"drain", &Nemesis::drain, 1},
       {"split", &Nemesis::split, 3},
       {"move", &Nemesis::move, 6},
+{"roll back a voter", &Nemesis::roll_back_voter, 2},
+{"ambush", &Nemesis::ambush, 3},
+{"slow disk", &Nemesis::slow_disk, 3},
   }};
   watch_repair();
   if (random_.chance(0.45)) return recover_something();
@@ -78,7 +81,7 @@ void Nemesis::revive(Machine& machine) {
     throw Violation("{} halted: {}", machine.node.address(), machine.node.halt_reason());
   }
   if (machine.destroyed) return;
-  machine.node.disk_faults().capacity_bytes = DiskFaults().capacity_bytes;
+  machine.node.disk_faults() = world_.scenario.disk;
   machine.paused = false;
   machine.node.resume();
   machine.node.start();
@@ -114,6 +117,22 @@ void Nemesis::crash_all(Machine& /*machine*/) {
   }
 }
 
+// Most of the cluster dies just as a client is told something new, with some disks lagging.
+void Nemesis::ambush(Machine& /*machine*/) {
+  for (Machine& machine : world_.machines) {
+    if (random_.chance(0.4)) slow_disk(machine);
+  }
+  const Epoch newest = world_.model.newest();
+  world_.simulator.run_until([&] { return world_.model.newest() > newest; }, 1s);
+  for (Machine& machine : world_.machines) {
+    if (random_.chance(0.8)) stop_process(machine);
+  }
+}
+
+void Nemesis::slow_disk(Machine& machine) {
+  machine.node.disk_faults().max_delay = random_.between(50ms, 800ms);
+}
+
 void Nemesis::cut_network(Machine& machine) {
   const Address& one = machine.node.address();
   const Address& other = random_.pick(world_.machines).node.address();
@@ -137,6 +156,30 @@ void Nemesis::lose_disk(Machine& machine) {
   random_.chance(0.7) ? machine.node.crash() : machine.node.reboot();
   machine.node.restore_disk(random_.chance(0.3) ? DiskCopy() : old_disks_[machine.node.address()]);
   if (random_.chance(0.7)) revive(machine);
+}
+
+// A voter that has forgotten the last commits is left with those that never saw them.
+void Nemesis::roll_back_voter(Machine& machine) {
+  const Address& victim = machine.node.address();
+  Server* leader = world_.leader();
+  if (leader == nullptr || leader->env.address() == victim) return;
+  std::vector<Address> laggards = leader->store.member().voters();
+  const size_t voters = laggards.size();
+  if (std::erase(laggards, victim) == 0 || !begin_damage(machine, /*hidden=*/false)) return;
+  CW_PROBE("nemesis.voter_rolled_back");
+  std::erase(laggards, leader->env.address());
+  laggards.resize(voters / 2);
+  const DiskCopy old = machine.node.copy_disk();
+  world_.simulator.partition(laggards);
+  world_.simulator.run_for(random_.between(200ms, 1s));
+
+  random_.chance(0.5) ? machine.node.crash() : machine.node.reboot();
+  machine.node.restore_disk(old);
+  revive(machine);
+  laggards.push_back(victim);
+  world_.simulator.heal();
+  world_.simulator.partition(laggards);
+  world_.simulator.run_for(random_.between(500ms, 2s));
 }
 
 void Nemesis::corrupt_disk(Machine& machine) {

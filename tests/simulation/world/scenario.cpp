@@ -30,7 +30,8 @@ StoreSettings draw_store(Dice& dice) {
   store.cluster.rehome_after = 1500ms;
   store.cluster.load_timeout = 4s;
 
-  store.ingest.chunk_bytes = dice.one_of({1, 1 << 20});
+  store.ingest.funnel_above = dice.one_of({5, 2000, 2000});
+ store.ingest.chunk_bytes = dice.one_of({1, 1 << 20});
   store.ingest.intake_bytes = dice.one_of({4096, 1 << 20});
   store.ingest.chunk_file_bytes = dice.one_of({1, 4096, 1 << 20});
   store.ingest.chunk_cache_bytes = dice.one_of({0, 4096, 1 << 20});

@@ -1,0 +1,26 @@
+#include "ingest/funnel.h"
+
+namespace chunkwise {
+
+NodeId Funnel::choose(uint64_t bytes) {
+  constexpr uint64_t kSmallBytes = 64 << 10;
+  if (bytes > kSmallBytes || !view_.self() || !is_busy()) return {};
+  // The ends of a cell tend to be its log member and its relay.
+  const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
+  const NodeId middle = cell[cell.size() / 2];
+  return middle != view_.self() && slow_.rank(middle) == 0 ? middle : NodeId{};
+}
+
+bool Funnel::is_busy() {
+  const Duration elapsed = env_.now() - sampled_;
+  if (elapsed < 1s) return busy_;
+  const uint64_t batches = view_.horizon().batches;
+  busy_ = batches > sampled_batches_ && sampled_batches_ > 0 &&
+          static_cast<double>(batches - sampled_batches_) >
+              settings_.funnel_above * to_seconds(elapsed);
+  sampled_ = env_.now();
+  sampled_batches_ = batches;
+  return busy_;
+}
+
+}  // namespace chunkwise
