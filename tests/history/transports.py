@@ -154,8 +154,10 @@ class Http:
             "result_format": "repr",
         }
         reply = self._read(request["node"], "jobs", body, request, request["at"])
-        raised = reply.get("exception")
-        answer = f"raises {raised['type']}: {raised['message']}" if raised else reply["value"]
+        if raised := reply.get("exception"):
+            answer = f"raises {raised['type'].removeprefix('builtins.')}: {raised['message']}"
+        else:
+            answer = reply["value"]
         return {"answer": answer, **_from_receipt(reply["receipt"])}
 
     def fetch(self, node, path, body=None, patience=2, hang_up_after=None):
