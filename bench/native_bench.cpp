@@ -54,6 +54,21 @@ double least_seconds(int repeats, Action action) {
   return least.count();
 }
 
+// Gives each text one entry, as storage does.
+void merge_repeats(ColumnData& column, size_t rows) {
+  const ColumnData old = column;
+  const ColumnView view = old.view();
+  std::map<std::string_view, uint32_t> codes;
+  column.offsets = {0};
+  column.text.clear();
+  for (size_t row = 0; row < rows; ++row) {
+    const std::string_view text = view.entry(static_cast<const uint32_t*>(view.values)[row]);
+    const auto [entry, added] = codes.try_emplace(text, codes.size());
+    if (added) column.offsets.push_back(column.text.append(text).size());
+    std::memcpy(&column.values[row * sizeof(uint32_t)], &entry->second, sizeof(uint32_t));
+  }
+}
+
 // The limits of top-k sinks are computed in the driver, which is not here.
 EngineInputs inputs_of(const Plan& plan) {
   EngineInputs inputs{.values = plan.values};
@@ -102,6 +117,9 @@ void measure(const std::string& name, const Plan& plan, const Options& options) 
   std::vector<RecordBatch> records;
   for (uint64_t first = 0; first + kPageRecords <= options.records; first += kPageRecords) {
     records.push_back(table.page(first, first + kPageRecords, program.columns()));
+    for (ColumnData& column : records.back().columns) {
+      if (is_text(column.type)) merge_repeats(column, kPageRecords);
+    }
   }
   std::vector<ColumnBatch> pages;
   for (const RecordBatch& page : records)

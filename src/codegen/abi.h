@@ -45,18 +45,21 @@ constexpr Tag tuple_lead_tag(Tag tag) {
   return static_cast<Tag>(static_cast<uint64_t>(tag) + 48);
 }
 
+// Whether a sum's addends are listed as bare words.
+inline bool lists_words(Tags addends) {
+  return addends.count() == 1 && addends.within(kNumbers);
+}
+
 // The part of a sink that compiled code updates itself.
 struct SinkState {
   Cell* states = nullptr;  // By group.
-  int64_t* totals = nullptr;
   uint64_t groups = 0;
   uint64_t limit = 1;
   // kBest without keys: the lead of its threshold. A *lead* is a first operand, or its first item.
   Cell threshold;
 
-  uint64_t ordered = 0;    // Int addends are listed, not totalled.
-  uint64_t magnitude = 0;  // The sum of the sizes of the int addends that are not counts.
-  double* addends = nullptr;
+  // kSum: compiled code only lists the addends. Ints are totalled after each block of rows.
+  int64_t* addends = nullptr;
   uint32_t* addend_rows = nullptr;
   uint64_t addend_count = 0;
   uint64_t addend_capacity = 0;
@@ -115,25 +118,18 @@ struct EntryTablePlan {
   CW_FIELDS(operation, column, argument)
 };
 
-struct SinkPlan {
-  uint64_t addend_tags = 0;
-  bool counts = false;  // Some addends are bools or literals that are not negative.
-
-  CW_FIELDS(addend_tags, counts)
-};
-
 // A CompiledProgram's `object`.
 struct Manifest {
   Bytes machine_code;                   // An ELF object.
   std::vector<Instruction> operations;  // Those that the code leaves to Machine::apply.
   std::vector<Value> constants;
   std::vector<uint64_t> variable_tags;  // What each variable may be when the body starts.
-  std::vector<SinkPlan> sinks;
+  std::vector<uint64_t> addend_tags;    // By sink.
   std::vector<KeyIndexPlan> indexes;
   std::vector<EntryTablePlan> entry_tables;
   bool has_filter = false;
 
-  CW_FIELDS(machine_code, operations, constants, variable_tags, sinks, indexes, entry_tables,
+  CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, indexes, entry_tables,
             has_filter)
 };
 

@@ -78,6 +78,8 @@ class NativeEngine : public Engine {
     session_.frame.end = end;
     const int64_t reached = kernel(&session_.frame, begin);
     if (session_.fold_failure) std::rethrow_exception(session_.fold_failure);
+    for (NativeSink& sink : session_.sinks)
+      sink.addends().settle();
     return reached;
   }
 

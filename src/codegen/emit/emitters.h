@@ -36,6 +36,8 @@ Ref emit_exception_test(Flow& f, Ref exception, Ref type);
 
 // fields.cpp
 Ref emit_field(Flow& f, ColumnIndex column);
+// Of every column that has been read, some way past `row`.
+void emit_prefetches(Flow& f, Wire row);
 
 // apply.cpp: calls the machine. The first form works out the result's type, and what is stored
 // where.

@@ -7,10 +7,14 @@ namespace chunkwise::codegen {
 namespace {
 
 Wire load_element(Flow& f, ColumnIndex column, size_t array_offset, llvm::Type* type) {
-  const Wire array = f.hoist([&] {
-    return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, columns)),
-                          column * sizeof(ColumnView) + array_offset);
-  });
+  Wire& array = f.reads.arrays.try_emplace({column, array_offset}, RowReads::Array{nullptr, type})
+                    .first->second.start;
+  if (array == nullptr) {
+    array = f.hoist([&] {
+      return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, columns)),
+                            column * sizeof(ColumnView) + array_offset);
+    });
+  }
   llvm::LoadInst* load = f.CreateLoad(type, f.CreateGEP(type, array, f.reads.row));
   load->setMetadata(llvm::LLVMContext::MD_invariant_load, llvm::MDNode::get(f.getContext(), {}));
   f.reads.columns[load] = array;
@@ -18,6 +22,16 @@ Wire load_element(Flow& f, ColumnIndex column, size_t array_offset, llvm::Type* 
 }
 
 }  // namespace
+
+void emit_prefetches(Flow& f, Wire row) {
+  constexpr int64_t kRowsAhead = 256;
+  for (const auto& [source, array] : f.reads.arrays) {
+    const Wire address =
+        f.CreateGEP(array.element, array.start, f.CreateAdd(row, f.word(kRowsAhead)));
+    f.CreateIntrinsic(llvm::Intrinsic::prefetch, f.getPtrTy(),
+                      {address, f.getInt32(0), f.getInt32(3), f.getInt32(1)});
+  }
+}
 
 Ref emit_field(Flow& f, ColumnIndex index) {
   if (f.reads.row == nullptr) throw Unsupported("a record is read outside the loop");

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "codegen/emit/emitters.h"
 #include "codegen/emit/lanes.h"
 
 namespace chunkwise::codegen {
@@ -143,7 +144,9 @@ bool emit_filter(Flow& f, const RowLoop& loop) {
 
   f.SetInsertPoint(scan);
   llvm::PHINode* group = f.CreatePHI(f.getInt64Ty(), 2);
-  const Wire passes = filter.emit(f.CreateAdd(base, f.CreateMul(group, f.word(kFilterLanes))));
+  const Wire row = f.CreateAdd(base, f.CreateMul(group, f.word(kFilterLanes)));
+  emit_prefetches(f, row);
+  const Wire passes = filter.emit(row);
   f.store(f.CreateBitCast(passes, f.getInt8Ty()),
           f.element(f.at(f.frame(), offsetof(Frame, filter_bits)), group, 1));
   const Wire next = f.CreateAdd(group, f.word(1));

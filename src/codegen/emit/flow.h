@@ -68,6 +68,12 @@ class Join {
 // Reads that the filter may make for several rows at once.
 struct RowReads {
   Wire row = nullptr;
+  // The arrays that are read, by column and member of ColumnView.
+  struct Array {
+    Wire start = nullptr;
+    llvm::Type* element = nullptr;
+  };
+  std::map<std::pair<ColumnIndex, size_t>, Array> arrays;
   std::map<Wire, Wire> columns;  // A load of the row's element, and its array.
   // A load by a dictionary code: the array, and the index.
   std::map<Wire, std::pair<Wire, Wire>> gathers;

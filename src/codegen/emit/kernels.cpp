@@ -85,6 +85,8 @@ void emit_body(Flow& f) {
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
   f.manifest.has_filter = emit_filter(f, loop);
   if (!f.manifest.has_filter) selected->replaceAllUsesWith(position);
+  f.SetInsertPoint(loop.start->getTerminator());
+  if (!f.manifest.has_filter) emit_prefetches(f, f.reads.row);
   expand_text_reads(f);
 }
 
@@ -98,8 +100,7 @@ void emit_finish(Flow& f, FunctionIndex finish) {
 std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context, const Program& program,
                                         Knowledge& knowledge, Manifest& manifest) {
   auto module = std::make_unique<llvm::Module>("piece", context);
-  manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size()),
-              .sinks = std::vector<SinkPlan>(program.sinks.size())};
+  manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size())};
   knowledge.key_indexes.clear();
   knowledge.types.changed = false;
   Flow body(*module, kBodySymbol, program, knowledge, manifest);
@@ -111,8 +112,8 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context, const Progra
     } catch (const DeadEnd&) {  // NOLINT(bugprone-empty-catch): every path gives up.
     }
   }
-  for (SinkIndex i = 0; i < program.sinks.size(); ++i)
-    manifest.sinks[i].addend_tags = knowledge.addends[i].bits();
+  for (const Tags tags : knowledge.addends)
+    manifest.addend_tags.push_back(tags.bits());
   return module;
 }
 

@@ -94,21 +94,24 @@ Wire Lanes::widen_division(llvm::Instruction& division, Wire dividend, Wire divi
 }
 
 // A text field is compared with a constant by its code. If the dictionary repeats that text, the
-// codes up to its last one are in doubt.
+// codes from its second place to its last are in doubt.
 Wire Lanes::widen_text_equality(llvm::CmpInst& compare) {
   for (const unsigned side : {0, 1}) {
     const std::optional<TextRead> read = as_text_read(compare.getOperand(side));
     auto* wanted = llvm::dyn_cast<llvm::Instruction>(compare.getOperand(1 - side));
     const auto tag = f_.reads.texts.find(wanted);
     if (!read || !compare.isEquality() || tag == f_.reads.texts.end()) continue;
-    const auto [first, last] = f_.hoist([&] {
-      const Wire range = f_.call("codes_of", {f_.frame(), read->column, tag->second, wanted});
-      return std::pair(f_.CreateAnd(range, UINT32_MAX), f_.CreateLShr(range, 32));
-    });
-    const Wire beyond = f_.CreateSub(widen(read->code), widen(first));
-    const Wire same = f_.CreateIsNull(beyond);
-    doubt_unless(compare, f_.either(same, f_.CreateICmpUGT(
-                                              beyond, f_.CreateSub(widen(last), widen(first)))));
+    const Wire codes = f_.hoist(
+        [&] { return f_.call("codes_of", {f_.frame(), read->column, tag->second, wanted}); });
+    const Wire repeats = f_.CreateExtractValue(codes, 1);
+    const Wire code = f_.CreateTrunc(widen(read->code), lanes_of(f_.getInt32Ty()));
+    const auto splat_code = [&](Wire word) {
+      return f_.CreateVectorSplat(kFilterLanes, f_.CreateTrunc(word, f_.getInt32Ty()));
+    };
+    const Wire second = splat_code(repeats);
+    const Wire last = splat_code(f_.CreateLShr(repeats, 32));
+    doubt_unless(compare, f_.CreateICmpUGT(f_.CreateSub(code, second), f_.CreateSub(last, second)));
+    const Wire same = f_.CreateICmpEQ(code, splat_code(f_.CreateExtractValue(codes, 0)));
     return compare.getPredicate() == llvm::CmpInst::ICMP_EQ ? same : f_.CreateNot(same);
   }
   return nullptr;

@@ -3,7 +3,6 @@
 
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/unsupported.h"
-#include "codegen/machine/sink.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -169,56 +168,21 @@ class SinkEmitter {
     Refs opening = arguments_;
     opening.erase(opening.begin() + sink_.keys);
     const Wire group = find_group(opening);
-    const auto list = [&]() -> Ref {
-      f_.call_checked("list_addend",
-                      {f_.frame(), f_.word(index_), group, addend->tag, f_.as_word(addend)});
-      return nullptr;
-    };
-    if (lists_inline(known)) return list_float(group, addend->payload);
-    const Wire listed = totals_inline(known)
-                            ? f_.CreateIsNotNull(f_.load_word(field(offsetof(SinkState, ordered))))
-                            : f_.getTrue();
-    f_.choose(listed, list, [&] { return add_to_total(group, addend); }, Odds::kUnlikely);
+    if (lists_words(known)) return list_word(group, f_.as_word(addend));
+    f_.call_checked("list_addend",
+                    {f_.frame(), f_.word(index_), group, addend->tag, f_.as_word(addend)});
   }
 
-  Ref add_to_total(Wire group, Ref addend) {
-    const Wire amount = f_.as_word(addend);
-    const Wire address =
-        f_.element(f_.load_pointer(field(offsetof(SinkState, totals))), group, sizeof(int64_t));
-    const Wire total = f_.CreateBinaryIntrinsic(llvm::Intrinsic::sadd_with_overflow,
-                                                f_.load_word(address), amount);
-    Wire overflowed = f_.CreateExtractValue(total, 1);
-    Wire magnitude = nullptr;
-    if (addend->is(Tag::kBool) || literal_int(addend) >= 0) {
-      f_.manifest.sinks[index_].counts = true;
-    } else {
-      const Wire size = f_.CreateBinaryIntrinsic(llvm::Intrinsic::abs, amount, f_.getFalse());
-      magnitude =
-          f_.CreateBinaryIntrinsic(llvm::Intrinsic::uadd_with_overflow,
-                                   f_.load_word(field(offsetof(SinkState, magnitude))), size);
-      overflowed = f_.either(overflowed, f_.CreateExtractValue(magnitude, 1));
-    }
-    const auto wide = [&]() -> Ref {
-      f_.call_checked("add_wide", {f_.frame(), f_.word(index_), group, amount});
-      return nullptr;
-    };
-    const auto narrow = [&]() -> Ref {
-      f_.store(f_.CreateExtractValue(total, 0), address);
-      if (magnitude != nullptr)
-        f_.store(f_.CreateExtractValue(magnitude, 0), field(offsetof(SinkState, magnitude)));
-      return nullptr;
-    };
-    return f_.choose(overflowed, wide, narrow, Odds::kUnlikely);
-  }
-
-  void list_float(Wire group, Wire addend) {
+  // Adding to the group's total here would be slower: later loads wait for a store whose address
+  // takes long to find.
+  void list_word(Wire group, Wire addend) {
     const Wire count = f_.load_word(field(offsetof(SinkState, addend_count)));
     f_.when(
         f_.CreateICmpEQ(count, f_.load_word(field(offsetof(SinkState, addend_capacity)))),
         [&] { f_.call_checked("grow_addends", {f_.frame(), f_.word(index_)}); }, Odds::kUnlikely);
     const Wire addends = f_.load_pointer(field(offsetof(SinkState, addends)));
     const Wire rows = f_.load_pointer(field(offsetof(SinkState, addend_rows)));
-    f_.store(addend, f_.element(addends, count, sizeof(double)));
+    f_.store(addend, f_.element(addends, count, sizeof(int64_t)));
     f_.store(f_.CreateTrunc(group, f_.getInt32Ty()), f_.element(rows, count, sizeof(uint32_t)));
     f_.store(f_.CreateAdd(count, f_.word(1)), field(offsetof(SinkState, addend_count)));
   }

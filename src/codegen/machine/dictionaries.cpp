@@ -7,7 +7,6 @@ namespace {
 
 // Text in a dictionary larger than this seldom repeats, so interning it is wasted.
 constexpr uint32_t kLargeDictionary = 512;
-constexpr uint32_t kNoCode = UINT32_MAX;
 
 // Whether its builtins only read the text, and neither keep its address nor compare it.
 bool reads_only_bytes(const Instruction& operation, std::span<const Cell> arguments, size_t field) {
@@ -81,8 +80,8 @@ Cell Dictionaries::read(ColumnIndex column, uint32_t code) {
   return cell_of(tag, *atom);
 }
 
-std::pair<uint32_t, uint32_t> Dictionaries::codes_of(ColumnIndex column, Cell text) {
-  std::pair codes(kNoCode, kNoCode);
+Codes Dictionaries::codes_of(ColumnIndex column, Cell text) {
+  Codes codes;
   if (text.tag != tag_of_column(column)) return codes;
   auto& searches = dictionaries_[column].searches;
   for (const auto& [sought, found] : searches) {
@@ -90,7 +89,9 @@ std::pair<uint32_t, uint32_t> Dictionaries::codes_of(ColumnIndex column, Cell te
   }
   const ColumnView& view = frame_.columns[column];
   for (uint32_t code = 0; code < view.dictionary_size; ++code) {
-    if (view.entry(code) == atom_of(text).text) codes = {std::min(codes.first, code), code};
+    if (view.entry(code) != atom_of(text).text) continue;
+    codes = codes.first == Codes::kNoCode ? Codes{code}
+                                          : Codes{codes.first, std::min(codes.second, code), code};
   }
   return searches.emplace_back(text, codes).second;
 }

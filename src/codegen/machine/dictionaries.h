@@ -9,6 +9,15 @@
 
 namespace chunkwise::codegen {
 
+// Where a dictionary holds some text. A place that it lacks is kNoCode.
+struct Codes {
+  static constexpr uint32_t kNoCode = UINT32_MAX;
+
+  uint64_t first = kNoCode;
+  uint32_t second = kNoCode;
+  uint32_t last_repeat = kNoCode;
+};
+
 class Dictionaries {
  public:
   Dictionaries(Machine& machine, const Manifest& manifest, Frame& frame);
@@ -18,8 +27,7 @@ class Dictionaries {
   void prepare_sweep();
 
   Cell read(ColumnIndex column, uint32_t code);
-  // The first and last codes whose entry is `text`; if none is, a code that no row has.
-  std::pair<uint32_t, uint32_t> codes_of(ColumnIndex column, Cell text);
+  Codes codes_of(ColumnIndex column, Cell text);
   // Fills in the field among `arguments`, and runs the table's operation.
   Cell apply(size_t table, uint32_t code, std::span<Cell> arguments);
 
@@ -27,7 +35,7 @@ class Dictionaries {
   struct Dictionary {
     uint64_t id = 0;
     std::vector<Atom*> atoms;
-    std::vector<std::pair<Cell, std::pair<uint32_t, uint32_t>>> searches;
+    std::vector<std::pair<Cell, Codes>> searches;
   };
 
   void reset(ColumnIndex column, size_t entries);

@@ -92,9 +92,8 @@ int64_t read_text(Frame* frame, uint64_t column, uint64_t code) {
   return guarded_word(frame, [&](Session& s) { return s.dictionaries.read(column, code).word; });
 }
 
-int64_t codes_of(Frame* frame, uint64_t column, Tag tag, int64_t word) {
-  const auto [first, last] = frame->session->dictionaries.codes_of(column, {tag, word});
-  return static_cast<int64_t>(uint64_t{last} << 32 | first);
+Codes codes_of(Frame* frame, uint64_t column, Tag tag, int64_t word) {
+  return frame->session->dictionaries.codes_of(column, {tag, word});
 }
 
 Cell apply_to_entry(Frame* frame, uint64_t table, uint64_t code, Cell* cells, size_t count) {
@@ -130,11 +129,7 @@ int64_t offer(Frame* frame, uint64_t sink, uint64_t group, const Cell* cells, si
 }
 
 int64_t list_addend(Frame* frame, uint64_t sink, uint64_t group, Tag tag, int64_t word) {
-  return guarded_word(frame, [&](Session& s) { s.sinks[sink].list_addend(group, {tag, word}); });
-}
-
-int64_t add_wide(Frame* frame, uint64_t sink, uint64_t group, int64_t addend) {
-  return guarded_word(frame, [&](Session& s) { s.sinks[sink].add_wide(group, addend); });
+  return guarded_word(frame, [&](Session& s) { s.sinks[sink].addends().list(group, {tag, word}); });
 }
 
 int64_t select_rows(Frame* frame) {
@@ -142,12 +137,12 @@ int64_t select_rows(Frame* frame) {
 }
 
 int64_t grow_addends(Frame* frame, uint64_t sink) {
-  return guarded_word(frame, [&](Session& s) { s.sinks[sink].grow_addends(); });
+  return guarded_word(frame, [&](Session& s) { s.sinks[sink].addends().grow(); });
 }
 
 template <class T>
 constexpr char letter() {
-  if constexpr (std::is_same_v<T, Cell>) {
+  if constexpr (std::is_same_v<T, Cell> || std::is_same_v<T, Codes>) {
     return 'c';
   } else {
     static_assert(sizeof(T) == 8);
@@ -191,7 +186,6 @@ std::vector<Helper> all_helpers() {
       helper("keep", keep),
       helper("offer", offer),
       helper("list_addend", list_addend),
-      helper("add_wide", add_wide),
       helper("select_rows", select_rows),
       helper("grow_addends", grow_addends),
       helper("round_to_digits", round_to_digits, Effects::kNone),

@@ -12,7 +12,7 @@ enum class Effects : uint8_t { kNone, kReads, kWrites };
 struct Helper {
   std::string_view name;
   void* address = nullptr;
-  // The result, then the parameters: w for a word or an address, d for a double, c for a cell.
+  // The result, then the parameters: w for a word or an address, d for a double, c for two words.
   std::string signature;
   Effects effects = Effects::kWrites;
 };

@@ -37,8 +37,8 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
     constants.push_back(machine.to_cell(constant));
   std::ranges::for_each(variables, trust_set_order);
   for (SinkIndex i = 0; i < program.sinks.size(); ++i) {
-    sinks.emplace_back(machine, i, frame.sinks[i], manifest.sinks[i], inputs.sinks.at(i),
-                       has_distinct_words(manifest, i), clock);
+    sinks.emplace_back(machine, i, frame.sinks[i], Tags::of_bits(manifest.addend_tags[i]),
+                       inputs.sinks.at(i), has_distinct_words(manifest, i), clock);
   }
   for (size_t i = 0; i < manifest.indexes.size(); ++i) {
     indexes.emplace_back(frame.indexes[i], manifest.indexes[i].words);

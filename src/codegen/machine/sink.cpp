@@ -4,15 +4,10 @@
 #include <cmath>
 
 #include "base/probe.h"
-#include "codegen/machine/decimals.h"
 #include "codegen/machine/order.h"
-#include "runtime/totals.h"
 
 namespace chunkwise::codegen {
 namespace {
-
-// A magnitude is a bound, so its own rounding must not lower it.
-constexpr double kRoundingAllowance = 1 + 1e-6;
 
 Cell lead_of(Cell operand) {
   if (is(operand, kTuples) && sequence_of(operand).size > 0)
@@ -47,21 +42,20 @@ bool plainly_alike(Cell left, Cell right) {
 
 }  // namespace
 
-NativeSink::NativeSink(Machine& machine, SinkIndex index, SinkState& state, const SinkPlan& plan,
+NativeSink::NativeSink(Machine& machine, SinkIndex index, SinkState& state, Tags addend_tags,
                        SinkOptions options, bool distinct_words, uint64_t& clock)
     : machine_(machine),
       index_(index),
       sink_(machine.program().sinks[index]),
       state_(state),
       clock_(clock),
-      plan_(plan),
       options_(options),
       strategy_(strategy_of(sink_)),
       width_(state_width(sink_)),
-      columns_(sink_.keys + sink_.operands) {
+      columns_(sink_.keys + sink_.operands),
+      addends_(machine, state, addend_tags, options.ordered) {
   if (sink_.keys > 0 && !distinct_words) groups_.emplace(sink_.keys, machine.program().classes);
   state_.limit = options.limit;
-  state_.ordered = options.ordered ? 1 : 0;
   clear();
 }
 
@@ -76,19 +70,15 @@ void NativeSink::clear() {
   ticks_.clear();
   states_.clear();
   pins_.clear();
-  totals_.clear();
-  wide_totals_.clear();
-  wide_magnitude_ = 0;
-  mixed_addends_.clear();
+  addends_.clear();
   state_.groups = 0;
   state_.threshold = Cell();
-  state_.magnitude = 0;
-  state_.addend_count = 0;
 }
 
 void NativeSink::mark() const {
-  for (const auto* cells : {&states_, &pins_, &mixed_addends_})
-    machine_.heap().mark(*cells);
+  machine_.heap().mark(states_);
+  machine_.heap().mark(pins_);
+  addends_.mark();
 }
 
 bool NativeSink::pin(Cell key) {
@@ -124,10 +114,6 @@ uint32_t NativeSink::open_group(std::span<const Cell> arguments) {
   const size_t skipped = strategy_ == Strategy::kSum ? 1 : 0;
   for (size_t i = keys.size(); i < arguments.size(); ++i) {
     columns_[i + skipped].push_back(machine_, arguments[i]);
-  }
-  if (strategy_ == Strategy::kSum) {
-    totals_.push_back(0);
-    state_.totals = totals_.data();
   }
   return group;
 }
@@ -190,20 +176,6 @@ void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
     state[1 + i] = machine_.snapshot(operands[i]);
 }
 
-void NativeSink::grow_addends() {
-  addend_rows_.resize(std::max<size_t>(1024, 2 * addend_rows_.size()));
-  if (lists_inline(Tags::of_bits(plan_.addend_tags))) float_addends_.resize(addend_rows_.size());
-  state_.addends = float_addends_.data();
-  state_.addend_rows = addend_rows_.data();
-  state_.addend_capacity = addend_rows_.size();
-}
-
-void NativeSink::list_addend(uint32_t group, Cell addend) {
-  if (state_.addend_count == state_.addend_capacity) grow_addends();
-  addend_rows_[state_.addend_count++] = group;
-  mixed_addends_.push_back(machine_.snapshot(addend));
-}
-
 std::vector<ValueColumn> NativeSink::take_keys() {
   if (groups_ && strategy_ != Strategy::kList && strategy_ != Strategy::kFirstFew) {
     return groups_->take_keys();
@@ -212,97 +184,6 @@ std::vector<ValueColumn> NativeSink::take_keys() {
   for (size_t i = 0; i < sink_.keys; ++i)
     keys.push_back(columns_[i].take());
   return keys;
-}
-
-void NativeSink::add_wide(uint32_t group, int64_t addend) {
-  wide_totals_.resize(totals_.size());
-  wide_totals_[group] += static_cast<__int128>(std::exchange(totals_[group], 0)) + addend;
-  wide_magnitude_ += static_cast<double>(std::exchange(state_.magnitude, 0)) +
-                     std::fabs(static_cast<double>(addend));
-}
-
-void NativeSink::take_totals(CallTable& table) {
-  ValueColumn& totals = table.operands[0] = ValueColumn(totals_);
-  double sizes = 0;
-  for (size_t group = 0; group < totals_.size(); ++group) {
-    const __int128 wide = group < wide_totals_.size() ? wide_totals_[group] : 0;
-    if (wide != 0) totals.set(group, Value::wide_integer(wide + totals_[group]));
-    sizes += std::fabs(static_cast<double>(wide)) + std::fabs(static_cast<double>(totals_[group]));
-  }
-  // The counts are what the totals hold beyond the other addends.
-  const double others = wide_magnitude_ + static_cast<double>(state_.magnitude);
-  table.magnitude = (plan_.counts ? sizes + 2 * others : others) * kRoundingAllowance;
-  table.has_bools = Tags::of_bits(plan_.addend_tags).has(Tag::kBool) && table.size() > 0 &&
-                    state_.addend_count == 0;
-}
-
-void NativeSink::take_addends(CallTable& table) {
-  const Tags tags = Tags::of_bits(plan_.addend_tags);
-  const auto count = static_cast<ptrdiff_t>(state_.addend_count);
-  table.addend_rows.assign(addend_rows_.begin(), addend_rows_.begin() + count);
-  if (lists_inline(tags)) {
-    table.addends =
-        ValueColumn(std::vector(float_addends_.begin(), float_addends_.begin() + count));
-    return;
-  }
-  ColumnBuilder addends;
-  for (const Cell addend : mixed_addends_)
-    addends.push_back(machine_, addend);
-  table.addends = addends.take();
-}
-
-// Addends that were listed for their static type, where their order turns out not to matter.
-bool NativeSink::total_listed(CallTable& table) {
-  Tags tags;
-  for (const Cell addend : mixed_addends_)
-    tags = tags | addend.tag;
-  if (options_.ordered || tags.empty() ||
-      !tags.within(kIntegers | Tag::kDecimal | Tag::kBigInt | Tag::kTimedelta))
-    return false;
-  // Words are added here while they fit, and then moved to a Value.
-  std::vector<std::optional<SmallDecimal>> running(table.size());
-  std::vector<bool> has_decimal(table.size());
-  std::vector<Value> totals(table.size());
-  double magnitude = 0;
-  const auto add = [&](uint32_t group, const Value& amount) {
-    totals[group] = totals[group].bound() ? add_exactly(totals[group], amount) : amount;
-  };
-  const auto flush = [&](uint32_t group) {
-    if (const std::optional<SmallDecimal> sum = std::exchange(running[group], std::nullopt)) {
-      add(group, has_decimal[group] ? Value::of_text(Kind::kDecimal, to_string(*sum))
-                                    : Value::integer(sum->coefficient));
-    }
-  };
-  try {
-    for (size_t i = 0; i < mixed_addends_.size(); ++i) {
-      const uint32_t group = addend_rows_[i];
-      const std::optional<SmallDecimal> small = small_decimal(mixed_addends_[i]);
-      if (!small) {
-        const Value addend = machine_.to_value(mixed_addends_[i]);
-        const std::optional<double> size = magnitude_of(addend);
-        if (!size) return false;
-        magnitude += *size;
-        add(group, addend);
-        continue;
-      }
-      magnitude += std::fabs(static_cast<double>(small->coefficient)) *
-                   std::exp2(std::log2(10.0) * small->exponent);
-      const auto sum = running[group] ? add_decimals(*running[group], *small) : small;
-      if (!sum) flush(group);
-      running[group] = sum.value_or(*small);
-      has_decimal[group] = has_decimal[group] || mixed_addends_[i].tag == Tag::kDecimal;
-    }
-    for (uint32_t group = 0; group < totals.size(); ++group)
-      flush(group);
-  } catch (const CannotFold&) {
-    return false;
-  }
-  table.operands[0] = {};
-  for (const Value& total : totals)
-    table.operands[0].push_back(total);
-  table.magnitude = magnitude * kRoundingAllowance;
-  table.has_bools = tags.has(Tag::kBool);
-  return true;
 }
 
 CallTable NativeSink::take() {
@@ -321,8 +202,7 @@ CallTable NativeSink::take() {
       }
       table.operands.push_back(column.take());
     }
-    if (strategy_ == Strategy::kSum) take_totals(table);
-    if (state_.addend_count > 0 && !total_listed(table)) take_addends(table);
+    if (strategy_ == Strategy::kSum) addends_.fill(table);
   }
   clear();
   return table;

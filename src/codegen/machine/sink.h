@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "codegen/machine/addends.h"
 #include "codegen/machine/column_builder.h"
 #include "runtime/collector.h"
 #include "runtime/group_index.h"
@@ -16,7 +17,7 @@ namespace chunkwise::codegen {
 class NativeSink {
  public:
   // With `distinct_words`, keys that miss the sink's key index are sure to be new.
-  NativeSink(Machine& machine, SinkIndex index, SinkState& state, const SinkPlan& plan,
+  NativeSink(Machine& machine, SinkIndex index, SinkState& state, Tags addend_tags,
              SinkOptions options, bool distinct_words, uint64_t& clock);
 
   // The group of the keys at the front of `arguments`. A sum's addend is not among them.
@@ -25,10 +26,7 @@ class NativeSink {
   void keep(std::span<const Cell> arguments);
   // kBestOne: a call that is not plainly worse than its group's best.
   void offer(uint32_t group, std::span<const Cell> arguments);
-  void list_addend(uint32_t group, Cell addend);
-  // Where the total, or the magnitude, would overflow.
-  void add_wide(uint32_t group, int64_t addend);
-  void grow_addends();
+  Addends& addends() { return addends_; }
   // Keeps alive the atoms whose addresses a key index holds. False if the key cannot be indexed.
   bool pin(Cell key);
 
@@ -40,9 +38,6 @@ class NativeSink {
   void collect(std::span<const Cell> arguments);
   void hand_over_to_collector();
   std::vector<ValueColumn> take_keys();
-  void take_totals(CallTable& table);
-  bool total_listed(CallTable& table);
-  void take_addends(CallTable& table);
   std::span<Cell> state_of(uint32_t group) { return {&states_[size_t{group} * width_], width_}; }
 
   Machine& machine_;
@@ -50,7 +45,6 @@ class NativeSink {
   const Sink& sink_;
   SinkState& state_;
   uint64_t& clock_;
-  const SinkPlan plan_;
   const SinkOptions options_;
   const Strategy strategy_;
   const uint32_t width_;
@@ -62,21 +56,7 @@ class NativeSink {
   std::vector<Cell> states_;
   std::vector<Cell> pins_;
   std::vector<Value> scratch_;
-
-  std::vector<int64_t> totals_;
-  std::vector<__int128> wide_totals_;  // What add_wide has moved out of totals_.
-  double wide_magnitude_ = 0;
-  std::vector<double> float_addends_;  // If all are floats; otherwise,
-  std::vector<Cell> mixed_addends_;
-  std::vector<uint32_t> addend_rows_;
+  Addends addends_;
 };
-
-// Whether compiled code adds to the totals, unless the round wants them ordered, or lists floats.
-inline bool totals_inline(Tags addends) {
-  return addends.within(kIntegers);
-}
-inline bool lists_inline(Tags addends) {
-  return addends == Tag::kFloat;
-}
 
 }  // namespace chunkwise::codegen

@@ -1,0 +1,170 @@
+#include "codegen/machine/addends.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "codegen/machine/column_builder.h"
+#include "codegen/machine/decimals.h"
+#include "runtime/group_index.h"
+#include "runtime/totals.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+// A magnitude is a bound, so its own rounding must not lower it.
+constexpr double kRoundingAllowance = 1 + 1e-6;
+
+// One group's exact sum of numbers or timedeltas. It stays in a word for as long as that fits.
+class ExactTotal {
+ public:
+  void add(SmallDecimal addend, bool is_decimal) {
+    const std::optional<SmallDecimal> sum = small_ ? add_decimals(*small_, addend) : addend;
+    if (!sum) flush();
+    small_ = sum.value_or(addend);
+    has_decimal_ |= is_decimal;
+  }
+
+  void add(const Value& addend) { large_ = large_.bound() ? add_exactly(large_, addend) : addend; }
+
+  const Value& flush() {
+    if (const std::optional<SmallDecimal> sum = std::exchange(small_, std::nullopt)) {
+      add(has_decimal_ ? Value::of_text(Kind::kDecimal, to_string(*sum))
+                       : Value::integer(sum->coefficient));
+    }
+    return large_;
+  }
+
+ private:
+  std::optional<SmallDecimal> small_;
+  bool has_decimal_ = false;
+  Value large_;
+};
+
+}  // namespace
+
+void Addends::grow() {
+  rows_.resize(std::max<size_t>(kBlockRows, 2 * rows_.size()));
+  if (lists_words(tags_)) words_.resize(rows_.size());
+  state_.addends = words_.data();
+  state_.addend_rows = rows_.data();
+  state_.addend_capacity = rows_.size();
+}
+
+void Addends::list(uint32_t group, Cell addend) {
+  if (state_.addend_count == state_.addend_capacity) grow();
+  rows_[state_.addend_count++] = group;
+  cells_.push_back(is(addend, kCompounds) ? machine_.snapshot(addend) : addend);
+}
+
+void Addends::clear() {
+  state_.addend_count = 0;
+  cells_.clear();
+  totals_.clear();
+  wide_totals_.clear();
+  magnitude_ = 0;
+}
+
+void Addends::add_up_words() {
+  const std::span<const int64_t> words(words_.data(), std::exchange(state_.addend_count, 0));
+  uint64_t size_bits = 0;
+  uint64_t sizes = 0;
+  for (const int64_t word : words) {
+    const uint64_t size = word < 0 ? -static_cast<uint64_t>(word) : word;
+    size_bits |= size;
+    sizes += size;
+  }
+  const double bound = static_cast<double>(size_bits) * static_cast<double>(words.size());
+  magnitude_ += bound < 0x1p63 ? static_cast<double>(sizes) : bound;
+  totals_.resize(state_.groups);
+  if (magnitude_ >= 0x1p62) {
+    wide_totals_.resize(state_.groups);
+    for (size_t i = 0; i < words.size(); ++i)
+      wide_totals_[rows_[i]] += words[i];
+    return;
+  }
+  if (state_.groups == 1) {
+    totals_[0] += std::accumulate(words.begin(), words.end(), int64_t{0});
+    return;
+  }
+  // The addresses of several totals are found before the first is stored to.
+  constexpr size_t kAtOnce = 8;
+  int64_t* const totals = totals_.data();
+  size_t i = 0;
+  for (; i + kAtOnce <= words.size(); i += kAtOnce) {
+    std::array<int64_t*, kAtOnce> targets{};
+    for (size_t j = 0; j < kAtOnce; ++j)
+      targets[j] = totals + rows_[i + j];
+    for (size_t j = 0; j < kAtOnce; ++j)
+      *targets[j] += words[i + j];
+  }
+  for (; i < words.size(); ++i)
+    totals[rows_[i]] += words[i];
+}
+
+void Addends::fill_totals(CallTable& table) {
+  totals_.resize(table.size());
+  ValueColumn& totals = table.operands[0] = ValueColumn(totals_);
+  for (size_t group = 0; group < wide_totals_.size(); ++group) {
+    totals.set(group, Value::wide_integer(wide_totals_[group] + totals_[group]));
+  }
+  table.magnitude = magnitude_ * kRoundingAllowance;
+  table.has_bools = totals_words() && tags_ == Tag::kBool && table.size() > 0;
+}
+
+// For addends that were listed because of their static type, but whose order does not matter.
+bool Addends::total_cells(CallTable& table) {
+  Tags tags;
+  for (const Cell addend : cells_)
+    tags = tags | addend.tag;
+  constexpr Tags kExact = kIntegers | Tag::kDecimal | Tag::kBigInt | Tag::kTimedelta;
+  if (ordered_ || tags.empty() || !tags.within(kExact)) return false;
+  std::vector<ExactTotal> totals(table.size());
+  double magnitude = 0;
+  ValueColumn column;
+  try {
+    for (size_t i = 0; i < cells_.size(); ++i) {
+      if (const std::optional<SmallDecimal> small = small_decimal(cells_[i])) {
+        const double scale =
+            small->exponent == 0 ? 1 : std::exp2(std::log2(10.0) * small->exponent);
+        magnitude += std::fabs(static_cast<double>(small->coefficient)) * scale;
+        totals[rows_[i]].add(*small, cells_[i].tag == Tag::kDecimal);
+        continue;
+      }
+      const Value addend = machine_.to_value(cells_[i]);
+      const std::optional<double> size = magnitude_of(addend);
+      if (!size) return false;
+      magnitude += *size;
+      totals[rows_[i]].add(addend);
+    }
+    for (ExactTotal& total : totals)
+      column.push_back(total.flush());
+  } catch (const CannotFold&) {
+    return false;
+  }
+  table.operands[0] = std::move(column);
+  table.magnitude = magnitude * kRoundingAllowance;
+  table.has_bools = tags.has(Tag::kBool);
+  return true;
+}
+
+ValueColumn Addends::listed() const {
+  if (tags_ == Tag::kFloat) {
+    const auto* floats = reinterpret_cast<const double*>(words_.data());
+    return ValueColumn(std::vector(floats, floats + state_.addend_count));
+  }
+  ColumnBuilder column;
+  for (size_t i = 0; i < state_.addend_count; ++i) {
+    column.push_back(machine_, lists_words(tags_) ? Cell{tags_.first(), words_[i]} : cells_[i]);
+  }
+  return column.take();
+}
+
+void Addends::fill(CallTable& table) {
+  if (total_cells(table)) return;
+  fill_totals(table);
+  table.addend_rows.assign(rows_.data(), rows_.data() + state_.addend_count);
+  table.addends = listed();
+}
+
+}  // namespace chunkwise::codegen
