@@ -86,7 +86,7 @@ std::optional<std::string> library_name(py::handle object) {
   const auto module = text_attribute(object, "__module__");
   const auto qualified = text_attribute(object, "__qualname__");
   if (!module || !qualified || !is_standard_module(*module)) return std::nullopt;
-  const std::string name = *module + "." + *qualified;
+  const std::string name = *module + "." + (qualified->starts_with("openssl_") ? qualified->substr(8) : *qualified);
   // An accelerator's objects go by the name of the module that offers them: _heapq is heapq.
   if (name.starts_with('_') && is_standard_module(module->substr(1)) &&
       names(name.substr(1), object)) {

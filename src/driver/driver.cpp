@@ -46,7 +46,8 @@ Error out_of_memory() {
 void add_named_columns(py::handle value, const Schema& schema, std::set<ColumnIndex>& columns) {
   if (PyUnicode_Check(value.ptr())) {
     if (const auto column = schema.find(text_of(value))) columns.insert(*column);
-  } else if ((PyList_Check(value.ptr()) || PyTuple_Check(value.ptr())) &&
+  } else if ((PyList_Check(value.ptr()) || PyTuple_Check(value.ptr()) ||
+              PyDict_Check(value.ptr())) &&
              py::len(value) <= schema.columns.size()) {
     for (py::handle item : value) {
       if (PyUnicode_Check(item.ptr())) add_named_columns(item, schema, columns);
@@ -68,7 +69,7 @@ class Job {
       } catch (const StartOver&) {
         CW_PROBE("driver.start_over");
       } catch (const ModelUnfaithful& unfaithful) {
- CW_CHECK(banned_models_.insert(unfaithful.model).second);
+        CW_CHECK(banned_models_.insert(unfaithful.model).second);
       }
     }
   }
@@ -106,7 +107,8 @@ class Job {
   void run_in(JobWorld& world) {
     std::optional<RecordClass> records;
     std::optional<StreamContext> context;
-    const JobTable table([&] { return open_stream(*context); }, table_.schema(), source_, banned_models_);
+    const JobTable table([&] { return open_stream(*context); }, table_.schema(), source_,
+                         banned_models_);
     try {
       const py::dict globals = world.run_units(source_);
       const py::object function = world.function(globals);
@@ -117,7 +119,7 @@ class Job {
                       request_.explain ? &explanation_ : nullptr);
       py::object value = function(table.object(), **parameters);
       // A lazy result would need the table after the job has ended.
-      if (PyIter_Check(value.ptr()) != 0 || value.is(table.object())) {
+      if (PyIter_Check(value.ptr()) != 0 || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
         value = Models::get().helper("to_list")(value);
       }
       if (!request_.explain) outcome_.value = encode_result(value, request_.result_format);

@@ -153,7 +153,8 @@ void check_parameters(py::handle function, const py::dict& parameters, const Job
   for (auto entry : parameters) {
     const std::string name = text_of(entry.first);
     if (std::ranges::count(names, name) > 0 || !signature.rest_keywords.empty()) continue;
-    throw Error(ErrorCode::kInvalidInput, "{} has no parameter '{}'; it takes {}", title, name, takes);
+    throw Error(ErrorCode::kInvalidInput, "{} has no parameter '{}'; it takes {}", title, name,
+                takes);
   }
   const Node& arguments = node->at("args");
   for (size_t i = 1; i < signature.names.size(); ++i) {

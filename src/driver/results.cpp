@@ -32,13 +32,17 @@ py::object stand_in(py::handle object) {
   }
   if (PyType_Check(object.ptr())) {
     const py::object name = object.attr("__name__");
-    const py::object home = py::module_::import("sys").attr("modules").attr("get")(object.attr("__module__"));
-    if (!is_local(object) && py::getattr(home, name, object).is(object) && py::hasattr(home, name)) {
+    const py::object home =
+        py::module_::import("sys").attr("modules").attr("get")(object.attr("__module__"));
+    if (!is_local(object) && py::getattr(home, name, object).is(object) &&
+        py::hasattr(home, name)) {
       return py::reinterpret_borrow<py::object>(Py_NotImplemented);
     }
-    if (py::hasattr(object, "_fields")) return recipe("collections.namedtuple", name, object.attr("_fields"));
+    if (py::hasattr(object, "_fields"))
+      return recipe("collections.namedtuple", name, object.attr("_fields"));
     if (py::hasattr(object, "__dataclass_fields__")) {
-      return recipe("dataclasses.make_dataclass", name, py::list(object.attr("__dataclass_fields__")));
+      return recipe("dataclasses.make_dataclass", name,
+                    py::list(object.attr("__dataclass_fields__")));
     }
   } else if (PyDictKeys_Check(object.ptr()) || PyDictValues_Check(object.ptr()) ||
              PyDictItems_Check(object.ptr())) {
@@ -53,9 +57,9 @@ Bytes pickled(py::handle value) {
   } catch (const py::error_already_set& error) {
     if (!error.matches(PyExc_Exception) || error.matches(PyExc_MemoryError)) throw;
   }
-  const py::object lenient = library_object("builtins.type")(
-      "Pickler", py::make_tuple(library_object("pickle.Pickler")),
-      py::dict("reducer_override"_a = py::cpp_function(stand_in)));
+  const py::object lenient =
+      library_object("builtins.type")("Pickler", py::make_tuple(library_object("pickle.Pickler")),
+                                      py::dict("reducer_override"_a = py::cpp_function(stand_in)));
   const py::object buffer = library_object("io.BytesIO")();
   lenient(buffer, kPickleProtocol).attr("dump")(value);
   return buffer.attr("getvalue")().cast<Bytes>();
@@ -70,7 +74,8 @@ bool is_json_scalar(py::handle value) {
 py::object for_json(py::handle value, int depth) {
   if (is_json_scalar(value)) return py::reinterpret_borrow<py::object>(value);
   if (depth > kMaxJsonDepth) {
-    throw Error(ErrorCode::kInvalidInput, "the job's result holds itself, or nests too deeply for JSON");
+    throw Error(ErrorCode::kInvalidInput,
+                "the job's result holds itself, or nests too deeply for JSON");
   }
   if (PyDict_Check(value.ptr())) {
     py::dict entries;
@@ -91,7 +96,8 @@ py::object for_json(py::handle value, int depth) {
   if (std::string_view(Py_TYPE(value.ptr())->tp_name) == "chunkwise.Record") {
     return for_json(value.attr("__reduce__")()[py::int_(2)], depth + 1);
   }
-  if (py::isinstance(value, library_object("enum.Enum"))) return for_json(value.attr("value"), depth + 1);
+  if (py::isinstance(value, library_object("enum.Enum")))
+    return for_json(value.attr("value"), depth + 1);
   if (py::hasattr(value, "__dataclass_fields__") && !PyType_Check(value.ptr())) {
     py::dict fields;
     for (py::handle field : library_object("dataclasses.fields")(value)) {
@@ -112,8 +118,8 @@ std::string traceback_of(py::object entry, const JobRequest& request) {
     const std::vector<std::string> lines = lines_of(request, filename);
     const py::object number = entry.attr("tb_lineno");
     const size_t line = number.is_none() ? 0 : number.cast<size_t>();
-    std::string& frame = frames.emplace_back(
-        fmt::format("  File \"{}\", line {}, in {}\n", filename, line, text_of(code.attr("co_name"))));
+    std::string& frame = frames.emplace_back(fmt::format(
+        "  File \"{}\", line {}, in {}\n", filename, line, text_of(code.attr("co_name"))));
     if (line == 0 || line > lines.size() || lines[line - 1].empty()) continue;
     frame += "    " + lines[line - 1].substr(lines[line - 1].find_first_not_of(" \t")) + "\n";
   }

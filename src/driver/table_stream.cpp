@@ -108,7 +108,8 @@ class TableStream : public RecordStream {
     if (const auto* failure = std::get_if<NotLowered>(&lowered)) return failure->reason;
     auto& loop = std::get<LiveLoop>(lowered);
     const Plan plan = plan_loop(loop.lowered);
-    if (plan.mode != Mode::kSequential && review_nest(nest, &loop, &plan)) return try_pass(nest, line);
+    if (plan.mode != Mode::kSequential && review_nest(nest, &loop, &plan))
+      return try_pass(nest, line);
     if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
     if (plan.mode == Mode::kSequential) return plan.reason;
     if (std::string reason = why_it_stops(plan.program); !reason.empty()) {

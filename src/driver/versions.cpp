@@ -51,8 +51,12 @@ const Feature* find_feature(std::span<const Feature> features, const std::string
 }
 
 Error refusal(const std::string& place, const Feature& feature) {
-  return {ErrorCode::kRefused, "{}{} needs Python 3.{}, and the cluster runs {}", place, feature.name,
-          feature.minor, python_version()};
+  return {ErrorCode::kRefused,
+          "{}{} needs Python 3.{}, and the cluster runs {}",
+          place,
+          feature.name,
+          feature.minor,
+          python_version()};
 }
 
 }  // namespace
@@ -76,11 +80,19 @@ Error explain_syntax_error(const py::error_already_set& error, const SourceUnit&
   if (const Feature* feature = find_feature(kSyntax, text)) return refusal(place, *feature);
   const std::string message = text_of(error.value().attr("msg"));
   if (client_minor > PY_MINOR_VERSION) {
-    return {ErrorCode::kRefused, "{}the cluster runs Python {}, which cannot read this ({}):\n{}",
-            place, python_version(), message, text};
+    return {ErrorCode::kRefused,
+            "{}the cluster runs Python {}, which cannot read this ({}):\n{}",
+            place,
+            python_version(),
+            message,
+            text};
   }
-  return {ErrorCode::kInvalidInput, "{}{}: {}\n{}", place, text_of(error.type().attr("__name__")),
-          message, text};
+  return {ErrorCode::kInvalidInput,
+          "{}{}: {}\n{}",
+          place,
+          text_of(error.type().attr("__name__")),
+          message,
+          text};
 }
 
 std::optional<Error> as_newer_feature(const py::error_already_set& error) {

@@ -159,8 +159,8 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
       };
       const bool passed = field.attr("init").cast<bool>();
       fields.push_back({field.attr("name").cast<std::string>(),
-                        passed && field.attr("kw_only").ptr() != Py_True, passed,
-                        given("default"), given("default_factory")});
+                        passed && field.attr("kw_only").ptr() != Py_True, passed, given("default"),
+                        given("default_factory")});
     }
   }
   return fields;

@@ -31,7 +31,8 @@ class Inputs {
 
   bool unchanged() {
     try {
-      return std::ranges::all_of(objects_, [](auto& then) { return then.first.get().is(then.second); }) &&
+      return std::ranges::all_of(objects_,
+                                 [](auto& then) { return then.first.get().is(then.second); }) &&
              std::ranges::all_of(values_, [&](auto& then) {
                return to_value(then.first.get(), definitions_) == then.second;
              });
@@ -67,7 +68,8 @@ std::shared_ptr<Inputs>*& waiting_inputs() {
 py::object with_own_cells(py::handle function) {
   py::list cells;
   PyObject* closure = PyFunction_GET_CLOSURE(function.ptr());
-  for (py::handle cell : closure != nullptr ? py::reinterpret_borrow<py::tuple>(closure) : py::tuple()) {
+  for (py::handle cell :
+       closure != nullptr ? py::reinterpret_borrow<py::tuple>(closure) : py::tuple()) {
     cells.append(owned(PyCell_New(PyCell_GET(cell.ptr()))));
   }
   return py::type::of(function)(function.attr("__code__"), function.attr("__globals__"), py::none(),
@@ -78,7 +80,8 @@ py::object recomputing(py::object make, py::object source, py::object length,
                        const std::shared_ptr<Inputs>& inputs) {
   CW_PROBE("frontend.deferred_list");
   const auto check = [inputs] {
-    if (!inputs->unchanged()) note_interruption(std::make_exception_ptr(ModelUnfaithful{kDeferredLists}));
+    if (!inputs->unchanged())
+      note_interruption(std::make_exception_ptr(ModelUnfaithful{kDeferredLists}));
   };
   auto iterate = [=, uses = 0, items = py::object()]() mutable -> py::object {
     if (items) return py::iter(items);
@@ -86,10 +89,11 @@ py::object recomputing(py::object make, py::object source, py::object length,
     py::object stage = NativeType<Stage>::make({
         .generator = make(source),
         .model = kDeferredLists,
-        .watch = std::shared_ptr<void>(nullptr, [check](void*) {
-          const py::error_scope unwinding;
-          if (job_running()) check();
-        }),
+        .watch = std::shared_ptr<void>(nullptr,
+                                       [check](void*) {
+                                         const py::error_scope unwinding;
+                                         if (job_running()) check();
+                                       }),
     });
     if (++uses < kMaxRecomputations) return stage;
     items = Models::get().helper("to_list")(stage);
@@ -108,7 +112,6 @@ bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
         const bool gathers = loop.places[instruction.index].is_in(nest.back().frame);
         repeatable &= gathers || plan.program.variables[instruction.index].role == Role::kConstant;
       }
-      
     });
   }
   for (const Function& function : plan.program.functions) {
@@ -133,7 +136,8 @@ std::optional<std::vector<std::string>> attributes_of_key(py::handle key) {
   if (function == nullptr || function->at("body").kind != Syntax::kReturn) return std::nullopt;
   const Signature signature = signature_of(*function);
   const Node* value = function->at("body").child("value");
-  if (value == nullptr || signature.names.size() != 1 || signature.positional != 1) return std::nullopt;
+  if (value == nullptr || signature.names.size() != 1 || signature.positional != 1)
+    return std::nullopt;
   for (const Node* part : value->kind == Syntax::kTuple ? value->list("elts") : Nodes(&value, 1)) {
     if (part->kind != Syntax::kAttribute || !part->at("value").is_name(signature.names.front())) {
       return std::nullopt;
@@ -145,7 +149,7 @@ std::optional<std::vector<std::string>> attributes_of_key(py::handle key) {
 
 }  // namespace
 
-py::object defer_list(py::handle make, py::handle source, bool only_filters) {
+py::object defer_list(py::handle make, py::handle source, ListSite site) {
   const Models& models = Models::get();
   const auto consume = [&](const char* model, py::handle function, auto... more) {
     try {
@@ -155,7 +159,8 @@ py::object defer_list(py::handle make, py::handle source, bool only_filters) {
       throw;
     }
   };
-  if (!NativeType<Table>::is(source.ptr()) || current_run().banned.contains(kDeferredLists)) {
+  if (!NativeType<Table>::is(source.ptr()) || site.may_escape ||
+      current_run().banned.contains(kDeferredLists)) {
     return consume("to_list", make);
   }
   std::shared_ptr<Inputs> inputs;
@@ -165,9 +170,11 @@ py::object defer_list(py::handle make, py::handle source, bool only_filters) {
   py::object items = gathered[0];
   if (py::len(items) == gathered[1].cast<size_t>()) return items;
   if (inputs->any_mutable(items)) return consume("to_list", frozen);
-  py::object list = recomputing(frozen, py::reinterpret_borrow<py::object>(source), gathered[1], inputs);
+  py::object list =
+      recomputing(frozen, py::reinterpret_borrow<py::object>(source), gathered[1], inputs);
   const Table& from = NativeType<Table>::of(source.ptr());
-  NativeType<Table>::of(list.ptr()).in_key_order = only_filters && (!from.iterate || from.in_key_order);
+  NativeType<Table>::of(list.ptr()).in_key_order =
+      site.only_filters && (!from.iterate || from.in_key_order);
   NativeType<Table>::of(list.ptr()).head = items;
   return list;
 }
@@ -178,7 +185,9 @@ py::object defer_copy(py::handle source) {
   if (table.iterate && table.items) return {};
   if (table.iterate) return NativeType<Table>::make(table);
   return NativeType<Table>::make({
-      .iterate = [whole = py::reinterpret_borrow<py::object>(source)]() -> py::object { return py::iter(whole); },
+      .iterate = [whole = py::reinterpret_borrow<py::object>(source)]() -> py::object {
+        return py::iter(whole);
+      },
       .length = table.length,
       .in_key_order = true,
   });

@@ -8,9 +8,13 @@
 
 namespace chunkwise {
 
-// The list of what `make(source)` yields, or an object that stands for it. `only_filters`: those
-// are some of the items of `source`, in their order.
-py::object defer_list(py::handle make, py::handle source, bool only_filters);
+struct ListSite {
+  bool only_filters = false;  // Its items are some of its source's, in their order.
+  bool may_escape = false;    // To code that might need a real list.
+};
+
+// The list of what `make(source)` yields, or an object that stands for it.
+py::object defer_list(py::handle make, py::handle source, ListSite site);
 
 // Stands for a list of the same items as `source`, which is the table or a deferred list.
 py::object defer_copy(py::handle source);

@@ -40,8 +40,9 @@ PyObject* hook_take(PyObject* /*module*/, PyObject* /*nothing*/) {
 
 PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   return for_python([&] {
-    CW_CHECK(count == 3);
-    return defer_list(arguments[0], arguments[1], arguments[2] == Py_True);
+    CW_CHECK(count == 4);
+    const bool may_escape = arguments[3] == Py_True && current_run().source.is_spread();
+    return defer_list(arguments[0], arguments[1], {arguments[2] == Py_True, may_escape});
   });
 }
 
@@ -147,12 +148,24 @@ class HookedCall {
   py::dict keywords_;
 };
 
+py::object zip_neighbours(py::handle zip, py::handle items) {
+  constexpr const char* kName = "<neighbours>";
+  if (NativeType<Table>::is(items.ptr()) && draws_on_table(items) &&
+      library_name(zip) == "builtins.zip" && !current_run().banned.contains(kName)) {
+    return NativeType<Stage>::make({Models::get().helper("pairwise")(items), kName});
+  }
+  const py::object all =
+      is_deferred(items) ? Table::as_list(items) : py::reinterpret_borrow<py::object>(items);
+  return zip(all, all[owned(PySlice_New(py::int_(1).ptr(), nullptr, nullptr))]);
+}
+
 PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count, PyObject* names) {
   const Stack arguments(all + 2, count - 2);
   const auto involves_table = [](PyObject* argument) {
     return draws_on_table(argument) || NativeType<Table>::is(argument);
   };
   return for_python([&] {
+    if (PyBytes_Check(all[0]) && arguments.size() == 1) return zip_neighbours(all[1], arguments[0]);
     if (std::ranges::any_of(arguments, involves_table)) {
       return HookedCall(all[1], arguments, names).run(all[0]);
     }

@@ -233,7 +233,8 @@ size_t count_bindings(const Node& node, std::string_view name) {
   size_t count = 0;
   const Node* const whole = &node;
   for (const Node* part : node.scope ? node.list("body") : Nodes(&whole, 1)) {
-    for_each_mention(*part, name, [&](const Node& use) { count += bound_name(use) == name ? 1 : 0; });
+    for_each_mention(*part, name,
+                     [&](const Node& use) { count += bound_name(use) == name ? 1 : 0; });
   }
   return count;
 }

@@ -16,9 +16,9 @@ namespace chunkwise {
 struct LiveLoop {
   LoweredLoop lowered;
   Definitions definitions;
-  std::vector<Place> places;  // By variable.
+  std::vector<Place> places;   // By variable.
   std::vector<Place> settled;  // Others, whose functions and classes are built into the program.
-  py::object printed;  // If the loop prints: the list to which it appends the text instead.
+  py::object printed;          // If the loop prints: the list to which it appends the text instead.
   // No loop of the nest can tell if an inner one takes its records early.
   bool may_read_ahead = false;
 };

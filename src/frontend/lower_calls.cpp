@@ -120,11 +120,12 @@ Operand Lowerer::call(const Operand& callee, Arguments arguments) {
 
 Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (callee.is(Models::get().helper("unfaithful"))) {
- out_->stop("");
- return Operand::none();
-}
+    out_->stop("");
+    return Operand::none();
+  }
   if (is_job_class(callee)) return construct(callee, std::move(arguments));
-  if (const auto name = model_of_sum(callee)) return call_library(*name, callee, std::move(arguments));
+  if (const auto name = model_of_sum(callee))
+    return call_library(*name, callee, std::move(arguments));
   if (const auto name = library_name(callee)) {
     return call_library(*name, callee, std::move(arguments));
   }
@@ -285,6 +286,9 @@ Activation& Lowerer::activate(const Operand& function, const std::vector<Operand
 }
 
 Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
+  if (assumptions_.groups_are_iterators && function.object.is(Models::get().helper("each"))) {
+    return emit_call(Op::kCallLibrary, "builtins.iter", arguments);
+  }
   const Node& node = *definition(function);
   std::vector<Operand> values = bind(function, std::move(arguments));
   const bool recursive =
@@ -340,6 +344,7 @@ void Lowerer::run_generator(const Operand& generator, std::function<void(const O
   Activation& callee = *generator.activation;
   const bool repeated = callee.emitter != out_ || callee.loop_depth != out_->loop_depth();
   if (std::exchange(callee.consumed, true) || repeated) {
+    group_reused_ = group_reused_ || callee.callable.is(Models::get().helper("each"));
     throw Unsupported{"a generator that is used more than once"};
   }
   const std::vector<const Activation*> callers = inlining_;

@@ -129,8 +129,8 @@ Register Lowerer::make_closure(const Operand& closure, bool used_at_once) {
     if (local == nullptr || (local->place && !local->single)) continue;
     if (!used_at_once) throw Unsupported{"a closure that is stored, and uses " + name};
     const Operand value = read_name(name);
-    const bool timeless =
-        value.form == Form::kConstant || value.form == Form::kLive || value.form == Form::kInstance || value.form == Form::kContainer;
+    const bool timeless = value.form == Form::kConstant || value.form == Form::kLive ||
+                          value.form == Form::kInstance || value.form == Form::kContainer;
     captured.locals[name] = {.single = true, .operand = value};
     if (timeless) continue;
     names.push_back(name);

@@ -5,6 +5,7 @@
 #include "frontend/classes.h"
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
+#include "frontend/purity.h"
 
 namespace chunkwise {
 namespace {
@@ -65,7 +66,8 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
                                            Arguments arguments) {
   static const Names take_functions = {"builtins.map", "builtins.filter", "functools.reduce"};
   const std::vector<Operand>& given = arguments.positional;
-  const bool calls_ours = name == "<compensated sum>" ||
+  const bool calls_ours =
+      name == "<compensated sum>" ||
       (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
   if (!calls_ours && std::ranges::none_of(given, is_generator)) return std::nullopt;
   const Model* model = Models::get().find(name, given.size(), arguments.names, Where::kBody);
@@ -93,8 +95,8 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
     return Operand::constant(py::int_(first.items.size()));
   }
   if (name == "builtins.len" && given.size() == 1 && first.form == Form::kContainer) {
- return Operand::constant(py::int_(py::len(first.object)));
-}
+    return Operand::constant(py::int_(py::len(first.object)));
+  }
   if (name == "builtins.iter" && given.size() == 1 && is_generator(first)) return first;
   if (name == "operator.index" && first.form == Form::kConstant &&
       PyLong_CheckExact(first.object.ptr())) {
@@ -110,6 +112,34 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const bool present = program_.schema.find(attribute_name).has_value();
   if (!getting) return Operand::constant(py::bool_(present));
   return present ? attribute(first, attribute_name, nullptr) : given[2];
+}
+
+// Without its cache a function gives the same results if it is pure, and if no two arguments are
+// equal as keys but differ, as 1 and 1.0 do. CPython keys a lone int apart from those.
+Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
+  const Operand function = Operand::live(callee.attr("__wrapped__"));
+  const Node* node = definition(function);
+  if (node == nullptr || source_.is_spread() || !is_pure_function(*node)) {
+    throw Unsupported{"the cached function " + name_for_people(callee) +
+                      ", which is not plainly pure"};
+  }
+  const auto is_a = [&](const Operand& value, const char* type) {
+    return emit(Op::kCallLibrary, {value, Operand::live(library_object(type))},
+                "builtins.isinstance");
+  };
+  const auto stop = [&] { out_->stop(""); };
+  const bool lone = arguments.positional.size() == 1 && arguments.names.empty();
+  for (const auto* values : {&arguments.positional, &arguments.values}) {
+    for (const Operand& value : *values) {
+      when(is_a(value, "builtins.str"), {}, [&] {
+        const auto require_none = [&] { when(compare("is", value, Operand::none()), {}, stop); };
+        if (!lone) return require_none();
+        when(is_a(value, "builtins.bool"), stop);
+        when(is_a(value, "builtins.int"), {}, require_none);
+      });
+    }
+  }
+  return call(function, std::move(arguments));
 }
 
 // The text is appended to a list, which the driver writes out after the pass.
@@ -136,13 +166,15 @@ Operand Lowerer::print(const Arguments& arguments) {
   parts.push_back(options["end"]);
   first_printing_level_ = std::min(first_printing_level_, level_);
   if (!result_.printed) result_.printed = py::list();
-  emit(Op::kCallMethod, {read_object(result_.printed, "what is printed"), emit(Op::kConcatenate, parts)}, "append");
+  emit(Op::kCallMethod,
+       {read_object(result_.printed, "what is printed"), emit(Op::kConcatenate, parts)}, "append");
   return Operand::none();
 }
 
 // Calls of what functools.partial, operator.attrgetter and operator.itemgetter return.
 Operand Lowerer::call_adapter(const py::object& callee, Arguments arguments) {
   const std::string type = library_name(py::type::handle_of(callee)).value_or("");
+  if (type == "functools._lru_cache_wrapper") return call_cached(callee, std::move(arguments));
   if (type == "functools.partial") {
     std::vector<Operand> positional;
     for (py::handle value : callee.attr("args")) {

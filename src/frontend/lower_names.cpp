@@ -10,8 +10,6 @@
 namespace chunkwise {
 namespace {
 
-
-
 // A statement may be lowered more than once: a finally clause, or the body of a loop over a
 // generator. Then a use after it could not tell which copy's operand to take.
 bool has_one_source(const Node& region, const std::string& name) {
@@ -25,6 +23,10 @@ bool has_one_source(const Node& region, const std::string& name) {
     return safe && (&node == &region || !node.scope);
   });
   return safe;
+}
+
+bool is_namespace(py::handle object) {
+  return std::string_view(Py_TYPE(object.ptr())->tp_name) == "types.SimpleNamespace";
 }
 
 bool is_parameter(const Node& function, const std::string& name) {
@@ -177,7 +179,7 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
   if (object) {
     const bool is_option = frame != nullptr && Models::get().holds(*frame->function) &&
                            (object.is_none() || PyBool_Check(object.ptr()));
-    const bool is_instance = is_job_class(py::type::handle_of(object));
+    const bool is_instance = is_job_class(py::type::handle_of(object)) || is_namespace(object);
     if (is_option || is_instance || is_code(object)) settled_.insert(place);
     if (is_option) return Operand::constant(object);
     if (is_code(object)) return Operand::live(object);
@@ -186,9 +188,10 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
       exploded_.insert(object.ptr());
       return {.form = Form::kContainer, .object = object, .names = {name}};
     }
-    if (is_instance && why_not_plain(py::type::handle_of(object), source_).empty()) {
-      type = py::type::of(object);
-      const ClassKind kind = kind_of_class(type);
+    if (is_namespace(object) ||
+        (is_instance && why_not_plain(py::type::handle_of(object), source_).empty())) {
+      if (!is_namespace(object)) type = py::type::of(object);
+      const ClassKind kind = kind_of_class(py::type::handle_of(object));
       const bool open = kind == ClassKind::kPlain || kind == ClassKind::kDataclass;
       if (open && !assumptions_.whole.contains(object.ptr())) {
         exploded_.insert(object.ptr());
@@ -251,6 +254,7 @@ Register Lowerer::reg(const Operand& operand) {
     case Form::kConstant:
       break;
     case Form::kGenerator:
+      generator_stored_ = true;
       throw Unsupported{"a generator that is stored, or passed to this function"};
     default:
       throw Unsupported{"a method or **keywords used as a value"};

@@ -148,7 +148,7 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
     if (member && is_property(member->value) && !member->value.attr("fset").is_none()) {
       return call(Operand::live(member->value.attr("fset")), {{target, value}});
     }
-    
+
     if (is_frozen(type) || (member ? is_behaviour(member->value) : !has_dict(type))) {
       throw Unsupported{"an assignment to " + name};
     }

@@ -39,7 +39,8 @@ std::vector<LoweredLoop> lower_source(const std::string& source, const std::stri
   std::vector<LoweredLoop> loops;
   std::optional<RecordClass> records;
   const Names banned;
-  const JobTable table([&] { return std::make_unique<EmptyStream>(units, *records, loops); }, schema, units, banned);
+  const JobTable table([&] { return std::make_unique<EmptyStream>(units, *records, loops); },
+                       schema, units, banned);
   try {
     const CompiledUnit& unit = units.add("job.py", source);
     records.emplace(schema, units.columns_named(schema));

@@ -57,9 +57,9 @@ void Lowerer::statement(const Node& node) {
       return augmented_assignment(node);
     case Syntax::kDelete:
       for (const Node* target : node.list("targets")) {
-delete_target(*target);
-}
-return;
+        delete_target(*target);
+      }
+      return;
     case Syntax::kIf:
       return if_statement(node);
     case Syntax::kWhile:

@@ -21,7 +21,8 @@ struct Assumptions {
   std::set<PyObject*> whole;  // Instances that are not used through their attributes alone.
   // The classes of the objects on which methods and properties are looked up.
   std::map<CallPath, std::pair<std::vector<py::object>, Receivers>> receivers;
-  Names members;  // The names in those paths.
+  bool groups_are_iterators = false;  // Some group of groupby is not just looped over once.
+  Names members;                      // The names in those paths.
 };
 
 class Lowerer {
@@ -103,7 +104,7 @@ class Lowerer {
   void while_statement(const Node& node);
   void for_statement(const Node& node);
   void loop_body(const Node& node, Activation::Loop exits);
-  
+
   void raise(const Node* detail, const std::function<Register()>& exception);
 
   // lower_try.cpp
@@ -114,6 +115,7 @@ class Lowerer {
   std::vector<Register> exception_classes(const Node& handler);
 
   // lower_tables.cpp: small containers of functions or instances, such as a list of rules.
+  bool names_columns(py::handle container) const;
   bool is_table_of_code(py::handle object, int depth = 0) const;
   std::optional<std::vector<Operand>> unrolled(const Operand& iterable);
   std::optional<Operand> known_item(const Operand& container, const Operand& index);
@@ -164,6 +166,7 @@ class Lowerer {
   Operand default_of(const Operand& function, const std::string& parameter);
   Operand inline_body(Activation& callee, Nodes body);
   void run_generator(const Operand& generator, std::function<void(const Operand&)> consume);
+
   const Node* definition(const Operand& function) const;
 
   // lower_library.cpp
@@ -171,6 +174,7 @@ class Lowerer {
   std::optional<Operand> call_model(const std::string& name, const py::object& callee,
                                     Arguments arguments);
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
+  Operand call_cached(const py::object& callee, Arguments arguments);
   Operand print(const Arguments& arguments);
   Operand call_adapter(const py::object& callee, Arguments arguments);
   static std::string name_for_people(py::handle callable);
@@ -217,6 +221,8 @@ class Lowerer {
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
   bool raise_reads_state_ = false;
+  bool group_reused_ = false;
+  bool generator_stored_ = false;
   bool stops_for_code_ = false;  // Some statement was not lowered.
   size_t first_printing_level_ = SIZE_MAX;
   // A call that passes more arguments than such a function takes raises, as CPython would not.

@@ -73,9 +73,10 @@ std::string model_name(py::handle function, py::object& receiver) {
   if (PyUnicode_Check(function.ptr())) return function.cast<std::string>();
   if (auto name = model_of_sum(function)) return *name;
   const py::object self = py::getattr(function, "__self__", py::none());
-  if (self.is_none() || PyModule_Check(self.ptr())) return library_name(function).value_or("");
+  if (self.is_none() || PyModule_Check(self.ptr()) || PyType_Check(self.ptr()))
+    return library_name(function).value_or("");
   const std::optional<std::string> type = library_name(py::type::handle_of(self));
-  if (!type || PyType_Check(self.ptr())) return "";
+  if (!type) return "";
   receiver = self;
   return *type + "." + py::str(py::getattr(function, "__name__", py::str())).cast<std::string>();
 }

@@ -18,8 +18,8 @@ enum class Where : uint8_t { kDriver, kBody };
 
 struct Model {
   py::object function;
-  bool lazy = false;            // A generator that stands for an iterator.
-  bool errors_differ = false;   // If it raises, the real function might have raised something else.
+  bool lazy = false;           // A generator that stands for an iterator.
+  bool errors_differ = false;  // If it raises, the real function might have raised something else.
   std::optional<Where> only;
   bool takes_function = false;  // The real function comes before its arguments.
 };

@@ -131,6 +131,21 @@ def update_dict(entries: dict[Any, Any], iterable: Items, /) -> None:
         entries[key] = value
 
 
+@model("builtins.dict.fromkeys")
+def from_keys(iterable: Items, value: Any = None, /) -> dict[Any, Any]:
+    entries = {}
+    for key in iterable:
+        entries[key] = value
+    return entries
+
+
+@model("builtins.set.union")
+def union(items: set[Any], iterable: Items, /) -> set[Any]:
+    united = items.copy()
+    update_set(united, iterable)
+    return united
+
+
 @model("collections.Counter.update")
 def update_counter(counts: Any, iterable: Items, /) -> None:
     for item in iterable:
@@ -481,6 +496,13 @@ def star_mapped(function: Function, iterable: Items, /) -> Iterator[Any]:
 
 @model("itertools.chain", lazy=True)
 def chained(*iterables: Items) -> Iterator[Any]:
+    for iterable in iterables:
+        for item in iterable:
+            yield item
+
+
+@model("itertools.chain.from_iterable", lazy=True)
+def flattened(iterables: Iterable[Items], /) -> Iterator[Any]:
     for iterable in iterables:
         for item in iterable:
             yield item

@@ -108,22 +108,27 @@ class Rewriter {
     }
   }
 
-  // `...` for a list that is only read as a sequence; n for one that is cut to [:n]; else None.
+  // `...` for a list that is only read as a sequence; n for one that is cut to [:n]; bytes for
+  // zip(x, x[1:]), whose second argument is dropped; else None.
   py::object use_of(py::handle object, const Node& call) {
     const std::string_view name = last_name(call.at("func"));
+    if (zips_neighbours(call)) return make("Constant", object, py::bytes("neighbours"));
     if (name != "sorted" && name != "list") return make("Constant", object, py::none());
     const Node* slice = call.role == "value" ? call.parent->child("slice") : nullptr;
-    const Node* end = slice != nullptr && slice->fields.size() == 1 ? slice->child("upper") : nullptr;
-    if (end != nullptr && end->kind == Syntax::kConstant) return make("Constant", object, end->constant);
+    const Node* end =
+        slice != nullptr && slice->fields.size() == 1 ? slice->child("upper") : nullptr;
+    if (end != nullptr && end->kind == Syntax::kConstant)
+      return make("Constant", object, end->constant);
     if (end != nullptr && end->kind == Syntax::kName && is_steady(*end)) {
       return hook(end->word("id").c_str(), object);
     }
-    const bool only_read = is_only_read_as_sequence(call, modelled_);
+    const bool only_read = use_as_sequence(call, modelled_) == SequenceUse::kOnlyRead;
     return make("Constant", object, only_read ? py::object(py::ellipsis()) : py::none());
   }
 
   void hook_call(py::handle object, const Node& node) {
     if (!is_hooked_call(node, modelled_)) return;
+    if (zips_neighbours(node)) object.attr("args").attr("pop")();
     const py::object insert = object.attr("args").attr("insert");
     insert(0, object.attr("func"));
     insert(0, use_of(object, node));
@@ -161,13 +166,14 @@ class Rewriter {
     first.attr("iter") = call("<take>", object);
     const bool deferrable = node.kind == Syntax::kListComp && !assigns_outside(node) &&
                             node.enclosing_scope().kind != Syntax::kClassDef &&
-                            is_only_read_as_sequence(node, modelled_);
-    return make("IfExp", object, offer, deferrable ? deferred(object, node) : collected(object, node),
-                object);
+                            use_as_sequence(node, modelled_) != SequenceUse::kOther;
+    return make("IfExp", object, offer,
+                deferrable ? deferred(object, node) : collected(object, node), object);
   }
 
   py::object collected(py::handle object, const Node& node) {
-    const py::object element = node.kind == Syntax::kDictComp ? pair_of(object) : object.attr("elt");
+    const py::object element =
+        node.kind == Syntax::kDictComp ? pair_of(object) : object.attr("elt");
     const char* collect = node.kind == Syntax::kListComp  ? "<list>"
                           : node.kind == Syntax::kSetComp ? "<set>"
                                                           : "<dict>";
@@ -179,13 +185,16 @@ class Rewriter {
     const py::list clauses = linked_clauses(object, node);
     clauses[0].attr("iter") = linked(hook("<source>", object), node.at("body"));
     const py::list parameters(py::make_tuple(make("arg", object, "<source>")));
-    const py::object function = make(
-        "Lambda", object,
-        ast_.attr("arguments")(py::list(), parameters, py::none(), py::list(), py::list(), py::none(), py::list()),
-        make("GeneratorExp", object, object.attr("elt"), clauses));
+    const py::object function =
+        make("Lambda", object,
+             ast_.attr("arguments")(py::list(), parameters, py::none(), py::list(), py::list(),
+                                    py::none(), py::list()),
+             make("GeneratorExp", object, object.attr("elt"), clauses));
     set_apart(function, node);
-    return call("<defer>", object, function, call("<take>", object),
-                make("Constant", object, only_filters(node)));
+    return call(
+        "<defer>", object, function, call("<take>", object),
+        make("Constant", object, only_filters(node)),
+        make("Constant", object, use_as_sequence(node, modelled_) == SequenceUse::kOnlyReadInUnit));
   }
 
   static void set_apart(py::handle lambda, const Node& node) {

@@ -23,6 +23,8 @@ class SequenceUses {
         return value.role == "value" && user.word("ctx") == "Load";
       case Syntax::kCall:
         return value.role == "args" && harmless_argument(user, value);
+      case Syntax::kReturn:
+        return harmless_result(user.enclosing_scope());
       case Syntax::kAssign:
       case Syntax::kAnnAssign: {
         const Nodes targets = user.list(user.kind == Syntax::kAssign ? "targets" : "target");
@@ -35,7 +37,30 @@ class SequenceUses {
     }
   }
 
+  bool returned() const { return returned_; }
+
  private:
+  // The job's own result is built anyway, so a function that nothing calls does not qualify.
+  bool harmless_result(const Node& function) {
+    if (function.kind != Syntax::kFunctionDef || function.scope->generator ||
+        !function.list("decorator_list").empty() ||
+        function.enclosing_scope().kind == Syntax::kClassDef) {
+      return false;
+    }
+    if (!visited_.insert({&function, "return"}).second) return true;
+    returned_ = true;
+    size_t calls = 0;
+    bool all = true;
+    walk(function.tree->nodes.front(), [&](const Node& node) {
+      if (all && node.is_name(function.word("name"))) {
+        all = node.role == "func" && harmless(*node.parent);
+        ++calls;
+      }
+      return all;
+    });
+    return all && calls > 0;
+  }
+
   bool harmless_local(const std::string& name, const Node& function) {
     if (function.kind != Syntax::kFunctionDef || !function.scope->locals.contains(name) ||
         function.scope->introspects) {
@@ -44,7 +69,7 @@ class SequenceUses {
     if (!visited_.insert({&function, name}).second) return true;
     bool all = true;
     walk(function, [&](const Node& node) {
-      if (node.is_name(name) && owner_of(name, node.enclosing_scope()) == &function) {
+      if (all && node.is_name(name) && owner_of(name, node.enclosing_scope()) == &function) {
         all = node.word("ctx") == "Load" ? harmless(node) : node.parent->kind != Syntax::kAugAssign;
       }
       return all;
@@ -53,12 +78,13 @@ class SequenceUses {
   }
 
   bool harmless_argument(const Node& call, const Node& argument) {
-    static const Names takes_second = {"filter",    "filterfalse", "map",       "starmap",
-                                       "takewhile", "dropwhile",   "nlargest",  "nsmallest",
+    static const Names takes_second = {"filter",    "filterfalse", "map",      "starmap",
+                                       "takewhile", "dropwhile",   "nlargest", "nsmallest",
                                        "reduce",    "zip",         "chain"};
     const Nodes arguments = call.list("args");
     if (std::ranges::count(arguments, Syntax::kStarred, &Node::kind) > 0) return false;
-    const auto position = static_cast<size_t>(std::ranges::find(arguments, &argument) - arguments.begin());
+    const auto position =
+        static_cast<size_t>(std::ranges::find(arguments, &argument) - arguments.begin());
     const Node& callee = call.at("func");
     if (is_hooked_call(call, modelled_)) {
       return position == 0 || (position == 1 && takes_second.contains(last_name(callee)));
@@ -81,8 +107,10 @@ class SequenceUses {
     const Node* owner = owner_of(name, use.enclosing_scope());
     std::vector<const Node*> bindings;
     walk(use.tree->nodes.front(), [&](const Node& node) {
-      const bool binds = bound_name(node) == name && owner_of(name, node.enclosing_scope()) == owner;
-      const bool receives = node.type == "arg" && node.word("arg") == name && node.parent->parent == owner;
+      const bool binds =
+          bound_name(node) == name && owner_of(name, node.enclosing_scope()) == owner;
+      const bool receives =
+          node.type == "arg" && node.word("arg") == name && node.parent->parent == owner;
       if (binds || receives) bindings.push_back(&node);
       return true;
     });
@@ -91,12 +119,15 @@ class SequenceUses {
 
   const Names& modelled_;
   std::set<std::pair<const Node*, std::string>> visited_;
+  bool returned_ = false;
 };
 
 }  // namespace
 
-bool is_only_read_as_sequence(const Node& expression, const Names& modelled) {
-  return SequenceUses(modelled).harmless(expression);
+SequenceUse use_as_sequence(const Node& expression, const Names& modelled) {
+  SequenceUses uses(modelled);
+  if (!uses.harmless(expression)) return SequenceUse::kOther;
+  return uses.returned() ? SequenceUse::kOnlyReadInUnit : SequenceUse::kOnlyRead;
 }
 
 bool is_hooked_call(const Node& call, const Names& modelled) {
@@ -105,6 +136,19 @@ bool is_hooked_call(const Node& call, const Names& modelled) {
   const bool compares_arguments = (name == "min" || name == "max") && arguments.size() > 1;
   return modelled.contains(name) && !compares_arguments &&
          std::ranges::any_of(arguments, [](const Node* each) { return may_be_table(*each); });
+}
+
+bool zips_neighbours(const Node& call) {
+  const Nodes arguments = call.list("args");
+  if (!call.at("func").is_name("zip") || arguments.size() != 2 || !call.list("keywords").empty() ||
+      arguments[0]->kind != Syntax::kName || arguments[1]->kind != Syntax::kSubscript ||
+      !arguments[1]->at("value").is_name(arguments[0]->word("id"))) {
+    return false;
+  }
+  const Node& slice = arguments[1]->at("slice");
+  const Node* start = slice.fields.size() == 1 ? slice.child("lower") : nullptr;
+  return start != nullptr && start->kind == Syntax::kConstant &&
+         PyLong_CheckExact(start->constant.ptr()) && start->constant.equal(py::int_(1));
 }
 
 bool may_be_table(const Node& expression) {

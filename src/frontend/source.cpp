@@ -67,6 +67,7 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
       functions[header_of(node)] = &node;
     }
     add_words(node, unit->words);
+    unit->uses_getattr = unit->uses_getattr || node.is_name("getattr");
     if (node.kind == Syntax::kAttribute && node.word("ctx") != "Load") {
       unit->assigned_attributes.insert(node.word("attr"));
     }
@@ -96,6 +97,15 @@ const Node* JobSource::definition_of(py::handle code) const {
     if (const Node* node = find_in(*unit)) return node;
   }
   return find_in(Models::get().unit());
+}
+
+bool JobSource::is_spread() const {
+  return std::ranges::count_if(units_,
+                               [](const auto& unit) { return !unit->definitions.empty(); }) > 1;
+}
+
+bool JobSource::uses_getattr() const {
+  return std::ranges::any_of(units_, [](const auto& unit) { return unit->uses_getattr; });
 }
 
 bool JobSource::assigns_attribute(std::string_view name) const {

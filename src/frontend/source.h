@@ -17,6 +17,7 @@ struct CompiledUnit {
   py::object code;
   // Each function and lambda, by its code object. A generator expression has the module.
   std::unordered_map<PyObject*, const Node*> definitions;
+  bool uses_getattr = false;
   Names assigned_attributes;
   Names words;  // Its attribute names and short strings: any of them may name a column.
 };
@@ -34,8 +35,12 @@ class JobSource {
   // Null unless `code` is of the job or of a model.
   const Node* definition_of(py::handle code) const;
 
+  // Whether more than one unit defines functions, so that none shows all of a function's callers.
+  bool is_spread() const;
+
   const std::vector<std::shared_ptr<const CompiledUnit>>& units() const { return units_; }
   bool owns_file(std::string_view filename) const;
+  bool uses_getattr() const;
   bool assigns_attribute(std::string_view name) const;
 
   // The columns whose names the source mentions, in order.

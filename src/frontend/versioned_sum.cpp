@@ -23,10 +23,12 @@ std::optional<int64_t> small_integer(py::handle object) {
   return overflow == 0 ? std::optional(number) : std::nullopt;
 }
 
-// CPython adds in three phases, and never goes back to an earlier one: small ints, floats, anything.
+// CPython adds in three phases, and never goes back to an earlier one: small ints, floats,
+// anything.
 class Sum {
  public:
-  Sum(py::handle iterable, py::object start) : items_(py::iter(iterable)), total_(std::move(start)) {}
+  Sum(py::handle iterable, py::object start)
+      : items_(py::iter(iterable)), total_(std::move(start)) {}
 
   py::object run(bool compensated) {
     while (PyLong_CheckExact(total_.ptr()) && small_integer(total_) && advance()) {
@@ -56,7 +58,8 @@ class Sum {
       if (PyFloat_CheckExact(item_.ptr())) {
         const double addend = PyFloat_AS_DOUBLE(item_.ptr());
         const double next = total + addend;
-        lost += std::fabs(total) >= std::fabs(addend) ? (total - next) + addend : (addend - next) + total;
+        lost += std::fabs(total) >= std::fabs(addend) ? (total - next) + addend
+                                                      : (addend - next) + total;
         total = next;
       } else if (const auto number = small_integer(item_)) {
         total += static_cast<double>(*number);
