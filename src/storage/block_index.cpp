@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <utility>
 
 namespace chunkwise {
 
@@ -10,49 +9,59 @@ void BlockIndex::open(const Segment& segment, size_t block) {
   if (segment_ == &segment && number_ == block) return;
   segment_ = &segment;
   number_ = block;
-  key_columns_.clear();
+  loaded_ = 0;
 }
 
-void BlockIndex::load_columns() {
-  const Schema& schema = segment_->label().schema;
-  const auto parts = [&](size_t column) {
-    return ColumnParts(segment_->column_bytes(number_, column).data(), block().columns[column],
-                       size());
-  };
-  epochs_ = parts(schema.columns.size()).values;
-  marks_ = parts(schema.columns.size() + 1).values;
-  std::vector<KeyColumn> columns = std::exchange(key_columns_, {});  // A failure leaves none.
-  for (const ColumnIndex index : schema.key) {
-    columns.push_back({&schema.columns[index], parts(index)});
-  }
-  key_columns_ = std::move(columns);
+void BlockIndex::load(size_t slot) {
+  const size_t column =
+      slot < kFirstKey ? schema().columns.size() + slot : schema().key[slot - kFirstKey];
+  parts_.resize(kFirstKey + schema().key.size());
+  parts_[slot] = {segment_->column_bytes(number_, column).data(), block().columns[column], size()};
+  loaded_ |= 1U << slot;
 }
 
-Field BlockIndex::KeyColumn::field(size_t row) const {
+void BlockIndex::append_key_column(Bytes& out, size_t position, size_t row) {
+  const Column& column = schema().columns[schema().key[position]];
+  const ColumnParts& parts = part(kFirstKey + position);
   const int64_t value = parts.values[row];
-  if (is_text(column->type)) {
-    return std::string_view(parts.text + parts.offsets[value],
-                            parts.text + parts.offsets[value + 1]);
+  Field field = value;
+  if (is_text(column.type)) {
+    field =
+        std::string_view(parts.text + parts.offsets[value], parts.text + parts.offsets[value + 1]);
+  } else if (column.type == ColumnType::kFloat) {
+    field = std::bit_cast<double>(value);
+  } else if (column.type == ColumnType::kBool) {
+    field = value != 0;
   }
-  if (column->type == ColumnType::kFloat) return std::bit_cast<double>(value);
-  if (column->type == ColumnType::kBool) return value != 0;
-  return value;
+  append_key_field(out, column, field);
+}
+
+int BlockIndex::compare_all(std::string_view key) const {
+  if (key < block().first_key.bytes) return 1;
+  const std::vector<Block>& blocks = segment_->blocks();
+  if (number_ + 1 < blocks.size()) return key >= blocks[number_ + 1].first_key.bytes ? -1 : 0;
+  const std::optional<Key>& end = segment_->label().keys.end;
+  return end && key >= end->bytes ? -1 : 0;
 }
 
 int BlockIndex::compare(size_t row, std::string_view key) {
-  load();
-  for (const KeyColumn& part : key_columns_) {
-    const ColumnType type = part.column->type;
+  if (loaded_ >> kFirstKey == 0) {
+    if (const int order = compare_all(key)) return order;
+  }
+  const Schema& table = schema();
+  for (size_t position = 0; position < table.key.size(); ++position) {
+    if (key.empty()) return 1;
+    const ColumnType type = table.columns[table.key[position]].type;
     if ((type == ColumnType::kInt || type == ColumnType::kTimestamp) &&
         key.size() >= kIntKeyBytes) {
-      const int64_t mine = part.parts.values[row];
+      const int64_t mine = part(kFirstKey + position).values[row];
       const int64_t theirs = read_key_int(key);
       if (mine != theirs) return mine < theirs ? -1 : 1;
       key.remove_prefix(kIntKeyBytes);
       continue;
     }
     buffer_.clear();
-    append_key_field(buffer_, *part.column, part.field(row));
+    append_key_column(buffer_, position, row);
     if (const int order = buffer_.compare(key.substr(0, buffer_.size()))) return order;
     key.remove_prefix(buffer_.size());
   }
@@ -81,10 +90,9 @@ uint32_t BlockIndex::gallop(uint32_t begin, uint32_t end, std::string_view key) 
 }
 
 void BlockIndex::read_key(size_t row, Bytes& key) {
-  load();
   key.clear();
-  for (const KeyColumn& part : key_columns_) {
-    append_key_field(key, *part.column, part.field(row));
+  for (size_t position = 0; position < schema().key.size(); ++position) {
+    append_key_column(key, position, row);
   }
 }
 

@@ -26,10 +26,7 @@ class BlockIndex {
   // Replaces the contents of `key`.
   void read_key(size_t row, Bytes& key);
 
-  Epoch epoch(size_t row) {
-    load();
-    return {static_cast<uint64_t>(epochs_[row])};
-  }
+  Epoch epoch(size_t row) { return {static_cast<uint64_t>(part(kEpochs).values[row])}; }
   bool is_delete(size_t row) { return (mark(row) & kDeleteMark) != 0; }
   // Whether the row is its key's newest version at `snapshot`; it may be a delete.
   bool is_current(size_t row, Epoch snapshot) {
@@ -39,27 +36,25 @@ class BlockIndex {
   bool is_plain(Epoch snapshot) const { return block().marked == 0 && block().newest <= snapshot; }
 
  private:
-  struct KeyColumn {
-    const Column* column = nullptr;
-    ColumnParts parts;
+  // Places in `parts_`; the key columns follow.
+  enum Slot : uint8_t { kEpochs, kMarks, kFirstKey };
 
-    Field field(size_t row) const;
-  };
-
-  void load() {
-    if (key_columns_.empty()) load_columns();
+  const Schema& schema() const { return segment_->label().schema; }
+  // Each is checked only if it is needed: the leading key column decides most searches.
+  const ColumnParts& part(size_t slot) {
+    if ((loaded_ >> slot & 1) == 0) load(slot);
+    return parts_[slot];
   }
-  void load_columns();
-  int64_t mark(size_t row) {
-    load();
-    return marks_[row];
-  }
+  void load(size_t slot);
+  int64_t mark(size_t row) { return part(kMarks).values[row]; }
+  void append_key_column(Bytes& out, size_t position, size_t row);
+  // The order of every row to `key`, if the footer alone decides it, and otherwise 0.
+  int compare_all(std::string_view key) const;
 
   const Segment* segment_ = nullptr;
   size_t number_ = 0;
-  std::vector<KeyColumn> key_columns_;
-  PackedArray epochs_;
-  PackedArray marks_;
+  uint32_t loaded_ = 0;  // A bit for each slot.
+  std::vector<ColumnParts> parts_;
   Bytes buffer_;
 };
 

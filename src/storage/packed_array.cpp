@@ -7,6 +7,9 @@
 namespace chunkwise {
 namespace {
 
+constexpr size_t kUsualLines = 300;  // A batch of eight-byte values, with some room.
+constexpr size_t kMaxSpares = 64;
+
 uint8_t width_for(uint64_t span) {
   if (span == 0) return 0;
   if (span <= UINT8_MAX) return 1;
@@ -79,6 +82,26 @@ Packing pack(Bytes& out, std::span<const T> values) {
 template Packing pack(Bytes&, std::span<const uint8_t>);
 template Packing pack(Bytes&, std::span<const uint32_t>);
 template Packing pack(Bytes&, std::span<const int64_t>);
+
+std::vector<std::vector<Scratch::Line>>& Scratch::spares() {
+  thread_local std::vector<std::vector<Line>> buffers;
+  return buffers;
+}
+
+Scratch::~Scratch() {
+  if (lines_.size() == kUsualLines && spares().size() < kMaxSpares) {
+    spares().push_back(std::move(lines_));
+  }
+}
+
+void Scratch::grow(size_t lines) {
+  if (lines > kUsualLines || spares().empty()) {
+    lines_ = std::vector<Line>(std::max(lines, kUsualLines));
+  } else {
+    lines_ = std::move(spares().back());
+    spares().pop_back();
+  }
+}
 
 void PackedArray::widen(size_t /*begin*/, size_t count, uint8_t* out) const {
   std::fill_n(out, count, static_cast<uint8_t>(packing.base));

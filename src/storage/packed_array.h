@@ -23,12 +23,17 @@ Packing pack(Bytes& out, std::span<const T> values);
 inline constexpr size_t kLineBytes = 64;
 
 // Memory to decode into, with at least a spare line after it. What it held is lost when it grows.
+// Buffers of the usual size are kept for the thread's next scan, as most scans are short.
 class Scratch {
  public:
+  Scratch() = default;
+  Scratch(Scratch&&) noexcept = default;
+  ~Scratch();
+
   template <class T>
   T* get(size_t count) {
-    const size_t lines = count * sizeof(T) / sizeof(Line) + 2;
-    if (lines > lines_.size()) lines_.resize(lines);
+    const size_t lines = count * sizeof(T) / kLineBytes + 2;
+    if (lines > lines_.size()) grow(lines);
     return reinterpret_cast<T*>(lines_.data());
   }
 
@@ -36,6 +41,10 @@ class Scratch {
   struct alignas(kLineBytes) Line {
     std::array<char, kLineBytes> bytes;
   };
+
+  static std::vector<std::vector<Line>>& spares();
+  void grow(size_t lines);
+
   std::vector<Line> lines_;
 };
 

@@ -55,6 +55,7 @@ void check_layout(const Block& block, const Schema& schema, size_t image_size) {
   }
   check_layout(block.columns[count], ColumnType::kInt, block.records, image_size);
   check_layout(block.columns[count + 1], ColumnType::kBool, block.records, image_size);
+  require(schema.key.size() <= kMaxKeyColumns, "its key");
   for (const ColumnIndex index : schema.key) {
     require(index < count && block.columns[index].compressed_bytes == 0, "a key column");
   }

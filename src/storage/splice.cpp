@@ -7,6 +7,8 @@ namespace {
 
 using Bound = std::optional<std::string_view>;
 
+constexpr uint32_t kFewRecords = 64;
+
 void append_run(std::vector<Run>& runs, Run run) {
   if (run.size() == 0) return;
   if (!runs.empty() && runs.back().depth == run.depth && runs.back().end == run.begin) {
@@ -74,7 +76,8 @@ std::optional<std::vector<Run>> overlay(BlockStack stack, std::span<const Run> b
     if (!lower.done() && lower.block().compare(lower.row(), key) == 0) lower.step();
     if (lower.done()) break;
     uint32_t stop = row + 1;
-    if (stop < last) {
+    // Reading the lower key touches all its columns, so scattered records go one at a time.
+    if (last - row > kFewRecords) {
       lower.block().read_key(lower.row(), key);
       stop = upper.gallop(stop, last, key);
     }
