@@ -3,6 +3,7 @@
 Each returns built-in types only, so that its repr shows every type, float bit and dict order.
 """
 
+import hashlib
 import time
 
 
@@ -91,13 +92,13 @@ def above_mean(txns, times):
 
 
 def one_account(txns, account):
-    digest = 0
+    hashed = 0
     total = 0.0
     for t in txns:
         if t.account == account:
-            digest = (digest * 31 + t.batch) % 1000003
+            hashed = (hashed * 31 + t.batch) % 1000003
             total += t.amount
-    return digest, total
+    return hashed, total
 
 
 def chained(txns, state):
@@ -107,6 +108,14 @@ def chained(txns, state):
         else:
             state = ((state ^ t.id) + t.ts) % 2147483647
     return state
+
+
+def digest(txns, device):
+    sha = hashlib.sha256()
+    for t in txns:
+        if t.device != device:
+            sha.update(f"{t.id} {t.batch} {t.amount!r} {t.status} {t.device}".encode())
+    return sha.hexdigest()
 
 
 def raise_at_first(txns, least):
@@ -135,6 +144,7 @@ PARAMETERS = {
     "above_mean": lambda rng, account: {"times": rng.uniform(0.5, 5)},
     "one_account": lambda rng, account: {"account": account},
     "chained": lambda rng, account: {"state": rng.randrange(1000)},
+    "digest": lambda rng, account: {"device": rng.randrange(12)},
     "raise_at_first": lambda rng, account: {"least": rng.uniform(1e5, 1e6)},
     "reads_clock": lambda rng, account: {},
 }

@@ -148,7 +148,7 @@ class Http:
 
     def job(self, request):
         body = {
-            "source": "import time\n" + inspect.getsource(getattr(jobs, request["job"])),
+            "source": "import hashlib, time\n" + inspect.getsource(getattr(jobs, request["job"])),
             "function": request["job"],
             "parameters": request["parameters"],
             "result_format": "repr",
