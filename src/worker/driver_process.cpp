@@ -1,6 +1,7 @@
 #include "driver/driver.h"
 #include "worker/children.h"
 #include "worker/messages.h"
+#include "worker/rehearsal.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -31,6 +32,7 @@ class NodeLink final : public TableLink {
 }  // namespace
 
 void serve_as_driver(Pipe& node) {
+  if (node.is_quiet()) rehearse();
   auto start = decode<StartJob>(node.receive_now());
   NodeLink link(node, std::move(start.schema));
   const Bytes outcome = encode(FromDriver(run_job(start.request, link)));

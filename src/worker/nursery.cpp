@@ -29,8 +29,8 @@ pid_t spawn_zygote(const Descriptor& pipe, bool portable_math) {
   posix_spawn_file_actions_addchdir_np(&actions, "/");
 
   const std::array<const char*, 3> arguments{"chunkwise", kZygoteArgument.data(), nullptr};
-  const std::array<const char*, 4> environment{
-      "PYTHONHASHSEED=0", "TZ=UTC0",
+  const std::array<const char*, 5> environment{
+      "PYTHONHASHSEED=0", "TZ=UTC0", "LD_BIND_NOW=1",
       portable_math ? "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX,-AVX2,-FMA,-FMA4" : nullptr, nullptr};
   pid_t pid = 0;
   errno = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr,

@@ -137,6 +137,13 @@ bool Pipe::has_message() const {
   return size && received_.size() >= sizeof(Length) + *size;
 }
 
+bool Pipe::is_quiet() const {
+  char byte = 0;
+  iovec vector{&byte, 1};
+  msghdr header{.msg_iov = &vector, .msg_iovlen = 1};
+  return received_.empty() && would_block(recvmsg(socket_.get(), &header, MSG_PEEK | MSG_DONTWAIT));
+}
+
 Bytes Pipe::take_message() {
   const size_t end = sizeof(Length) + next_size().value();
   Bytes message = std::exchange(received_, received_.substr(end));

@@ -32,6 +32,7 @@ class Pipe {
   void send_now(std::string_view message);
   Bytes receive_now();
   bool has_message() const;
+  bool is_quiet() const;  // Nothing has been sent to this end that it has not taken.
   // Descriptors arrive in order, no later than the message that they were sent with.
   Descriptor take_descriptor();
 

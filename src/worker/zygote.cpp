@@ -16,6 +16,7 @@
 #include "driver/driver.h"
 #include "worker/children.h"
 #include "worker/messages.h"
+#include "worker/rehearsal.h"
 #include "worker/sandbox.h"
 
 namespace chunkwise {
@@ -138,6 +139,7 @@ void run_zygote_if_asked(int argc, char** argv) {
   try {
     start_python();
     prepare_driver();
+    worker::rehearse();
     worker::Zygote().serve();
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnreachable) worker::die(1, error.what());
