@@ -126,12 +126,27 @@ void check_disks_are_bounded(World& world, Clients& clients) {
   throw Violation("{} for ever", found);
 }
 
+// A storm would otherwise make the run seem to hang.
+Task<> watch_for_storms(World& world) {
+  constexpr uint64_t kMostMessages = 300'000;
+  while (true) {
+    co_await world.env().sleep(250ms);
+    for (const Machine& machine : world.machines) {
+      if (machine.node.running() && machine.node.env().rpc().statistics().messages_sent > kMostMessages) {
+        throw Violation("{} has sent over {} messages", machine.node.address(), kMostMessages);
+      }
+    }
+  }
+}
+
 void begin_phase(World& world, std::string_view phase) {
  spdlog::debug("{:.3f} s: {}", to_seconds(world.simulator.now().time_since_epoch()), phase);
 }
 
 void run(World& world) {
-  world.start();
+  TaskGroup watchers;
+ watchers.spawn(watch_for_storms(world));
+ world.start();
   set_flakiness(world, world.scenario.network, world.scenario.disk);
   Clients clients(world);
   Nemesis nemesis(world, clients);
