@@ -115,7 +115,7 @@ class Pass {
     receipt_.records += link.records;
     receipt_.mode = plan_.mode == Mode::kParallel ? "parallel" : "partly";
     receipt_.reason = plan_.reason;
-    if (plan_.mode == Mode::kParallel && is_much(serial_records)) {
+    if (plan_.mode == Mode::kParallel && serial_records > link.records / 2) {
       receipt_.mode = "partly";
       receipt_.reason = "its carried state never forgets, so the pieces ran one after another";
     } else if (plan_.mode == Mode::kParallel && is_much(replay_work(link.calls))) {

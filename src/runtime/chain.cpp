@@ -127,6 +127,11 @@ std::vector<Rerun> Chain::second_round(const Peek& peek) const {
   return reruns;
 }
 
+uint64_t Chain::serial_records() const {
+  // Guesses that end in the true carry need one round to rejoin, or two if they forget slowly.
+  return repairs_ > 2 ? repaired_records_ : 0;
+}
+
 void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
   std::vector<Link> fresh;
   auto rerun = reruns.begin();
@@ -138,7 +143,7 @@ void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
     // A piece may reach into the gaps between reruns, where it read nothing.
     if (!rerun->interval.contains(link.interval.begin)) continue;
     link.interval = link.interval.intersect(rerun->interval);
-    if (repairs_ > kParallelRepairs && rerun->seed.starts.empty()) serial_records_ += link.records;
+    if (rerun->seed.starts.empty()) repaired_records_ += link.records;
     fresh.push_back(std::move(link));
   }
 

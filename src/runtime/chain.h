@@ -32,7 +32,7 @@ class Chain {
   void accept(std::span<const Rerun> reruns, std::vector<Link> links);
 
   // Records that had to wait for the piece before them, so that none ran beside them.
-  uint64_t serial_records() const { return serial_records_; }
+  uint64_t serial_records() const;
 
   std::vector<Link> take_links() { return std::move(links_); }
 
@@ -47,7 +47,7 @@ class Chain {
   std::vector<Value> entry_;
   std::vector<Link> links_;
   int repairs_ = 0;
-  uint64_t serial_records_ = 0;
+  uint64_t repaired_records_ = 0;
 };
 
 }  // namespace chunkwise
