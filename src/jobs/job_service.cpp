@@ -12,10 +12,9 @@ constexpr Duration kLongestTimeout = 24h * 365;
 
 Error timeout_error(const ReadPoint& point, const jobs::Reader& reader) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
-  return {
-      ErrorCode::kLimitExceeded,
-      "the work on table {} did not finish within its timeout of {:.3g} s; give it a longer one",
-      point.table.name, to_seconds(point.deadline - point.started)};
+  return {ErrorCode::kLimitExceeded,
+          "the job on table {} did not finish within its timeout of {:.3g} s; give it a longer one",
+          point.table.name, to_seconds(point.deadline - point.started)};
 }
 
 // Clients know nothing of the codes that nodes use among themselves.
@@ -105,8 +104,11 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
 Task<Page> JobService::read_page(ReadPoint point, PageRequest request) {
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, "");
   std::optional<Page> page = co_await until(point.deadline, reader.read_page(std::move(request)));
-  if (!page) throw timeout_error(point, reader);
-  co_return std::move(*page);
+  if (page) co_return std::move(*page);
+  // A page is little work, so a late one means that its holder is in trouble.
+  throw reader.obstacle().value_or(
+      Error(ErrorCode::kUnavailable, "no holder of table {} answered within {:.3g} s; try again",
+            point.table.name, to_seconds(point.deadline - point.started)));
 }
 
 Task<RecordBatch> JobService::get(ReadPoint point, Key key) {

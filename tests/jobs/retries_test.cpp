@@ -150,6 +150,25 @@ TEST(Retries, ARangeWithoutAMajorityIsNamedWhileOthersWorkAndItRecovers) {
   cluster.check(cluster.wait(waiting));
 }
 
+TEST(Retries, AGetThatRunsOutOfTimeIsUnavailable) {
+  JobCluster cluster({});
+  const NodeId self = cluster.node(0).store.view().self();
+  int64_t account = 0;
+  while (cluster.layout().range_at(cluster.table, cluster.key(account)).holder(self) != nullptr) {
+    ++account;
+  }
+  for (const NodeId holder :
+       cluster.layout().range_at(cluster.table, cluster.key(account)).nodes()) {
+    cluster.machine(cluster.index_of(holder)).pause();
+  }
+  const auto result =
+      cluster.simulator.run_on(cluster.machine(0), [&]() -> Task<Result<RecordBatch>> {
+        const ReadPoint point = co_await cluster.node(0).jobs.open("t", {.timeout = 450ms});
+        co_return co_await attempt(cluster.node(0).jobs.get(point, cluster.key(account, 0)));
+      });
+  EXPECT_EQ(result.error().code(), ErrorCode::kUnavailable);
+}
+
 // One split, merge or move of a random range. It may be refused.
 Task<> change_layout(JobCluster& cluster, Random& random) {
   const auto ranges = cluster.layout().ranges_in(cluster.table);
