@@ -1,0 +1,178 @@
+"""Scores batches of unseen jobs on a real cluster, and checks each answer against CPython.
+
+A job counts as parallel if every pass is and, with --copies, if it is also at least three times
+faster on 8 cores than on one, on that many copies of its table.
+"""
+
+import argparse
+import array
+import contextlib
+import dataclasses
+import itertools
+import os
+import sys
+import tempfile
+import time
+
+import batches
+
+sys.path[:0] = [str(batches.FOLDER.parents[1] / p) for p in ("python", "tests/differential")]
+
+import harness  # noqa: E402
+import tables  # noqa: E402
+from canonical import canonical  # noqa: E402
+
+import chunkwise  # noqa: E402
+from chunkwise.columns import pack_column  # noqa: E402
+from chunkwise.records import pack  # noqa: E402
+
+LEAST_SPEEDUP = 3
+TIMEOUT = 20
+
+
+@dataclasses.dataclass
+class Score:
+    job: batches.Job
+    exact: bool
+    passes: list
+    seconds: dict = dataclasses.field(default_factory=dict)  # By cores.
+    narrowed: bool = False
+
+    def every_pass(self, field, value):
+        return bool(self.passes) and all(p[field] == value for p in self.passes)
+
+    @property
+    def split(self):
+        return self.every_pass("mode", "parallel")
+
+    @property
+    def speedup(self):
+        return self.seconds[1] / self.seconds[8] if self.seconds else None
+
+    @property
+    def parallel(self):
+        return self.split and (self.narrowed or not self.seconds or self.speedup >= LEAST_SPEEDUP)
+
+
+def pages(table, copies):
+    """Each copy's leading key is moved past the one before."""
+    leading = table.key[0]
+    columns = {
+        name: pack_column(name, kind, [row[name] for row in table.rows])
+        for name, kind in table.columns.items()
+    }
+    first = [row[leading] for row in table.rows]
+    for copy in range(copies):
+        shift = copy * (first[-1] - first[0] + 1)
+        columns[leading].values = array.array("q", [key + shift for key in first]).tobytes()
+        yield pack(len(first), list(columns.values()))
+
+
+def load(db, name, table, copies):
+    stored = db.create_table(name, table.columns, table.key)
+    stored.load_pages(pages(table, copies))
+    return stored
+
+
+def submit(table, job):
+    return table.submit(chunkwise.Source(job.source, "job"), job.parameters, timeout=TIMEOUT)
+
+
+def check(stored, table, job):
+    with harness.job_module() as module:
+        expected, _ = harness.reference(module, job.source, table, "job", job.parameters)
+        running = submit(stored, job)
+        try:
+            with contextlib.redirect_stdout(None):
+                answer = canonical(running.result())
+        except chunkwise.Error as error:
+            print(f"{job}: {type(error).__name__}: {error}")
+            return Score(job, exact=True, passes=[])
+        except Exception as error:
+            answer = "raised", type(error).__qualname__, str(error)
+    passes = running.receipt["passes"]
+    narrowed = all(p["records"] < len(table.rows) / 2 for p in passes)
+    return Score(job, answer == expected, passes, narrowed=narrowed)
+
+
+def best_seconds(stored, job):
+    times = []
+    while len(times) < 2 or (len(times) < 4 and sum(times) < 2):
+        started = time.monotonic()
+        running = submit(stored, job)
+        with contextlib.suppress(Exception), contextlib.redirect_stdout(None):
+            running.result()
+        times.append(time.monotonic() - started)
+    return min(times)
+
+
+def time_on_cores(table, scores, copies):
+    cores = sorted(os.sched_getaffinity(0))
+    with tempfile.TemporaryDirectory() as folder:
+        with chunkwise.local(1, folder) as db:
+            load(db, "t", table, copies)
+        for count in (8, 1):
+            os.sched_setaffinity(0, cores[-count:])
+            with chunkwise.local(1, folder, workers=count) as db:
+                os.sched_setaffinity(0, cores)
+                for score in scores:
+                    score.seconds[count] = best_seconds(db.table("t"), score.job)
+
+
+def score_batch(batch, options):
+    jobs = [job for job in batches.jobs(batch) if options.only in job.name]
+    for name, group in itertools.groupby(sorted(jobs, key=lambda j: j.table), lambda j: j.table):
+        table = tables.Table(*batches.table(batch, name, options.records))
+        with chunkwise.local(3) as db:
+            stored = load(db, name, table, 1)
+            scores = [check(stored, table, job) for job in group]
+        timed = [s for s in scores if s.split and s.job.splittable and not s.job.large_state]
+        if options.copies and timed:
+            time_on_cores(table, timed, options.copies)
+        yield from scores
+
+
+def describe(score):
+    job = score.job
+    label = "large state" if job.large_state else "splittable"
+    ways = sorted({f"{p['mode']} {p['engine']}" for p in score.passes})
+    reasons = dict.fromkeys(p["reason"] for p in score.passes if p["reason"])
+    timing = f"{score.speedup:.1f}x of {score.seconds[1]:.2f} s" if score.seconds else ""
+    verdict = "" if score.exact else "WRONG ANSWER"
+    parts = [
+        str(job),
+        label if job.splittable else "unsplittable",
+        *ways,
+        timing,
+        verdict,
+        *reasons,
+    ]
+    return "; ".join(filter(None, parts))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("batches", nargs="*", default=batches.names())
+    parser.add_argument("--records", type=int, default=150_000)
+    parser.add_argument("--copies", type=int, default=0)
+    parser.add_argument("--only", default="", help="the jobs whose names contain this")
+    options = parser.parse_args()
+    scores = []
+    for batch in options.batches:
+        for score in score_batch(batch, options):
+            print(describe(score), flush=True)
+            scores.append(score)
+    for title, large in (("without large state", {False}), ("all splittable", {False, True})):
+        pool = [s for s in scores if s.job.splittable and s.job.large_state in large]
+        print(
+            f"{title}: {len(pool)} jobs, {sum(s.split for s in pool)} with every pass parallel, "
+            f"{sum(s.parallel for s in pool)} parallel, "
+            f"{sum(s.every_pass('engine', 'native') for s in pool)} native"
+        )
+    wrong = sum(not score.exact for score in scores)
+    print(f"{wrong} wrong answers in {len(scores)} jobs")
+    return 1 if wrong else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
