@@ -41,3 +41,13 @@ first broken seam is repaired, so the work is linear, and the receipt says `part
 A stop (`break`, an exception) first ended its link at the stop's key, followed by an "unread" link.
 A stop at a piece's first record then gave a link with no keys, which nothing could overlap and so
 nothing could replace. A stopped link now covers the rest of its piece and names the key apart.
+
+## Two faults that the checks found
+
+- **A wrong answer.** The body logs a key's state when the next key begins. A link that began on a new
+  key passed the seam check whatever its carry, and then logged that carry's earlier key: a wrong guess.
+  It needs a checkpoint to fall exactly where a key ends. The random jobs found it (3 of the first 1,400
+  seeds), and so did the history checker, as a hash of only the last 32 records of an account. A stretch
+  now drops the earlier key's state before its first record.
+- **A wrong label.** `partly` first needed 100,000 serial records, so a chained hash over a small table
+  was called `parallel`. It now depends only on how many rounds the repairs took and what share they read.
