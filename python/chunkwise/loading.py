@@ -20,6 +20,7 @@ FIRST_PAGE_RECORDS = 1000
 MAX_PAGE_RECORDS = 500_000
 PAGE_BYTES = 32 << 20
 PAGES_IN_FLIGHT = 6
+ABANDON_TIMEOUT = 1.0
 STAGE_SHARE = 10.0  # Seconds. Staging a page again is costly, so a slow node gets longer.
 
 
@@ -87,7 +88,7 @@ def load_pages(transport: Transport, path: str, pages: Iterable[bytes], timeout:
     except BaseException:
         # If this fails too, the cluster drops the pages by itself after a while.
         with contextlib.suppress(Error):
-            transport.call(post("abandon"), STAGE_SHARE)
+            transport.call(post("abandon"), ABANDON_TIMEOUT)
         raise
     commit = post("commit", pages=len(staged))
     reply = transport.fail_over(

@@ -13,6 +13,8 @@ from workload import data
 
 NODES = 5
 DATASET = Dataset(records=200_000, seed=7)
+# Scaled down with the table, which is otherwise too small to be worth five nodes.
+SETTINGS = {"range_bytes": "8M", "least_piece_time": "10us"}
 FULL_SCANS = [
     "amount_histogram",
     "spend_by_category",
@@ -28,7 +30,7 @@ FULL_SCANS = [
 @pytest.fixture(scope="module")
 def workload(tmp_path_factory):
     """One run of each job on a live table, and that table's records afterwards."""
-    cluster = LocalCluster(tmp_path_factory.mktemp("workload"), NODES, {"range_bytes": "8M"})
+    cluster = LocalCluster(tmp_path_factory.mktemp("workload"), NODES, SETTINGS)
     try:
         cluster.up()
         table, _ = DATASET.load(cluster.connect())
