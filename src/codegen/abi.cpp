@@ -1,11 +1,18 @@
 #include "codegen/abi.h"
 
+#include <algorithm>
+
 namespace chunkwise::codegen {
 
 Tag tag_of(ColumnType type) {
   constexpr Tag kTags[] = {Tag::kInt,   Tag::kFloat,     Tag::kStr,    Tag::kBool,
                            Tag::kBytes, Tag::kTimestamp, Tag::kDecimal};
   return kTags[static_cast<size_t>(type)];
+}
+
+bool is_small_range(const Value& value) {
+  const auto is_int = [](const Value& item) { return item.kind() == Kind::kInt; };
+  return value.text() == "builtins.range" && value.items().size() == 3 && std::ranges::all_of(value.items(), is_int);
 }
 
 Strategy strategy_of(const Sink& sink) {
@@ -19,7 +26,8 @@ Strategy strategy_of(const Sink& sink) {
     case Fold::kLast:
       return Strategy::kLast;
     case Fold::kBest:
-      return sink.limit || sink.keep_displaced ? Strategy::kCollector : Strategy::kBestOne;
+      if (!sink.limit && !sink.keep_displaced) return Strategy::kBestOne;
+      return sink.keys > 0 ? Strategy::kBestFew : Strategy::kCollector;
     case Fold::kExactSum:
       break;
   }
@@ -29,6 +37,7 @@ Strategy strategy_of(const Sink& sink) {
 uint32_t state_width(const Sink& sink) {
   switch (strategy_of(sink)) {
     case Strategy::kFirstFew:
+    case Strategy::kBestFew:
       return 1;
     case Strategy::kLast:
       return sink.operands;

@@ -29,10 +29,13 @@ enum class Strategy : uint8_t {
   kDistinct,  // kFirst without a limit.
   kFirstFew,  // kFirst with one. A group's state is its count.
   kLast,      // A group's state is its operands.
+  kBestFew,  // kBest with keys, by Collector. A group's state is a lead that enough calls have reached.
   kBestOne,   // kBest without a limit. A group's state is its lead, then its operands.
 };
 
 Tag tag_of(ColumnType type);
+// Whether a kBuilt is held as a kRange.
+bool is_small_range(const Value& value);
 
 Strategy strategy_of(const Sink& sink);
 

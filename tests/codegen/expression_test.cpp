@@ -175,7 +175,7 @@ TEST(NativeExpressions, NumberFunctions) {
   }
   check_all({"math.atan2(x, y)",    "math.fmod(x, y)", "math.pow(x, y)",
              "math.copysign(x, y)", "math.log(x, y)",  "math.log(i, 2)",
-             "math.hypot(x, y)",    "round(x, 2)",     "round(x, k)",
+             "math.hypot(x, y)", "math.hypot(x / 7, i, y)", "math.fsum([x, y / 3, i, -x])", "statistics.fmean((x, y, 0.1))", "statistics.median([x, y, -0.0, 2.0][:k + 5])", "statistics.median([i, j])",    "round(x, 2)",     "round(x, k)",
              "round(x * y, 1)",     "round(i, k)",     "min(i, j)",
              "max(x, y)",           "max(0, x)",       "min(x, y, 1)",
              "max(m, k)",           "max(s, u)",       "math.gcd(i, j)",
@@ -246,7 +246,7 @@ TEST(NativeExpressions, Times) {
              "(at - on) // 7",
              "abs(at - on) < timedelta(days=900)",
              "at.strftime('%Y-%m')",
-             "at.strftime('%d %H')",
+             "at.strftime('%d %H')", "f'{at:%a %I}'",
              "f'{at:%H:%M}'",
              "at.replace(minute=k, second=0)",
              "at.isocalendar()[:2], at.date().isocalendar().weekday",

@@ -156,6 +156,15 @@ TEST(NativeState, Constants) {
     return counts)");
 }
 
+TEST(NativeState, MapWhereLazinessCannotShow) {
+  check(R"(
+    total = 0
+    for t in txns:
+        a, b = map(math.radians, [t.x, t.k])
+        total += a * b + sum(map(len, t.s.split())) + len("-".join(map(str, range(t.k))))
+    return total)");
+}
+
 TEST(NativeState, Decimals) {
   check(R"(
     total, dear = Decimal(0), 0

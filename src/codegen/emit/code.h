@@ -8,7 +8,7 @@
 
 #include "codegen/abi.h"
 
-// Sequence has a base class, but one compiler lays it out for both sides.
+// Objects have a base class, but one compiler lays them out for both sides.
 #pragma clang diagnostic ignored "-Winvalid-offsetof"
 
 namespace chunkwise::codegen {

@@ -85,7 +85,7 @@ Wire relate_items(Flow& f, const Relation& relation, const Refs& left, const Ref
 
 Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (left->is(kNumbers) && right->is(kNumbers)) return relate_numbers(f, relation, left, right);
-  if (left->is_spread(kTuples) && right->is_spread(kTuples)) {
+  if (left->is_spread(kTuples) && right->is_spread(kTuples) && left->items.size() <= kMaxTuplePositions) {
     return relate_items(f, relation, left->items, right->items, 0);
   }
   if (left->is(Tag::kNone) || right->is(Tag::kNone)) {

@@ -14,6 +14,25 @@ Wire key_word(Flow& f, Ref key) {
   return none == f.getFalse() ? f.as_word(key) : f.CreateSelect(none, f.word(-1), f.as_word(key));
 }
 
+// The address of a literal key's value if it is where such tables usually have it; else `search`'s.
+Wire at_usual_place(Flow& f, Ref table, Ref key, llvm::function_ref<Wire()> search) {
+  const auto place = f.knowledge.places.find(key->constant.text());
+  if (key->constant.kind() != Kind::kStr || place == f.knowledge.places.end()) return search();
+  Join found(f);
+  f.when(f.CreateICmpUGT(f.size_of(table), f.getInt64(place->second)), [&] {
+    const Wire entries = f.load_word(table->payload, offsetof(Table, entry_data));
+    const Wire entry = f.CreateAdd(entries, f.getInt64(place->second * sizeof(Table::Entry)));
+    const Wire same = f.both(f.CreateICmpEQ(f.load_word(entry), key->tag),
+                             f.CreateICmpEQ(f.load_word(entry, offsetof(Cell, word)), key->payload));
+    f.when(same, [&] {
+      found.arrive(f.integer(f.CreateAdd(entry, f.word(offsetof(Table::Entry, value)))));
+      throw DeadEnd();
+    }, Odds::kLikely);
+  }, Odds::kLikely);
+  found.take([&] { return f.integer(search()); });
+  return found.finish()->payload;
+}
+
 Wire checked_address(Flow& f, Ref sequence, Ref index) {
   const Wire size = f.size_of(sequence);
   const Wire given = f.as_word(index);
@@ -140,15 +159,23 @@ Ref pop(Flow& f, Ref sequence, bool first) {
 
 }  // namespace
 
+void note_place(Flow& f, Ref key, size_t place) {
+  if (key->constant.kind() != Kind::kStr) return;
+  f.types.changed |= f.knowledge.places.emplace(key->constant.text(), place).second;
+}
+
 Wire emit_lookup(Flow& f, Ref table, Ref key) {
-  if (key->is(kExactWords | Tag::kNone))
-    return f.call("lookup", {table->payload, key->tag, key_word(f, key)});
-  key = f.boxed(key);
-  return f.call_checked("lookup_any", {f.frame(), table->payload, key->tag, f.as_word(key)});
+  return at_usual_place(f, table, key, [&] {
+    if (key->is(kExactWords | Tag::kNone)) return f.call("lookup", {table->payload, key->tag, key_word(f, key)});
+    key = f.boxed(key);
+    return f.call_checked("lookup_any", {f.frame(), table->payload, key->tag, f.as_word(key)});
+  });
 }
 
 Wire emit_place(Flow& f, Ref table, Ref key) {
-  return f.call_checked("place", {f.frame(), table->payload, key->tag, f.as_word(key)});
+  return at_usual_place(f, table, key, [&] {
+    return f.call_checked("place", {f.frame(), table->payload, key->tag, f.as_word(key)});
+  });
 }
 
 Ref emit_get_item(Flow& f, Ref container, Ref key) {

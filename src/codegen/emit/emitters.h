@@ -71,6 +71,8 @@ Ref emit_container_method(Flow& f, const Instruction& call, const Refs& argument
 // The address of a key's value in a table, or zero; and the same, adding the key if it is new.
 Wire emit_lookup(Flow& f, Ref table, Ref key);
 Wire emit_place(Flow& f, Ref table, Ref key);
+// Says where tables that are made alike have this key, so that lookups can try there first.
+void note_place(Flow& f, Ref key, size_t place);
 
 // iteration.cpp: `turn` gets each item, and the join at which to go round again.
 void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done,
@@ -86,13 +88,20 @@ Ref emit_call(Flow& f, Ref callee, const Refs& arguments,
 
 // library.cpp
 Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments);
+// list(map(function, iterable)).
+Ref emit_mapped(Flow& f, Ref function, Ref iterable);
 // A call with a `key` function. Null for any other.
 Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments);
 
 // math.cpp and times.cpp: null if it is not one that is done inline.
 Ref emit_math(Flow& f, const Instruction& call, const Refs& arguments);
 Ref emit_time_binary(Flow& f, std::string_view name, Ref left, Ref right);
+Ref emit_from_timestamp(Flow& f, const Instruction& call, const Refs& arguments);
 Ref emit_time_member(Flow& f, const Instruction& instruction, Ref value);
+
+// times.cpp: the start of the day or hour if `pattern` formats it the same, so that the memo can
+// answer for all of it.
+Ref coarsened_for(Flow& f, Ref moment, Ref pattern);
 
 // sinks.cpp
 void emit_sink_call(Flow& f, SinkIndex sink, const Refs& arguments);

@@ -67,6 +67,13 @@ Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& argumen
       return f.aggregate({Tag::kSlice}, arguments);
     case Op::kMakeFunction:
       return f.aggregate({Tag::kFunction, instruction.index}, arguments);
+    case Op::kMakeDict:
+      for (size_t i = 0; i < arguments.size(); i += 2) note_place(f, arguments[i], i / 2);
+      return apply(f, instruction, arguments);
+    case Op::kFormat: {
+      const Ref value = name.empty() ? coarsened_for(f, arguments[0], arguments[1]) : arguments[0];
+      return apply(f, instruction, {value, arguments[1]});
+    }
     case Op::kMakeList:
       return emit_list(f, arguments);
     case Op::kMakeObject:

@@ -26,6 +26,7 @@ struct Knowledge {
   std::vector<Tags> addends;  // By sink.
   // Of the current emission's manifest, by sink and form of keys.
   std::map<std::pair<SinkIndex, std::string>, size_t> key_indexes;
+  std::map<std::string, size_t, std::less<>> places;  // See note_place().
   std::map<FunctionIndex, Liveness> liveness;
   uint64_t work = 0;
   SourceLine line;  // Where the compiler is.

@@ -126,6 +126,13 @@ Ref keys_of(Flow& f, Ref items, Ref key) {
 
 }  // namespace
 
+Ref emit_mapped(Flow& f, Ref function, Ref iterable) {
+  if (!iterable->is_spread(kTuples)) return keys_of(f, iterable, function);
+  Refs results;
+  for (const Ref item : iterable->items) results.push_back(emit_call(f, function, {item}));
+  return f.aggregate({}, std::move(results));
+}
+
 Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const auto keyword = std::ranges::find(call.keywords, "key");
   const bool picks = among(call.name, {"heapq.nlargest", "heapq.nsmallest"});
@@ -161,6 +168,7 @@ Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
     throw Unsupported(call.name + " gives an iterator that native code cannot hold");
   }
   Ref result = emit_keyed_call(f, call, arguments);
+  if (result == nullptr) result = emit_from_timestamp(f, call, arguments);
   if (result == nullptr && call.keywords.empty()) {
     if (name.starts_with(kBuiltins))
       result = builtin(f, call, name.substr(kBuiltins.size()), arguments);

@@ -160,6 +160,7 @@ Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& argume
     f.site = subsite(site, i);
     pairs.insert(pairs.end(),
                  {f.literal(Value::str(instruction.keywords[i])), f.boxed(arguments[i])});
+    note_place(f, pairs[2 * i], i);
     f.types.store(node, part_named(instruction.keywords[i]), pairs.back()->type);
   }
   return apply(f, {.op = Op::kMakeObject, .index = instruction.index}, pairs, {Tag::kObject, node});
@@ -220,6 +221,7 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
     if (self->is(Tag::kNone) && !call.name.starts_with("__")) f.raise(Failure::kAttributeError);
     if (self->is(kInstances))
       return by_number(f, self, [&](int64_t number) { return on_instance(all, number); });
+    if (call.name == "strftime" && all.size() == 2) all[0] = coarsened_for(f, self, all[1]);
     Ref result = all.size() == 1 ? emit_time_member(f, call, self) : nullptr;
     if (result == nullptr) result = emit_container_method(f, call, all);
     if (result == nullptr) result = emit_keyed_call(f, call, all);

@@ -8,14 +8,20 @@
 namespace chunkwise::codegen {
 namespace {
 
-// Bounds how many registers a value can take, and ends the growth of `t = (t, x)`.
+// These bound how many registers a value can take, and end the growth of `t = (t, x)`.
 constexpr size_t kMaxSpreadDepth = 3;
+constexpr size_t kMaxSpreadValues = 64;
 
 size_t spread_depth(Ref value) {
   size_t deepest = 0;
-  for (const Ref item : value->items)
-    deepest = std::max(deepest, spread_depth(item));
+  for (const Ref item : value->items) deepest = std::max(deepest, spread_depth(item));
   return value->spread ? deepest + 1 : 0;
+}
+
+size_t spread_values(Ref value) {
+  size_t count = 1;
+  for (const Ref item : value->items) count += spread_values(item);
+  return count;
 }
 
 }  // namespace
@@ -46,6 +52,7 @@ Ref Operands::make(StaticType type, Wire tag, Wire payload) {
 }
 
 Ref Operands::pooled(const Value& value) {
+  if (value.text() == "builtins.range" && value.kind() == Kind::kBuilt && !is_small_range(value)) give_up();
   const Bytes encoding = encode(value);
   Wire& address = pooled_[encoding];
   if (address == nullptr) {
@@ -81,8 +88,10 @@ Ref Operands::literal(const Value& value) {
 }
 
 Ref Operands::aggregate(Spread spread, Refs items) {
+  size_t values = 0;
   for (Ref& item : items) {
-    if (spread_depth(item) >= kMaxSpreadDepth) item = boxed(item);
+    values += spread_values(item);
+    if (spread_depth(item) >= kMaxSpreadDepth || values > kMaxSpreadValues) item = boxed(item);
   }
   return keep({.type = {spread.tag},
                .tag = word(spread.tag),

@@ -40,6 +40,7 @@ class SinkEmitter {
         return keep_first_few();
       case Strategy::kLast:
         return keep_last();
+      case Strategy::kBestFew:
       case Strategy::kBestOne:
       case Strategy::kCollector:
         return keep_best();
@@ -248,7 +249,7 @@ class SinkEmitter {
   }
 
   void keep_best() {
-    if (sink_.fold != Fold::kBest || (!keys_.empty() && strategy_of(sink_) == Strategy::kCollector))
+    if (sink_.fold != Fold::kBest)
       return keep();
     if (keys_.empty()) {
       return f_.when(

@@ -82,8 +82,11 @@ class FunctionEmitter {
       Refs arguments;
       for (const Register argument : instruction.arguments)
         arguments.push_back(read(argument));
-      if (i + 1 < doomed && is_only_searched(instruction, block[i + 1])) {
+      const Instruction* consumer = only_consumer(std::span(block).subspan(i, doomed - i));
+      if (consumer != nullptr && needs_no_list(instruction, *consumer)) {
         write(instruction.result, f_.aggregate({}, arguments));
+      } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
+        write(instruction.result, emit_mapped(f_, arguments[0], arguments[1]));
       } else {
         emit(instruction, arguments);
       }
@@ -92,13 +95,34 @@ class FunctionEmitter {
     return nullptr;
   }
 
-  // `x in [a, b]` need not build its list.
-  bool is_only_searched(const Instruction& made, const Instruction& next) const {
-    if ((made.op != Op::kMakeList && made.op != Op::kMakeSet) || next.op != Op::kCompare ||
-        !next.name.ends_with("in") || next.arguments[1] != made.result ||
-        !liveness_.is_read_once(made.result) || made.arguments.size() > kMaxTuplePositions) {
+  // The next instruction, but for constants, if it alone reads the first one's result, and last.
+  const Instruction* only_consumer(std::span<const Instruction> run) const {
+    const Register made = run[0].result;
+    for (const Instruction& next : run.subspan(1, std::min<size_t>(run.size() - 1, 3))) {
+      if (next.op == Op::kConstant && next.result != made) continue;
+      const bool reads = !next.arguments.empty() && next.arguments.back() == made;
+      return reads && liveness_.is_read_once(made) ? &next : nullptr;
+    }
+    return nullptr;
+  }
+
+  // If the consumer takes every item, and any exception gives the record up, laziness cannot show.
+  bool can_map_eagerly(const Instruction& made, const Instruction& consumer) const {
+    return made.op == Op::kCallLibrary && made.name == "builtins.map" && made.arguments.size() == 2 &&
+           made.keywords.empty() && f_.handlers.empty() && consumer.keywords.empty() &&
+           (consumer.op == Op::kUnpack || (consumer.op == Op::kCallMethod && consumer.name == "join") ||
+            (consumer.op == Op::kCallLibrary && consumer.arguments.size() == 1 &&
+             among(consumer.name, {"builtins.list", "builtins.tuple", "builtins.sum", "builtins.min",
+                                   "builtins.max", "builtins.sorted", "builtins.set"})));
+  }
+
+  // `x in [a, b]` and `map(f, [a, b])` need not build their list.
+  bool needs_no_list(const Instruction& made, const Instruction& next) const {
+    if ((made.op != Op::kMakeList && made.op != Op::kMakeSet) || made.arguments.size() > kMaxTuplePositions) {
       return false;
     }
+    if (next.op == Op::kCallLibrary) return made.op == Op::kMakeList && next.name == "builtins.map";
+    if (next.op != Op::kCompare || !next.name.ends_with("in")) return false;
     const auto is_hashable = [&](Register r) {
       const Ref value = f_.slots[first_slot_ + r];
       return value != nullptr && value->is(kImmediates | Tag::kStr);

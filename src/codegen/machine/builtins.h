@@ -20,6 +20,7 @@ inline constexpr std::string_view kKeysKeyword = "native keys";
 
 std::span<const BuiltinEntry> number_builtins();
 std::span<const BuiltinEntry> decimal_builtins();
+std::span<const BuiltinEntry> statistics_builtins();
 std::span<const BuiltinEntry> item_builtins();
 std::span<const BuiltinEntry> sequence_builtins();
 std::span<const BuiltinEntry> ordering_builtins();

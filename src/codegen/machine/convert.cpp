@@ -34,11 +34,6 @@ Cell fill_sequence(Machine& machine, Tag tag, int64_t number, std::span<const Va
   return cell;
 }
 
-bool is_small_range(const Value& value) {
-  return value.text() == kRangeName && value.items().size() == 3 &&
-         std::ranges::all_of(value.items(), [](const Value& v) { return v.kind() == Kind::kInt; });
-}
-
 }  // namespace
 
 Cell Machine::object_to_cell(const Value& value) {

@@ -1,5 +1,6 @@
 // Subscripts, attributes, comparisons and iteration on cells of any type.
 #include <algorithm>
+#include <cstring>
 
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/decimals.h"
@@ -243,7 +244,9 @@ bool contains(Machine& machine, Cell container, Cell item) {
   if (container.tag == Tag::kStr) {
     if (item.tag != Tag::kStr)
       raise(is(item, kImmediates) ? Failure::kTypeError : Failure::kGiveUp);
-    return atom_of(container).text.find(atom_of(item).text) != std::string_view::npos;
+    const std::string_view text = atom_of(container).text;
+    const std::string_view part = atom_of(item).text;
+    return part.empty() || (!text.empty() && memmem(text.data(), text.size(), part.data(), part.size()) != nullptr);
   }
   if (container.tag == Tag::kIterator) give_up();
   return std::ranges::any_of(items_of(machine, container),

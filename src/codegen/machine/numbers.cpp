@@ -15,10 +15,6 @@ namespace {
 
 constexpr double kNotANumber = std::numeric_limits<double>::quiet_NaN();
 
-double to_float(Cell number) {
-  return number.tag == Tag::kFloat ? number.as_float() : static_cast<double>(number.word);
-}
-
 Cell integer_unless(bool overflowed, const int64_t& value) {
   return overflowed ? kDeclined : Cell::integer(value);
 }

@@ -3,7 +3,13 @@
 
 #include <cstdint>
 
+#include "codegen/cell.h"
+
 namespace chunkwise::codegen {
+
+inline double to_float(Cell number) {
+  return number.tag == Tag::kFloat ? number.as_float() : static_cast<double>(number.word);
+}
 
 // The divisor is not zero.
 double float_modulo(double dividend, double divisor) noexcept;

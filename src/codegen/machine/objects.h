@@ -69,6 +69,7 @@ struct Table : Object {
     uint64_t hash = 0;
   };
 
+  Entry* entry_data = nullptr;  // entries.data(), for compiled code.
   std::vector<Entry> entries;
   std::vector<uint32_t> slots;  // Open addressing: an entry's place plus one. Empty while small.
   size_t first = 0;             // No live entry comes before this one.

@@ -5,16 +5,19 @@
 
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/iterate.h"
+#include "codegen/machine/numbers.h"
 #include "codegen/machine/order.h"
 
 namespace chunkwise::codegen {
 namespace {
 
-bool less(const Machine& machine, Cell left, Cell right) {
-  if (left.tag == Tag::kFloat && right.tag == Tag::kFloat)
-    return left.as_float() < right.as_float();
-  if (left.tag == Tag::kInt && right.tag == Tag::kInt) return left.word < right.word;
-  return holds(machine, left, Relation::kLess, right);
+bool is_exact_float(Cell cell) {
+  return cell.tag == Tag::kFloat || (cell.tag == Tag::kInt && cell.word > -kExactInFloat && cell.word < kExactInFloat);
+}
+
+[[gnu::always_inline]] inline bool less(const Machine& machine, Cell left, Cell right) {
+  if (!is_exact_float(left) || !is_exact_float(right)) return holds(machine, left, Relation::kLess, right);
+  return to_float(left) < to_float(right);
 }
 
 // For algorithms that do not make CPython's very comparisons: they agree only on a total order.
@@ -177,7 +180,7 @@ Cell bisect(const Call& call) {
   int64_t low = call.size() > 2 ? call[2].word : 0;
   int64_t high = call.size() > 3 ? call[3].word : sequence.size;
   while (low < high) {
-    const int64_t middle = (low + high) / 2;
+    const int64_t middle = (low + high) >> 1;
     const bool beyond = kLeft ? less(call.machine, sequence.items[middle], call[1])
                               : !less(call.machine, call[1], sequence.items[middle]);
     low = beyond ? middle + 1 : low;

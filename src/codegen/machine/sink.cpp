@@ -62,13 +62,14 @@ NativeSink::NativeSink(Machine& machine, SinkIndex index, SinkState& state, Tags
 void NativeSink::clear() {
   if (groups_) groups_->take_keys();
   collector_.reset();
-  if (strategy_ == Strategy::kCollector) {
+  if (strategy_ == Strategy::kCollector || strategy_ == Strategy::kBestFew) {
     collector_.emplace(sink_, index_, options_, machine_.program().classes);
   }
   for (ColumnBuilder& column : columns_)
     column.take();
   ticks_.clear();
   states_.clear();
+  leads_.clear();
   pins_.clear();
   addends_.clear();
   state_.groups = 0;
@@ -158,7 +159,29 @@ void NativeSink::hand_over_to_collector() {
   }
 }
 
+void NativeSink::raise_threshold(uint32_t group, Cell lead) {
+  leads_.resize(state_.groups);
+  std::vector<Cell>& best = leads_[group];
+  if (!lead.bound() || (!best.empty() && best[0].tag != lead.tag)) return;
+  const bool floats = lead.tag == Tag::kFloat || lead.tag == tuple_lead_tag(Tag::kFloat);
+  const auto better = [&](Cell a, Cell b) {
+    if (!sink_.greatest) std::swap(a, b);
+    return floats ? a.as_float() > b.as_float() : a.word > b.word;
+  };
+  best.push_back(lead);
+  std::ranges::push_heap(best, better);
+  if (best.size() > options_.limit) {
+    std::ranges::pop_heap(best, better);
+    best.pop_back();
+  }
+  if (best.size() == options_.limit) state_of(group)[0] = best[0];
+}
+
 void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
+  if (strategy_ == Strategy::kBestFew) {
+    collect(arguments);
+    return raise_threshold(group, marked_lead(arguments[sink_.keys]));
+  }
   const std::span<Cell> state = state_of(group);
   const auto operands = arguments.subspan(sink_.keys);
   const bool first = !state[1].bound();

@@ -24,7 +24,7 @@ class NativeSink {
   uint32_t open_group(std::span<const Cell> arguments);
   // Keeps a call as it is, or gives it to the collector.
   void keep(std::span<const Cell> arguments);
-  // kBestOne: a call that is not plainly worse than its group's best.
+  // kBest: a call that is not plainly worse than its group's best.
   void offer(uint32_t group, std::span<const Cell> arguments);
   Addends& addends() { return addends_; }
   // Keeps alive the atoms whose addresses a key index holds. False if the key cannot be indexed.
@@ -37,6 +37,7 @@ class NativeSink {
  private:
   void collect(std::span<const Cell> arguments);
   void hand_over_to_collector();
+  void raise_threshold(uint32_t group, Cell lead);
   std::vector<ValueColumn> take_keys();
   std::span<Cell> state_of(uint32_t group) { return {&states_[size_t{group} * width_], width_}; }
 
@@ -54,6 +55,7 @@ class NativeSink {
   std::vector<uint64_t> ticks_;
   std::vector<ColumnBuilder> columns_;  // Keys, then operands.
   std::vector<Cell> states_;
+  std::vector<std::vector<Cell>> leads_;  // kBestFew: each group's best, the worst on top.
   std::vector<Cell> pins_;
   std::vector<Value> scratch_;
   Addends addends_;

@@ -117,6 +117,7 @@ Cell& insert(Machine& machine, Table& table, Cell key) {
   machine.heap().charge(2 * sizeof(Table::Entry));
   if (table.entries.size() >= std::max(kSmallTable, table.slots.size() / 2)) rebuild(table);
   table.entries.push_back({key, Cell(), key_hash});
+  table.entry_data = table.entries.data();
   if (!table.slots.empty()) link(table, table.entries.size() - 1);
   ++table.size;
   ++table.version;

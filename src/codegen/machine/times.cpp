@@ -11,11 +11,6 @@ namespace {
 constexpr int64_t kMicrosPerMinute = 60 * kMicrosPerSecond;
 constexpr int64_t kMicrosPerHour = 60 * kMicrosPerMinute;
 
-bool is_utc(Cell cell) {
-  return cell.tag == Tag::kLibrary &&
-         (atom_of(cell).text == "datetime.timezone.utc" || atom_of(cell).text == "datetime.UTC");
-}
-
 struct ClockField {
   std::string_view name;
   int64_t unit;
@@ -29,13 +24,6 @@ constexpr ClockField kClockFields[] = {{"hour", kMicrosPerHour, 24},
 
 int64_t read(const ClockField& field, int64_t micros) {
   return floor_modulo(floor_divide(micros, field.unit), field.count);
-}
-
-// Asks CPython about the start of the period, so that the memo answers for all of it.
-Cell evaluate_coarsely(const Call& call, int64_t period) {
-  std::vector<Cell> arguments(call.arguments.begin(), call.arguments.end());
-  arguments[0].word -= floor_modulo(arguments[0].word, period);
-  return call.machine.evaluate({call.machine, call.operation, arguments});
 }
 
 // An ISO week belongs to the year that holds its Thursday.
@@ -60,26 +48,6 @@ Cell iso_calendar_field(const Call& call) {
   return name == kNames.end() ? kDeclined : sequence_of(call[0]).items[name - kNames.begin()];
 }
 
-Cell format_time(const Call& call) {
-  if (!call.takes(2) || !is(call[0], kInstants) || call[1].tag != Tag::kStr) return kDeclined;
-  const std::string_view pattern = atom_of(call[1]).text;
-  if (call.operation.op == Op::kFormat && (pattern.empty() || !call.operation.name.empty())) {
-    return kDeclined;
-  }
-  int64_t period = kMicrosPerDay;
-  for (size_t at = 0; (at = pattern.find('%', at)) != std::string_view::npos; at += 2) {
-    const auto among = [&](std::string_view letters) {
-      return at + 1 < pattern.size() && letters.find(pattern[at + 1]) != std::string_view::npos;
-    };
-    if (among("HIp")) {
-      period = kMicrosPerHour;
-    } else if (!among("YymdjaAbBwuUWVGF%")) {
-      return kDeclined;
-    }
-  }
-  return evaluate_coarsely(call, period);
-}
-
 Cell replace(const Call& call) {
   if (call.size() != 1 || !is(call[0], kInstants)) return kDeclined;
   if (!call.only_keywords({"hour", "minute", "second", "microsecond"})) return kDeclined;
@@ -91,16 +59,6 @@ Cell replace(const Call& call) {
     result.word += (value.word - read(field, result.word)) * field.unit;
   }
   return result;
-}
-
-Cell from_timestamp(const Call& call) {
-  const bool naive = call.operation.name.ends_with("utcfromtimestamp");
-  if (call.size() < 1 || !call.only_keywords({"tz"})) return kDeclined;
-  if (call.arguments.size() != (naive ? 1 : 2) || !(naive || is_utc(call[1]))) return kDeclined;
-  if (call[0].tag != Tag::kInt) return kDeclined;
-  const int64_t day = floor_divide(call[0].word, kMicrosPerDay / kMicrosPerSecond);
-  if (day < kFirstDay || day > kLastDay) return kDeclined;
-  return {naive ? Tag::kDatetime : Tag::kTimestamp, call[0].word * kMicrosPerSecond};
 }
 
 Cell make_timedelta(const Call& call) {
@@ -124,13 +82,9 @@ Cell make_timedelta(const Call& call) {
 }
 
 constexpr BuiltinEntry kBuiltins[] = {
-    {Op::kFormat, "", format_time},
-    {Op::kCallMethod, "strftime", format_time},
     {Op::kCallMethod, "replace", replace},
     {Op::kCallMethod, "isocalendar", iso_calendar},
     {Op::kGetAttribute, "", iso_calendar_field},
-    {Op::kCallLibrary, "datetime.datetime.fromtimestamp", from_timestamp},
-    {Op::kCallLibrary, "datetime.datetime.utcfromtimestamp", from_timestamp},
     {Op::kCallLibrary, "datetime.timedelta", make_timedelta},
 };
 
