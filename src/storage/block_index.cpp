@@ -54,6 +54,11 @@ int BlockIndex::compare(size_t row, std::string_view key) {
     const ColumnType type = table.columns[table.key[position]].type;
     if ((type == ColumnType::kInt || type == ColumnType::kTimestamp) &&
         key.size() >= kIntKeyBytes) {
+      if (!is_loaded(kFirstKey + position)) {
+        // As for a new record of an old account, whose time is later than any in the block.
+        const std::optional<Key>& high = block().columns[table.key[position]].high;
+        if (high && key.substr(0, kIntKeyBytes) > high->bytes) return -1;
+      }
       const int64_t mine = part(kFirstKey + position).values[row];
       const int64_t theirs = read_key_int(key);
       if (mine != theirs) return mine < theirs ? -1 : 1;

@@ -42,9 +42,10 @@ class BlockIndex {
   const Schema& schema() const { return segment_->label().schema; }
   // Each is checked only if it is needed: the leading key column decides most searches.
   const ColumnParts& part(size_t slot) {
-    if ((loaded_ >> slot & 1) == 0) load(slot);
+    if (!is_loaded(slot)) load(slot);
     return parts_[slot];
   }
+  bool is_loaded(size_t slot) const { return (loaded_ >> slot & 1) != 0; }
   void load(size_t slot);
   int64_t mark(size_t row) { return part(kMarks).values[row]; }
   void append_key_column(Bytes& out, size_t position, size_t row);

@@ -10,7 +10,7 @@ namespace chunkwise {
 namespace {
 
 constexpr uint64_t kGrowth = 4;
-constexpr uint64_t kTrivialRecords = 48;  // Merging this many costs no more than opening a segment.
+constexpr uint64_t kTrivialRecords = 8;  // Merging this many costs no more than opening a segment.
 constexpr size_t kMaxBottomLayers = 32;
 // A file is rewritten when a replica uses less than one part in this many of it.
 constexpr uint64_t kWastefulShare = 8;

@@ -8,7 +8,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kUsualLines = 300;  // A batch of eight-byte values, with some room.
-constexpr size_t kMaxSpares = 64;
+constexpr size_t kMaxSpares = 128;
 
 uint8_t width_for(uint64_t span) {
   if (span == 0) return 0;

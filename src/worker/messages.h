@@ -56,8 +56,9 @@ using ToDriver = std::variant<RoundResult, Page, JobFailure>;
 struct ChangeImages {
   std::vector<uint64_t> added;
   std::vector<uint64_t> removed;
+  std::map<uint64_t, Bytes> copied;  // Small images, which are added without a descriptor.
 
-  CW_FIELDS(added, removed)
+  CW_FIELDS(added, removed, copied)
 };
 
 // The code of the pieces that follow.

@@ -14,6 +14,9 @@ constexpr Duration kDrainTime = 100ms;
 constexpr Duration kTidyInterval = 2s;
 // Linux allows a process 65,530 mappings by default.
 constexpr size_t kMaxMappings = 30'000;
+// The newest writes are small images that live for a few jobs. Copying them is cheaper than
+// mapping.
+constexpr size_t kMaxCopiedBytes = 32 << 10;
 
 // A worker may fail a piece only in ways that a piece can fail.
 Error believable(const JobFailure& failure) {
@@ -69,12 +72,16 @@ class WorkerPool::Worker {
     while (!images.empty()) {
       ChangeImages change;
       std::vector<Descriptor> descriptors;
-      for (const ImagePtr& image :
-           images.first(std::min(images.size(), kMaxDescriptorsPerMessage))) {
-        change.added.push_back(image->id());
-        descriptors.push_back(image->open_descriptor());
+      const size_t count = std::min(images.size(), kMaxDescriptorsPerMessage);
+      for (const ImagePtr& image : images.first(count)) {
+        if (image->bytes().size() <= kMaxCopiedBytes) {
+          change.copied.emplace(image->id(), image->bytes());
+        } else {
+          change.added.push_back(image->id());
+          descriptors.push_back(image->open_descriptor());
+        }
       }
-      images = images.subspan(descriptors.size());
+      images = images.subspan(count);
       co_await child->send(encode(ToWorker(std::move(change))), std::move(descriptors));
     }
   }

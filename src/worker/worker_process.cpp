@@ -26,6 +26,9 @@ class WorkerProcess {
     for (const uint64_t id : change.added) {
       mapped_[id] = {map_image(node_.take_descriptor())};
     }
+    for (const auto& [id, bytes] : change.copied) {
+      mapped_[id] = {make_image(bytes)};
+    }
   }
 
   void operator()(const SetRound& round) { round_ = decode<RoundCode>(round.encoded); }
