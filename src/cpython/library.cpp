@@ -45,7 +45,10 @@ bool is_callable_definition(PyObject* object) {
 py::object library_object(const std::string& name) {
   size_t dot = name.find('.');
   std::string path = name.substr(0, dot);
-  py::object object = py::module_::import(path.c_str());
+  // Importing goes through the running job's own __import__, which is slow.
+  auto object = py::reinterpret_borrow<py::object>(
+      PyDict_GetItemString(PyImport_GetModuleDict(), path.c_str()));
+  if (!object) object = py::module_::import(path.c_str());
   while (dot != std::string::npos) {
     const size_t next = name.find('.', dot + 1);
     const std::string part = name.substr(dot + 1, next - dot - 1);
@@ -86,7 +89,8 @@ std::optional<std::string> library_name(py::handle object) {
   const auto module = text_attribute(object, "__module__");
   const auto qualified = text_attribute(object, "__qualname__");
   if (!module || !qualified || !is_standard_module(*module)) return std::nullopt;
-  const std::string name = *module + "." + (qualified->starts_with("openssl_") ? qualified->substr(8) : *qualified);
+  const std::string name =
+      *module + "." + (qualified->starts_with("openssl_") ? qualified->substr(8) : *qualified);
   // An accelerator's objects go by the name of the module that offers them: _heapq is heapq.
   if (name.starts_with('_') && is_standard_module(module->substr(1)) &&
       names(name.substr(1), object)) {

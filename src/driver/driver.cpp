@@ -89,6 +89,7 @@ class Job {
   void run_once() {
     outcome_ = {.python_version = outcome_.python_version};
     explanation_ = {};
+    take_interruption();  // An earlier run's objects may have been finalised after it ended.
     JobWorld world(request_);
     std::exception_ptr failure;
     try {
@@ -156,6 +157,8 @@ void prepare_driver() {
   if (std::exchange(prepared, true)) return;
   Models::get();
   install_guards();
+  // A collection in a forked child would copy every page that these objects are on.
+  py::module_::import("gc").attr("freeze")();
 }
 
 JobOutcome run_job(const JobRequest& request, TableLink& table) {

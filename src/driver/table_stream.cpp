@@ -14,6 +14,7 @@ using Clock = std::chrono::steady_clock;
 
 // Each stop costs another scan of the rest, so a loop that keeps stopping is read in order.
 constexpr int kMaxPassesPerStream = 8;
+constexpr uint64_t kFewRecords = 100;
 // Later passes are added to the last receipt.
 constexpr size_t kMaxReceipts = 1000;
 
@@ -108,7 +109,7 @@ class TableStream : public RecordStream {
     if (const auto* failure = std::get_if<NotLowered>(&lowered)) return failure->reason;
     auto& loop = std::get<LiveLoop>(lowered);
     const Plan plan = plan_loop(loop.lowered);
-    if (plan.mode != Mode::kSequential && review_nest(nest, &loop, &plan))
+    if (review_nest(nest, &loop, &plan))
       return try_pass(nest, line);
     if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
     if (plan.mode == Mode::kSequential) return plan.reason;
@@ -136,6 +137,11 @@ class TableStream : public RecordStream {
     PassReceipt updated = receipt();
     PassOutcome outcome =
         run_pass(plan, caution, keys_, context_.table, loop.definitions, variables, updated);
+    // A few records taken by hand beforehand do not make it sequential.
+    if (read_in_order_ > kFewRecords) {
+      updated.mode = "partly";
+      updated.reason = receipt().reason;
+    }
     receipt() = std::move(updated);
     for (size_t i = 0; i < loop.places.size(); ++i) {
       if (!loop.places[i].is_fixed()) loop.places[i].set(variables[i]);
@@ -169,7 +175,8 @@ class TableStream : public RecordStream {
   py::object read() {
     py::object record = reader_->next();
     if (record) {
-      ++receipt().records;
+ ++receipt().records;
+ ++read_in_order_;
     } else {
       close_reader();
       keys_ = {};
@@ -194,6 +201,7 @@ class TableStream : public RecordStream {
   Clock::time_point reading_since_;
   std::optional<size_t> receipt_;
   int passes_ = 0;
+  uint64_t read_in_order_ = 0;
   std::string too_many_stops_ = "the loop is left and entered again too often";
 };
 

@@ -42,6 +42,15 @@ std::string why_not_plain_members(py::handle type, const JobSource& source) {
   return "";
 }
 
+std::string role_of(py::handle field) {
+  return field.attr("_field_type").attr("name").cast<std::string>();
+}
+
+std::string why_not_plain_enum(py::handle type) {
+  if (is_job_class(find_member(type, "__init__")->owner)) return "which defines __init__";
+  return py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value" : "";
+}
+
 std::string why_not_plain_dataclass(py::handle type) {
   if (!type.attr("__dict__").contains("__dataclass_fields__")) return "which extends a dataclass";
   const py::object options = type.attr("__dataclass_params__");
@@ -49,7 +58,7 @@ std::string why_not_plain_dataclass(py::handle type) {
   if (!options.attr("init").cast<bool>()) return "which has no generated __init__";
   if (!options.attr("repr").cast<bool>()) return "which has no repr";
   for (py::handle field : type.attr("__dataclass_fields__").attr("values")()) {
-    const auto role = field.attr("_field_type").attr("name").cast<std::string>();
+    const auto role = role_of(field);
     const bool usual = field.attr("compare").cast<bool>() && field.attr("repr").cast<bool>() &&
                        field.attr("hash").is_none() && role != "_FIELD_INITVAR";
     if (!usual)
@@ -90,7 +99,9 @@ std::optional<Member> find_member(py::handle type, const std::string& name, py::
   for (py::handle base : type.attr("__mro__")) {
     const py::object members = base.attr("__dict__");
     if (searching && members.contains(name)) {
-      return Member{py::reinterpret_borrow<py::object>(base), members[name.c_str()]};
+      const py::dict fields = py::getattr(type, "__dataclass_fields__", py::dict());
+      const bool is_field = fields.contains(name) && role_of(fields[name.c_str()]) == "_FIELD";
+      return Member{py::reinterpret_borrow<py::object>(base), members[name.c_str()], is_field};
     }
     searching = searching || base.is(after);
   }
@@ -107,6 +118,7 @@ bool is_behaviour(py::handle member) {
 }
 
 bool needs_class(const Member& member) {
+  if (member.is_field) return false;
   if (Py_TYPE(member.value.ptr())->tp_descr_get != nullptr) return is_behaviour(member.value);
   return !is_literal(member.value) && !py::isinstance(member.value, member.owner);
 }
@@ -137,6 +149,7 @@ std::string why_not_plain(py::handle type, const JobSource& source) {
     }
   }
   if (why.empty() && kind == ClassKind::kDataclass) why = why_not_plain_dataclass(type);
+  if (why.empty() && kind == ClassKind::kEnum) why = why_not_plain_enum(type);
   if (why.empty()) return why;
   return fmt::format("an instance of {}, {}", type.attr("__name__").cast<std::string>(), why);
 }

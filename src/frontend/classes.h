@@ -20,6 +20,7 @@ ClassKind kind_of_class(py::handle type);
 struct Member {
   py::object owner;
   py::object value;
+  bool is_field = false;  // It is only the default of a dataclass's field.
 };
 std::optional<Member> find_member(py::handle type, const std::string& name, py::handle after = {});
 

@@ -159,7 +159,7 @@ py::object defer_list(py::handle make, py::handle source, ListSite site) {
       throw;
     }
   };
-  if (!NativeType<Table>::is(source.ptr()) || site.may_escape ||
+  if (!NativeType<Table>::is(source.ptr()) || !draws_on_table(source) || site.may_escape ||
       current_run().banned.contains(kDeferredLists)) {
     return consume("to_list", make);
   }
@@ -169,6 +169,7 @@ py::object defer_list(py::handle make, py::handle source, ListSite site) {
   const py::tuple gathered = consume("gather_some", frozen, JobTable::longest_built_list);
   py::object items = gathered[0];
   if (py::len(items) == gathered[1].cast<size_t>()) return items;
+  if (!inputs) give_up_model(kDeferredLists);
   if (inputs->any_mutable(items)) return consume("to_list", frozen);
   py::object list =
       recomputing(frozen, py::reinterpret_borrow<py::object>(source), gathered[1], inputs);
@@ -210,7 +211,7 @@ bool is_already_sorted(py::handle source, const py::dict& keywords) {
 
 bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
   for (const NestedLoop& level : nest) {
-    if (level.unapproved == nullptr) continue;
+    if (level.unapproved == nullptr || (loop == nullptr && !*level.unapproved)) continue;
     if (loop == nullptr || !loop->may_read_ahead) give_up_model("itertools.groupby");
     *level.unapproved = false;
   }

@@ -46,10 +46,6 @@ PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_
   });
 }
 
-PyObject* hook_unfaithful(PyObject* /*module*/, PyObject* name) {
-  return for_python([&]() -> py::object { give_up_model(py::handle(name).cast<std::string>()); });
-}
-
 // The model of zip reads a count's state by advancing it, so nothing else may hold it.
 bool zips_with_own_count(Stack arguments) {
   return std::ranges::any_of(arguments, [](PyObject* argument) {
@@ -59,6 +55,12 @@ bool zips_with_own_count(Stack arguments) {
   });
 }
 
+// A few records at the table's start are read faster than a pass could find them.
+bool takes_a_glimpse(Stack arguments) {
+  return arguments.size() == 2 && NativeType<Table>::is(arguments[0]) && !is_deferred(arguments[0]) &&
+         PyLong_CheckExact(arguments[1]) && py::handle(arguments[1]) <= py::int_(kGlimpseRecords);
+}
+
 // One call of a function that may have a model, with an argument that draws on the table.
 class HookedCall {
  public:
@@ -66,7 +68,8 @@ class HookedCall {
     name_ = model_name(function, receiver_);
     const bool takes_iterator = PyGen_Check(arguments[0]) || NativeType<Stage>::is(arguments[0]);
     if ((name_ == "builtins.next" && !takes_iterator) ||
-        (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
+        (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
+ (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
       name_.clear();
     }
     for (PyObject* argument : arguments) {
@@ -136,7 +139,8 @@ class HookedCall {
     try {
       return model.function(*arguments_, **keywords_);
     } catch (const py::error_already_set& error) {
-      if (job_interrupted() || !(model.errors_differ || is_converted_stop(error))) throw;
+      const bool gave_up = error.matches(Models::get().helper("Unfaithful"));
+      if (job_interrupted() || !(gave_up || model.errors_differ || is_converted_stop(error))) throw;
       give_up_model(PyUnicode_Check(function_.ptr()) ? kComprehensions : name_);
     }
   }
@@ -187,8 +191,7 @@ py::dict hooked_builtins() {
                              method("<call>", hook_call, METH_FASTCALL | METH_KEYWORDS),
                              method("<offer>", hook_offer, METH_O),
                              method("<take>", hook_take, METH_NOARGS),
-                             method("<defer>", hook_defer, METH_FASTCALL),
-                             method("<unfaithful>", hook_unfaithful, METH_O)};
+                             method("<defer>", hook_defer, METH_FASTCALL)};
   py::dict builtins = py::module_::import("builtins").attr("__dict__").attr("copy")();
   for (PyMethodDef& hook : hooks) {
     builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));

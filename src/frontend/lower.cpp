@@ -219,6 +219,12 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
     }
   } catch (const Unsupported& unsupported) {
     return NotLowered{unsupported.what};
+  } catch (const NotPlainData& what) {
+    return NotLowered{std::string("the loop uses ") + what.what()};
+  } catch (const py::error_already_set& error) {
+    // An unusual object did not answer as objects do. That must not become the job's exception.
+    if (job_interrupted() || error.matches(PyExc_MemoryError)) throw;
+    return NotLowered{"looking at the loop's objects raised " + error.type().attr("__name__").cast<std::string>()};
   }
   return NotLowered{"the classes of the objects in the loop could not be worked out"};
 }

@@ -119,10 +119,6 @@ Operand Lowerer::call(const Operand& callee, Arguments arguments) {
 }
 
 Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
-  if (callee.is(Models::get().helper("unfaithful"))) {
-    out_->stop("");
-    return Operand::none();
-  }
   if (is_job_class(callee)) return construct(callee, std::move(arguments));
   if (const auto name = model_of_sum(callee))
     return call_library(*name, callee, std::move(arguments));
@@ -149,7 +145,7 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
   const auto typed = [&](const Operand& object) {
     const auto member = find_member(object.object, name);
     if (member && !is_job_class(member->owner)) return call_builtin_method(object, name, arguments);
-    if (member && !needs_class(*member)) return call_builtin_method(object, name, arguments);
+    
     return call(attribute(object, name, nullptr), arguments);
   };
   const auto otherwise = [&](const Operand& object) {
@@ -286,6 +282,10 @@ Activation& Lowerer::activate(const Operand& function, const std::vector<Operand
 }
 
 Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
+  if (function.object.is(Models::get().helper("unfaithful"))) {
+    out_->stop("");
+    return Operand::none();
+  }
   if (assumptions_.groups_are_iterators && function.object.is(Models::get().helper("each"))) {
     return emit_call(Op::kCallLibrary, "builtins.iter", arguments);
   }

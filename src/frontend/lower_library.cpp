@@ -67,7 +67,7 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
   static const Names take_functions = {"builtins.map", "builtins.filter", "functools.reduce"};
   const std::vector<Operand>& given = arguments.positional;
   const bool calls_ours =
-      name == "<compensated sum>" ||
+      name.starts_with("<sum") || (name == "builtins.sum" && !library_name(callee)) ||
       (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
   if (!calls_ours && std::ranges::none_of(given, is_generator)) return std::nullopt;
   const Model* model = Models::get().find(name, given.size(), arguments.names, Where::kBody);

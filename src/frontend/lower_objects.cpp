@@ -66,7 +66,7 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
     const auto member = find_member(value.object, name);
     if (name == "__class__") return Operand::live(value.object);
     if (!member || !is_job_class(member->owner) || !needs_class(*member)) return plain(value);
-    if (!is_property(member->value) && source_.assigns_attribute(name)) {
+    if (!is_property(member->value) && source_.assigns_attribute(value.object, name)) {
       throw Unsupported{name + ", which both a class and its instances may have"};
     }
     return bind_member(*member, name, value, value.object);
@@ -266,7 +266,7 @@ Operand Lowerer::construct_from_fields(const py::object& type, Arguments argumen
       ++keywords;
     } else if (field.factory) {
       values.push_back(call(Operand::live(field.factory), {}));
-    } else if (field.value && field.by_name) {
+    } else if (field.value && (field.by_name || !has_dict(type))) {
       values.push_back(is_literal(field.value) ? Operand::constant(field.value)
                                                : read_object(field.value, field.name));
     } else if (field.by_name) {

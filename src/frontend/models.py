@@ -25,8 +25,14 @@ Function = Callable[..., Any]
 
 MODELS: list[tuple[str, Any, bool, bool, str]] = []
 
-# Starts the job again without the named model. The front end provides it.
-unfaithful: Callable[[str], NoReturn]
+
+class Unfaithful(BaseException):
+    """The job starts again, with the real function in place of the model."""
+
+
+def unfaithful() -> NoReturn:
+    """In the body of a loop this is a stop, and CPython calls the real function."""
+    raise Unfaithful
 
 
 def model(
@@ -182,7 +188,7 @@ def add_up(iterable: Items, /, start: Any = 0) -> Any:
     return total
 
 
-@model("<compensated sum>", only="driver")
+@model("<sum of 3.12>", "<sum of 3.14>", only="driver")
 def add_up_with_care(real_function: Function, iterable: Items, /, start: Any = 0) -> Any:
     total = real_function((), start)
     floats = []
@@ -194,30 +200,41 @@ def add_up_with_care(real_function: Function, iterable: Items, /, start: Any = 0
             total = total + item
             if not isinstance(item, int) or item != 0:
                 mixed = True
-    if floats and mixed:
-        unfaithful("<compensated sum>")
+    if mixed and (floats or isinstance(start, float)):
+        unfaithful()
     return real_function(floats, total)
 
 
-@model("<compensated sum>", only="body")
-def neumaier_sum(iterable: Items, /, start: Any = 0) -> Any:
+def neumaier_sum(iterable: Items, start: Any, ints_too: bool) -> Any:
     total = start if isinstance(start, (int, float)) else sum((), start)
     lost = 0.0
     careful = isinstance(start, (int, float)) and not isinstance(start, bool)
     for item in iterable:
-        if isinstance(item, float):
+        if isinstance(item, float) or isinstance(item, int) and abs(item) < 1 << 62:
             after = total + item
-            if careful and isinstance(total, float):
-                lost += (total - after) + item if abs(total) >= abs(item) else (item - after) + total
+            if not isinstance(total, float):
+                if careful and abs(total) >= 1 << 62:
+                    unfaithful()
+            elif careful and (ints_too or isinstance(item, float)):
+                x = float(item)
+                lost += (total - after) + x if abs(total) >= abs(x) else (x - after) + total
             total = after
-        elif isinstance(item, int) and abs(item) < 2**62 and abs(total) < 2**62:
-            total = total + item
         elif careful and isinstance(item, int) or lost != 0:
-            unfaithful("<compensated sum>")
+            unfaithful()
         else:
             careful = False
             total = total + item
     return total + lost if lost != 0 and math.isfinite(lost) else total
+
+
+@model("<sum of 3.12>", only="body")
+def sum_of_3_12(iterable: Items, /, start: Any = 0) -> Any:
+    return neumaier_sum(iterable, start, False)
+
+
+@model("<sum of 3.14>", only="body")
+def sum_of_3_14(iterable: Items, /, start: Any = 0) -> Any:
+    return neumaier_sum(iterable, start, True)
 
 
 @model("math.fsum", errors_differ=True, only="driver")
@@ -315,7 +332,16 @@ def least_or(iterable: Items, /, *, default: Any, key: Any = None) -> Any:
     return best if found else default
 
 
-@model("functools.reduce")
+@model("functools.reduce", only="driver")
+def fold_from_first(function: Function, iterable: Items, /) -> Any:
+    iterator = iter(iterable)
+    total = next(iterator, iterator)
+    if total is iterator:
+        functools.reduce(operator.add, ())
+    return fold_from(function, iterator, total)
+
+
+@model("functools.reduce", only="body")
 def fold(function: Function, iterable: Items, /) -> Any:
     found = False
     total = None
@@ -432,7 +458,7 @@ def from_moments(real_function: Function, data: Items) -> Any:
     if count == 0:
         return real_function(others)
     if others:
-        unfaithful("statistics." + name)
+        unfaithful()
     if name == "mean":
         value = total / count
     else:

@@ -10,8 +10,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kCachedUnits = 256;
-
 using Header = std::pair<uint32_t, std::string>;  // A code object's first line and name.
 
 Header header_of(const Node& function) {
@@ -36,6 +34,13 @@ void index_code(py::handle code, const std::map<Header, const Node*>& functions,
     }
     index_code(inner, functions, unit);
   }
+}
+
+// The name of the class, if `object` is the `self` of one of its methods.
+std::string class_of_self(const Node& object) {
+  const Node& method = object.enclosing_scope();
+  if (!object.is_name("self") || method.kind != Syntax::kFunctionDef) return "";
+  return method.enclosing_scope().kind == Syntax::kClassDef ? method.enclosing_scope().word("name") : "";
 }
 
 void add_words(const Node& node, Names& words) {
@@ -69,7 +74,7 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
     add_words(node, unit->words);
     unit->uses_getattr = unit->uses_getattr || node.is_name("getattr");
     if (node.kind == Syntax::kAttribute && node.word("ctx") != "Load") {
-      unit->assigned_attributes.insert(node.word("attr"));
+      unit->assigned_attributes.emplace(node.word("attr"), class_of_self(node.at("value")));
     }
   }
   index_code(unit->code, functions, *unit);
@@ -77,15 +82,7 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
 }
 
 const CompiledUnit& JobSource::add(const std::string& filename, const std::string& text) {
-  using Cache = std::map<std::pair<std::string, std::string>, std::shared_ptr<const CompiledUnit>>;
-  static auto& cache = *new Cache;
-  auto found = cache.find({filename, text});
-  if (found == cache.end()) {
-    auto unit = compile_unit(filename, text, Models::get().last_names());
-    if (cache.size() == kCachedUnits) cache.clear();
-    found = cache.emplace(std::pair(filename, text), std::move(unit)).first;
-  }
-  return *units_.emplace_back(found->second);
+  return *units_.emplace_back(compile_unit(filename, text, Models::get().last_names()));
 }
 
 const Node* JobSource::definition_of(py::handle code) const {
@@ -108,9 +105,15 @@ bool JobSource::uses_getattr() const {
   return std::ranges::any_of(units_, [](const auto& unit) { return unit->uses_getattr; });
 }
 
-bool JobSource::assigns_attribute(std::string_view name) const {
-  return std::ranges::any_of(
-      units_, [&](const auto& unit) { return unit->assigned_attributes.contains(name); });
+bool JobSource::assigns_attribute(py::handle type, const std::string& name) const {
+  Names classes = {""};
+  for (py::handle base : type.attr("__mro__")) {
+    classes.insert(base.attr("__name__").cast<std::string>());
+  }
+  return std::ranges::any_of(units_, [&](const auto& unit) {
+    const auto [begin, end] = unit->assigned_attributes.equal_range(name);
+    return std::any_of(begin, end, [&](const auto& entry) { return classes.contains(entry.second); });
+  });
 }
 
 std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema) const {

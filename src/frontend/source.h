@@ -2,6 +2,7 @@
 // syntax.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <unordered_map>
@@ -18,7 +19,8 @@ struct CompiledUnit {
   // Each function and lambda, by its code object. A generator expression has the module.
   std::unordered_map<PyObject*, const Node*> definitions;
   bool uses_getattr = false;
-  Names assigned_attributes;
+  // Each attribute that is assigned, with the class if that is to `self` in one of its methods.
+  std::multimap<std::string, std::string> assigned_attributes;
   Names words;  // Its attribute names and short strings: any of them may name a column.
 };
 
@@ -29,7 +31,7 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
 // The units of one job.
 class JobSource {
  public:
-  // Recently seen text is not compiled again.
+  
   const CompiledUnit& add(const std::string& filename, const std::string& text);
 
   // Null unless `code` is of the job or of a model.
@@ -41,7 +43,8 @@ class JobSource {
   const std::vector<std::shared_ptr<const CompiledUnit>>& units() const { return units_; }
   bool owns_file(std::string_view filename) const;
   bool uses_getattr() const;
-  bool assigns_attribute(std::string_view name) const;
+  // Whether the job may give an instance of `type` its own attribute of this name.
+  bool assigns_attribute(py::handle type, const std::string& name) const;
 
   // The columns whose names the source mentions, in order.
   std::vector<ColumnIndex> columns_named(const Schema& schema) const;

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/probe.h"
+#include "cpython/convert.h"
 #include "frontend/models.h"
 #include "frontend/place.h"
 
@@ -59,7 +60,10 @@ bool is_within(py::handle index, Py_ssize_t size) {
 
 PyObject* table_subscript(PyObject* self, PyObject* index) {
   return for_python([&] {
-    const Table& table = NativeType<Table>::of(self);
+    Table& table = NativeType<Table>::of(self);
+    if (!table.head && !table.items && is_within(index, kGlimpseRecords)) {
+      table.head = py::list(library_object("itertools.islice")(py::handle(self), kGlimpseRecords));
+    }
     const bool early =
         table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
     return owned(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));
@@ -222,7 +226,7 @@ JobTable::~JobTable() {
   for (std::unique_ptr<RecordStream>* stream : ended->streams) {
     stream->reset();
   }
-  NativeType<Table>::of(object_.ptr()).items = {};
+  NativeType<Table>::of(object_.ptr()) = {};
 }
 
 bool draws_on_table(py::handle object) {

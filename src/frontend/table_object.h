@@ -26,6 +26,8 @@ bool job_running();
 // The name under which the models of all three kinds of comprehension are banned.
 inline constexpr const char* kComprehensions = "<comprehensions>";
 
+inline constexpr Py_ssize_t kGlimpseRecords = 1000;
+
 // The table, or a list that stands for something computed from it (see deferred.h).
 struct Table {
   static constexpr const char* kName = "chunkwise.Table";
@@ -37,7 +39,7 @@ struct Table {
   std::function<py::object()> iterate;  // Empty for the table itself.
   py::object length;
   py::object items;
-  py::object head;            // The first items of a deferred list.
+  py::object head;            // The first items, if they are at hand.
   bool in_key_order = false;  // A deferred list of records, in the table's order.
 };
 

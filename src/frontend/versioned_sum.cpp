@@ -1,5 +1,6 @@
 #include "frontend/versioned_sum.h"
 
+#include <array>
 #include <cmath>
 
 #include "cpython/convert.h"
@@ -8,8 +9,12 @@
 namespace chunkwise {
 namespace {
 
-constexpr uint32_t kFirstCompensatedMinor = 12;
-constexpr bool kOwnIsCompensated = PY_MINOR_VERSION >= kFirstCompensatedMinor;
+// Which addends get compensation.
+enum class Care : uint8_t { kNone, kFloats, kFloatsAndInts };
+
+constexpr Care care_in(uint32_t minor) {
+  return minor >= 14 ? Care::kFloatsAndInts : minor >= 12 ? Care::kFloats : Care::kNone;
+}
 
 py::handle own_sum() {
   static const py::handle sum = library_object("builtins.sum").release();
@@ -30,12 +35,12 @@ class Sum {
   Sum(py::handle iterable, py::object start)
       : items_(py::iter(iterable)), total_(std::move(start)) {}
 
-  py::object run(bool compensated) {
+  py::object run(Care care) {
     while (PyLong_CheckExact(total_.ptr()) && small_integer(total_) && advance()) {
       total_ = total_ + item_;
       if (!small_integer(item_)) break;
     }
-    if (compensated && PyFloat_CheckExact(total_.ptr())) add_floats();
+    if (care != Care::kNone && PyFloat_CheckExact(total_.ptr())) add_floats(care);
     while (advance()) {
       total_ = total_ + item_;
     }
@@ -51,15 +56,15 @@ class Sum {
     return static_cast<bool>(item_);
   }
 
-  void add_floats() {
+  void add_floats(Care care) {
     double total = PyFloat_AS_DOUBLE(total_.ptr());
     double lost = 0;
     while (advance()) {
-      if (PyFloat_CheckExact(item_.ptr())) {
-        const double addend = PyFloat_AS_DOUBLE(item_.ptr());
+      if (PyFloat_CheckExact(item_.ptr()) || (care == Care::kFloatsAndInts && PyLong_Check(item_.ptr()))) {
+        const double addend = PyFloat_AsDouble(item_.ptr());
+        if (addend == -1 && PyErr_Occurred() != nullptr) throw py::error_already_set();
         const double next = total + addend;
-        lost += std::fabs(total) >= std::fabs(addend) ? (total - next) + addend
-                                                      : (addend - next) + total;
+        lost += std::fabs(total) >= std::fabs(addend) ? (total - next) + addend : (addend - next) + total;
         total = next;
       } else if (const auto number = small_integer(item_)) {
         total += static_cast<double>(*number);
@@ -76,28 +81,31 @@ class Sum {
   py::object total_;
 };
 
-py::handle other_sum() {
-  static const py::handle sum =
-      py::cpp_function(
-          [](py::handle iterable, py::handle start) {
-            // The real one refuses strings as a start.
-            return Sum(iterable, own_sum()(py::tuple(), start)).run(!kOwnIsCompensated);
-          },
-          py::name("sum"), py::arg("iterable"), py::pos_only(), py::arg("start") = 0)
-          .release();
-  return sum;
+py::handle make_sum(Care care) {
+  if (care == care_in(PY_MINOR_VERSION)) return own_sum();
+  const auto sum = [care](py::handle iterable, py::handle start) {
+    // The real one refuses strings as a start.
+    return Sum(iterable, own_sum()(py::tuple(), start)).run(care);
+  };
+  return py::cpp_function(sum, py::name("sum"), py::arg("iterable"), py::pos_only(), py::arg("start") = 0).release();
+}
+
+py::handle sum_with(Care care) {
+  static const std::array sums = {make_sum(Care::kNone), make_sum(Care::kFloats), make_sum(Care::kFloatsAndInts)};
+  return sums.at(static_cast<size_t>(care));
 }
 
 }  // namespace
 
 py::object sum_of_python(uint32_t minor) {
-  const bool same = minor == 0 || (minor >= kFirstCompensatedMinor) == kOwnIsCompensated;
-  return py::reinterpret_borrow<py::object>(same ? own_sum() : other_sum());
+  return py::reinterpret_borrow<py::object>(sum_with(care_in(minor == 0 ? PY_MINOR_VERSION : minor)));
 }
 
 std::optional<std::string> model_of_sum(py::handle function) {
-  if (!function.is(own_sum()) && !function.is(other_sum())) return std::nullopt;
-  return function.is(own_sum()) == kOwnIsCompensated ? "<compensated sum>" : "builtins.sum";
+  if (function.is(sum_with(Care::kNone))) return "builtins.sum";
+  if (function.is(sum_with(Care::kFloats))) return "<sum of 3.12>";
+  if (function.is(sum_with(Care::kFloatsAndInts))) return "<sum of 3.14>";
+  return std::nullopt;
 }
 
 }  // namespace chunkwise

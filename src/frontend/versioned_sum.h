@@ -15,7 +15,7 @@ namespace py = pybind11;
 // `sum` as Python 3.`minor` has it. 0 stands for the cluster's own.
 py::object sum_of_python(uint32_t minor);
 
-// If `function` is a `sum` of either kind, the name of its model.
+// If `function` is a `sum` of any kind, the name of its model.
 std::optional<std::string> model_of_sum(py::handle function);
 
 }  // namespace chunkwise

@@ -46,6 +46,15 @@ def test_splits(source):
     assert result.modes == {"parallel"}, result.reasons
 
 
+@pytest.mark.parametrize("source", load("groups.txt"))
+def test_splits_when_no_group_is_most_of_a_piece(source):
+    run(source)
+    awkward = tables.awkward()
+    rows = [{**row, "k": row["seq"] // 4} for row in awkward.rows]
+    result = check(source, tables.Table(awkward.columns, awkward.key, rows), cuts=[40])
+    assert result.modes == {"parallel"}, result.reasons
+
+
 @pytest.mark.parametrize("source", load("traps.txt"))
 def test_is_right_however_it_runs(source):
     assert run(source).passes
