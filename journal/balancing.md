@@ -1,0 +1,55 @@
+# Balancing without shuffling
+
+Decisions are pure functions of the layout and a survey, so `tests/balance/world.h` can run them to
+rest in milliseconds and count the bytes copied. Every first guess below balanced well, and was wrong
+about the cost.
+
+## Between cells
+
+The cases are one 20 GiB range on 8 cells, and 8 nodes joining 32.
+
+| rule for a range at the end of a run | runs at the end | copied on joining, over the least possible |
+|---|---|---|
+| go to the neighbour's cell if that is lighter, else to the lightest | 95 | 2.10 |
+| only from above the mean to below it; a new run only for a cell with none growing | 8 | 2.09 |
+| the same, judged halfway through the move | 8 | 1.62 |
+| and no balancing inside a cell that is still giving | 8 | 1.32 |
+
+The second row surprised me. A cell that had given until it was just under the mean took a range from
+its neighbour, was then just over, and passed one on: 246 moves between cells where 160 would do.
+
+## Inside a cell
+
+A node merges the partial results of neighbouring ranges, so runs matter here too. The case is one
+32 GiB range on 32 nodes, which ends as 768 ranges.
+
+| rule | runs | copied, over the table's size | fullest node over the mean |
+|---|---|---|---|
+| any range, to the set that gains most | 697 | 2.71 | 1.10 |
+| only the ends of runs, preferring the neighbour's set | 224 | 4.61 | 1.10 |
+| and only to nodes below the mean | 233 | 4.57 | 1.11 |
+| and only from nodes above it | 20 | 2.84 | 1.29 |
+| such direct moves first, then any that help | 27 | 2.87 | 1.18 |
+
+I kept the last, and gave up some evenness for it: a job can choose among three holders, but it pays
+for every run. With two ranges for each node, a small table stuck at 1.33; with three, at 1.17.
+
+The fixed sets are a function of a cell's live nodes, so they change when one joins or dies. Forcing
+every range onto the current sets would then move most of the cell (reasoned, not run). Ranges
+instead stay where they are, until a cell has more than two sets for each node.
+
+## At 1,000 nodes
+
+A run with 1,000 processes showed the balancer making 2,905 copies to even out ranges of a few
+kilobytes, and planning taking 14% of a saturated leader. It now ignores gaps under 1 MiB, and has a
+budget of changes. Timing the planner then showed something worse: with a third of 1,000 nodes lost
+and 10,000 ranges, one plan took 1,230 ms, enough to depose the leader in the middle of an outage. It
+weighed every node for every range. Looking in the range's own cell first, and stopping at the budget,
+made that 8 ms; a plan at rest takes 9 ms. I did not move planning to another thread, since copying
+the layout for it takes 12 ms.
+
+## One holder at a time
+
+The log can replace all three holders in one command. But a prepared copy holds back trimming for
+only a few seconds, so the first would go stale while the last was being made. Single swaps copy the
+same bytes, and each leaves two of the old holders in place.

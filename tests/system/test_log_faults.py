@@ -1,0 +1,108 @@
+"""The commit log on real processes, when disks go back and machines reboot."""
+
+import shutil
+
+import chunkwise
+import pytest
+from live_writes import COLUMNS, LiveWrites, connect_without, ids, rows
+from local_cluster import wait_until
+
+
+def leader_of(cluster):
+    address = wait_until(lambda: cluster.status()["log"]["leader"], what="a leader")
+    return [node["address"] for node in cluster.nodes].index(address)
+
+
+def erase_marks(cluster, *nodes):
+    for node in nodes:
+        shutil.rmtree(cluster.nodes[node]["marks"])
+
+
+def all_sound(cluster):
+    standings = [member["standing"] for member in cluster.status()["log"]["members"]]
+    return standings == ["sound"] * cluster.size
+
+
+def start_without_waiting(cluster):
+    cluster.command("up", "--timeout", 1, check=False)
+
+
+def hundred_writes(table):
+    for i in range(100):
+        table.write(rows(i, 1))
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_old_disk_and_lagging_member_with_the_leader_down(start_cluster, tmp_path, rebooted):
+    cluster = start_cluster(3)
+    table = cluster.connect().create_table("t", COLUMNS, ["id"])
+    leader = leader_of(cluster)
+    old, lagging = (leader + 1) % 3, (leader + 2) % 3
+    cluster.pause(old)
+    shutil.copytree(cluster.nodes[old]["dir"], tmp_path / "old")
+    cluster.resume(old)
+    cluster.kill(lagging)
+    hundred_writes(table)
+
+    # `up` starts every node that is not running, so the leader is frozen instead of killed.
+    cluster.pause(leader)
+    cluster.kill(old)
+    shutil.rmtree(cluster.nodes[old]["dir"])
+    shutil.copytree(tmp_path / "old", cluster.nodes[old]["dir"])
+    if rebooted:
+        erase_marks(cluster, old)
+    start_without_waiting(cluster)
+
+    with connect_without(cluster, [leader]) as db:
+        wait_until(lambda: "trust-disks" in db.status()["log"]["waiting"], what="the reason")
+    with pytest.raises(chunkwise.Unavailable):
+        ids(table, timeout=3)
+
+    cluster.resume(leader)
+    assert ids(cluster.connect().table("t")) == list(range(100))
+    wait_until(lambda: all_sound(cluster))
+    cluster.kill(leader)
+    assert ids(cluster.connect().table("t")) == list(range(100))
+
+
+def test_power_cut_with_one_disk_gone_back(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    table = cluster.connect().create_table("t", COLUMNS, ["id"])
+    cluster.pause(0)
+    shutil.copytree(cluster.nodes[0]["dir"], tmp_path / "old")
+    cluster.resume(0)
+    hundred_writes(table)
+    cluster.kill_all()
+    erase_marks(cluster, 0, 1, 2)
+    shutil.rmtree(cluster.nodes[0]["dir"])
+    shutil.copytree(tmp_path / "old", cluster.nodes[0]["dir"])
+    cluster.up()
+    assert ids(cluster.connect().table("t")) == list(range(100))
+
+
+def test_power_cut_with_an_empty_disk_waits_for_the_operator(start_cluster):
+    cluster = start_cluster(3)
+    hundred_writes(cluster.connect().create_table("t", COLUMNS, ["id"]))
+    cluster.kill_all()
+    erase_marks(cluster, 0, 1, 2)
+    shutil.rmtree(cluster.nodes[0]["dir"])
+    start_without_waiting(cluster)
+    reason = f"{cluster.nodes[0]['address']} came back with an empty or damaged disk"
+    wait_until(lambda: reason in cluster.command("status").stdout, what="the reason")
+    cluster.command("trust-disks", "--accept-loss")
+    assert ids(cluster.connect().table("t")) == list(range(100))
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_writes_go_on_while_leaders_are_lost(start_cluster, fault):
+    cluster = start_cluster(5)
+    table = cluster.connect().create_table("t", COLUMNS, ["id"])
+    with LiveWrites(cluster, "t", 0) as writes:
+        for _ in range(3):
+            leader = leader_of(cluster)
+            getattr(cluster, fault)(leader)
+            before = len(writes.written)
+            wait_until(lambda: len(writes.written) > before + 100 and leader_of(cluster) != leader)
+            cluster.resume(leader)
+            cluster.up()
+    assert ids(table) == writes.written
