@@ -48,6 +48,13 @@ weighed every node for every range. Looking in the range's own cell first, and s
 made that 8 ms; a plan at rest takes 9 ms. I did not move planning to another thread, since copying
 the layout for it takes 12 ms.
 
+## A bug that only real processes showed
+
+About one run in ten of the lost-node test repaired nothing for 20 s or more. The balancer called a
+node silent after a fifth of `replace_after`, which the test had set to 2 s: less than one heartbeat.
+Nodes whose reports arrived at the wrong phase never counted as spares. The simulator's heartbeats are
+faster, so it never saw this. The balancer now uses the cluster's own list of suspects.
+
 ## One holder at a time
 
 The log can replace all three holders in one command. But a prepared copy holds back trimming for

@@ -72,6 +72,8 @@ No run has lost a write or forked. It found two faults of availability:
 - One seed in about 87,000: with 10% of messages lost, a wide quorum of three needs eight messages in
   a row, and each failure doubled the wait. No leader came in 30 s. Requests are now repeated.
 
+After those fixes, 100,000 seeds passed (25,000 from each of 1, 2, 3 and 4 million).
+
 Five bugs were planted, one at a time: voting on an old disk, reporting before the sync, reading with
 no round of heartbeats, ignoring the mark's floor, and a plain majority after a power cut. Each
 stopped the random test within 1,000 seeds. A run with a sixth (the leader keeps a restarted member's

@@ -31,7 +31,7 @@ class Reign {
       : env_(env),
         store_(store),
         settings_(settings),
-        observer_(settings),
+        observer_(store.view(), settings),
         executor_(env, store, observer_) {}
 
   Task<> run() {

@@ -18,7 +18,7 @@ Health Observer::health(const NodeInfo& node, const Census& census, Time now) co
   }
   if (silence >= settings_.give_up_after()) return Health::kLongLost;
   if (silence >= settings_.replace_after) return Health::kLost;
-  const bool heard = census.report(node) != nullptr && silence < settings_.silent_after();
+  const bool heard = census.report(node) != nullptr && !view_.is_suspect(node.id);
   return heard ? Health::kUp : Health::kSilent;
 }
 

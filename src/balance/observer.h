@@ -5,12 +5,14 @@
 #include "balance/settings.h"
 #include "balance/survey.h"
 #include "cluster/census.h"
+#include "cluster/cluster_view.h"
 
 namespace chunkwise::balance {
 
 class Observer {
  public:
-  explicit Observer(const BalanceSettings& settings) : settings_(settings) {}
+  Observer(const ClusterView& view, const BalanceSettings& settings)
+      : view_(view), settings_(settings) {}
 
   Survey survey(const Layout& layout, const Census& census, Time now);
   Health health(const NodeInfo& node, const Census& census, Time now) const;
@@ -35,6 +37,7 @@ class Observer {
   RangeCondition examine(const Range& range, const Layout& layout, const Census& census,
                          const Survey& survey, Time now);
 
+  const ClusterView& view_;
   const BalanceSettings& settings_;
   std::map<RangeId, RangeHistory> ranges_;
   std::map<NodeId, Time> shunned_until_;

@@ -21,7 +21,6 @@ struct BalanceSettings {
 
   // A smaller difference between two nodes is not worth a move.
   double least_gap() const { return static_cast<double>(std::min(range_bytes, spread_bytes)) / 4; }
-  Duration silent_after() const { return replace_after / 5; }
   // Before a holder is given up with no replacement, or replaced though it is running.
   Duration give_up_after() const { return 4 * replace_after; }
   void declare(Settings& settings);

@@ -211,6 +211,9 @@ const Address& LogClient::leader() const {
 const std::vector<Address>& LogClient::members() const {
   return impl_->finder().members();
 }
+std::string LogClient::trouble() const {
+  return impl_->finder().trouble();
+}
 void LogClient::suggest(const std::vector<Address>& members) {
   impl_->finder().suggest(members);
 }

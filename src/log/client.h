@@ -47,6 +47,8 @@ class LogClient {
   // members are the seeds until one has answered.
   const Address& leader() const;
   const std::vector<Address>& members() const;
+  // Why the log does not answer, as far as it has heard.
+  std::string trouble() const;
   // Tells it of members that the node has learnt of elsewhere.
   void suggest(const std::vector<Address>& members);
 

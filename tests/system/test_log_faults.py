@@ -4,7 +4,7 @@ import shutil
 
 import chunkwise
 import pytest
-from live_writes import COLUMNS, LiveWrites, connect_without, ids, rows
+from live_writes import COLUMNS, LiveWrites, ids, rows
 from local_cluster import wait_until
 
 
@@ -53,8 +53,7 @@ def test_old_disk_and_lagging_member_with_the_leader_down(start_cluster, tmp_pat
         erase_marks(cluster, old)
     start_without_waiting(cluster)
 
-    with connect_without(cluster, [leader]) as db:
-        wait_until(lambda: "trust-disks" in db.status()["log"]["waiting"], what="the reason")
+    wait_until(lambda: "trust-disks" in cluster.status()["log"]["waiting"], what="the reason")
     with pytest.raises(chunkwise.Unavailable):
         ids(table, timeout=3)
 
