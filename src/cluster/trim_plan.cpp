@@ -5,6 +5,7 @@ namespace {
 
 // A trim is itself an epoch, so an idle cluster trims only when there is something to gain.
 constexpr size_t kChangesWorthTrimming = 64;
+constexpr size_t kFewRanges = 3;  // One in this many.
 
 struct Planner {
   const ClusterState& state;
@@ -29,21 +30,35 @@ struct Planner {
     return least;
   }
 
-  bool is_stuck(const Range& range) const {
-    if (range.parked_after) return synced(range) < horizon.trim || !has_majority(range);
-    return horizon.untrimmed_bytes > settings.max_untrimmed_bytes / 2 && !has_majority(range);
-  }
-
   // A node that a new leader has not heard from yet gets the benefit of the doubt.
-  bool has_majority(const Range& range) const {
-    const size_t copies = std::ranges::count_if(range.holders, [&](const Holder& holder) {
+  size_t lost_copies(const Range& range) const {
+    return std::ranges::count_if(range.holders, [&](const Holder& holder) {
       const NodeInfo& node = *layout.node(holder.node);
       const NodeReport* report = census.report(node);
-      return census.silence(node.id, now) < settings.rehome_after &&
-             (report == nullptr || !report->behind.contains(range.id) ||
-              census.holds(node, range.id));
+      return census.silence(node.id, now) >= settings.rehome_after ||
+             (report != nullptr && report->behind.contains(range.id) &&
+              !census.holds(node, range.id));
     });
-    return copies >= majority_of(range.holders.size());
+  }
+
+  // Repairing a large node takes longer than writes can wait, so its ranges are parked too, unless
+  // they are so many that repacking would save little.
+  std::set<RangeId> stuck_ranges() const {
+    const bool pressed = horizon.untrimmed_bytes > settings.max_untrimmed_bytes / 2;
+    std::set<RangeId> stuck;
+    std::set<RangeId> under_repair;
+    for (const auto& [id, range] : layout.ranges()) {
+      if (!pressed && !range.parked_after) continue;
+      const size_t lost = lost_copies(range);
+      if (range.holders.size() - lost < majority_of(range.holders.size()) ||
+          (range.parked_after && (lost > 0 || synced(range) < horizon.trim))) {
+        stuck.insert(id);
+      } else if (lost > 0) {
+        under_repair.insert(id);
+      }
+    }
+    if (under_repair.size() * kFewRanges <= layout.ranges().size()) stuck.merge(under_repair);
+    return stuck;
   }
 
   bool is_worthwhile(const Trim& trim) const {
@@ -57,13 +72,9 @@ struct Planner {
   }
 
   std::optional<Trim> plan() const {
-    Trim trim{horizon.trim, horizon.epoch, layout.version()};
+    Trim trim{horizon.trim, horizon.epoch, layout.version(), stuck_ranges()};
     for (const auto& [id, range] : layout.ranges()) {
-      if (is_stuck(range)) {
-        trim.stuck.insert(id);
-      } else {
-        trim.through = std::min(trim.through, synced(range));
-      }
+      if (!trim.stuck.contains(id)) trim.through = std::min(trim.through, synced(range));
     }
     // A node that holds no range yet may be copying one.
     for (const auto& [id, node] : layout.nodes()) {

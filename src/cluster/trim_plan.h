@@ -7,8 +7,8 @@
 
 namespace chunkwise {
 
-// None if there is nothing to gain. A range counts as stuck only when it has no whole majority and
-// is about to stop all writes; the caller must then fill in what is kept for it.
+// None if there is nothing to gain. A range counts as stuck only when it has lost a copy and is
+// about to stop all writes; the caller must then fill in what is kept for it.
 std::optional<Trim> plan_trim(const ClusterState& state, const Census& census,
                               const ClusterSettings& settings, Time now);
 

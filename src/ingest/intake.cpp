@@ -127,6 +127,7 @@ std::optional<Error> Intake::obstacle(const TableBatch& batch) const {
 
 Task<> Intake::seal_forever() {
   Time next_seal;
+  bool was_alone = true;
   while (true) {
     while (queue_.empty()) {
       co_await arrived_.wait();
@@ -146,8 +147,9 @@ Task<> Intake::seal_forever() {
     }
     queued_bytes_ -= bytes;
     // A lone writer waits for its last chunk anyway, so pacing would only slow it down.
-    const bool busy = chunk_slots_.available() + 1 < kMaxChunksInFlight || writes.size() > 1;
-    next_seal = env_.now() + (busy ? settings_.seal_interval : Duration{});
+    const bool alone = chunk_slots_.available() + 1 == kMaxChunksInFlight && writes.size() == 1;
+    next_seal = env_.now() +
+                (std::exchange(was_alone, alone) && alone ? Duration{} : settings_.seal_interval);
     tasks_.spawn(save(std::move(writes), std::move(slot)));
   }
 }

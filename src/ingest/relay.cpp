@@ -1,5 +1,7 @@
 #include "ingest/relay.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "ingest/offload.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxRounds = 1024;
 constexpr Duration kFeedWait = 500ms;
+constexpr Duration kLinger = 1s;
 // A round costs a message for each node and each holder. Spacing rounds by this much for each keeps
 // the relay from spending its whole core on a busy log, and costs a small cell almost no delay.
 constexpr Duration kPausePerMessage = 250us;
@@ -29,7 +32,11 @@ Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, const IngestSettings
 
 Task<Pull::Reply> Relay::on_pull(Pull pull) {
   if (!position_) restart();
-  wanted_until_ = env_.now() + kPullWait + kFeedWait;
+  ++open_pulls_;
+  const absl::Cleanup close = [this] {
+    --open_pulls_;
+    last_pull_ = env_.now();
+  };
   wanted_.notify();
   if (position_ <= pull.after && !co_await within(kPullWait, wait_for_news(pull.after))) {
     co_return std::nullopt;
@@ -69,7 +76,7 @@ Task<> Relay::wait_for_news(Epoch after) {
 
 Task<> Relay::follow_forever() {
   while (true) {
-    if (env_.now() > wanted_until_ || !position_) {
+    if ((open_pulls_ == 0 && env_.now() - last_pull_ > kLinger) || !position_) {
       restart();
       position_ = {};
       failing_ = false;

@@ -60,7 +60,8 @@ class Relay {
   bool failing_ = false;
   WaitList progressed_;
 
-  Time wanted_until_;
+  size_t open_pulls_ = 0;
+  Time last_pull_;
   Signal wanted_;
   std::shared_ptr<const TableKeys> keys_;  // Null after the layout changes.
   std::shared_ptr<void> listening_;

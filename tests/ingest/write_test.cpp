@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "ingest/test_cluster.h"
 
 namespace chunkwise {
@@ -133,6 +135,53 @@ TEST_F(Writes, ManySmallOnesShareChunksWhicheverNodesTakeThem) {
   simulator.run_for(1s);
   EXPECT_GT(acknowledged - before, 500);
   EXPECT_LE(node(0).view().epoch().value - epoch.value, 110);
+}
+
+TEST_F(Writes, OneDeadNodeOfManyDoesNotStopThem) {
+  settings.cluster.max_untrimmed_bytes = 4096;
+  start(9);
+  create_table({100, 200});
+  machine(7).crash();
+  Pairs expected;
+  Epoch last;
+  for (int64_t number = 0; number < 300; number += 5) {
+    last = write(0, {{number, 1}}, {}, 1min);
+    expected[number] = 1;
+  }
+  wait_for_trim(last);
+  machine(7).start();
+  simulator.run_for(1min);
+  expect_everywhere(last, expected);
+  EXPECT_TRUE(layout().parked().empty());
+}
+
+TEST_F(Writes, NoNodeTalksToAllOthersForOne) {
+  constexpr size_t kNodes = 144;
+  constexpr size_t kCells = 12;
+  constexpr uint64_t kWrites = 20;
+  settings.cluster.cell_size = kNodes / kCells;
+  start(kNodes);
+  std::vector<int64_t> cuts(kNodes);
+  std::iota(cuts.begin(), cuts.end(), 1);
+  create_table(cuts);
+  Pairs everywhere;
+  for (const int64_t cut : cuts) {
+    everywhere[cut] = 1;
+  }
+  const auto sent = [&](size_t index) {
+    return machine(index).env().rpc().statistics().messages_sent;
+  };
+  std::vector<uint64_t> before;
+  for (size_t index = 0; index < kNodes; ++index) {
+    before.push_back(sent(index));
+  }
+  for (uint64_t count = 0; count < kWrites; ++count) {
+    write(50, everywhere);
+    simulator.run_for(20ms);
+  }
+  for (size_t index = 0; index < kNodes; ++index) {
+    EXPECT_LT((sent(index) - before[index]) / kWrites, 3 * kCells) << "node " << index;
+  }
 }
 
 TEST_F(Writes, TheyWaitWhileTooMuchIsUntrimmed) {

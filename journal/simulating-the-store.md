@@ -1,0 +1,62 @@
+# Simulating the whole store
+
+## The model
+
+Clients cannot see the order of batches within an epoch, nor the epoch of a batch whose reply was lost.
+Reading those from the log would make the check trust the thing it checks. Instead every put has a
+value of its own. Writers that touch shared keys retry until they learn their epoch, the first reading
+settles ties, and writers that give up use only fresh keys, so each reading shows them present or absent.
+
+Requests are handed to a node as a connection would, not sent by RPC: the simulator duplicates
+messages, and a duplicate of a refused write would have looked like a bug in the store.
+
+## What it found
+
+No run has shown a wrong answer or a lost write in the product. It found:
+
+| finding | how it showed |
+|---|---|
+| back-to-back moves stopped trimming for good (trimming.md) | a load's parts were never dropped |
+| a replica rebuilt from a corrupt part of a load was damaged again, for ever, and stopped all writes | 2 seeds in 8,000 |
+| compaction's inputs stayed on an idle node's disk, as only a save removes files | files that no replica used |
+| a part whose staging failed halfway was never dropped | 6 seeds in 60 |
+| a third holder that heard of a commit before it had the chunk kept it as an orphan | chunks left over |
+
+A directed test of messages per write found one more. Every node is its own relay for a moment when it
+joins, and relays went on following the log for 5.5 s after their last pull, so just after a start the
+leader answered all 144 nodes for each write.
+
+## Its own mistakes
+
+- The first "wrong answers" were the harness's. It took any error with the word "abandoned" to mean that
+  a load had written nothing, and a dying node's error has that word too.
+- It wanted every log member alive at the end, though a destroyed one stays a member when there is no spare.
+- It moved the log past every expiry once and then wanted no orphans. About 1 seed in 1,000 failed. In
+  the four that I traced, the chunk was simply younger than its expiry: made by a failed trim, or by a
+  late restart, or missed by a node that reloaded its layout. It now makes three such turns; a chunk that
+  is never dropped still fails it.
+
+## Planted bugs
+
+`tools/plant_bugs.py`. The first seed that fails, out of those from 0:
+
+| bug | first faults | with timed faults | caught as |
+|---|---|---|---|
+| acknowledge before the sync | 378 | 18 | writes and reads never recover |
+| accept a duplicate result | 55 | 296 | a job's records out of order |
+| trust the catalog: a holder serves what it has | 1 | 1 | a missing record |
+| trim early: report memory as synced | 12 | 17 | a range never gets its copies back |
+| vote on an old disk | no verdict | 16 | a node halts: the log has lost history |
+| serve a stale snapshot | not run | 1 | a snapshot below an acknowledgement |
+| apply a retry twice | not run | 2 | an old value comes back |
+| say "refused" of a write in doubt | not run | 8 | a refused record shows |
+| trust the relay's keys | not run | 40 | a deleted record shows |
+
+The first round showed that uniformly random faults rarely hit the windows that matter. An early
+acknowledgement needs two holders to die within a sync, and the log's own sync usually outlasts theirs.
+An old disk's vote needs a lagging member and no leader, all at once; that run never gave a verdict, as
+the planted bug set off a storm of log messages that looked like a hang. I added slow disks, crashes
+timed to an acknowledgement, a voter rolled back behind a partition, and a limit on messages.
+
+Two of the bugs lose data and show as a stall, not as a wrong answer, because a replica that cannot get
+an epoch refuses to go past it.
