@@ -214,15 +214,15 @@ Task<> HolderRole::run_lane(Work& work) {
   }
 }
 
-Task<PartialResult> HolderRole::run_piece(Work& work, const PlannedPiece& planned) {
+Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   const Duration predicted =
       from_seconds(planned.cost * context_.programs.seconds_per_record(work.round));
   work.started += predicted;
   const auto turn =
       co_await queue_.enter({work.round.user, queue_.due(work.arrival, work.started), predicted});
   const Time began = context_.env.now();
-  PieceResult result =
-      co_await context_.executor.run_piece({work.code, planned.piece, planned.views});
+  PieceResult result = co_await context_.executor.run_piece(
+      {work.code, std::move(planned.piece), std::move(planned.views)});
   const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
   context_.programs.observe(work.round, planned.cost, Duration(std::min(result.nanoseconds, most)));
   co_return std::move(result.partial);

@@ -23,7 +23,7 @@ class HolderRole {
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
   size_t piece_count(const Round& round, double cost) const;
   Task<> run_lane(Work& work);
-  Task<PartialResult> run_piece(Work& work, const PlannedPiece& planned);
+  Task<PartialResult> run_piece(Work& work, PlannedPiece& planned);
   Refusal refuse(const Round& round, const KeyInterval& keys, const Error& error);
   Task<std::vector<Outline>> describe(DescribeRanges request);
 

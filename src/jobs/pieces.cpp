@@ -24,9 +24,9 @@ catalog::Catalog catalog_of(const Round& round, std::span<const LocalPart> parts
   return catalog::Catalog(std::move(chunks));
 }
 
-// Drops the leading `parts` that no later piece can need.
+// Takes the leading `parts` that no later piece needs.
 PlannedPiece fill_in(const catalog::CoverPiece& chosen, const Share& share,
-                     std::span<const LocalPart>& parts) {
+                     std::span<LocalPart>& parts) {
   PlannedPiece planned{.piece = {chosen.keys, share.keys.intersect(chosen.keys)},
                        .cost = chosen.cost};
   if (const auto seed = share.seeds.find(chosen.keys.begin); seed != share.seeds.end()) {
@@ -36,11 +36,16 @@ PlannedPiece fill_in(const catalog::CoverPiece& chosen, const Share& share,
   while (!parts.front().view.keys.overlaps(chosen.keys)) {
     parts = parts.subspan(1);
   }
-  for (const LocalPart& part : parts) {
-    if (!part.view.keys.overlaps(chosen.keys)) break;
-    planned.views.push_back(part.view);
-    const bool first_use = chosen.keys.begin <= part.view.keys.begin;
-    if (part.from_intake && first_use) ++counts[static_cast<size_t>(ChunkSize::kIntake)];
+  while (!parts.empty() && parts.front().view.keys.overlaps(chosen.keys)) {
+    LocalPart& part = parts.front();
+    if (std::exchange(part.from_intake, false)) ++counts[static_cast<size_t>(ChunkSize::kIntake)];
+    const std::optional<Key>& end = part.view.keys.end;
+    if (chosen.keys.end && (!end || *chosen.keys.end < *end)) {
+      planned.views.push_back(part.view);
+      break;
+    }
+    planned.views.push_back(std::move(part.view));
+    parts = parts.subspan(1);
   }
   for (size_t size = 0; size < counts.size(); ++size) {
     if (counts[size] > 0) planned.chunks[std::string(name_of(ChunkSize(size)))] = counts[size];
@@ -51,7 +56,7 @@ PlannedPiece fill_in(const catalog::CoverPiece& chosen, const Share& share,
 }  // namespace
 
 std::vector<PlannedPiece> plan_pieces(const Round& round, const Share& share,
-                                      std::span<const LocalPart> parts,
+                                      std::span<LocalPart> parts,
                                       const std::function<size_t(double)>& count) {
   std::vector<KeyInterval> held;
   std::vector<Key> barriers;
@@ -65,6 +70,7 @@ std::vector<PlannedPiece> plan_pieces(const Round& round, const Share& share,
        catalog::cut_evenly(catalog_of(round, parts), needed, count, barriers)) {
     pieces.push_back(fill_in(chosen, share, parts));
   }
+
   return pieces;
 }
 

@@ -23,8 +23,9 @@ struct PlannedPiece {
 };
 
 // `parts` are in key order, as are the pieces. `count` says how many pieces a total cost is worth.
+// The views are moved out of `parts`.
 std::vector<PlannedPiece> plan_pieces(const Round& round, const Share& share,
-                                      std::span<const LocalPart> parts,
+                                      std::span<LocalPart> parts,
                                       const std::function<size_t(double)>& count);
 
 }  // namespace chunkwise::jobs
