@@ -30,6 +30,7 @@ class Timing:
     first: Run  # It pays for compiling.
     runs: list[Run]
     cluster_ns: float  # Processor time of all the cluster's processes, for each record.
+    background_ns: float  # The part of that which it would have spent with no job running.
     cpython_ns: float
 
 
@@ -85,5 +86,8 @@ def time_alone(
     cpu_before, started = cluster_cpu_seconds(folder), time.monotonic()
     while len(runs) < repeats or time.monotonic() - started < LEAST_SECONDS:
         runs.append(once())
-    cpu = cluster_cpu_seconds(folder) - cpu_before
-    return Timing(first, runs, cpu * 1e9 / len(runs) / dataset.records, cpython_ns)
+    cpu, seconds = cluster_cpu_seconds(folder) - cpu_before, time.monotonic() - started
+    time.sleep(LEAST_SECONDS)
+    background = (cluster_cpu_seconds(folder) - cpu_before - cpu) / LEAST_SECONDS * seconds
+    scale = 1e9 / len(runs) / dataset.records
+    return Timing(first, runs, cpu * scale, background * scale, cpython_ns)

@@ -63,13 +63,22 @@ def print_mix(runs: Sequence[Run], start: float, seconds: float) -> None:
 
 
 def print_alone(timings: Mapping[str, Timing]) -> None:
-    heading = ["job", "first ms", "median ms", "cpu ns/record", "CPython", "times faster"]
+    heading = [
+        "job",
+        "first ms",
+        "median ms",
+        "cpu ns/record",
+        "background",
+        "CPython",
+        "times faster",
+    ]
     rows = [
         [
             job,
             percentile([timing.first.seconds], 0.5),
             percentile([run.seconds for run in timing.runs], 0.5),
             f"{timing.cluster_ns:.2f}",
+            f"{timing.background_ns:.2f}",
             f"{timing.cpython_ns:.0f}",
             f"{timing.cpython_ns / max(timing.cluster_ns, 1e-9):.1f}",
             *how_it_ran(timing.runs),

@@ -6,10 +6,14 @@ import datetime
 import decimal
 import json
 import math
+import os
 import random
+import subprocess
+import sys
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import chunkwise
 import pandas
@@ -184,6 +188,60 @@ def test_a_job_brings_its_helpers_and_returns_its_types(table, capsys):
     assert members == {3, 4} and math.isnan(nan) and (record.id, record.x) == (9, 0.9)
     assert capsys.readouterr().out == "seen 10\n"
     assert {"plan", "total"} <= submitted.receipt["seconds"].keys()
+
+
+SCRIPT = """
+import collections, dataclasses, enum, functools, sys
+import chunkwise
+
+LIMIT = float(sys.argv[3])
+Pair = collections.namedtuple("Pair", "size count")
+
+class Size(enum.Enum):
+    SMALL = 1
+    LARGE = 2
+
+@dataclasses.dataclass
+class Rule:
+    limit: float
+
+    def size(self, record):
+        return Size.LARGE if record.x > self.limit else Size.SMALL
+
+class TooFew(Exception):
+    pass
+
+@functools.cache
+def half(n):
+    return n // 2
+
+def job(t, rule=Rule(LIMIT), least=0):
+    if len(t) < least:
+        raise TooFew(len(t))
+    sizes = collections.defaultdict(int)
+    for r in t:
+        sizes[rule.size(r)] += half(r.id)
+    return [Pair(*item) for item in sizes.items()], sizes, rule
+
+t = chunkwise.connect(sys.argv[1]).table(sys.argv[2])
+assert t.run(job) == job(list(t.scan()))
+assert t.run(job, rule=Rule(0.1)) == job(list(t.scan()), Rule(0.1))
+try:
+    t.run(job, least=99)
+except TooFew as error:
+    print(error.args)
+"""
+
+
+@pytest.mark.parametrize("from_file", [True, False])
+def test_a_script_sends_its_own_classes(table, db, tmp_path, from_file):
+    t = table(NUMBERS, "id", numbers(10))
+    (tmp_path / "script.py").write_text(SCRIPT)
+    program = [tmp_path / "script.py"] if from_file else ["-c", SCRIPT]
+    environment = {**os.environ, "PYTHONPATH": str(Path(chunkwise.__file__).parents[1])}
+    line = [sys.executable, *program, db.folder, t.name, "0.45"]
+    ran = subprocess.run(line, env=environment, capture_output=True, text=True)
+    assert (ran.stderr, ran.stdout) == ("", "(10,)\n")
 
 
 def test_a_jobs_exception_has_its_lines_and_a_receipt(table):

@@ -12,6 +12,8 @@ from typing import Any
 
 from ..errors import InvalidInput
 
+COMMAND_FILENAME = "<string>"  # Of the program of `python -c`.
+
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 DefinitionNode = FunctionNode | ast.ClassDef
 
@@ -69,8 +71,10 @@ def _parse(name: str, text: str) -> File | None:
         return None
 
 
-def _read(name: str, namespace: dict[str, Any] | None = None) -> File | None:
-    return _parse(name, "".join(linecache.getlines(name, namespace)))
+def _read(name: str) -> File | None:
+    if name == COMMAND_FILENAME and sys.argv[:1] == ["-c"]:
+        return _parse(name, sys.orig_argv[-len(sys.argv)])
+    return _parse(name, "".join(linecache.getlines(name)))
 
 
 def _is_cell(name: str) -> bool:
@@ -183,7 +187,7 @@ def find_class(kind: type) -> Definition | None:
     module_file = getattr(sys.modules.get(kind.__module__), "__file__", None)
     cells = [name for name in list(linecache.cache) if _is_cell(name)]
     fields = {*vars(kind), *inspect.get_annotations(kind), *getattr(kind, "__members__", ())}
-    for filename in [module_file] if module_file else reversed(cells):
+    for filename in [module_file] if module_file else [*reversed(cells), COMMAND_FILENAME]:
         if file := _read(filename):
             for name, node in reversed(list(_qualified_classes(file.tree))):
                 if name == kind.__qualname__ and _declared_names(node) <= fields:
