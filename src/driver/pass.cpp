@@ -109,16 +109,20 @@ class Pass {
   }
 
   void report(const Link& link, uint64_t serial_records) {
-    const auto is_much = [&](uint64_t work) {
-      return work >= kNoticeableRecords && work >= link.records / 2;
-    };
+    // Whatever the weights, listing an addend for most records is work for each in one place.
+    const bool lists_most = std::ranges::any_of(link.calls, [&](const CallTable& table) {
+      return table.addend_rows.size() >= link.records / 2;
+    });
+    const uint64_t work = replay_work(link.calls);
+    const bool replays_most =
+        work >= kNoticeableRecords && (lists_most || work >= link.records / 2);
     receipt_.records += link.records;
     receipt_.mode = plan_.mode == Mode::kParallel ? "parallel" : "partly";
     receipt_.reason = plan_.reason;
     if (plan_.mode == Mode::kParallel && serial_records > link.records / 2) {
       receipt_.mode = "partly";
       receipt_.reason = "its carried state never forgets, so the pieces ran one after another";
-    } else if (plan_.mode == Mode::kParallel && is_much(replay_work(link.calls))) {
+    } else if (plan_.mode == Mode::kParallel && replays_most) {
       receipt_.mode = "partly";
       receipt_.reason = "it keeps something for most records, which the driver puts together";
     }

@@ -38,9 +38,11 @@ void replay(const Program& program, std::span<const CallTable> calls, Interprete
 }
 
 uint64_t replay_work(std::span<const CallTable> calls) {
+  constexpr size_t kFloatsPerCall = 16;
   uint64_t work = 0;
   for (const CallTable& table : calls) {
-    work += std::max(table.size(), table.addend_rows.size());
+    const size_t addends = table.addend_rows.size();
+    work += table.size() + (table.addends.floats() != nullptr ? addends / kFloatsPerCall : addends);
   }
   return work;
 }

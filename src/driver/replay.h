@@ -10,7 +10,7 @@ namespace chunkwise {
 void replay(const Program& program, std::span<const CallTable> calls, Interpreter& interpreter,
             Definitions& definitions);
 
-// How many calls and addends a replay of `calls` goes through one by one.
+// What a replay of `calls` costs, in calls of a handler.
 uint64_t replay_work(std::span<const CallTable> calls);
 
 }  // namespace chunkwise
