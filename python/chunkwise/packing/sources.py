@@ -122,7 +122,7 @@ def _find_code(filename: str, code: CodeType) -> Definition:
         if file and _is_current(file, code) and (node := _node_of(file, code)):
             return Definition(file, node)
         linecache.checkcache(filename)
-    if file is None:
+    if file is None or filename == COMMAND_FILENAME:  # `exec` gives its code that name too.
         raise InvalidInput(
             f"the source of {code.co_qualname} cannot be found ({filename}); define it in a file "
             "or a notebook, or pass chunkwise.Source(text, function)"
