@@ -1,0 +1,42 @@
+# The history checker
+
+The simulator's checks share their author's picture of the system. This one was written from the
+promises and the user documentation alone, so that it would not share that picture's mistakes. Stack
+traces of one crash were the only sight of the source.
+
+## Rebuilding a snapshot from outside
+
+An acknowledgement gives a batch's number, so there is no need to search for an order, as a general
+linearizability checker does. Two things stay open: where a batch of unknown outcome landed, and the
+order of batches that share a number. The options, of which only the last was built:
+
+| option | why not, by reasoning |
+|---|---|
+| search over subsets of the open batches at each read | each guess costs a CPython run of the job, and one outage leaves a dozen open |
+| retry each unknown batch until it is acknowledged | that applies it, so "never appears" would not be tested |
+| have each job also return which batches it saw | changes how the jobs split, and takes the system's word for its input |
+| give each batch a witness key, and bisect on it with `get` at older snapshots | chosen |
+
+The bisection is made of ordinary recorded reads, so it also tests "in no earlier snapshot" at exactly
+the boundary. For ties, a writer reads the contended keys back at its own snapshot. What is still open
+gives a key several candidates, and the report counts such reads apart. I expected many. In the local
+runs there were none: every unknown batch that was applied was pinned to one number.
+
+Ties on a common key are rarer than I guessed: 0 to 15 pairs in a run of 3,000 to 9,000 batches.
+
+The Python client remembers the newest snapshot and fails over, which could hide a stale node, and its
+`get` and `scan` do not tell their snapshot. So half of the traffic is bare HTTP to one node.
+
+A record of two minutes with 10,000 reads, 1,832 of them jobs, is checked in 13 s on four processes.
+
+## What it found
+
+| finding | how it showed | cause |
+|---|---|---|
+| jobs, workers and whole nodes crashed, with no fault injected | 211 `Internal` errors in the first 15 s, and no recovery | two classes named `chunkwise::Folder`: the linker kept one destructor for both. Only the whole program had both |
+| a wrong answer | `hash_by_account` was wrong in 6 of 108 runs on 7 nodes, and in none of 98 on 5. Each wrong value was the hash of exactly the account's last 32 records | a stretch began with the per-key state of an earlier key; gone once that was fixed. Counts and sums over the same data were right, so only a job that depends on order showed it |
+| `get(timeout=9)` gave up after 0.6 s | `LimitExceeded`, a few times in each run with faults | the node reported the end of one attempt as `LimitExceeded`, on which the client does not fail over |
+| a chain that cannot be split was reported as parallel | the report lists each job with its mode | the receipt named the plan, though its guesses at the cuts could not hold |
+
+One alarm was the checker's own mistake: the HTTP API names an exception `builtins.ValueError`, and the
+recorder expected `ValueError`.
