@@ -32,7 +32,7 @@ class Place:
 @dataclass
 class Trail:
     seen: list = field(default_factory=list)
-    total: Decimal = Decimal(0)
+    total: Decimal = field(default_factory=Decimal)
 
 Pair = namedtuple("Pair", "tag x")
 CUTOFF = datetime(2026, 1, 15, tzinfo=timezone.utc)
@@ -50,7 +50,9 @@ KEYS = [
     "Place(t.tag, t.small)",
     "Place(t.tag, t.small) < Place('b', 2)",
     "Pair(t.tag, t.x > 0)",
-    "Pair(t.tag, t.x)._replace(x=1)",
+    "{1: 'one', Level.HIGH: 'two', Decimal('3.0'): 'three'}.get(t.small)",
+    "{1: 'one', 2.5: 'half'}.get(Level.LOW if t.flag else t.price // 2)",
+    "tuple(itertools.islice(t.tag, t.k % 3, 4))",
     "frozenset([t.small, t.maybe])",
     "tuple(sorted((t.small, t.k)))",
     "t.at >= CUTOFF, (t.at - CUTOFF).days // 7",
@@ -95,7 +97,7 @@ LOOPS = [
     votes = defaultdict(Counter)
     for t in txns:
         mine = votes[t.k]
-        if mine and max(mine, key=mine.get) != t.tag:
+        if mine and max(mine, key=lambda tag: mine[tag]) != t.tag:
             out[mine.most_common(1)[0][0]] += 1
         mine[t.tag] += 1
     """,
@@ -132,7 +134,7 @@ LOOPS = [
         try:
             out[int(t.tag[-1])] += 1
         except (ValueError, IndexError) as error:
-            out[type(error).__name__] += 1
+            out[isinstance(error, LookupError)] += 1
     """,
 ]
 

@@ -85,7 +85,8 @@ Wire relate_items(Flow& f, const Relation& relation, const Refs& left, const Ref
 
 Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (left->is(kNumbers) && right->is(kNumbers)) return relate_numbers(f, relation, left, right);
-  if (left->is_spread(kTuples) && right->is_spread(kTuples) && left->items.size() <= kMaxTuplePositions) {
+  if (left->is_spread(kTuples) && right->is_spread(kTuples) &&
+      left->items.size() <= kMaxTuplePositions) {
     return relate_items(f, relation, left->items, right->items, 0);
   }
   if (left->is(Tag::kNone) || right->is(Tag::kNone)) {
@@ -136,7 +137,7 @@ Ref contains(Flow& f, Ref container, Ref item) {
                             f.CreateICmpSLT(f.as_word(item), container->items[1]->payload)));
   }
   if (container->is(kSets | kDicts) && !is_per_entry({container, item}) &&
-      !item->tags().has(Tag::kDecimal | Tag::kSet)) {
+      !item->tags().has(Tag::kSet)) {
     return f.boolean(f.CreateIsNotNull(emit_lookup(f, container, item)));
   }
   return f.boolean(by_machine(f, "in", item, container));

@@ -129,7 +129,8 @@ Ref keys_of(Flow& f, Ref items, Ref key) {
 Ref emit_mapped(Flow& f, Ref function, Ref iterable) {
   if (!iterable->is_spread(kTuples)) return keys_of(f, iterable, function);
   Refs results;
-  for (const Ref item : iterable->items) results.push_back(emit_call(f, function, {item}));
+  for (const Ref item : iterable->items)
+    results.push_back(emit_call(f, function, {item}));
   return f.aggregate({}, std::move(results));
 }
 
@@ -164,7 +165,8 @@ Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
 
 Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const std::string_view name = call.name;
-  if (name.starts_with("itertools.") || among(name, {"builtins.map", "builtins.filter"})) {
+  if ((name.starts_with("itertools.") && builtins_for(call).empty()) ||
+      among(name, {"builtins.map", "builtins.filter"})) {
     throw Unsupported(call.name + " gives an iterator that native code cannot hold");
   }
   Ref result = emit_keyed_call(f, call, arguments);

@@ -314,6 +314,10 @@ class Inference {
     if (name_ == "builtins.next") return types_.join(items(0), type(1));
     if (name_ == "builtins.enumerate")
       return container(Tag::kIterator, pair({Tag::kInt}, items(0)));
+    if (name_ == "itertools.islice") return container(Tag::kIterator, items(0));
+    if (name_.starts_with("itertools.")) {
+      return container(Tag::kIterator, types_.container(Tag::kTuple, subsite(site_, 0), items(0)));
+    }
     if (name_ == "builtins.zip") {
       std::vector<StaticType> positions;
       for (size_t i = 0; i < positional_; ++i)

@@ -22,6 +22,7 @@ std::span<const BuiltinEntry> number_builtins();
 std::span<const BuiltinEntry> decimal_builtins();
 std::span<const BuiltinEntry> statistics_builtins();
 std::span<const BuiltinEntry> item_builtins();
+std::span<const BuiltinEntry> itertools_builtins();
 std::span<const BuiltinEntry> sequence_builtins();
 std::span<const BuiltinEntry> ordering_builtins();
 std::span<const BuiltinEntry> dict_builtins();

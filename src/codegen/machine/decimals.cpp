@@ -79,20 +79,16 @@ Cell arithmetic(const Call& call) {
   return cell;
 }
 
-Cell to_float(const Call& call) {
-  if (!call.takes(1) || call[0].tag != Tag::kDecimal || !small_decimal(call[0])) return kDeclined;
-  const std::string_view text = atom_of(call[0]).text;
-  double value = 0;
-  const bool read =
-      std::from_chars(text.data(), text.data() + text.size(), value).ec == std::errc();
-  return read ? Cell::real(value) : kDeclined;
+Cell make_float(const Call& call) {
+  const std::optional<double> value = call.takes(1) ? decimal_to_float(call[0]) : std::nullopt;
+  return value ? Cell::real(*value) : kDeclined;
 }
 
 constexpr BuiltinEntry kBuiltins[] = {
     {Op::kBinary, "+", arithmetic},
     {Op::kBinary, "-", arithmetic},
     {Op::kBinary, "*", arithmetic},
-    {Op::kCallLibrary, "builtins.float", to_float},
+    {Op::kCallLibrary, "builtins.float", make_float},
 };
 
 }  // namespace
@@ -107,6 +103,15 @@ std::optional<SmallDecimal> small_decimal(Cell number) {
   Atom& atom = atom_of(number);
   if (!atom.decimal) atom.decimal = parse(atom.text);
   return atom.decimal;
+}
+
+std::optional<double> decimal_to_float(Cell number) {
+  if (number.tag != Tag::kDecimal || !small_decimal(number)) return std::nullopt;
+  const std::string_view text = atom_of(number).text;
+  double value = 0;
+  const bool read =
+      std::from_chars(text.data(), text.data() + text.size(), value).ec == std::errc();
+  return read ? std::optional(value) : std::nullopt;
 }
 
 std::optional<SmallDecimal> add_decimals(SmallDecimal left, SmallDecimal right) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/checksum.h"
 #include "codegen/machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -53,6 +54,9 @@ class Heap {
   };
 
   using AtomKey = std::pair<Tag, std::string_view>;
+  struct AtomHash {
+    size_t operator()(const AtomKey& key) const { return checksum(key.second); }
+  };
 
   Cell intern(Tag tag, Value value, std::string_view identity);
   void move_items(Sequence& sequence, int64_t capacity, int64_t offset);
@@ -64,7 +68,7 @@ class Heap {
   size_t allowance_ = kLeastAllowance;
   Pool<Sequence> sequences_;
   Pool<Table> tables_;
-  absl::flat_hash_map<AtomKey, std::unique_ptr<Atom>> atoms_;
+  absl::flat_hash_map<AtomKey, std::unique_ptr<Atom>, AtomHash> atoms_;
   absl::flat_hash_map<Bytes, std::unique_ptr<Atom>> built_;  // By encoding.
 };
 

@@ -138,7 +138,8 @@ Cell compare(const Call& call) {
     return Cell::boolean(identical(machine, call[0], call[1]) == (name == "is"));
   constexpr Tags kForeign = Tag::kDecimal | Tag::kBigInt | Tag::kBuilt;
   if ((is(call[0], kForeign) || is(call[1], kForeign)) &&
-      (name.ends_with("in") || !compare_decimals(call[0], call[1]))) {
+      !(name.ends_with("in") ? small_decimal(call[0]) && is(call[1], kCompounds)
+                             : compare_decimals(call[0], call[1]).has_value())) {
     return kDeclined;
   }
   if (name.ends_with("in")) {
@@ -246,7 +247,8 @@ bool contains(Machine& machine, Cell container, Cell item) {
       raise(is(item, kImmediates) ? Failure::kTypeError : Failure::kGiveUp);
     const std::string_view text = atom_of(container).text;
     const std::string_view part = atom_of(item).text;
-    return part.empty() || (!text.empty() && memmem(text.data(), text.size(), part.data(), part.size()) != nullptr);
+    return part.empty() ||
+           (!text.empty() && memmem(text.data(), text.size(), part.data(), part.size()) != nullptr);
   }
   if (container.tag == Tag::kIterator) give_up();
   return std::ranges::any_of(items_of(machine, container),

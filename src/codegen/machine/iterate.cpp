@@ -5,7 +5,7 @@
 namespace chunkwise::codegen {
 namespace {
 
-// A kIterator's number. Its items are its source, its position and one more cell, as noted.
+// A kIterator's number. Its items are its source, its position and more, as noted.
 enum class Walk : uint8_t {
   kForward,    // The source's version.
   kBackward,   // Likewise.
@@ -16,6 +16,8 @@ enum class Walk : uint8_t {
   kText,       // The position counts bytes.
   kEnumerate,  // The source is an iterator.
   kZip,        // The source is a tuple of iterators.
+  kPairwise,   // The source is an iterator. The previous item.
+  kSlice,      // The source is an iterator. The start, and then the stop.
   kDone,
 };
 
@@ -69,7 +71,22 @@ Cell next_zipped(Machine& machine, const Sequence& iterators) {
   return iterators.size == 0 ? Cell() : tuple;
 }
 
-Cell advance(Machine& machine, Walk walk, Cell source, int64_t& position) {
+Cell next_pair(Machine& machine, Cell source, Cell& previous) {
+  if (!previous.bound()) previous = next_item(machine, source);
+  const Cell item = previous.bound() ? next_item(machine, source) : previous;
+  return item.bound() ? pair(machine, std::exchange(previous, item), item) : item;
+}
+
+Cell next_in_slice(Machine& machine, Cell source, int64_t& position, int64_t start, int64_t stop) {
+  for (; position < start; ++position) {
+    if (!next_item(machine, source).bound()) return {};
+  }
+  return position++ < stop ? next_item(machine, source) : Cell();
+}
+
+Cell advance(Machine& machine, Walk walk, Cell* state) {
+  const Cell source = state[0];
+  int64_t& position = state[1].word;
   switch (walk) {
     case Walk::kForward:
     case Walk::kBackward: {
@@ -92,6 +109,10 @@ Cell advance(Machine& machine, Walk walk, Cell source, int64_t& position) {
     }
     case Walk::kZip:
       return next_zipped(machine, sequence_of(source));
+    case Walk::kPairwise:
+      return next_pair(machine, source, state[2]);
+    case Walk::kSlice:
+      return next_in_slice(machine, source, position, state[2].word, state[3].word);
     case Walk::kDone:
       break;
   }
@@ -125,7 +146,7 @@ Cell next_item(Machine& machine, Cell iterator) {
   const Cell source = state.items[0];
   const bool guarded = is(source, kTables | Tag::kDeque) && walk != Walk::kDone;
   if (guarded && object_of(source).version != state.items[2].word) give_up();
-  const Cell item = advance(machine, walk, source, state.items[1].word);
+  const Cell item = advance(machine, walk, state.items);
   if (!item.bound()) state.number = static_cast<int64_t>(Walk::kDone);
   return item;
 }
@@ -139,6 +160,17 @@ Cell make_zip(Machine& machine, std::span<const Cell> iterables) {
   for (Cell& source : sequence_of(iterators).cells())
     source = iterate(machine, source);
   return make_walk(machine, Walk::kZip, iterators);
+}
+
+Cell make_pairwise(Machine& machine, Cell iterable) {
+  const Cell cells[] = {iterate(machine, iterable), Cell::integer(0), Cell()};
+  return machine.heap().sequence(Tag::kIterator, cells, static_cast<int64_t>(Walk::kPairwise));
+}
+
+Cell make_islice(Machine& machine, Cell iterable, int64_t start, int64_t stop) {
+  const Cell cells[] = {iterate(machine, iterable), Cell::integer(0), Cell::integer(start),
+                        Cell::integer(stop)};
+  return machine.heap().sequence(Tag::kIterator, cells, static_cast<int64_t>(Walk::kSlice));
 }
 
 Cell make_reversed(Machine& machine, Cell sequence) {

@@ -17,6 +17,8 @@ Cell next_item(Machine& machine, Cell iterator);
 
 Cell make_enumerate(Machine& machine, Cell iterable, int64_t start);
 Cell make_zip(Machine& machine, std::span<const Cell> iterables);
+Cell make_pairwise(Machine& machine, Cell iterable);
+Cell make_islice(Machine& machine, Cell iterable, int64_t start, int64_t stop);
 Cell make_reversed(Machine& machine, Cell sequence);
 
 // Whether the caller's result can depend on the order of a set's items.

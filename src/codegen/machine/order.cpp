@@ -18,13 +18,6 @@ bool is_nan(Cell cell) {
   return cell.tag == Tag::kFloat && std::isnan(cell.as_float());
 }
 
-// An enum with a base such as int or str also compares as one.
-bool has_mixed_in_base(const Machine& machine, Cell cell) {
-  if (cell.tag != Tag::kObject || machine.class_of(cell).kind != ClassKind::kEnum) return false;
-  return !std::ranges::all_of(machine.class_of(cell).bases,
-                              [](const Value& base) { return base.text() == "enum.Enum"; });
-}
-
 bool same_items(const Machine& machine, std::span<const Cell> left, std::span<const Cell> right,
                 int depth) {
   return std::ranges::equal(left, right,
@@ -86,6 +79,23 @@ std::partial_ordering compare_numbers(Cell left, Cell right) noexcept {
   return widen(left) <=> widen(right);
 }
 
+Cell compared_form(const Machine& machine, Cell cell) {
+  if (cell.tag != Tag::kObject || machine.class_of(cell).kind != ClassKind::kEnum) return cell;
+  const std::vector<Value>& bases = machine.class_of(cell).bases;
+  const auto all_among = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::all_of(
+        bases, [&](const Value& base) { return std::ranges::count(names, base.text()) > 0; });
+  };
+  if (all_among({"enum.Enum"})) return cell;
+  if (!all_among({"enum.Enum", "enum.IntEnum", "enum.StrEnum", "builtins.int", "builtins.str"}))
+    give_up();
+  Cell value;
+  for_each_entry(table_of(cell), [&](Cell name, Cell attribute) {
+    if (atom_of(name).text == "value") value = attribute;
+  });
+  return value;
+}
+
 std::vector<Cell> compared_fields(const Machine& machine, Cell object) {
   const std::vector<std::string>& names = machine.class_of(object).fields;
   std::vector<Cell> fields;
@@ -99,18 +109,19 @@ std::vector<Cell> compared_fields(const Machine& machine, Cell object) {
 }
 
 bool truth(const Machine& machine, Cell cell) {
+  cell = compared_form(machine, cell);
   if (cell.tag == Tag::kNone) return false;
   if (cell.tag == Tag::kFloat) return cell.as_float() != 0;
   if (is(cell, kIntegers | Tag::kTimedelta)) return cell.word != 0;
   if (is(cell, kSized)) return object_of(cell).size != 0;
   if (cell.tag == Tag::kView) return object_of(sequence_of(cell).items[0]).size != 0;
-  if (is(cell, Tag::kDecimal | Tag::kBuilt | Tag::kRange) || has_mixed_in_base(machine, cell)) {
-    give_up();
-  }
+  if (is(cell, Tag::kDecimal | Tag::kBuilt | Tag::kRange)) give_up();
   return true;
 }
 
 bool equal(const Machine& machine, Cell left, Cell right, int depth) {
+  left = compared_form(machine, left);
+  right = compared_form(machine, right);
   if (is(left, kNumbers) && is(right, kNumbers)) return compare_numbers(left, right) == 0;
   if (left.tag == Tag::kNone || right.tag == Tag::kNone) return left.tag == right.tag;
   if (left.tag == Tag::kDecimal || right.tag == Tag::kDecimal) {
@@ -128,9 +139,6 @@ bool equal(const Machine& machine, Cell left, Cell right, int depth) {
     return same_items(machine, compared_fields(machine, left), compared_fields(machine, right),
                       depth);
   }
-  if (left != right && (has_mixed_in_base(machine, left) || has_mixed_in_base(machine, right))) {
-    give_up();
-  }
   return left == right;
 }
 
@@ -141,6 +149,8 @@ bool same_item(const Machine& machine, Cell left, Cell right, int depth) {
 }
 
 std::partial_ordering order(const Machine& machine, Cell left, Cell right, int depth) {
+  left = compared_form(machine, left);
+  right = compared_form(machine, right);
   if (is(left, kNumbers) && is(right, kNumbers)) return compare_numbers(left, right);
   if (depth > kMaxNesting) give_up();
   if (left.tag == right.tag && is(left, kTimes)) return left.word <=> right.word;

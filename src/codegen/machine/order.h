@@ -23,6 +23,9 @@ bool holds(const Machine& machine, Cell left, Relation relation, Cell right);
 
 std::partial_ordering compare_numbers(Cell left, Cell right) noexcept;
 
+// The value of a member of an IntEnum or the like; any other cell as it is.
+Cell compared_form(const Machine& machine, Cell cell);
+
 // A dataclass instance's fields.
 std::vector<Cell> compared_fields(const Machine& machine, Cell object);
 

@@ -1,8 +1,10 @@
 #include "codegen/machine/table.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 
+#include "codegen/machine/decimals.h"
 #include "codegen/machine/order.h"
 
 namespace chunkwise::codegen {
@@ -21,10 +23,18 @@ uint64_t hash_float(double value) {
   return mix(whole ? static_cast<int64_t>(value) : std::bit_cast<int64_t>(value));
 }
 
+// Equal to the hash of the int or float that it equals.
+uint64_t hash_decimal(Cell key) {
+  const std::optional<double> value = decimal_to_float(key);
+  if (!value || std::fabs(*value) >= kExactInFloat) give_up();
+  return hash_float(*value);
+}
+
 uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
   if (is(key, kExactWords | Tag::kBool)) return mix(key.word);
   if (key.tag == Tag::kFloat) return hash_float(key.as_float());
   if (key.tag == Tag::kNone) return mix(-1);
+  if (key.tag == Tag::kDecimal) return hash_decimal(key);
   if (depth > kMaxNesting) give_up();
   uint64_t combined = 1;
   const auto add = [&](Cell item) {
@@ -37,7 +47,8 @@ uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
     for_each_entry(table_of(key),
                    [&](Cell item, Cell) { combined += hash(machine, item, depth + 1); });
   } else if (key.tag == Tag::kObject && machine.class_of(key).kind == ClassKind::kEnum) {
-    return mix(key.word);
+    const Cell value = compared_form(machine, key);
+    return value == key ? mix(key.word) : hash(machine, value, depth + 1);
   } else if (key.tag == Tag::kObject && machine.class_of(key).frozen &&
              machine.class_of(key).equality) {
     for (const Cell item : compared_fields(machine, key))
@@ -74,6 +85,13 @@ Table::Entry* search(const Machine& machine, Table& table, Cell key, uint64_t ha
   });
 }
 
+// An object with the hash of an int or str is an enum member that stands for its value.
+bool is_member_with_value(Cell object, Cell value) {
+  return std::ranges::any_of(table_of(object).entries, [&](const Table::Entry& attribute) {
+    return attribute.value == value && atom_of(attribute.key).text == "value";
+  });
+}
+
 void link(Table& table, size_t place) {
   size_t slot = first_slot(table, table.entries[place].hash);
   while (table.slots[slot] != 0)
@@ -106,7 +124,10 @@ Cell* find_exact(Table& table, Cell key) noexcept {
   Table::Entry* entry = search(table, mix(key.word), [key](Cell other) {
     // Mixing is one to one, so equal hashes mean equal words.
     if (other.tag == key.tag) return true;
-    return key.tag == Tag::kInt && is(other, kNumbers) && compare_numbers(key, other) == 0;
+    if (other.tag == Tag::kObject) return is_member_with_value(other, key);
+    if (key.tag != Tag::kInt) return false;
+    return is(other, kNumbers) ? compare_numbers(key, other) == 0
+                               : compare_decimals(key, other) == std::strong_ordering::equal;
   });
   return entry != nullptr ? &entry->value : nullptr;
 }
