@@ -12,12 +12,15 @@ NodeId Funnel::choose(uint64_t bytes) {
 }
 
 bool Funnel::is_busy() {
-  const Duration elapsed = env_.now() - sampled_;
-  if (elapsed < 1s) return busy_;
   const uint64_t batches = view_.horizon().batches;
-  busy_ = batches > sampled_batches_ && sampled_batches_ > 0 &&
-          static_cast<double>(batches - sampled_batches_) >
-              settings_.funnel_above * to_seconds(elapsed);
+  if (!sampled_) {
+    sampled_ = env_.now();
+    sampled_batches_ = batches;
+  }
+  const Duration elapsed = env_.now() - *sampled_;
+  if (elapsed < 1s) return busy_;
+  busy_ = batches > sampled_batches_ && static_cast<double>(batches - sampled_batches_) >
+                                            settings_.funnel_above * to_seconds(elapsed);
   sampled_ = env_.now();
   sampled_batches_ = batches;
   return busy_;

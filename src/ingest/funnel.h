@@ -36,7 +36,7 @@ class Funnel {
   const ClusterView& view_;
   const SlowNodes& slow_;
   const IngestSettings& settings_;
-  Time sampled_;
+  std::optional<Time> sampled_;
   uint64_t sampled_batches_ = 0;
   bool busy_ = false;
 };

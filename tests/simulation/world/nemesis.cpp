@@ -223,10 +223,9 @@ void Nemesis::split(Machine& machine) {
 // A careless balancer: any holder to any node, and slow to commit.
 void Nemesis::move(Machine& machine) {
   const std::optional<Range> range = any_range();
-  if (!range || !machine.node.running()) return;
-  const Address target = random_.pick(world_.machines).node.address();
+  if (!range || !machine.node.running()) return; Machine& receiver = random_.pick(world_.machines); const Address target = receiver.node.address();
   const NodeId removed = random_.pick(range->holders).node;
-  const Duration delay = random_.between(0s, random_.chance(0.3) ? 4s : 100ms);
+  const Duration delay = random_.chance(0.5) ? random_.between(2s, 5s) : random_.between(0s, 100ms);
   world_.simulator.spawn_on(machine.node, [=, &machine]() -> Task<> {
     Server& server = machine.server();
     auto ticket = co_await attempt(
@@ -234,8 +233,11 @@ void Nemesis::move(Machine& machine) {
     if (!ticket) co_return;
     co_await server.env.sleep(delay);
     co_await attempt(server.store.client().submit(
-        MoveRange{range->id, range->version, {removed}, {*ticket}}, server.env.now() + 2s));
-  });
+        MoveRange{range->id, range->version, {removed}, {*ticket}}, server.env.now() + 2s)); });
+ if (delay < 1s || &receiver == &machine || random_.chance(0.8)) return;
+ // The ticket then outlives the process that gave it.
+ world_.simulator.run_for(300ms);
+ stop_process(receiver);
 }
 
 std::optional<Range> Nemesis::any_range() {

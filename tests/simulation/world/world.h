@@ -17,7 +17,9 @@ struct Server {
         store(env, std::move(seeds), settings, found),
         balancer(env, store, scenario.balance),
         executor(env),
-        jobs(env, store, executor, scenario.jobs) {}
+        jobs(env, store, executor, scenario.jobs) {
+ // Slow pieces are hedged, so that two results arrive for the same keys.
+ if (env.random().chance(0.4)) executor.time_per_record = env.random().between(0ms, 5ms); }
 
   Env& env;
   StoreNode store;
