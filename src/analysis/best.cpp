@@ -1,4 +1,4 @@
-// The folds that keep the best calls: min and max with a payload, bounded heaps, sorted top lists.
+// The folds that keep the best calls: min and max with a payload, and bounded heaps.
 #include <algorithm>
 
 #include "analysis/folds.h"
@@ -29,14 +29,13 @@ bool is_valid_heap(const Value& list, std::span<const Class> classes) {
   return true;
 }
 
-// The entry that `value` pushes on `heap`, or null.
-const Term* pushed(const Term* value, const Term* heap, std::string_view calls = "heapq.heappush") {
+}  // namespace
+
+const Term* pushed(const Term* value, const Term* list, std::string_view calls) {
   const bool matches = value->changes(calls) && value->parts.size() == 2 &&
-                       value->parts[0] == heap && !value->parts[1]->stateful;
+                       value->parts[0] == list && !value->parts[1]->stateful;
   return matches ? value->parts[1] : nullptr;
 }
-
-}  // namespace
 
 std::optional<Recogniser::Room> Recogniser::room_in(const Term* condition, const Term* slot) const {
   if (!condition->is(Op::kCompare) || !is_among(condition->code.name, "< <= > >= == !=")) {
@@ -102,8 +101,8 @@ bool Recogniser::is_best(Update& update) {
     // A score of None has no order, so the fold refuses it.
     const Term* filled = tree->parts[vacancy->vacant_when ? 2 : 1];
     const auto contest = contest_in(filled, no);
-    const bool is_score = vacancy->vacant_when && contest && contest->score == value &&
-                          contest->held == vacancy->slot;
+    const bool is_score =
+        vacancy->is_none() && contest && contest->score == value && contest->held == vacancy->slot;
     if (!is_score && !vacancy->is_ended_by(terms_, value)) return false;
     const Term* vacant = tree->parts[vacancy->vacant_when ? 1 : 2];
     if (vacant != terms_.boolean(true)) defaults.push_back(vacant);
@@ -230,69 +229,6 @@ bool Recogniser::is_heap_turnover(Update& update, const Term* tree, const Term* 
   update.operands = {terms_.substitute(held, {top}, {added})};
   update.keep_displaced |= by_head;
   update.later_wins = contest->later_wins;
-  return true;
-}
-
-// Append, sort, and cut to a length. The sort is stable, so the earlier of two equal entries stays.
-bool Recogniser::is_sorted_top(Update& update) {
-  const Term* slot = update.slots[0];
-  const Term* tree = update.values[0];
-  const auto is_none = [&](const Term* part) { return part->type.only(kNone) && part->invariant; };
-  const auto bound_of = [&](const Term* slice, size_t at) -> const Term* {
-    if (!slice->is(Op::kMakeSlice) || !is_none(slice->parts[1 - at]) || !is_none(slice->parts[2])) {
-      return nullptr;
-    }
-    const Term* bound = slice->parts[at];
-    return bound->invariant && bound->type.only(kInt) ? bound : nullptr;
-  };
-  Limit limit;
-  const Term* sorted = nullptr;
-  if (const auto room =
-          tree->form == Form::kChoice ? room_in(tree->parts[0], slot) : std::nullopt) {
-    sorted = tree->parts[room->room_when ? 1 : 2];
-    const Term* cut = tree->parts[room->room_when ? 2 : 1];
-    if (!cut->changes("pop") || cut->parts != TermList{sorted}) return false;
-    limit = room->limit;
-  } else if (tree->form == Form::kChanged && tree->code.op == Op::kDeleteItem) {
-    sorted = tree->parts[0];
-    limit.bound = bound_of(tree->parts[1], 0);
-  } else if (tree->is(Op::kGetItem)) {
-    sorted = tree->parts[0];
-    limit.bound = bound_of(tree->parts[1], 1);
-  }
-  if (limit.bound == nullptr || !sorted->changes("sort")) return false;
-  const Term* score = pushed(sorted->parts[0], slot, "append");
-  if (score == nullptr || sorted->parts.size() != sorted->code.keywords.size() + 1) return false;
-
-  bool greatest = false;
-  for (size_t i = 0; i < sorted->code.keywords.size(); ++i) {
-    const Term* option = sorted->parts[i + 1];
-    if (sorted->code.keywords[i] == "reverse") {
-      greatest = option == terms_.boolean(true);
-      if (!greatest && option != terms_.boolean(false)) return false;
-    } else {
-      if (!option->invariant || option->type.kinds != 0) return false;
-      score = terms_.operation({.op = Op::kCall}, {option, score});
-    }
-  }
-  // A list that starts empty is sorted whenever a call meets it.
-  const bool starts_empty = std::ranges::all_of(slot->type.objects, [&](uint32_t id) {
-    const Object& object = terms_.heap()[id];
-    return object.kind == Kind::kList && (object.length == 0 || tree->type.objects.contains(id));
-  });
-  if (!starts_empty || std::ranges::any_of(terms_.entry_values(slot), [](const Value* list) {
-        return !list->items().empty();
-      })) {
-    return false;
-  }
-  // A negative length counts from the end, and then every call matters.
-  limit.by_equality = true;
-  limit.at_least = 0;
-  update.action = Action::kSelect;
-  update.fold = Fold::kBest;
-  update.operands = {score};
-  update.greatest = greatest;
-  update.limit = limit;
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/inferrer.h"
+#include "analysis/normalize.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -157,6 +158,7 @@ FunctionIndex add_restore(Loop& loop, const IndexSet& rebound, const std::vector
     put_back(loop, cell, out, parameter(*loop.program.current_key), value, is_set,
              cell.deleted ? parameter(*cell.deleted) : kNoRegister);
   }
+  finish_deferrals(loop, out);
   return loop.add_function(std::move(restore));
 }
 

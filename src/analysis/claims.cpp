@@ -13,6 +13,7 @@ enum class Access : uint8_t {
   kCreate,
   kFillNone,
   kFillFalse,
+  kCount,
   kAppend,
   kReplay,  // A gate's code reads and writes it.
   kRead,
@@ -35,7 +36,7 @@ bool is_in(Access access, std::initializer_list<Access> list) {
   return std::ranges::find(list, access) != list.end();
 }
 
-Access access_of(const Update& update, size_t slot) {
+Access access_of(const Terms& terms, const Update& update, size_t slot) {
   using enum Access;
   if (update.is_sole) return kSole;
   switch (update.action) {
@@ -43,9 +44,14 @@ Access access_of(const Update& update, size_t slot) {
       return kTouch;
     case Action::kCreate:
     case Action::kFill:
-      if (slot > 0) return update.slots[slot]->form == Form::kItem ? kCreate : kSole;
+      if (const Term* beside = update.slots[slot]; slot > 0) {
+        const bool may_be_new = beside->form == Form::kItem && !terms.always_there(beside) &&
+                                (terms.object_kinds(beside->parent()) & kSequences) == 0;
+        return may_be_new ? kCreate : kSole;
+      }
       if (update.action == Action::kCreate) return kCreate;
-      return Vacancy::of(update.test->parts[0])->vacant_when ? kFillNone : kFillFalse;
+      if (update.counts) return kCount;
+      return Vacancy::of(update.test->parts[0])->is_none() ? kFillNone : kFillFalse;
     case Action::kSum:
       return kSum;
     case Action::kLast:
@@ -75,7 +81,7 @@ bool agree(Access left, Access right) {
   if (left == kRead || right == kRead) return right <= kGate;
   if (left <= kCreate) return true;
   if (left == kFillNone) return is_in(right, {kFillNone, kSum, kAppend});
-  if (left == kFillFalse) return right == kFillFalse;
+  if (left == kFillFalse || left == kCount) return right == left;
   return (left == right && left >= kSum) || right <= kReplay;
 }
 
@@ -115,7 +121,8 @@ class Reconciler {
                                   std::ranges::all_of(update.operands, is_whole)});
     const bool creates = update.action == Action::kCreate || update.action == Action::kFill;
     for (size_t i = 0; i < update.slots.size(); ++i) {
-      claims_.push_back({site, update.slots[i]->path(), access_of(update, i), creates && i > 0});
+      claims_.push_back(
+          {site, update.slots[i]->path(), access_of(terms_, update, i), creates && i > 0});
     }
     for (const Term* slot : update.replayed) {
       claims_.push_back({site, slot->path(), Access::kReplay});
@@ -125,23 +132,8 @@ class Reconciler {
     }
   }
 
-  bool may_meet(const Claim& left, const Claim& right) const {
-    if (left.path[0] != right.path[0]) return false;
-    for (size_t i = 1; i < std::min(left.path.size(), right.path.size()); ++i) {
-      const Term* a = left.path[i];
-      const Term* b = right.path[i];
-      if (a->form != b->form) continue;
-      if (a->form == Form::kAttribute
-              ? a->code.name != b->code.name
-              : !terms_.may_be_equal(a->parent(), a->parts[1], b->parts[1])) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   bool settle(const Claim& left, const Claim& right) {
-    if (!may_meet(left, right)) return true;
+    if (!may_alias(terms_, left.path, right.path)) return true;
     Site& first = sites_[left.site];
     Site& second = sites_[right.site];
     // The cases of one region exclude one another, and run the same code.
@@ -159,8 +151,19 @@ class Reconciler {
              !includes(first.update->overwritten, other.path.back());
     }
     first.is_only_use = second.is_only_use = false;
-    first.checks_absence |= left.is_beside;
-    second.checks_absence |= right.is_beside;
+    if (first.region == second.region && first.update->comes_first &&
+        (left.is_beside ||
+         (first.update->counts && right.access == Access::kSum && left.path == right.path)) &&
+        second.update->slots[0]->keys().size() >= first.update->slots[0]->keys().size() &&
+        right.path.back()->is_within(left.path.back())) {
+      return true;
+    }
+    const auto may_undo = [](const Claim& claim, const Claim& other) {
+      return claim.is_beside &&
+             other.path.size() >= claim.path.size() + (other.access == Access::kTouch ? 1 : 0);
+    };
+    first.checks_absence |= may_undo(left, right);
+    second.checks_absence |= may_undo(right, left);
 
     const size_t depth = left.path.size();
     if (depth != right.path.size()) {

@@ -58,9 +58,9 @@ class Classifier {
 
   Loop with_cells(std::vector<Cell>& cells) const {
     Loop loop = loop_;
-    if (cells.empty()) return loop;
-    use_cells(loop, cells);
-    simplify(loop);
+    if (!cells.empty()) use_cells(loop, cells);
+    // Prefix variables are the driver's while their totals are found.
+    if (!moved().empty()) simplify(loop, (inference_.written - moved()) | prefix_);
     return loop;
   }
 
@@ -80,6 +80,7 @@ class Classifier {
     for (size_t i = loop.facts.size(); totals && i < totals->facts.size(); ++i) {
       loop.add_variable(totals->name_of(i), totals->facts[i].value);
     }
+    if (!prefix_.empty()) simplify(loop, inference_.written - moved());
     const Inference inference(loop);
     Split split = split_off(loop, inference, inference_.written - moved());
 
@@ -180,7 +181,10 @@ class Classifier {
     std::ranges::copy(cells, std::back_inserter(cells_));
     carried_.merge(others);
     const bool follows_prefix = sources.intersects(prefix_ | serial_);
-    const auto remembers = [](const Sink& sink) { return sink.fold != Fold::kLast; };
+    // A window or a last value is guessed in one round, where a total would take two.
+    const auto remembers = [](const Sink& sink) {
+      return sink.fold != Fold::kLast && sink.fold != Fold::kAll;
+    };
     if (totals && cells.empty() && !follows_prefix &&
         std::ranges::any_of(totals->program.sinks, remembers)) {
       prefix_.merge(others);
@@ -206,18 +210,23 @@ class Classifier {
 
 }  // namespace
 
-Classification classify(Loop& loop) {
-  while (true) {
-    Classification result = Classifier(loop).run();
-    if (result.split.logged.empty()) return result;
-    const Inference inference(loop);
-    if (std::ranges::none_of(result.split.logged, [&](VariableIndex list) {
-          return count_appends(loop, inference, list);
-        })) {
-      return result;
+Classification classify(Loop loop) {
+  Classification best = Classifier(loop).run();
+  for (const VariableIndex list : IndexSet(best.split.logged)) {
+    if (loop.facts[list].value.kind() != Kind::kList || !best.split.logged.contains(list)) continue;
+    Loop other = loop;
+    if (const Inference inference(other);
+        !count_appends(other, inference, list) && !defer_appends(other, inference, list)) {
+      continue;
     }
-    simplify(loop);
+    simplify(other);
+    Classification result = Classifier(other).run();
+    if (!(result.split.logged - best.split.logged).empty() || result.split.logged.contains(list))
+      continue;
+    best = std::move(result);
+    loop = std::move(other);
   }
+  return best;
 }
 
 }  // namespace chunkwise::analysis

@@ -22,7 +22,7 @@ struct Classification {
   std::map<VariableIndex, std::string> refusals;  // Why each could not be moved.
 };
 
-// May rewrite `loop`, which is normalised, keeping its meaning.
-Classification classify(Loop& loop);
+// `loop` is normalised.
+Classification classify(Loop loop);
 
 }  // namespace chunkwise::analysis

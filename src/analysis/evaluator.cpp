@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/edit.h"
 #include "analysis/inferrer.h"
 #include "analysis/walker.h"
 
@@ -32,6 +33,10 @@ Outcomes::Outcomes(Terms& terms, const RegionCode& code, const Premises& premise
 
 bool Outcomes::any_wild() const {
   return std::ranges::any_of(paths_, &Path::wild);
+}
+
+bool Outcomes::is_exact() const {
+  return !any_wild() && std::ranges::none_of(paths_, &Path::is_rough);
 }
 
 const Term* Outcomes::tree(const std::function<const Term*(const Path&)>& leaf) const {
@@ -170,6 +175,7 @@ const Instruction* Walker::run_statement(const Instruction& statement) {
       break;
     case Op::kLoop:
     case Op::kForEach:
+      return skip_loop(statement), nullptr;
     case Op::kEmit:
       return give_up(), nullptr;
     default: {
@@ -193,6 +199,43 @@ const Instruction* Walker::run_statement(const Instruction& statement) {
   return nullptr;
 }
 
+// A loop that only builds new objects, such as a comprehension, leaves values that are unknown but
+// owe nothing to the state.
+void Walker::skip_loop(const Instruction& loop) {
+  const Inference& inference = terms_.inference();
+  IndexSet mutated;
+  bool is_apart = exits_of(loop).empty();
+  for_each_within(loop, [&](const Instruction& instruction) {
+    const Behaviour& behaviour = inference.of(instruction);
+    is_apart &= behaviour.stores.empty() && !behaviour.loads.intersects(code_.driver_variables) &&
+                instruction.op != Op::kStop && instruction.op != Op::kRaise;
+    mutated.merge(behaviour.mutated | behaviour.filled);
+    path_.may_raise_unseen |= behaviour.may_raise;
+  });
+  for (const Register source : read_in(loop)) {
+    const auto held = registers_.find(source);
+    if (held == registers_.end()) {
+      is_apart &= code_.tainted_registers.contains(source) ||
+                  !inference.heap.reach(inference.registers[source]).intersects(mutated);
+      continue;
+    }
+    Fresh* object = fresh(held->second);
+    is_apart &= !held->second->stateful && (object == nullptr || object->entries.empty());
+    if (object != nullptr) *object = {unknown(source), object->kind, true};
+  }
+  for (const Register result : assigned_in(loop)) {
+    registers_[result] = unknown(result);
+  }
+  path_.is_rough = true;
+  if (!is_apart) give_up();
+}
+
+const Term* Walker::unknown(Register holder) {
+  const Term* term = terms_.make(Form::kUnknown, {.index = holder}, {});
+  term->type = terms_.inference().registers[holder];
+  return term;
+}
+
 const Term* Walker::argument(const Instruction& instruction, size_t position) {
   const Register source = instruction.arguments[position];
   if (const auto found = registers_.find(source); found != registers_.end()) return found->second;
@@ -208,7 +251,7 @@ const Term* Walker::evaluate(const Instruction& instruction, const TermList& arg
   const bool on_state = first != nullptr && (first->is_slot() || first->form == Form::kFresh) &&
                         (first->form == Form::kFresh || (first->type.kinds & ~kNone) == 0);
   if (now_->runs_job_code && instruction.op != Op::kGetItem &&
-      (now_->has_effect() || now_->loads.intersects(terms_.inference().written))) {
+      (!now_->stores.empty() || now_->loads.intersects(terms_.inference().written))) {
     return give_up();
   }
   switch (instruction.op) {
@@ -249,8 +292,7 @@ const Term* Walker::evaluate(const Instruction& instruction, const TermList& arg
       };
       const bool known = first->is(Op::kMakeTuple)
                              ? first->parts.size() == instruction.index
-                             : (on_state || first->form == Form::kConstant) &&
-                                   !first->type.objects.empty() &&
+                             : on_state && !first->type.objects.empty() &&
                                    std::ranges::all_of(first->type.objects, fits);
       if (!known) break;
       TermList items;

@@ -31,6 +31,8 @@ struct Path {
   References references;  // At its end.
   bool stops = false;     // It raises, or leaves the loop.
   bool wild = false;      // It could not be followed to its end.
+  bool is_rough = false;  // Some values are unknown.
+  bool may_raise_unseen = false;
 };
 
 // What is taken to be so at the region's start.
@@ -47,6 +49,7 @@ class Outcomes {
 
   const std::vector<Path>& paths() const { return paths_; }
   bool any_wild() const;
+  bool is_exact() const;
 
   // A tree over the paths' decisions.
   const Term* tree(const std::function<const Term*(const Path&)>& leaf) const;

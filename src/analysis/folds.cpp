@@ -24,6 +24,11 @@ std::optional<Vacancy> Vacancy::of(const Term* condition) {
       condition->parts[1]->type.only(kNone)) {
     return Vacancy{condition, condition->parts[0], true};
   }
+  if ((condition->is(Op::kCompare, "==") || condition->is(Op::kCompare, "!=")) &&
+      condition->parts[0]->is_slot() && condition->parts[0]->type.only(kInts) &&
+      condition->parts[1]->is_integer() && condition->parts[1]->code.constant.number() == 0) {
+    return Vacancy{condition, condition->parts[0], condition->code.name == "=="};
+  }
   return std::nullopt;
 }
 
@@ -34,7 +39,7 @@ bool Vacancy::is_ended_by(const Terms& terms, const Term* tree) const {
   }
   const bool is_literal = tree->form == Form::kOperation && tree->code.op >= Op::kMakeTuple &&
                           tree->code.op <= Op::kMakeObject;
-  if (vacant_when) return is_literal || (!tree->type.empty() && (tree->type.kinds & kNone) == 0);
+  if (is_none()) return is_literal || (!tree->type.empty() && (tree->type.kinds & kNone) == 0);
   if (tree->form == Form::kConstant) {
     const Value& value = tree->code.constant;
     return (kinds_of(value.kind()) & (kBool | kInt)) != 0 && value.number() != 0;
@@ -137,19 +142,12 @@ bool Recogniser::is_sum(Update& update) {
   const Term* slot = update.slots[0];
   const Term* tree = update.values[0];
   const Term* start = nullptr;
-  // An int that is false is 0, so `(n or 0) + x` is `n + x`.
-  if (tree->form == Form::kChoice && tree->parts[0] == slot && slot->type.only(kInts) &&
-      terms_.substitute(tree->parts[1], {slot}, {terms_.integer(0)}) == tree->parts[2]) {
-    Update plain = update;
-    plain.values = {tree->parts[1]};
-    return is_sum(plain) && (update = std::move(plain), true);
-  }
   // A sum with no zero of its own starts from its first addend.
   if (const auto vacancy =
           tree->form == Form::kChoice ? Vacancy::of(tree->parts[0]) : std::nullopt) {
     start = tree->parts[vacancy->vacant_when ? 1 : 2];
     tree = tree->parts[vacancy->vacant_when ? 2 : 1];
-    if (vacancy->slot != slot || vacancy->condition == slot ||
+    if (vacancy->slot != slot || (!vacancy->is_absence() && !vacancy->is_none()) ||
         (vacancy->is_absence() && (start->type.only(kInts) || start->type.only(kFloat))) ||
         !vacancy->is_ended_by(terms_, start)) {
       return false;
@@ -182,6 +180,11 @@ bool Recogniser::is_sum(Update& update) {
 bool Recogniser::is_append(Update& update) {
   const Term* slot = update.slots[0];
   const Term* value = update.values[0];
+  const bool is_joined = (value->is(Op::kBinary, "+") || value->is(Op::kBinary, "|")) &&
+                         value->parts[0] == slot && !value->parts[1]->stateful &&
+                         slot->type.kinds == 0 &&
+                         (terms_.object_kinds(slot) & ~(kSequences | kSets)) == 0;
+  if (is_joined) value = slot;
   for (; value->form == Form::kChanged; value = value->parts[0]) {
     if (!value->changes("append appendleft extend extendleft insert update subtract + | "
                         "heapq.heappush bisect.insort bisect.insort_left bisect.insort_right") ||

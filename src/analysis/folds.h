@@ -6,7 +6,7 @@
 
 namespace chunkwise::analysis {
 
-// A condition that says a slot has no value yet: it is absent, None or false.
+// A condition that says a slot has no value yet: it is absent, None, false or 0.
 struct Vacancy {
   const Term* condition = nullptr;
   const Term* slot = nullptr;
@@ -14,6 +14,7 @@ struct Vacancy {
 
   static std::optional<Vacancy> of(const Term* condition);
   bool is_absence() const { return condition->form == Form::kHas; }
+  bool is_none() const { return condition->is(Op::kCompare, "is"); }
   // Whether no case of the tree leaves the slot vacant.
   bool is_ended_by(const Terms& terms, const Term* tree) const;
 };
@@ -24,6 +25,9 @@ struct Addend {
   bool negated = false;
 };
 std::optional<std::vector<Addend>> addends_of(const Term* value, const Term* slot);
+
+// The entry that `value` adds to `list` by one of the `calls`, or null.
+const Term* pushed(const Term* value, const Term* list, std::string_view calls = "heapq.heappush");
 
 class Recogniser {
  public:
@@ -65,11 +69,14 @@ class Recogniser {
   // best.cpp
   bool is_heap(Update& update);
   bool is_heap_turnover(Update& update, const Term* tree, const Term* entry);
-  bool is_sorted_top(Update& update);
+
   bool holds_heaps(const Term* slot, Limit& limit) const;
   std::optional<Room> room_in(const Term* condition, const Term* slot) const;
   std::optional<Contest> contest_in(const Term* tree, const Term* kept) const;
   void settle_creation(Update& update) const;
+
+  // sorted_top.cpp
+  bool is_sorted_top(Update& update);
 
   Terms& terms_;
   const Guard& assumed_;

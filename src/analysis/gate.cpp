@@ -3,6 +3,7 @@
 
 #include "analysis/edit.h"
 #include "analysis/folds.h"
+#include "analysis/inferrer.h"
 #include "analysis/risks.h"
 
 namespace chunkwise::analysis {
@@ -26,8 +27,28 @@ class GateFinder {
   }
 
  private:
+  // A member that was refused for lack of room is refused again, since nothing leaves.
+  const Term* without_cap(const Term* test) {
+    const Term* capped = test;
+    for_each_case(test, [&](const Guard& guard, const Term*) {
+      for (const auto& [condition, truth] : guard) {
+        const bool is_cap =
+            condition->is(Op::kCompare) && is_among(condition->code.name, "< <= > >=") &&
+            condition->parts[0]->is(Op::kCallLibrary, "builtins.len") &&
+            condition->parts[1]->invariant && condition->parts[0]->parts[0]->is_slot() &&
+            slot_->is_within(condition->parts[0]->parts[0]);
+        const bool room_when = is_cap && condition->code.name[0] == '<';
+        if (!is_cap || terms_.assume(test, condition, !room_when) != terms_.boolean(false))
+          continue;
+        const Term* rest = terms_.assume(test, condition, room_when);
+        if (rest->stateful) capped = rest;
+      }
+    });
+    return capped;
+  }
+
   bool match(Update& update) {
-    const Term* test = update.test;
+    const Term* test = without_cap(update.test);
     if (test->form != Form::kChoice || !test->parts[0]->stateful) return false;
     const Term* tree = value_;
     for (const auto& [condition, truth] : update.guard) {
@@ -43,6 +64,7 @@ class GateFinder {
         vacancy && vacancy->slot == slot_ &&
         test == terms_.tree_of({{condition, vacancy->vacant_when}})) {
       update.only_creates = vacancy->is_absence();
+      if (test != update.test && !update.only_creates) return false;
       return std::ranges::all_of(values,
                                  [&](auto* value) { return vacancy->is_ended_by(terms_, value); });
     }
@@ -69,6 +91,102 @@ class GateFinder {
   Terms& terms_;
   const Term* slot_;
   const Term* value_;
+};
+
+// Code that does nothing for a score that is worse than the one held, whatever it does on a tie:
+// a second column breaks the tie, say, or all the winners are listed.
+class TieFinder {
+ public:
+  TieFinder(Terms& terms, const Outcomes& outcomes, const Term* slot)
+      : terms_(terms), outcomes_(outcomes), slot_(slot) {}
+
+  bool find(const Term* acts, const Term* opens, std::vector<Update>& updates) {
+    TermList values;
+    for_each_case(outcomes_.value_of(slot_), [&](const Guard&, const Term* leaf) {
+      if (leaf != slot_) add_once(values, leaf);
+    });
+    if (values.size() != 1 || values[0]->stateful) return false;
+    const Term* guard = terms_.in_any_state(acts);
+    const Term* filled_acts = acts;
+    for (const Path& path : outcomes_.paths()) {
+      for (const auto& [condition, truth] : path.decisions) {
+        note_contest(condition, values[0]);
+        const auto vacancy = Vacancy::of(condition);
+        if (!vacancy || !opens->contains(condition)) continue;
+        if (!is_ended(*vacancy) ||
+            !terms_.equivalent(terms_.assume(opens, condition, vacancy->vacant_when), guard)) {
+          return false;
+        }
+        opens = terms_.assume(opens, condition, !vacancy->vacant_when);
+        filled_acts = terms_.assume(filled_acts, condition, !vacancy->vacant_when);
+      }
+    }
+    for (const bool greatest : {true, false}) {
+      if (score_ == nullptr || given(filled_acts, !greatest) != terms_.boolean(false) ||
+          !terms_.equivalent(given(opens, greatest), guard)) {
+        continue;
+      }
+      for_each_case(guard, [&](const Guard& conditions, const Term* leaf) {
+        if (leaf != terms_.boolean(true)) return;
+        updates.push_back({.action = Action::kGate,
+                           .guard = conditions,
+                           .test = acts,
+                           .slots = {slot_},
+                           .fold = Fold::kBest,
+                           .operands = {score_},
+                           .greatest = greatest,
+                           .later_wins = true,
+                           .keep_displaced = true});
+      });
+      return true;
+    }
+    return false;
+  }
+
+ private:
+  void note_contest(const Term* condition, const Term* value) {
+    if (score_ != nullptr || !condition->is(Op::kCompare)) return;
+    const size_t side = condition->parts[0]->stateful ? 0 : 1;
+    const Term* score = condition->parts[1 - side];
+    if (score->stateful || terms_.substitute(condition->parts[side], {slot_}, {value}) != score)
+      return;
+    held_ = condition->parts[side];
+    score_ = score;
+  }
+
+  // Whether the vacant slot has a value once the score's has, and for good.
+  bool is_ended(const Vacancy& vacancy) const {
+    return std::ranges::is_permutation(vacancy.slot->keys(), slot_->keys()) &&
+           std::ranges::all_of(outcomes_.paths(), [&](const Path& path) {
+             const Term* value = path.written(vacancy.slot);
+             return value == nullptr ? path.written(slot_) == nullptr
+                                     : vacancy.is_ended_by(terms_, value);
+           });
+  }
+
+  // The tree, given that the score is above the one held, or else below it.
+  const Term* given(const Term* tree, bool is_above) const {
+    if (tree->form != Form::kChoice) return tree;
+    const Term* condition = tree->parts[0];
+    const Term* then = given(tree->parts[1], is_above);
+    const Term* otherwise = given(tree->parts[2], is_above);
+    const bool mirrored = condition->parts == TermList{held_, score_};
+    if (!condition->is(Op::kCompare) ||
+        (!mirrored && condition->parts != TermList{score_, held_}) ||
+        !is_among(condition->code.name, "< <= > >= == !=")) {
+      return terms_.choice(condition, then, otherwise);
+    }
+    const char relation = condition->code.name[0];
+    const bool holds =
+        relation == '!' || (relation != '=' && (relation == '>') == (is_above != mirrored));
+    return holds ? then : otherwise;
+  }
+
+  Terms& terms_;
+  const Outcomes& outcomes_;
+  const Term* slot_;
+  const Term* score_ = nullptr;
+  const Term* held_ = nullptr;
 };
 
 size_t count_writes(const Terms& terms, const RegionCode& code, VariableIndex variable) {
@@ -124,27 +242,30 @@ std::optional<Proof> prove_gate(Terms& terms, const RegionCode& code, const Outc
                                 const IndexSet& excluded) {
   Proof proof{.stops = outcomes.when(&Path::stops), .is_wild = outcomes.any_wild()};
   if (proof.stops->stateful) return std::nullopt;
-  const Term* acts =
-      outcomes.when([](const Path& path) { return path.wild || !path.writes.empty(); });
+  const Term* acts = outcomes.when(
+      [](const Path& path) { return path.wild || path.may_raise_unseen || !path.writes.empty(); });
   for (const Term* slot : outcomes.written()) {
     const Term* opens =
         outcomes.when([&](const Path& path) { return path.written(slot) != nullptr; });
-    if (excluded.contains(slot->variable()) || !terms.equivalent(acts, opens) ||
+    if (excluded.contains(slot->variable()) ||
         (proof.is_wild && count_writes(terms, code, slot->variable()) != 1)) {
       continue;
     }
     proof.updates.clear();
-    if (!GateFinder(terms, outcomes, slot).split(opens, {}, proof.updates) ||
-        !account_for_risks(terms, outcomes, proof.updates, opens)) {
-      continue;
+    bool found = terms.equivalent(acts, opens) &&
+                 GateFinder(terms, outcomes, slot).split(opens, {}, proof.updates);
+    if (!found) {
+      proof.updates.clear();
+      found = !proof.is_wild && TieFinder(terms, outcomes, slot).find(acts, opens, proof.updates);
     }
+    if (!found || !account_for_risks(terms, outcomes, proof.updates, acts)) continue;
     for (Update& update : proof.updates) {
       if (update.action != Action::kGate) continue;
       update.reads_anything = proof.is_wild;
       if (!proof.is_wild) update.replayed = slots_used(outcomes, slot);
       update.overwritten = outcomes.written();
     }
-    proof.checks = checks_of(terms, outcomes, opens);
+    proof.checks = checks_of(terms, outcomes, acts);
     return proof;
   }
   return std::nullopt;

@@ -128,6 +128,12 @@ void write_update(Terms& terms, const Site& site, Draft& draft) {
       terms.object_kinds(update.slots[0]->parent()) == kinds_of(Kind::kSet)) {
     return writer.assign(update.slots[0], update.values[0]);
   }
+  if (update.counts) {
+    // A count from below would reach 0 later.
+    Builder& out = draft.out;
+    out.branch(out.compare(writer.value(update.slots[0]), "<", out.constant(Value::integer(0))),
+               [&] { out.stop(); });
+  }
   if (update.checks_ties) check_ties(terms, update, draft);
   writer.when(update.test, [&] {
     for (size_t i = 0; i < update.slots.size(); ++i) {
@@ -200,6 +206,12 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
 
 }  // namespace
 
+bool is_set_key(const Terms& terms, const Term* slot) {
+  const Heap& heap = terms.heap();
+  return terms.loop().facts[slot->variable()].layout_seen &&
+         (heap.object_kinds(heap.reach(slot->parts[1]->type)) & kSets) != 0;
+}
+
 bool Handler::is_like(const Handler& other) const {
   const auto shape = [](const Sink& s) {
     return std::tie(s.fold, s.keys, s.operands, s.greatest, s.later_wins, s.keep_displaced);
@@ -226,7 +238,9 @@ Handler write_handler(Terms& terms, const Site& site, const std::vector<const Si
   for (size_t i = 0; i < path.size(); ++i) {
     if (path[i]->form != Form::kItem || (path[i]->parts[1]->form == Form::kConstant && !as_keys[i]))
       continue;
-    writer.bind_key(path[i], writer.parameter(path[i]->parts[1]));
+    const Register key = writer.parameter(path[i]->parts[1]);
+    // A copy of a frozenset may have another order, so the handler makes the key anew.
+    if (!is_set_key(terms, path[i])) writer.bind_key(path[i], key);
     handler.key_slots.push_back(path[i]);
   }
   for (const Term* key : update.more_keys) {

@@ -23,6 +23,9 @@ struct Handler {
 Handler write_handler(Terms& terms, const Site& site, const std::vector<const Site*>& prelude,
                       const std::vector<bool>& as_keys);
 
+// Whether the slot's key holds a set whose order may be seen.
+bool is_set_key(const Terms& terms, const Term* slot);
+
 // The region's own code, with every call kept.
 Handler write_logged_handler(Terms& terms, const Region& region);
 

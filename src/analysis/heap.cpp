@@ -169,6 +169,14 @@ void Heap::put(uint32_t id, const Value* key, const Abstract& value, bool from_b
   grow(part->value, value);
 }
 
+void Heap::add_key(uint32_t id, Abstract key) {
+  for (const uint32_t object : key.objects) {
+    if (objects_[object].is_mutable && objects_[object].kind != Kind::kObject)
+      key.objects.erase(object);
+  }
+  grow(objects_[id].is(kSets) ? objects_[id].rest : objects_[id].keys, key);
+}
+
 Abstract Heap::contents(const Object& object) const {
   Abstract result = item(object, nullptr);
   result.merge(object.keys);

@@ -33,6 +33,7 @@ constexpr Kinds kRecord = kinds_of(Kind::kRecord);
 constexpr Kinds kUnbound = kinds_of(Kind::kUnbound);
 constexpr Kinds kBuilt = kinds_of(Kind::kBuilt);  // A Fraction, a zone, a pattern and the like.
 constexpr Kinds kForeign = Kinds{1} << 31;        // Never changed, but not plain data: a match.
+constexpr Kinds kUnprintable = Kinds{1} << 30;    // With kForeign: its text shows its address.
 
 constexpr Kinds kInts = kInt | kHuge;
 constexpr Kinds kWhole = kInts | kBool;
@@ -85,6 +86,7 @@ struct Object {
   Abstract keys;
   Abstract factory;
   int64_t length = kAnyLength;  // Of a sequence, at birth.
+  bool changes = false;
   bool loses_items = false;
   bool shifts = false;   // A sequence whose length or order changes.
   bool bounded = false;  // A deque with a maxlen.
@@ -111,6 +113,8 @@ class Heap {
 
   void put(uint32_t id, const Value* key, const Abstract& value, bool from_birth = false);
   void grow(Abstract& into, const Abstract& value) { changed_ |= into.merge(value); }
+  // Leaves out what cannot be hashed.
+  void add_key(uint32_t id, Abstract key);
   void mark(bool& flag) { changed_ |= !std::exchange(flag, true); }
   bool take_changed() { return std::exchange(changed_, false); }
 

@@ -74,12 +74,30 @@ Abstract Inferrer::call_value(const Abstract& callee, const Call& call) {
       if ((heap_.object_kinds(part.objects) & kinds_of(Kind::kDefaultDict)) != 0) {
         refuse("it looks into a defaultdict through operator.itemgetter");
       }
+    } else if (object.name == "class" && object.at_entry) {
+      result.merge(instantiate(object.index, call));
     } else {
       refuse("it calls a class or object that could not be followed");
     }
   }
   now_->may_raise = true;
   return result;
+}
+
+// The front end spells out the making of other objects.
+Abstract Inferrer::instantiate(uint32_t class_index, const Call& call) {
+  const Class& type = loop_.program.classes[class_index];
+  if (type.kind == ClassKind::kException && type.methods.empty() && call.all().objects.empty())
+    return {kForeign};
+  if (type.kind != ClassKind::kEnum || type.methods.contains("_missing_")) {
+    return refuse(fmt::format("it makes a `{}` in a way that could not be followed", type.name)),
+           Abstract{};
+  }
+  const auto [members, is_new] = constants_.try_emplace(instruction_);
+  for (const auto& [name, member] : type.constants) {
+    if (is_new && member.kind() == Kind::kObject) members->second.merge(heap_.describe(member));
+  }
+  return members->second;
 }
 
 Abstract Inferrer::call_function(FunctionIndex index, std::span<const Abstract> arguments) {
@@ -142,7 +160,7 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
 void Inferrer::render(const Abstract& value) {
   const Abstract everything = heap_.everything_in(value);
   const Program& program = loop_.program;
-  bool exact = (everything.kinds & kForeign) == 0;
+  bool exact = (everything.kinds & kUnprintable) == 0;
   if ((everything.kinds & kRecord) != 0) {
     exact &= program.record_columns.size() == program.schema.columns.size();
   }
@@ -155,7 +173,8 @@ void Inferrer::render(const Abstract& value) {
     exact &= type.kind == ClassKind::kNamedTuple || type.methods.contains("__repr__") ||
              type.methods.contains("__str__");
   }
-  if (!exact) refuse("it turns a set, record or object into text");
+  if ((heap_.object_kinds(everything.objects) & kSets) != 0) in_order(everything);
+  if (!exact) refuse("it turns a record or object into text; name the fields instead");
   run_special_methods(value);
 }
 
@@ -187,6 +206,8 @@ Abstract Inferrer::library_result(char code, const Call& call) {
       return {kTimedelta};
     case 'o':
       return {kForeign};
+    case 'h':
+      return {kForeign | kUnprintable};
     case 'm':
       return {kForeign | kNone};
     case 'l':
@@ -203,7 +224,7 @@ Abstract Inferrer::library_result(char code, const Call& call) {
       }
       for (const uint32_t id : any.objects) {
         heap_.put(id, nullptr, any);
-        heap_.grow(heap_[id].keys, {kStr});
+        heap_.add_key(id, {kStr});
       }
       return any;
     }
@@ -290,7 +311,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
         heap_.put(copy, original.shifts ? nullptr : &part.key, clone(part.value), part.from_birth);
       }
       heap_.put(copy, nullptr, clone(original.rest));
-      heap_.grow(heap_[copy].keys, original.keys);
+      heap_.add_key(copy, original.keys);
       heap_.grow(heap_[copy].factory, original.factory);
       heap_[copy].length = original.length;
     }
@@ -305,7 +326,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
   if (!now_->may_raise) heap_[id].length = 0;
 
   if (name == "builtins.dict.fromkeys") {
-    heap_.grow(heap_[id].keys, in_order(call.at(0)));
+    heap_.add_key(id, in_order(call.at(0)));
     heap_.put(id, nullptr, call.positional.size() > 1 ? call.at(1) : Abstract{kNone});
     if (!heap_.mutable_reach(call.at(1)).empty()) refuse("its keys share one list or dict");
   } else if (kind == Kind::kDefaultDict) {
@@ -349,6 +370,19 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     return Abstract{kInt};
   }
   if (name == "builtins.bool") return unary("bool", first);
+  if (name == "builtins.type" && call.positional.size() == 1) {
+    const Abstract type = holding(Kind::kBuilt, {});
+    heap_[*type.objects.begin()].name = "class";
+
+    return type;
+  }
+  if (name == "builtins.hash") {
+    // Other hashes depend on an address.
+    const Abstract hashed = heap_.everything_in(first);
+    const bool is_stable = (hashed.kinds & ~(kWhole | kStr | kBytes)) == 0 &&
+                           (heap_.object_kinds(hashed.objects) & ~kinds_of(Kind::kTuple)) == 0;
+    return is_stable ? std::optional(Abstract{kInt}) : std::nullopt;
+  }
   if (name == "builtins.isinstance") return Abstract{kBool};
   if (name == "builtins.any" || name == "builtins.all") {
     return unary("bool", unordered(first, true)), cannot_raise(false), Abstract{kBool};
@@ -424,7 +458,13 @@ std::optional<Abstract> Inferrer::transform(const std::string& name, const Call&
     }
     return items;
   };
-  if (name == "builtins.range") return iterator({kInt | (call.all().kinds & kHuge)});
+  if (name == "builtins.range") {
+    const Abstract range = iterator({kInt | (call.all().kinds & kHuge)});
+    heap_[*range.objects.begin()].name = name;
+    cannot_raise(call.keywords.empty() && !call.positional.empty() && call.positional.size() < 3 &&
+                 call.all().only(kWhole));
+    return range;
+  }
   if (is_among(name, "builtins.iter builtins.reversed itertools.islice") &&
       (name != "builtins.iter" || call.positional.size() == 1)) {
     return iterator(in_order(call.at(0)));

@@ -98,7 +98,7 @@ std::optional<Abstract> Inferrer::dict_method(uint32_t id, const std::string& na
                                                          : Abstract{kNone};
     if (name != "get") mutate(id, false, name == "pop");
     if (name == "setdefault") {
-      heap_.grow(heap_[id].keys, call.at(0));
+      heap_.add_key(id, call.at(0));
       heap_.put(id, call.constant(0), fallback);
     }
     if (!call.keywords.empty()) return std::nullopt;
@@ -128,7 +128,7 @@ std::optional<Abstract> Inferrer::set_method(uint32_t id, const std::string& nam
   if (is_among(name, "add discard remove")) {
     run_special_methods(call.at(0));
     mutate(id, false, name != "add");
-    if (name == "add") heap_.put(id, nullptr, call.at(0));
+    if (name == "add") heap_.add_key(id, call.at(0));
     cannot_raise(name != "remove" && call.positional.size() == 1 && is_hashable(call.at(0)));
     return Abstract{kNone};
   }
@@ -154,7 +154,7 @@ void Inferrer::update_dict(uint32_t id, const Call& call) {
   const auto add = [&](const Abstract& key, const Value* constant, Abstract value) {
     run_special_methods(key);
     if (counts) value.kinds |= kInt;
-    heap_.grow(heap_[id].keys, key);
+    heap_.add_key(id, key);
     heap_.put(id, constant, value);
   };
   const Abstract source = call.at(0);

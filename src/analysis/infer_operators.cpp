@@ -122,7 +122,7 @@ Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t
 
   const Abstract& other = call.positional[1];
   if (object.is(kDicts)) {
-    heap_.grow(heap_[target].keys, object.keys);
+    heap_.add_key(target, object.keys);
     heap_.grow(heap_[target].factory, object.factory);
     update_dict(target, {.positional = {other}});
   } else if (symbol == "*") {
@@ -196,7 +196,8 @@ Abstract Inferrer::get_item(const Call& call) {
     const bool present = constant != nullptr && heap_.always_has(object, *constant);
     if (object.kind == Kind::kDefaultDict && !present) {
       now_->filled.insert(id);
-      heap_.grow(heap_[id].keys, key);
+      heap_.mark(heap_[id].changes);
+      heap_.add_key(id, key);
       heap_.put(id, constant, call_value(Abstract(object.factory), {}));
     }
     if (object.kind == Kind::kObject) result.merge(run_special_methods({0, {id}}));
@@ -226,7 +227,7 @@ void Inferrer::set_item(const Call& call) {
     const bool splices = object.is(kSequences) && is_slice(key);
     mutate(id, object.is(kSequences) && (deletes || splices), deletes || splices);
     if (deletes) continue;
-    if (object.is(kDicts)) heap_.grow(heap_[id].keys, key);
+    if (object.is(kDicts)) heap_.add_key(id, key);
     if (splices) heap_.put(id, nullptr, in_order(call.at(2)));
     if (!splices || key.kinds != 0) heap_.put(id, call.constant(1), call.at(2));
   }
@@ -273,6 +274,11 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
             sites_.try_emplace({instruction_, Kind::kNone, 0, object.index});
         if (is_new) constants_[instruction_].merge(heap_.describe(shared->second));
         result.merge(constants_[instruction_]);
+        // No variable holds it, so a change to it would go unnoticed.
+        if (!heap_.mutable_reach(result).empty() && !heap_.always_has(object, Value::str(name))) {
+          refuse(
+              fmt::format("`{}.{}` is a list or dict that all instances share", type.name, name));
+        }
       }
     }
     safe &= heap_.always_has(object, Value::str(name));

@@ -104,6 +104,12 @@ void Inferrer::summarise() {
       for (const Abstract& argument : behaviour.arguments) {
         visible.merge(argument);
       }
+      if (instruction.op == Op::kGetItem && behaviour.filled == behaviour.arguments[0].objects) {
+        visible = behaviour.arguments[1];
+        for (const uint32_t dict : behaviour.filled) {
+          visible.merge(heap_[dict].factory);
+        }
+      }
       for (const VariableIndex variable : behaviour.loads) {
         visible.merge(result_.variables[variable]);
       }
@@ -287,8 +293,13 @@ Abstract Inferrer::evaluate(const Instruction& instruction, const Call& call) {
     case Op::kIf:
       return unary("bool", call.at(0)), Abstract{};
     case Op::kForEach:
-      cannot_raise(call.at(0).kinds == 0 && result_.is_frozen(call.at(0)) &&
-                   (heap_.object_kinds(call.at(0).objects) & ~kSequences) == 0);
+      cannot_raise(call.at(0).kinds == 0 &&
+                   std::ranges::all_of(call.at(0).objects, [&](uint32_t id) {
+                     const Object& object = heap_[id];
+                     return object.name == "builtins.range" ||
+                            object.is(kinds_of(Kind::kList, Kind::kTuple)) ||
+                            (object.is(kDicts) && object.at_entry && !object.changes);
+                   }));
       return in_order(call.at(0));
     case Op::kReturn:
       heap_.grow(frames_[function_].result, call.positional.empty() ? Abstract{kNone} : call.at(0));
@@ -344,15 +355,15 @@ Abstract Inferrer::make(const Instruction& instruction, const Call& call) {
       for (size_t i = 0; i < items.size(); i += 2) {
         run_special_methods(items[i]);
         now_->may_raise |= !is_hashable(items[i]);
-        heap_.grow(heap_[id].keys, items[i]);
+        heap_.add_key(id, items[i]);
         heap_.put(id, call.constant(i), items[i + 1], true);
       }
       break;
     case Op::kMakeObject:
       id = fresh(Kind::kObject, 0, instruction.index);
-      for (const auto& [name, value] : call.keywords) {
+      for (const std::string& name : instruction.keywords) {
         const Value key = Value::str(name);
-        heap_.put(id, &key, value, true);
+        heap_.put(id, &key, call.keywords.at(name), true);
       }
       break;
     default:
@@ -396,7 +407,7 @@ Abstract Inferrer::copy_of(uint32_t id) {
     heap_.put(copy, original.shifts ? nullptr : &part.key, part.value);
   }
   heap_.put(copy, nullptr, original.rest);
-  heap_.grow(heap_[copy].keys, original.keys);
+  heap_.add_key(copy, original.keys);
   heap_.grow(heap_[copy].factory, original.factory);
   return {0, {copy}};
 }
@@ -409,7 +420,7 @@ Abstract Inferrer::in_order(const Abstract& iterable) {
   for (const uint32_t id : iterable.objects) {
     const Object& object = heap_[id];
     // Advancing an iterator changes it.
-    if (object.kind == kIterator) now_->mutated.insert(id);
+    if (object.kind == kIterator && object.name != "builtins.range") now_->mutated.insert(id);
     const bool is_class = object.kind == Kind::kBuilt;
     if (is_class || (object.kind == Kind::kObject &&
                      loop_.program.classes[object.index].kind != ClassKind::kNamedTuple)) {
@@ -421,6 +432,7 @@ Abstract Inferrer::in_order(const Abstract& iterable) {
 
 void Inferrer::mutate(uint32_t id, bool shifts, bool loses_items) {
   now_->mutated.insert(id);
+  heap_.mark(heap_[id].changes);
   if (shifts) heap_.mark(heap_[id].shifts);
   if (loses_items) heap_.mark(heap_[id].loses_items);
 }

@@ -73,6 +73,7 @@ class Inferrer {
 
   // infer_calls.cpp
   Abstract call_value(const Abstract& callee, const Call& call);
+  Abstract instantiate(uint32_t class_index, const Call& call);
   Abstract call_function(FunctionIndex index, std::span<const Abstract> arguments);
   Abstract call_library(const std::string& name, const Call& call);
   std::optional<Abstract> construct(const std::string& name, const Call& call);

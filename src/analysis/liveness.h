@@ -25,7 +25,9 @@ class Liveness {
   Liveness(const Block& body, IndexSet at_end);
 
   const Live& at_start() const { return at_start_; }
-  const IndexSet& before(const Instruction& statement) const { return points_.at(&statement).before; }
+  const IndexSet& before(const Instruction& statement) const {
+    return points_.at(&statement).before;
+  }
   // Counting what the handler of an enclosing kTry reads.
   const Live& after(const Instruction& statement) const { return points_.at(&statement).after; }
   // The registers that are read after a jump back to the loop's top, or into the kTry's handler.

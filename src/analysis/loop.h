@@ -19,6 +19,13 @@ struct Home {
   bool attribute = false;
 };
 
+// While `pending` is true, `item` has yet to be appended to `list`.
+struct Deferral {
+  VariableIndex list = 0;
+  VariableIndex item = 0;
+  VariableIndex pending = 0;
+};
+
 struct Loop {
   explicit Loop(const LoweredLoop& lowered);
 
@@ -38,6 +45,7 @@ struct Loop {
   Program program;
   std::vector<VariableFacts> facts;
   std::vector<std::optional<Home>> homes;
+  std::vector<Deferral> deferrals;
   std::vector<Remark> remarks;
   SourceLine line;
   uint32_t labels = 0;  // Above every label in use.

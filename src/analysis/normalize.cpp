@@ -197,9 +197,10 @@ void normalize(Loop& loop) {
   for (int i = 0; i < kMaxRewrites; ++i) {
     simplify(loop);
     const Inference inference(loop);
-    if (!promote_privates(loop, inference) && !reuse_branches(loop, inference) && !split_records(loop, inference) &&
-        !freeze_defaultdicts(loop, inference) && !test_before_lookups(loop, inference) &&
-        !freeze_keys(loop, inference)) {
+    if (!promote_privates(loop, inference) && !reuse_branches(loop, inference) &&
+        !split_records(loop, inference) && !freeze_defaultdicts(loop, inference) &&
+        !test_before_lookups(loop, inference) && !freeze_keys(loop, inference) &&
+        !spell_out_updates(loop, inference) && !test_for_none(loop, inference)) {
       return;
     }
   }

@@ -11,7 +11,8 @@
 
 namespace chunkwise::analysis {
 
-// Simplifies the loop and applies the rewrites below, but for count_appends, while any applies.
+// Simplifies the loop and applies the rewrites below, while any applies. Those of one list
+// are left to the caller.
 void normalize(Loop& loop);
 
 // A pure branch or inlined helper that repeats an earlier one gives way to that one's results.
@@ -31,6 +32,20 @@ bool freeze_defaultdicts(Loop& loop, const Inference& inference);
 
 // Membership in a dict whose values change, but never its keys, is tested on a constant.
 bool freeze_keys(Loop& loop, const Inference& inference);
+
+// `n or 0` on an int tests for None instead.
+bool test_for_none(Loop& loop, const Inference& inference);
+
+// `update` becomes the changes that it makes one by one.
+bool spell_out_updates(Loop& loop, const Inference& inference);
+
+// A loop over a set that never changes goes over a list of its items, in the driver's order.
+void fix_set_orders(Loop& loop);
+
+// A list's newest item is appended only when it has stopped changing. Adds to the loop's deferrals,
+// which the driver finishes after it has restored the carry.
+bool defer_appends(Loop& loop, const Inference& inference, VariableIndex list);
+void finish_deferrals(const Loop& loop, Builder& out);
 
 // The length of a list that is only appended to is read from a counter.
 bool count_appends(Loop& loop, const Inference& inference, VariableIndex list);

@@ -53,7 +53,7 @@ const Instruction* find_certain_stop(const Loop& loop) {
 // Simplifies a piece program, and gives each variable its role and type. `carry` lists the
 // variables that are carried whether or not the body still uses them.
 void settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
-  simplify(loop, true);
+  simplify(loop, IndexSet{});
   renumber(loop.body(), {});
   const Inference inference(loop);
   IndexSet used = carry | inference.written;
@@ -177,7 +177,7 @@ void plan_pieces(Classification& classes, Plan& plan) {
   }
   remark_on_carry(classes);
   settle(loop, classes.carried | per_key, per_key);
-  if (!loop.program.carry().empty())
+  if (!loop.program.carry().empty() || !loop.deferrals.empty())
     plan.restore = add_restore(loop, classes.rebound, classes.cells);
   if (!classes.totals) return;
   Loop& totals = *classes.totals;
@@ -194,6 +194,7 @@ void plan_pieces(Classification& classes, Plan& plan) {
 Plan plan_loop(const LoweredLoop& lowered) {
   using namespace analysis;
   Loop loop(lowered);
+  fix_set_orders(loop);
   if (std::string reason = find_aliasing(loop); !reason.empty())
     return sequential(std::move(reason));
   normalize(loop);

@@ -20,6 +20,36 @@ bool are_nested(const TermList& slots) {
   });
 }
 
+// The slots that the parts of a literal would have, if it were in `slot`.
+TermList slots_in(Terms& terms, const Term* slot, const Term* literal) {
+  TermList slots;
+  for (size_t i = 0; i < literal->parts.size(); ++i) {
+    if (literal->is(Op::kMakeTuple) || literal->is(Op::kMakeList)) {
+      slots.push_back(terms.item(slot, terms.integer(static_cast<int64_t>(i))));
+    } else if (literal->is(Op::kMakeObject)) {
+      slots.push_back(terms.attribute(slot, literal->code.keywords[i]));
+    } else if (literal->is(Op::kMakeDict) && i % 2 == 0) {
+      slots.push_back(terms.item(slot, literal->parts[i]));
+    }
+  }
+  return slots;
+}
+
+// Whether the object is of the literal's kind, and always has just these slots, in this order.
+bool has_only(const Object& object, const Term* literal, const TermList& slots) {
+  const Kind kind = literal->is(Op::kMakeTuple)  ? Kind::kTuple
+                    : literal->is(Op::kMakeList) ? Kind::kList
+                    : literal->is(Op::kMakeDict) ? Kind::kDict
+                                                 : Kind::kObject;
+  const auto is_part = [&](const Object::Part& part, const Term* slot) {
+    return part.from_birth && part.key == (kind == Kind::kObject ? Value::str(slot->code.name)
+                                                                 : slot->parts[1]->code.constant);
+  };
+  return object.kind == kind && !object.shifts && !object.loses_items && object.rest.empty() &&
+         (kind != Kind::kObject || object.index == literal->code.index) &&
+         std::ranges::equal(object.parts, slots, is_part);
+}
+
 class Prover {
  public:
   Prover(Terms& terms, const RegionCode& code, const Outcomes& outcomes)
@@ -27,7 +57,7 @@ class Prover {
 
   std::optional<Proof> run() {
     proof_.stops = outcomes_.when(&Path::stops);
-    if (outcomes_.any_wild() || proof_.stops->stateful) return std::nullopt;
+    if (!outcomes_.is_exact() || proof_.stops->stateful) return std::nullopt;
     while (true) {
       std::vector<Update> updates = proof_.updates;
       if (recognise(outcomes_.written(), updates) &&
@@ -69,29 +99,33 @@ class Prover {
       const size_t count = updates.size();
       if (Recogniser(terms_, assumed_).recognise(ordered, trees, updates)) continue;
       updates.resize(count);
-      const TermList parts = ordered.size() == 1 ? tuple_parts(ordered[0], trees[0]) : TermList{};
+      const TermList parts = ordered.size() == 1 ? parts_of(ordered[0], trees[0]) : TermList{};
       if (parts.empty() || !recognise(parts, updates)) return false;
     }
     return true;
   }
 
-  // A tuple that is rebuilt from its own parts is as good as a list of them.
-  TermList tuple_parts(const Term* slot, const Term* tree) {
-    size_t length = 0;
-    bool fits =
-        terms_.object_kinds(slot) == kinds_of(Kind::kTuple) && (slot->type.kinds & ~kNone) == 0;
+  // A tuple, list or record that is rebuilt from its own parts is as good as one changed in place.
+  TermList parts_of(const Term* slot, const Term* tree) {
+    TermList parts;
+    bool fits = (slot->type.kinds & ~kNone) == 0;
+    bool reads_itself = false;
     for_each_case(tree, [&](const Guard&, const Term* leaf) {
       if (leaf == slot) return;
-      fits &= leaf->is(Op::kMakeTuple) && leaf->stateful;
-      length = leaf->parts.size();
+      parts = slots_in(terms_, slot, leaf);
+      reads_itself |= leaf->stateful;
+      fits &= !parts.empty() && std::ranges::all_of(slot->type.objects, [&](uint32_t id) {
+        return has_only(terms_.heap()[id], leaf, parts);
+      });
     });
-    for (const uint32_t id : slot->type.objects) {
-      fits &= std::cmp_equal(terms_.heap()[id].length, length);
+    const bool is_mutable = std::ranges::any_of(
+        slot->type.objects, [&](uint32_t id) { return terms_.heap()[id].is_mutable; });
+    if (!fits || !reads_itself ||
+        (is_mutable && terms_.loop().facts[slot->variable()].elements_escape &&
+         !terms_.entry_values(slot).empty())) {
+      return {};
     }
-    TermList parts;
-    for (size_t i = 0; fits && i < length; ++i) {
-      parts.push_back(terms_.item(slot, terms_.integer(static_cast<int64_t>(i))));
-    }
+    proof_.replaced.push_back(slot);
     return parts;
   }
 
@@ -119,16 +153,18 @@ class Prover {
     Outcomes later(terms_, code_, filled);
     const Term* when =
         first.when([&](const Path& path) { return path.written(vacancy.slot) != nullptr; });
+    const bool counts =
+        !vacancy.is_absence() && !vacancy.is_none() && only_counts(vacancy.slot, first, later);
 
     for (const bool prefers_default : {true, false}) {
-      if (first.any_wild() || later.any_wild() || when->stateful) break;
+      if (!first.is_exact() || !later.is_exact() || when->stateful) break;
       Premises preset = filled;
       preset.when = when;
-      if (!guess(vacancy, first, later, prefers_default, preset) ||
+      if (!guess(vacancy, counts, first, later, prefers_default, preset) ||
           !are_same(first, Outcomes(terms_, code_, preset))) {
         continue;
       }
-      add_creation(vacancy, preset);
+      add_creation(vacancy, preset, counts, comes_first(preset, later));
       assumed_ = filled.assumed;
       outcomes_ = std::move(later);
       return;
@@ -137,9 +173,33 @@ class Prover {
     kept_whole_.push_back(vacancy.condition);
   }
 
-  bool guess(const Vacancy& vacancy, const Outcomes& first, const Outcomes& later,
+  // Whether the slot is a count, which the region raises alike whether or not it was 0.
+  bool only_counts(const Term* slot, const Outcomes& first, const Outcomes& later) {
+    bool holds =
+        slot->type.only(kInts) && terms_.equivalent(first.value_of(slot), later.value_of(slot));
+    for_each_case(first.value_of(slot), [&](const Guard&, const Term* leaf) {
+      const auto addends = addends_of(leaf, slot);
+      holds &= addends && std::ranges::all_of(*addends, [&](const Addend& addend) {
+                 return addend.term == terms_.integer(1) && !addend.negated;
+               });
+    });
+    return holds;
+  }
+
+  // Whether the region changes the slots only for records that get as far as creating them.
+  bool comes_first(const Premises& preset, const Outcomes& later) {
+    const Term* changes = later.when([&](const Path& path) {
+      return std::ranges::any_of(path.writes, [&](const auto& write) {
+        return std::ranges::any_of(
+            preset.preset, [&](const auto& set) { return write.first->is_within(set.first); });
+      });
+    });
+    return terms_.and_not(changes, preset.when) == terms_.boolean(false);
+  }
+
+  bool guess(const Vacancy& vacancy, bool counts, const Outcomes& first, const Outcomes& later,
              bool prefers_default, Premises& preset) {
-    TermList slots = {vacancy.slot};
+    TermList slots = counts ? TermList{} : TermList{vacancy.slot};
     for (const Term* slot : first.written()) {
       if (!terms_.equivalent(first.value_of(slot), later.value_of(slot))) add_once(slots, slot);
     }
@@ -156,7 +216,7 @@ class Prover {
       }
       preset.preset.emplace_back(slot, start);
     }
-    return vacancy.is_ended_by(terms_, preset.preset[0].second);
+    return counts || vacancy.is_ended_by(terms_, preset.preset[0].second);
   }
 
   // Drops the cases in which the slot is not written.
@@ -199,6 +259,8 @@ class Prover {
       return terms_.choice(condition, then, otherwise);
     }
     if (value == slot) return value;
+    if (step->is(Op::kBinary) && value->is(Op::kBinary) && !slot->type.objects.empty())
+      return value->parts[0];
     if (const auto addends = addends_of(step, slot)) {
       if (!addends->empty()) return unwind_sum(value, *addends);
     }
@@ -219,12 +281,15 @@ class Prover {
       });
     };
     bool grows = false;
-    for_each_case(step,
-                  [&](const Guard&, const Term* leaf) { grows |= leaf->form == Form::kChanged; });
+    bool is_replaced = step != slot;
+    for_each_case(step, [&](const Guard&, const Term* leaf) {
+      grows |= leaf->form == Form::kChanged;
+      is_replaced &= leaf == slot || !leaf->stateful;
+    });
     const Op op = value->code.op;
     const size_t stride = op == Op::kMakeDict ? 2 : 1;
     if (op < Op::kMakeTuple || op > Op::kMakeObject || op == Op::kMakeSlice) return value;
-    if (op == Op::kMakeTuple && step->form == Form::kChoice) return value;
+    if (is_replaced) return value;
     TermList parts;
     for (size_t i = 0; i < value->parts.size(); i += stride) {
       const bool by_key = op == Op::kMakeDict || op == Op::kMakeSet;
@@ -273,7 +338,8 @@ class Prover {
   }
 
   bool are_same(const Outcomes& left, const Outcomes& right) {
-    if (right.any_wild() || !terms_.equivalent(left.when(&Path::stops), right.when(&Path::stops))) {
+    if (!right.is_exact() ||
+        !terms_.equivalent(left.when(&Path::stops), right.when(&Path::stops))) {
       return false;
     }
     for (const TermList& slots : {left.written(), right.written()}) {
@@ -288,13 +354,16 @@ class Prover {
     });
   }
 
-  void add_creation(const Vacancy& vacancy, const Premises& preset) {
+  void add_creation(const Vacancy& vacancy, const Premises& preset, bool counts, bool is_first) {
     const Term* test = terms_.tree_of({{vacancy.condition, vacancy.vacant_when}});
     for_each_case(preset.when, [&](const Guard& guard, const Term* leaf) {
       if (leaf != terms_.boolean(true)) return;
       Update update{.action = vacancy.is_absence() ? Action::kCreate : Action::kFill,
                     .guard = guard,
-                    .test = test};
+                    .test = test,
+                    .comes_first = is_first,
+                    .counts = counts};
+      if (counts) update.slots = update.values = {vacancy.slot};
       for (auto [slot, start] : preset.preset) {
         for (const auto& [condition, truth] : guard) {
           start = terms_.assume(start, condition, truth);

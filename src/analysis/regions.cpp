@@ -38,10 +38,11 @@ struct RegionFinder::Pending {
   bool jumps = false;  // So it runs to the end of its block.
 };
 
-RegionFinder::RegionFinder(Terms& terms, const IndexSet& driver_variables)
+RegionFinder::RegionFinder(Terms& terms, const IndexSet& driver_variables, IndexSet merged)
     : terms_(terms),
       inference_(terms.inference()),
       driver_variables_(driver_variables),
+      merged_(std::move(merged)),
       liveness_(terms.loop().body().body, other_variables(terms.loop(), driver_variables)),
       taint_(terms.loop(), inference_, driver_variables, &liveness_),
       sharing_(terms.loop(), inference_) {}
@@ -70,7 +71,8 @@ bool RegionFinder::visit(const Block& block, References references, bool in_try,
     pending.code.statements.push_back(&statement);
     pending.assigned.merge(assigned_in(statement));
     pending.jumps |= !exits_of(statement).empty();
-    if (!pending.jumps && !try_to_close(pending, references, out)) return false;
+    const std::span rest(&statement + 1, block.data() + block.size());
+    if (!pending.jumps && !try_to_close(pending, rest, references, out)) return false;
   }
   const bool closed =
       pending.code.statements.empty() || close(pending, Outcomes(terms_, pending.code), out);
@@ -150,7 +152,44 @@ bool RegionFinder::can_be_reread(const Pending& pending) const {
   return holds && !(fills && tests);
 }
 
-bool RegionFinder::try_to_close(Pending& pending, References& references, Block& out) {
+IndexSet RegionFinder::variables_of(const Instruction& statement,
+                                    const References& references) const {
+  IndexSet variables;
+  for_each_within(statement, [&](const Instruction& instruction) {
+    const Behaviour& behaviour = inference_.of(instruction);
+    variables.merge(behaviour.loads | behaviour.stores);
+    for (const Register argument : instruction.arguments) {
+      const auto reference = references.find(argument);
+      if (reference != references.end()) variables.insert(reference->second->variable());
+    }
+  });
+  return variables & driver_variables_;
+}
+
+// Whether more is done to a merged variable, after more than the making of an entry.
+bool RegionFinder::is_continued(const Pending& pending, const Outcomes& outcomes,
+                                std::span<const Instruction> rest) const {
+  const References& references = pending.code.references;
+  IndexSet variables;
+  for (const Instruction* statement : pending.code.statements) {
+    variables.merge(variables_of(*statement, references) & merged_);
+  }
+  if (variables.empty()) return false;
+  const auto proof = prove_updates(terms_, pending.code, outcomes);
+  if (proof && std::ranges::all_of(proof->updates, [](const Update& update) {
+        return update.action == Action::kTouch || update.action == Action::kCreate;
+      })) {
+    return false;
+  }
+  for (const Instruction& statement : rest) {
+    if (variables_of(statement, references).intersects(merged_)) return true;
+    if (!taint_.has(statement) && taint_.is_within(statement)) break;
+  }
+  return false;
+}
+
+bool RegionFinder::try_to_close(Pending& pending, std::span<const Instruction> rest,
+                                References& references, Block& out) {
   const Live& live = liveness_.after(*pending.code.statements.back());
   const IndexSet outliving = pending.assigned & live.registers;
   for (const Register holder : outliving) {
@@ -160,7 +199,7 @@ bool RegionFinder::try_to_close(Pending& pending, References& references, Block&
   }
   const Outcomes outcomes(terms_, pending.code);
   const auto made = references_after(outcomes, outliving);
-  if (!made) return true;
+  if (!made || is_continued(pending, outcomes, rest)) return true;
   const size_t count = found_.regions.size();
   if (!close(pending, outcomes, out)) return false;
   std::erase_if(references, [&](const auto& entry) {
@@ -196,25 +235,24 @@ std::optional<References> RegionFinder::references_after(const Outcomes& outcome
 void RegionFinder::check_references(const Region& region, const References& references,
                                     const Live& live) {
   if (!region.proof) return;
+  TermList replaced = region.proof->replaced;
   for (const Update& update : region.proof->updates) {
-    if (update.action == Action::kTouch || update.action == Action::kCreate ||
-        update.action == Action::kSum || update.only_creates) {
-      continue;
+    if (update.action == Action::kTouch || update.action == Action::kSum) continue;
+    std::ranges::copy(update.overwritten, std::back_inserter(replaced));
+    for (size_t i = update.action == Action::kCreate ? 1 : 0; i < update.values.size(); ++i) {
+      for_each_case(update.values[i], [&](const Guard&, const Term* leaf) {
+        if (leaf != update.slots[i] && leaf->form != Form::kChanged)
+          replaced.push_back(update.slots[i]);
+      });
     }
-    for (size_t i = 0; i < update.slots.size(); ++i) {
-      const Term* slot = update.slots[i];
-      bool replaces = update.values.empty();
-      if (!replaces) {
-        for_each_case(update.values[i], [&](const Guard&, const Term* leaf) {
-          replaces |= leaf != slot && leaf->form != Form::kChanged;
-        });
-      }
-      for (const auto& [holder, referred] : references) {
-        if (replaces && live.registers.contains(holder) &&
-            referred->variable() == slot->variable() &&
-            referred->path().size() >= slot->path().size() && slot->form != Form::kRoot) {
-          logged_.insert(slot->variable());
-        }
+  }
+  for (const Term* slot : replaced) {
+    for (const auto& [holder, referred] : references) {
+      if (live.registers.contains(holder) && slot->form != Form::kRoot &&
+          referred->variable() == slot->variable() &&
+          referred->path().size() >= slot->path().size() &&
+          may_alias(terms_, slot->path(), referred->path())) {
+        logged_.insert(slot->variable());
       }
     }
   }
@@ -222,15 +260,9 @@ void RegionFinder::check_references(const Region& region, const References& refe
 
 bool RegionFinder::close(const Pending& pending, const Outcomes& outcomes, Block& out) {
   Region region{.code = pending.code, .in_try = pending.in_try, .run = run_};
-  for_each_in(region.code, [&](const Instruction& instruction) {
-    const Behaviour& behaviour = inference_.of(instruction);
-    region.variables.merge((behaviour.loads | behaviour.stores) & driver_variables_);
-    for (const Register argument : instruction.arguments) {
-      const auto reference = region.code.references.find(argument);
-      if (reference != region.code.references.end())
-        region.variables.insert(reference->second->variable());
-    }
-  });
+  for (const Instruction* statement : region.code.statements) {
+    region.variables.merge(variables_of(*statement, region.code.references));
+  }
   if (!can_hand_over(region)) return false;
 
   region.proof = prove_updates(terms_, region.code, outcomes);
@@ -296,7 +328,9 @@ bool RegionFinder::can_hand_over(const Region& region) {
   }
   const Live& live = liveness_.after(*region.code.statements.back());
   for (const Register holder : live.registers - taint_.registers()) {
-    unfit.merge(heap.reach(inference_.registers[holder]) & kept);
+    const IndexSet held = heap.reach(inference_.registers[holder]) & kept;
+    if (!held.empty() && !sharing_.is_private_at(holder, *region.code.statements.back()))
+      unfit.merge(held);
   }
   for (const VariableIndex variable : live.variables - driver_variables_) {
     unfit.merge(inference_.reach[variable] & kept);

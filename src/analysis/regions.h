@@ -32,7 +32,8 @@ inline constexpr std::string_view kRegionMark = "region";
 
 class RegionFinder {
  public:
-  RegionFinder(Terms& terms, const IndexSet& driver_variables);
+  // Successive uses of the `merged` variables are kept in one region.
+  RegionFinder(Terms& terms, const IndexSet& driver_variables, IndexSet merged);
 
   // Finds the regions in which every use of `logged` is logged, and adds to those variables the
   // ones that the logged regions use.
@@ -47,7 +48,11 @@ class RegionFinder {
   bool pass(const Instruction& statement, Pending& pending, References& references, Block& out);
   bool may_overtake(const Instruction& statement, const Pending& pending) const;
   bool can_be_reread(const Pending& pending) const;
-  bool try_to_close(Pending& pending, References& references, Block& out);
+  bool try_to_close(Pending& pending, std::span<const Instruction> rest, References& references,
+                    Block& out);
+  bool is_continued(const Pending& pending, const Outcomes& outcomes,
+                    std::span<const Instruction> rest) const;
+  IndexSet variables_of(const Instruction& statement, const References& references) const;
   std::optional<References> references_after(const Outcomes& outcomes, const IndexSet& live) const;
   bool close(const Pending& pending, const Outcomes& outcomes, Block& out);
   bool can_hand_over(const Region& region);
@@ -56,6 +61,7 @@ class RegionFinder {
   Terms& terms_;
   const Inference& inference_;
   IndexSet driver_variables_;
+  IndexSet merged_;
   Liveness liveness_;
   Taint taint_;
   Sharing sharing_;

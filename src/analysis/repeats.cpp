@@ -12,17 +12,20 @@ namespace {
 // Whether two statements are the same but for the names of their registers and labels.
 class Matcher {
  public:
-  Matcher(const std::vector<const Instruction*>& definitions, const IndexSet& written) : definitions_(definitions), written_(written) {}
+  Matcher(const std::vector<const Instruction*>& definitions, const IndexSet& written)
+      : definitions_(definitions), written_(written) {}
 
   bool match(const Instruction& earlier, const Instruction& later) {
-    const bool is_labelled = has_label(later) || later.op == Op::kLeave || later.op == Op::kContinue;
+    const bool is_labelled =
+        has_label(later) || later.op == Op::kLeave || later.op == Op::kContinue;
     if (is_labelled ? earlier.op != later.op || !pair(labels_, earlier.index, later.index)
                     : !same_operation(earlier, later)) {
       return false;
     }
     const auto same_value = [&](Register a, Register b) { return is_same(a, b); };
     const auto same_block = [&](const Block& a, const Block& b) {
-      return std::ranges::equal(work_in(a), work_in(b), [&](auto* x, auto* y) { return match(*x, *y); });
+      return std::ranges::equal(work_in(a), work_in(b),
+                                [&](auto* x, auto* y) { return match(*x, *y); });
     };
     return std::ranges::equal(earlier.arguments, later.arguments, same_value) &&
            (later.result == kNoRegister ||
@@ -41,8 +44,9 @@ class Matcher {
   // Either statement may have found these in a register already.
   const Instruction* leaf(Register r) const {
     const Instruction* source = r == kNoRegister ? nullptr : definitions_[r];
-    const bool is_leaf = source != nullptr && (source->op == Op::kConstant || source->op == Op::kField ||
-                                               (source->op == Op::kLoad && !written_.contains(source->index)));
+    const bool is_leaf =
+        source != nullptr && (source->op == Op::kConstant || source->op == Op::kField ||
+                              (source->op == Op::kLoad && !written_.contains(source->index)));
     return is_leaf ? source : nullptr;
   }
 
@@ -55,7 +59,8 @@ class Matcher {
   }
 
   bool is_same(Register earlier, Register later) const {
-    if (leaf(earlier) != nullptr && leaf(later) != nullptr) return same_operation(*leaf(earlier), *leaf(later));
+    if (leaf(earlier) != nullptr && leaf(later) != nullptr)
+      return same_operation(*leaf(earlier), *leaf(later));
     const auto found = registers.find(later);
     return found == registers.end() ? earlier == later : found->second == earlier;
   }
@@ -68,7 +73,9 @@ class Matcher {
 class RepeatFinder {
  public:
   RepeatFinder(const Loop& loop, const Inference& inference)
-      : inference_(inference), definitions_(sole_definitions(loop.body())), liveness_(loop.body().body, {}) {
+      : inference_(inference),
+        definitions_(sole_definitions(loop.body())),
+        liveness_(loop.body().body, {}) {
     visit(loop.body().body, {});
   }
 
@@ -85,7 +92,9 @@ class RepeatFinder {
         });
       };
       const bool is_candidate = !statement.blocks.empty() && is_pure(statement);
-      if (is_candidate && std::ranges::any_of(available, [&](auto* earlier) { return repeat(*earlier, statement); })) {
+      if (is_candidate && std::ranges::any_of(available, [&](auto* earlier) {
+            return repeat(*earlier, statement);
+          })) {
         forget();
         continue;
       }
@@ -104,7 +113,8 @@ class RepeatFinder {
       const Behaviour& behaviour = inference_.of(inner);
       holds = holds && behaviour.reached && !behaviour.has_effect() && inner.op != Op::kEmit &&
               !behaviour.loads.intersects(inference_.written) &&
-              std::ranges::all_of(behaviour.arguments, [&](auto& value) { return inference_.is_frozen(value); });
+              std::ranges::all_of(behaviour.arguments,
+                                  [&](auto& value) { return inference_.is_frozen(value); });
     });
     return holds && !assigned_in(statement).intersects(liveness_.before(statement));
   }
@@ -116,7 +126,8 @@ class RepeatFinder {
     for (const Register result : assigned_in(later) & liveness_.after(later).registers) {
       const auto found = matcher.registers.find(result);
       // Only a live register is sure to be set on every path.
-      if (found == matcher.registers.end() || !liveness_.after(earlier).registers.contains(found->second) ||
+      if (found == matcher.registers.end() ||
+          !liveness_.after(earlier).registers.contains(found->second) ||
           !inference_.heap.mutable_reach(inference_.registers[result]).empty()) {
         return false;
       }

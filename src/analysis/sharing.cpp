@@ -101,7 +101,38 @@ class Placements {
 }  // namespace
 
 Sharing::Sharing(const Loop& loop, const Inference& inference)
-    : heap_(inference.heap), placed_twice_(Placements(loop, inference).placed_twice) {}
+    : body_(loop.body()),
+      inference_(inference),
+      heap_(inference.heap),
+      placed_twice_(Placements(loop, inference).placed_twice) {}
+
+bool Sharing::is_private_at(Register holder, const Instruction& statement,
+                            const Instruction* parent) const {
+  if (heap_.mutable_reach(inference_.registers[holder]).empty()) return true;
+  const Instruction* maker = sole_definitions(body_)[holder];
+  const bool is_new =
+      maker != nullptr && ((maker->op >= Op::kMakeTuple && maker->op <= Op::kMakeObject) ||
+                           (maker->op == Op::kCallLibrary && maker->arguments.empty()));
+  if (!is_new) return false;
+  bool holds = true;
+  bool is_past = false;
+  for_each_instruction(body_.body, [&](const Instruction& instruction) {
+    const auto& arguments = instruction.arguments;
+    const bool fills = (instruction.op == Op::kSetAttribute || instruction.op == Op::kSetItem) &&
+                       arguments[0] == holder && arguments.back() != holder;
+    if (is_past || !holds) return;
+    if (&instruction == maker || fills) {
+      holds = std::all_of(arguments.begin() + (fills ? 1 : 0), arguments.end(), [&](Register part) {
+        return is_private_at(part, statement, &instruction);
+      });
+    } else {
+      holds = &instruction == parent || std::ranges::count(arguments, holder) == 0;
+    }
+    is_past = &instruction == &statement;
+  });
+  // A use inside the statement counts too.
+  return holds && !read_in(statement).contains(holder);
+}
 
 IndexSet Sharing::shared_among(const std::vector<Abstract>& values) const {
   IndexSet met;

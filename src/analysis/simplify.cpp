@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
+#include "analysis/taint.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -14,6 +15,7 @@ struct Known {
   Register holder = kNoRegister;
   // Of a kStore's value.
   VariableIndex variable = UINT32_MAX;
+  IndexSet objects;  // That it has looked into.
 };
 
 std::optional<bool> truth_of(const Value& value) {
@@ -31,8 +33,11 @@ std::optional<bool> truth_of(const Value& value) {
 // Changes instructions in place, so the inference stays good for all that it has yet to visit.
 class Propagator {
  public:
-  Propagator(Loop& loop, const Inference& inference, bool forward_stores)
-      : loop_(loop), inference_(inference), forward_stores_(forward_stores) {}
+  Propagator(Loop& loop, const Inference& inference,
+             const std::optional<IndexSet>& driver_variables)
+      : loop_(loop), inference_(inference), driver_variables_(driver_variables) {
+    if (driver_variables) driver_registers_ = Taint(loop, inference, *driver_variables).registers();
+  }
 
   bool run() {
     visit(loop_.body().body);
@@ -74,9 +79,13 @@ class Propagator {
     std::vector<Known> before = known_;
     const IndexSet assigned = assigned_in(statement);
     IndexSet stored;
-    for_each_within(statement,
-                    [&](const Instruction& inner) { stored.merge(inference_.of(inner).stores); });
-    forget(assigned, stored);
+    IndexSet changed;
+    for_each_within(statement, [&](const Instruction& inner) {
+      const Behaviour& behaviour = inference_.of(inner);
+      stored.merge(behaviour.stores);
+      changed.merge(behaviour.mutated | behaviour.filled);
+    });
+    forget(assigned, stored, changed);
     const std::vector<Known> after = known_;
     for (size_t i = 0; i < statement.blocks.size(); ++i) {
       const bool reentered = is_loop(statement) || (statement.op == Op::kTry && i == 1);
@@ -152,8 +161,10 @@ class Propagator {
     if (instruction.result != kNoRegister && instruction.op != Op::kMove)
       reuse(instruction, behaviour);
     const Register result = instruction.result;
-    forget(result == kNoRegister ? IndexSet{} : IndexSet{result}, behaviour.stores);
-    if (instruction.op == Op::kStore && forward_stores_ && !instruction.arguments.empty()) {
+    forget(result == kNoRegister ? IndexSet{} : IndexSet{result}, behaviour.stores,
+           behaviour.mutated | behaviour.filled);
+    if (instruction.op == Op::kStore && is_forwarded(instruction.index) &&
+        !instruction.arguments.empty()) {
       known_.push_back({&instruction, {}, instruction.arguments[0], instruction.index});
     }
     if (result == kNoRegister || std::ranges::count(instruction.arguments, result) != 0) return;
@@ -162,6 +173,11 @@ class Propagator {
       const bool loads = instruction.op == Op::kLoad || instruction.op == Op::kIsBound;
       known_.push_back(
           {&instruction, instruction.arguments, result, loads ? instruction.index : UINT32_MAX});
+      for (size_t i = 0; instruction.op != Op::kMove && instruction.op != Op::kMakeTuple &&
+                         i < behaviour.arguments.size();
+           ++i) {
+        known_.back().objects.merge(inference_.heap.reach(behaviour.arguments[i]));
+      }
     }
   }
 
@@ -189,18 +205,27 @@ class Propagator {
         return true;
       case Op::kLoad:
       case Op::kIsBound:
-        return forward_stores_ || !inference_.rebound.contains(instruction.index);
+        return is_forwarded(instruction.index) || !inference_.rebound.contains(instruction.index);
       default:
         break;
     }
     if (behaviour.has_effect() || behaviour.runs_job_code) return false;
     const auto frozen = [&](const Abstract& value) { return inference_.is_frozen(value); };
-    if (!std::ranges::all_of(behaviour.arguments, frozen) || !frozen(behaviour.result))
-      return false;
+    const auto is_of_piece = [&](Register r) {
+      return driver_variables_ && !driver_registers_.contains(r);
+    };
+    if (!std::ranges::all_of(behaviour.arguments, frozen) || !frozen(behaviour.result)) {
+      return behaviour.result.objects.empty() &&
+             std::ranges::all_of(instruction.arguments, is_of_piece);
+    }
     return instruction.op == Op::kGetItem || instruction.op == Op::kGetAttribute
                ? behaviour.arguments.back().objects.empty() || behaviour.result.objects.empty() ||
                      instruction.op == Op::kGetAttribute
                : inference_.heap.mutable_reach(behaviour.result).empty();
+  }
+
+  bool is_forwarded(VariableIndex variable) const {
+    return driver_variables_ && !driver_variables_->contains(variable);
   }
 
   bool is_sole(Register r) const { return sole_[r] != nullptr; }
@@ -218,9 +243,9 @@ class Propagator {
                                                                      : nullptr;
   }
 
-  void forget(const IndexSet& registers, const IndexSet& variables) {
+  void forget(const IndexSet& registers, const IndexSet& variables, const IndexSet& objects) {
     std::erase_if(known_, [&](const Known& known) {
-      return registers.contains(known.holder) ||
+      return registers.contains(known.holder) || known.objects.intersects(objects) ||
              (known.variable != UINT32_MAX && variables.contains(known.variable)) ||
              std::ranges::any_of(known.arguments,
                                  [&](Register r) { return registers.contains(r); });
@@ -240,7 +265,8 @@ class Propagator {
 
   Loop& loop_;
   const Inference& inference_;
-  const bool forward_stores_;
+  const std::optional<IndexSet>& driver_variables_;
+  IndexSet driver_registers_;
   const std::vector<const Instruction*> sole_ = sole_definitions(loop_.body());
   std::vector<Known> known_;
   bool changed_ = false;
@@ -309,12 +335,12 @@ size_t size_of(const Function& function) {
 
 }  // namespace
 
-void simplify(Loop& loop, bool forward_stores) {
+void simplify(Loop& loop, const std::optional<IndexSet>& driver_variables) {
   constexpr int kMaxRounds = 6;
   straighten(loop.body());
   for (int round = 0; round < kMaxRounds; ++round) {
     const Inference inference(loop);
-    const bool changed = Propagator(loop, inference, forward_stores).run();
+    const bool changed = Propagator(loop, inference, driver_variables).run();
     const size_t size = size_of(loop.body());
     drop_before_stops(loop, inference, loop.body().body, false);
     slice(loop, inference, [&](const Instruction& instruction, bool /*in_try*/) {

@@ -12,9 +12,9 @@ namespace chunkwise::analysis {
 // register), turns `and` and `or` into nested branches, and drops dead code. What a piece cannot
 // run becomes a kStop that gives the reason.
 //
-// With `forward_stores`, a variable is not loaded again while its value is in a register. That
-// suits the engines, but would tie together updates that the analysis wants to see apart.
-void simplify(Loop& loop, bool forward_stores = false);
+// Given the `driver_variables`, what has been read from any other changing variable is not read
+// again until it changes. For those, that would tie together updates that are better seen apart.
+void simplify(Loop& loop, const std::optional<IndexSet>& driver_variables = std::nullopt);
 
 // Keeps the instructions that `is_root` accepts, and what they depend on. `inference` is spent.
 void slice(Loop& loop, const Inference& inference,

@@ -45,8 +45,7 @@ class SinkWriter {
     fuse();
     for (size_t i = 0; i < sites_.size(); ++i) {
       handlers_.push_back(write_handler(terms, sites_[i], preludes_[i], varying_keys(sites_[i])));
-      if (!handlers_[i].is_like(handlers_[sites_[i].family]) ||
-          loses_set_order(handlers_[i], sites_[i])) {
+      if (!handlers_[i].is_like(handlers_[sites_[i].family]) || loses_set_order(handlers_[i])) {
         conflicted.insert(sites_[i].update->slots[0]->variable());
       }
     }
@@ -154,12 +153,11 @@ class SinkWriter {
     return varies;
   }
 
-  bool loses_set_order(const Handler& handler, const Site& site) const {
-    return terms_.loop().facts[site.update->slots[0]->variable()].layout_seen &&
-           std::ranges::any_of(handler.key_slots, [&](const Term* slot) {
-             const Heap& heap = terms_.heap();
-             return (heap.object_kinds(heap.reach(slot->parts[1]->type)) & kSets) != 0;
-           });
+  // Such a key is made from the operands, which these folds take from a later call than the first.
+  bool loses_set_order(const Handler& handler) const {
+    return (handler.sink.fold == Fold::kLast || handler.sink.fold == Fold::kBest) &&
+           std::ranges::any_of(handler.key_slots,
+                               [&](const Term* slot) { return is_set_key(terms_, slot); });
   }
 
   static SinkIndex add_sink(Loop& loop, const Handler& handler) {
@@ -249,6 +247,9 @@ void note_logged(const Regions& found, Split& split) {
     if (region.proof) continue;
     if (split.logged.empty()) split.logged_line = region.line();
     split.logged.merge(region.variables);
+    for (const VariableIndex variable : region.variables) {
+      split.logged_together[variable].merge(region.variables);
+    }
     for (const Instruction* statement : region.code.statements) {
       for_each_within(*statement,
                       [&](const Instruction& inner) { split.logs_stop |= inner.op == Op::kStop; });
@@ -256,11 +257,10 @@ void note_logged(const Regions& found, Split& split) {
   }
 }
 
-}  // namespace
-
-Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables) {
+Split try_to_split(const Loop& loop, const Inference& inference, const IndexSet& driver_variables,
+                   const IndexSet& merged) {
   Terms terms(loop, inference);
-  RegionFinder finder(terms, driver_variables);
+  RegionFinder finder(terms, driver_variables, merged);
   IndexSet logged;
   while (true) {
     Regions found = finder.find(logged);
@@ -272,6 +272,26 @@ Split split_off(const Loop& loop, const Inference& inference, const IndexSet& dr
     writer.write(split);
     return split;
   }
+}
+
+}  // namespace
+
+Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables) {
+  // Statements that have no fold one by one may have one together: a push, and then a pop.
+  Split best = try_to_split(loop, inference, driver_variables, {});
+  IndexSet merged;
+  for (IndexSet untried = best.logged; !untried.empty();) {
+    const IndexSet more = untried & best.logged_together.at(*untried.begin());
+    untried = untried - more;
+    Split other = try_to_split(loop, inference, driver_variables, merged | more);
+    if (other.logged != best.logged && (other.logged - best.logged).empty() &&
+        (other.entangled - best.entangled).empty()) {
+      merged.merge(more);
+      best = std::move(other);
+      untried = untried & best.logged;
+    }
+  }
+  return best;
 }
 
 }  // namespace chunkwise::analysis

@@ -1,6 +1,8 @@
 // Turns a loop into a piece program: the code on the driver's variables becomes sinks.
 #pragma once
 
+#include <map>
+
 #include "analysis/inference.h"
 #include "analysis/loop.h"
 
@@ -11,6 +13,7 @@ struct Split {
 
   IndexSet logged;  // Variables that code with no fold uses, for every call.
   IndexSet gated;   // Variables whose test decides whether such code is run.
+  std::map<VariableIndex, IndexSet> logged_together;
   SourceLine logged_line;
   bool logs_stop = false;  // That code may end the loop.
   // The pieces' variables that the driver's code changes too. With any, the split is of no use.

@@ -138,8 +138,8 @@ class Straightener {
     const Register from = block[i].arguments[0];
     const Register to = block[i].result;
     Instruction& branch = block[i - 1];
-    if (reads_[from] != 1 || to == kNoRegister || !always_assigns(branch, from) || !exits_of(branch).empty() ||
-        (assigned_in(branch) | read_in(branch)).contains(to)) {
+    if (reads_[from] != 1 || to == kNoRegister || !always_assigns(branch, from) ||
+        !exits_of(branch).empty() || (assigned_in(branch) | read_in(branch)).contains(to)) {
       return false;
     }
     for_each_within(branch, [&](Instruction& inner) {

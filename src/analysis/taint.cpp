@@ -8,7 +8,11 @@ namespace chunkwise::analysis {
 
 Taint::Taint(const Loop& loop, const Inference& inference, IndexSet variables,
              const Liveness* liveness)
-    : loop_(loop), inference_(inference), liveness_(liveness), variables_(std::move(variables)) {
+    : loop_(loop),
+      inference_(inference),
+      liveness_(liveness),
+      definitions_(sole_definitions(loop.body())),
+      variables_(std::move(variables)) {
   propagate();
 }
 
@@ -91,6 +95,16 @@ void Taint::mark(const Instruction& instruction) {
   if (instruction.result != kNoRegister) registers_.insert(instruction.result);
 
   const Behaviour& behaviour = inference_.of(instruction);
+  if (instruction.op == Op::kCompare) {
+    // To see that a list is kept because it is longer, the analysis must see both lengths taken.
+    const auto length = [&](size_t i) {
+      const Instruction* source = definitions_[instruction.arguments[i]];
+      return source != nullptr && source->name == "builtins.len" ? source : nullptr;
+    };
+    for (size_t i = 0; i < 2 && length(0) != nullptr && length(1) != nullptr; ++i) {
+      if (has(*length(i)) && !has(*length(1 - i))) mark(*length(1 - i));
+    }
+  }
   const bool has_default = instruction.op == Op::kCallMethod && instruction.arguments.size() == 3 &&
                            (instruction.name == "get" || instruction.name == "setdefault");
   for (size_t i = 0; i < instruction.arguments.size(); ++i) {

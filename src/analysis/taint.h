@@ -41,6 +41,7 @@ class Taint {
   const Loop& loop_;
   const Inference& inference_;
   const Liveness* liveness_;
+  std::vector<const Instruction*> definitions_;
   IndexSet variables_;
   std::unordered_set<const Instruction*> tainted_;
   IndexSet registers_;

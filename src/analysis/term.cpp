@@ -18,6 +18,18 @@ Kinds families_of(const Term* term) {
   return compound ? ~Kinds{0} : kinds;
 }
 
+// Whether the term is a list or tuple of all its first part's items.
+bool is_copy(const Term* term) {
+  const auto is_none = [](const Term* part) {
+    return part->form == Form::kConstant && part->type.only(kNone);
+  };
+  if (term->is(Op::kGetItem))
+    return term->parts[1]->is(Op::kMakeSlice) &&
+           std::ranges::all_of(term->parts[1]->parts, is_none);
+  return term->parts.size() == 1 && term->form == Form::kOperation &&
+         is_among(term->code.name, "copy builtins.list builtins.tuple builtins.sorted");
+}
+
 void visit_cases(const Term* tree, Guard& guard,
                  const std::function<void(const Guard&, const Term*)>& visit) {
   if (tree->form != Form::kChoice) return visit(guard, tree);
@@ -77,7 +89,8 @@ const Term* Terms::make(Form form, const Instruction& code, TermList parts) {
                .keywords = code.keywords,
                .constant = code.constant,
                .line = code.line};
-  term.stateful = form == Form::kRoot;
+  // So that no piece is asked for an unknown value, it counts as the driver's.
+  term.stateful = form == Form::kRoot || form == Form::kUnknown;
   const bool loads = term.is(Op::kLoad) || term.is(Op::kIsBound);
   term.is_volatile = loads && inference_.written.contains(code.index);
   term.invariant = !term.stateful && !term.is_volatile && form != Form::kInput &&
@@ -97,6 +110,17 @@ const Term* Terms::constant(const Value& value) {
   const Term* term = make(Form::kConstant, {.op = Op::kConstant, .constant = value}, {});
   if (value.kind() < Kind::kTuple) term->type.kinds = kinds_of(value.kind());
   return term;
+}
+
+// A short tuple is taken apart, like one that the code builds.
+const Term* Terms::literal(const Value& value) {
+  if (value.kind() != Kind::kTuple || value.items().size() > kMaxTuplePositions)
+    return constant(value);
+  TermList parts;
+  for (const Value& item : value.items()) {
+    parts.push_back(literal(item));
+  }
+  return make(Form::kOperation, {.op = Op::kMakeTuple}, std::move(parts));
 }
 
 const Term* Terms::input(Register source) {
@@ -168,7 +192,7 @@ const Term* Terms::choice(const Term* condition, const Term* then, const Term* o
 }
 
 const Term* Terms::operation(const Instruction& code, TermList parts) {
-  if (code.op == Op::kConstant) return constant(code.constant);
+  if (code.op == Op::kConstant) return literal(code.constant);
   if (code.op == Op::kMove) return parts[0];
   if (code.op == Op::kGetItem || code.op == Op::kGetAttribute) {
     if (const Term* part = project(code, parts)) return part;
@@ -181,9 +205,21 @@ const Term* Terms::operation(const Instruction& code, TermList parts) {
     return constant(Value::wide_integer(__int128{parts[0]->code.constant.number()} -
                                         parts[1]->code.constant.number()));
   }
+  if (code.op == Op::kUnary && code.name == "-" && parts[0]->is_integer()) {
+    return constant(Value::wide_integer(-__int128{parts[0]->code.constant.number()}));
+  }
   if (code.op == Op::kUnary && code.name == "-" && parts[0]->is(Op::kUnary, "-") &&
       parts[0]->parts[0]->type.only(kInts | kFloat | kNone)) {
     return parts[0]->parts[0];
+  }
+  if (code.op == Op::kCompare && is_among(code.name, "== !=") && parts[0]->is(Op::kBinary, "+") &&
+      parts[1] == integer(1) && parts[0]->parts[1] == parts[1] && parts[0]->parts[0]->is_slot() &&
+      parts[0]->parts[0]->type.only(kInts)) {
+    return operation(code, {parts[0]->parts[0], integer(0)});
+  }
+  if (code.op == Op::kCallLibrary && code.name == "builtins.len" && parts.size() == 1 &&
+      is_copy(parts[0])) {
+    return operation(code, {parts[0]->parts[0]});
   }
   if (code.op == Op::kCompare && is_among(code.name, "< >") && parts[0] == parts[1] &&
       parts[0]->type.only(kScalars & ~kNone)) {
@@ -196,7 +232,7 @@ const Term* Terms::operation(const Instruction& code, TermList parts) {
   }
   if (code.op == Op::kCallLibrary && code.name == "builtins.len" && parts.size() == 1 &&
       object_kinds(parts[0]) == kinds_of(Kind::kList)) {
-    if (parts[0]->changes("append heapq.heappush bisect.insort")) {
+    if (parts[0]->changes("append heapq.heappush bisect.insort bisect.insort_right")) {
       const Term* length = operation(code, {parts[0]->parts[0]});
       length->type.kinds |= kInt;
       return operation({.op = Op::kBinary, .name = "+"}, {length, integer(1)});
@@ -216,11 +252,7 @@ const Term* Terms::project(const Instruction& code, const TermList& parts) {
     if ((whole->is(Op::kMakeTuple) || whole->is(Op::kMakeList)) && position < whole->parts.size()) {
       return whole->parts[position];
     }
-    if (whole->form == Form::kConstant && whole->code.constant.kind() == Kind::kTuple &&
-        position < whole->code.constant.items().size() &&
-        whole->code.constant.items()[position].kind() < Kind::kTuple) {
-      return constant(whole->code.constant.items()[position]);
-    }
+
     for (size_t i = whole->is(Op::kMakeDict) ? whole->parts.size() : 0; i > 0; i -= 2) {
       if (whole->parts[i - 2] == key) return whole->parts[i - 1];
       if (may_be_equal(whole, whole->parts[i - 2], key)) break;
@@ -361,6 +393,20 @@ const Term* Terms::tree_of(const Guard& guard) {
                       : choice(at->first, boolean(false), tree);
   }
   return tree;
+}
+
+bool may_alias(const Terms& terms, const TermList& left, const TermList& right) {
+  if (left[0] != right[0]) return false;
+  for (size_t i = 1; i < std::min(left.size(), right.size()); ++i) {
+    const Term* a = left[i];
+    const Term* b = right[i];
+    if (a->form != b->form) continue;
+    if (a->form == Form::kAttribute ? a->code.name != b->code.name
+                                    : !terms.may_be_equal(a->parent(), a->parts[1], b->parts[1])) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void for_each_case(const Term* tree, const std::function<void(const Guard&, const Term*)>& visit) {

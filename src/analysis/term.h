@@ -23,6 +23,7 @@ enum class Form : uint8_t {
   kChoice,     // parts[1] if parts[0] is true, else parts[2]. A *tree* has these only at its top.
   kChanged,    // The container parts[0], after `code` was run on the parts.
   kFresh,      // An object that the region made; only while it is being evaluated.
+  kUnknown,    // What a loop left in register code.index. Nothing can compute it again.
 };
 
 struct Term;
@@ -101,6 +102,7 @@ class Terms {
   const Term* tree_of(const Guard& guard);
 
  private:
+  const Term* literal(const Value& value);
   const Term* project(const Instruction& code, const TermList& parts);
   const Term* add(const Term* left, const Term* right);
 
@@ -110,6 +112,9 @@ class Terms {
   std::deque<Term> terms_;
   std::unordered_multimap<size_t, const Term*> index_;
 };
+
+// Whether one of two paths, even of different records, may lead through the end of the other.
+bool may_alias(const Terms& terms, const TermList& left, const TermList& right);
 
 // Calls `visit` with each case of a tree.
 void for_each_case(const Term* tree, const std::function<void(const Guard&, const Term*)>& visit);

@@ -48,6 +48,9 @@ struct Update {
   bool checks_ties = false;  // A heap whose layout would decide between equal entries.
 
   bool is_sole = false;  // No other update may so much as create its slots.
+  // kCreate and kFill: the region's other updates of its slots are made only after it.
+  bool comes_first = false;
+  bool counts = false;  // kFill: its first slot is a count, which the region's sum raises from 0.
   // kGate: whether it is a test of membership, and the other slots that the code uses.
   bool only_creates = false;
   TermList replayed;
@@ -64,6 +67,7 @@ struct Check {
 struct Proof {
   std::vector<Update> updates;  // In order.
   std::vector<Check> checks;
+  TermList replaced;  // Slots that get a new object, though the updates change the old one.
   const Term* stops = nullptr;  // A tree.
   bool is_wild = false;         // A gate whose code could not be followed.
 };

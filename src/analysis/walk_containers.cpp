@@ -108,7 +108,7 @@ const Term* Walker::freeze(const Term* value, TermList& met) {
   for (const Term*& part : parts) {
     part = freeze(part, keeps ? met : (local = {}));
   }
-  const Term* frozen = terms_.make(object == nullptr ? value->form : Form::kOperation, code, parts);
+  const Term* frozen = terms_.make((object == nullptr ? value : object->maker)->form, code, parts);
   frozen->type.merge(object == nullptr ? value->type : object->maker->type);
   return frozen;
 }
@@ -194,6 +194,7 @@ bool Walker::has(const Term* slot) {
 const Term* Walker::get(const Term* container, const Term* key) {
   const auto kind = kind_of(container);
   if (Fresh* object = fresh(container)) {
+    if (key->is(Op::kMakeSlice)) return nullptr;
     if (!kind || kind == Kind::kSet) return give_up();
     if (kind == Kind::kObject && key->is_integer()) return nullptr;
     const Term** found = entry(*object, key);

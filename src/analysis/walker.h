@@ -28,6 +28,8 @@ class Walker {
   // evaluator.cpp. Once the path has ended, these return a placeholder.
   void start();
   const Instruction* run_statement(const Instruction& statement);  // Returns the jump taken.
+  void skip_loop(const Instruction& loop);
+  const Term* unknown(Register holder);
   const Term* argument(const Instruction& instruction, size_t position);
   const Term* evaluate(const Instruction& instruction, const TermList& arguments);
   const Term* compute(const Instruction& instruction, const TermList& arguments);

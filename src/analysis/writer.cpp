@@ -100,18 +100,21 @@ void TermWriter::put(const Term* slot, Register value) {
   if (slot->form == Form::kRoot) return out_.store(slot->variable(), value);
   const Term* parent = slot->parent();
   const Register container = this->value(parent);
-  if (slot->form == Form::kAttribute) {
+  const auto is_frozen = [&](uint32_t id) { return !terms_.heap()[id].is_mutable; };
+  if (parent->type.objects.empty() || !std::ranges::all_of(parent->type.objects, is_frozen)) {
+    if (slot->form == Form::kItem) return out_.set_item(container, key(slot), value);
     return out_.effect(
         {.op = Op::kSetAttribute, .arguments = {container, value}, .name = slot->code.name});
   }
-  if (terms_.object_kinds(parent) != kinds_of(Kind::kTuple))
-    return out_.set_item(container, key(slot), value);
-
-  Instruction rebuilt{.op = Op::kMakeTuple};
-  for (int64_t i = 0; i < terms_.heap()[*parent->type.objects.begin()].length; ++i) {
-    rebuilt.arguments.push_back(terms_.integer(i) == slot->parts[1]
-                                    ? value
-                                    : out_.get_item(container, out_.constant(Value::integer(i))));
+  const Object& object = terms_.heap()[*parent->type.objects.begin()];
+  const bool is_tuple = object.kind == Kind::kTuple;
+  Instruction rebuilt{.op = is_tuple ? Op::kMakeTuple : Op::kMakeObject,
+                      .index = is_tuple ? 0 : object.index};
+  for (const Object::Part& part : object.parts) {
+    if (!is_tuple) rebuilt.keywords.emplace_back(part.key.text());
+    const Term* other = is_tuple ? terms_.item(parent, terms_.constant(part.key))
+                                 : terms_.attribute(parent, rebuilt.keywords.back());
+    rebuilt.arguments.push_back(other == slot ? value : read(other));
   }
   put(parent, out_.value(std::move(rebuilt)));
 }

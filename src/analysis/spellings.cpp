@@ -1,0 +1,113 @@
+// The rewrites that normalize.h declares for other spellings of simple things.
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "analysis/normalize.h"
+
+namespace chunkwise::analysis {
+
+bool spell_out_updates(Loop& loop, const Inference& inference) {
+  const Heap& heap = inference.heap;
+  std::map<const Instruction*, bool> counts;
+  std::map<const Instruction*, std::vector<Register>> literals;
+  const auto definitions = sole_definitions(loop.body());
+  for_each_instruction(loop.body().body, [&](const Instruction& call) {
+    if (call.op != Op::kCallMethod || call.name != "update" || call.arguments.size() != 2 ||
+        !call.keywords.empty())
+      return;
+    const std::vector<Abstract>& types = inference.of(call).arguments;
+    const Kinds receiver = heap.object_kinds(types[0].objects);
+    const Instruction* source = definitions[call.arguments[1]];
+    if (types[0].kinds == 0 && (receiver & ~kinds_of(Kind::kDict, Kind::kDefaultDict)) == 0 &&
+        source != nullptr && source->op == Op::kMakeDict &&
+        !inference.mutated.intersects(types[1].objects) &&
+        std::ranges::all_of(source->arguments,
+                            [&](Register r) { return definitions[r] != nullptr; })) {
+      literals[&call] = source->arguments;
+    }
+    if (types[0].kinds == 0 &&
+        (receiver == kinds_of(Kind::kSet) || receiver == kinds_of(Kind::kCounter)) &&
+        (types[1].kinds & ~kStr) == 0 && (heap.object_kinds(types[1].objects) & ~kSequences) == 0) {
+      counts[&call] = receiver == kinds_of(Kind::kCounter);
+    }
+  });
+  if (counts.empty() && literals.empty()) return false;
+  rewrite(loop.body(), loop.body().body, [&](const Instruction& call, Builder& out) {
+    if (const auto literal = literals.find(&call); literal != literals.end()) {
+      for (size_t i = 0; i < literal->second.size(); i += 2) {
+        out.set_item(call.arguments[0], literal->second[i], literal->second[i + 1]);
+      }
+      return out.move(call.result, out.constant(Value::none())), true;
+    }
+    const auto found = counts.find(&call);
+    if (found == counts.end()) return false;
+    const Register container = call.arguments[0];
+    const Register item = out.new_register();
+    const auto add = [&] {
+      if (!found->second) return void(out.call_method("add", {container, item}));
+      const Register count = out.get_item(container, item);
+      out.set_item(container, item, out.binary(count, "+", out.constant(Value::integer(1))));
+    };
+    out.nest({.op = Op::kForEach,
+              .result = item,
+              .arguments = {call.arguments[1]},
+              .index = loop.new_label()},
+             {add});
+    out.move(call.result, out.constant(Value::none()));
+    return true;
+  });
+  return true;
+}
+
+bool test_for_none(Loop& loop, const Inference& inference) {
+  std::set<const Instruction*> branches;
+  for_each_instruction(loop.body().body, [&](const Instruction& branch) {
+    if (branch.op != Op::kIf || branch.blocks[0].size() != 1 || branch.blocks[1].size() != 1)
+      return;
+    const Instruction& kept = branch.blocks[0][0];
+    const Instruction& zero = branch.blocks[1][0];
+    if (kept.op != Op::kMove || kept.arguments != branch.arguments || zero.result != kept.result ||
+        zero.constant != Value::integer(0) ||
+        !inference.of(branch).arguments[0].only(kInts | kNone)) {
+      return;
+    }
+    branches.insert(&branch);
+  });
+  if (branches.empty()) return false;
+  rewrite(loop.body(), loop.body().body, [&](Instruction& branch, Builder& out) {
+    if (branches.contains(&branch))
+      branch.arguments[0] = out.compare(branch.arguments[0], "is not", out.constant(Value::none()));
+    return false;
+  });
+  return true;
+}
+
+void fix_set_orders(Loop& loop) {
+  const auto definitions = sole_definitions(loop.body());
+  std::map<const Instruction*, VariableIndex> loops;
+  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
+    const Instruction* source =
+        instruction.op == Op::kForEach ? definitions[instruction.arguments[0]] : nullptr;
+    if (source != nullptr && source->op == Op::kLoad &&
+        (kinds_of(loop.facts[source->index].value.kind()) & kSets) != 0) {
+      loops[&instruction] = source->index;
+    }
+  });
+  if (loops.empty()) return;
+  const Loop before = loop;
+  IndexSet sets;
+  rewrite(loop.body(), loop.body().body, [&](Instruction& instruction, Builder& out) {
+    const auto found = loops.find(&instruction);
+    if (found == loops.end()) return false;
+    sets.insert(found->second);
+    const Value set = loop.facts[found->second].value;
+    instruction.arguments[0] = out.load(
+        loop.add_variable(loop.name_of(found->second) + " in order",
+                          Value::of_items(Kind::kList, {set.items().begin(), set.items().end()})));
+    return false;
+  });
+  if (Inference(loop).written.intersects(sets)) loop = before;
+}
+
+}  // namespace chunkwise::analysis
