@@ -30,6 +30,7 @@ struct Claim {
   TermList path;
   Access access = Access::kTouch;
   bool is_beside = false;  // Set along with another slot's creation.
+  bool may_write_none = true;
 };
 
 bool is_in(Access access, std::initializer_list<Access> list) {
@@ -121,8 +122,10 @@ class Reconciler {
                                   std::ranges::all_of(update.operands, is_whole)});
     const bool creates = update.action == Action::kCreate || update.action == Action::kFill;
     for (size_t i = 0; i < update.slots.size(); ++i) {
-      claims_.push_back(
-          {site, update.slots[i]->path(), access_of(terms_, update, i), creates && i > 0});
+      const Term* slot = update.slots[i];
+      const bool may_write_none =
+          update.values.empty() || !Vacancy{terms_.is_none(slot), slot, true}.is_ended_by(terms_, update.values[i]);
+      claims_.push_back({site, slot->path(), access_of(terms_, update, i), creates && i > 0, may_write_none});
     }
     for (const Term* slot : update.replayed) {
       claims_.push_back({site, slot->path(), Access::kReplay});
@@ -173,7 +176,12 @@ class Reconciler {
     }
     const bool are_cases = first.region == second.region && left.access == Access::kSole &&
                            right.access == Access::kSole && left.path == right.path;
-    if (!are_cases && !agree(left.access, right.access)) return keep_apart(left, right);
+    const auto fills_for = [](const Claim& fill, const Claim& other) {
+      return fill.access == Access::kFillNone && is_in(other.access, {Access::kLast, Access::kSelect}) && !other.may_write_none;
+    };
+    if (!are_cases && !agree(left.access, right.access) && !fills_for(left, right) && !fills_for(right, left)) {
+      return keep_apart(left, right);
+    }
     if (left.access >= Access::kSum && right.access >= Access::kSum &&
         !(first.commutes && second.commutes)) {
       const size_t a = family_of(left.site);

@@ -46,8 +46,9 @@ constexpr Kinds kDicts =
     kinds_of(Kind::kDict, Kind::kCounter, Kind::kOrderedDict, Kind::kDefaultDict);
 constexpr Kinds kSets = kinds_of(Kind::kSet, Kind::kFrozenSet);
 constexpr Kinds kSequences = kinds_of(Kind::kList, Kind::kTuple, Kind::kDeque);
-// Of objects only: an iterator, a range or a view.
+// Of objects only: an iterator or a view, and a range.
 constexpr Kind kIterator = Kind::kUnbound;
+constexpr Kind kRange = Kind::kInt;
 
 Kinds kinds_of_column(const Column& column);
 

@@ -216,10 +216,16 @@ Abstract Inferrer::library_result(char code, const Call& call) {
                       (call.at(0).only(kStr | kNone) && call.positional.size() < 2 ? 0 : kNone)});
     case 't':
       return holding(Kind::kTuple, {kScalars});
-    case 'j':
+    case 'g':
+    case 'G': {
+      Abstract group{kNone | kStr | (call.all().kinds & kBytes)};
+      group.merge(holding(Kind::kTuple, group));
+      return code == 'g' ? group : holding(Kind::kList, group);
+    }
+case 'j':
     case 'k': {
       Abstract any{kScalars};
-      for (const Kind kind : {Kind::kList, Kind::kDict, Kind::kTuple}) {
+      for (const Kind kind : {Kind::kList, Kind::kDict}) {
         any.merge(holding(kind, {}));
       }
       for (const uint32_t id : any.objects) {
@@ -254,8 +260,8 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
     for (const uint32_t id : arguments.objects) {
       const bool is_zone =
           heap_[id].name.starts_with("datetime.") || heap_[id].name == "datetime.UTC";
-      if (heap_[id].kind == kIterator) {
-        render(in_order({0, {id}}));
+      if (heap_[id].is(kinds_of(kIterator, kRange))) {
+ render(in_order({0, {id}}));
       } else if (!is_zone && !heap_[id].name.starts_with("decimal.")) {
         render({0, {id}});
       }
@@ -459,8 +465,7 @@ std::optional<Abstract> Inferrer::transform(const std::string& name, const Call&
     return items;
   };
   if (name == "builtins.range") {
-    const Abstract range = iterator({kInt | (call.all().kinds & kHuge)});
-    heap_[*range.objects.begin()].name = name;
+    const Abstract range = holding(kRange, {kInt | (call.all().kinds & kHuge)});
     cannot_raise(call.keywords.empty() && !call.positional.empty() && call.positional.size() < 3 &&
                  call.all().only(kWhole));
     return range;

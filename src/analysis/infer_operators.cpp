@@ -202,8 +202,7 @@ Abstract Inferrer::get_item(const Call& call) {
     }
     if (object.kind == Kind::kObject) result.merge(run_special_methods({0, {id}}));
     if (is_slice(key) && !object.is(kDicts)) {
-      result.merge(
-          holding(object.is(kSequences) ? object.kind : Kind::kTuple, heap_.item(object, nullptr)));
+      result.merge(holding(object.kind != Kind::kObject ? object.kind : Kind::kTuple, heap_.item(object, nullptr)));
     }
     if (key.kinds != 0 || !is_slice(key) || object.is(kDicts)) {
       result.merge(heap_.item(Abstract{0, {id}}, constant));
@@ -259,6 +258,8 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
     const Object& object = heap_[id];
     if (object.kind == Kind::kDeque && name == "maxlen") {
       result.kinds |= kInt | kNone;
+    } else if (name == "__name__" && object.is(kinds_of(Kind::kBuilt, Kind::kLibrary))) {
+      result.kinds |= kStr;
     } else if (object.kind != Kind::kObject) {
       unknown();
     } else if (const Class& type = program.classes[object.index]; type.properties.contains(name)) {

@@ -296,8 +296,7 @@ Abstract Inferrer::evaluate(const Instruction& instruction, const Call& call) {
       cannot_raise(call.at(0).kinds == 0 &&
                    std::ranges::all_of(call.at(0).objects, [&](uint32_t id) {
                      const Object& object = heap_[id];
-                     return object.name == "builtins.range" ||
-                            object.is(kinds_of(Kind::kList, Kind::kTuple)) ||
+                     return object.is(kinds_of(kRange, Kind::kList, Kind::kTuple)) ||
                             (object.is(kDicts) && object.at_entry && !object.changes);
                    }));
       return in_order(call.at(0));
@@ -420,7 +419,7 @@ Abstract Inferrer::in_order(const Abstract& iterable) {
   for (const uint32_t id : iterable.objects) {
     const Object& object = heap_[id];
     // Advancing an iterator changes it.
-    if (object.kind == kIterator && object.name != "builtins.range") now_->mutated.insert(id);
+    if (object.kind == kIterator) now_->mutated.insert(id);
     const bool is_class = object.kind == Kind::kBuilt;
     if (is_class || (object.kind == Kind::kObject &&
                      loop_.program.classes[object.index].kind != ClassKind::kNamedTuple)) {

@@ -74,7 +74,7 @@ std::optional<char> pure_function(std::string_view name) {
       {'m', "re.", "match search fullmatch"},
       {'s', "re.", "sub escape"},
       {'l', "re.", "split"},
-      {'j', "re.", "findall"},
+      {'G', "re.", "findall"},
       {'j', "json.", "loads"},
       {'s', "json.", "dumps"},
       {'h', "hashlib.",
@@ -115,7 +115,7 @@ std::optional<char> scalar_method(std::string_view name) {
       {'u', "", "time timetz"},
       {'x', "", "utcoffset tzname"},
       {'m', "", "match search fullmatch"},
-      {'j', "", "findall group"},
+      {'g', "", "group"}, {'G', "", "findall"},
       {'k', "", "groupdict"},
   };
   return kTable.find(name);

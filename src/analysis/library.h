@@ -6,7 +6,7 @@
 //   n a number like the arguments        x any scalar      u a Fraction, zone, time or pattern
 //   T datetime or date   L timedelta     o a library object   m one of those, or None
 //   l a list of str      t a tuple of scalars    k a dict of scalars    j any JSON value
-//   h a hash object
+//   h a hash object   g a match's group or groups   G a list of those
 #pragma once
 
 #include <optional>
