@@ -29,6 +29,24 @@ Alternatives were reasoned about and not built, unless a figure is given.
 - **A child's standard error is a pipe** that the node reads only after a crash. The node's own log
   would let job code forge lines, and `/dev/null` would hide a failed check.
 
+## What a fresh driver costs
+
+With the real splitter a small job took 5 to 7 ms in the node, against 2 ms with the stub. `perf` showed
+page faults as the largest cost: about 800 a job, from copy-on-write and from mapping the program's
+code again. All figures are for a one-loop job on 1,000 records, on a machine whose 32 cores had a load
+of about 50, so they are high.
+
+| change | faults a job | driver's processor time | time in the node, 10th percentile |
+|---|---|---|---|
+| none | 796 | 8.4 ms | 5.1 ms |
+| `LD_BIND_NOW` in the zygote | 753 | 8.3 ms | 5.3 ms |
+| and the zygote runs a rehearsal job | 679 | 8.1 ms | 5.4 to 5.7 ms |
+| and so does each spare driver, unless its job has come | 727 | 9.0 to 9.9 ms | 3.3 to 3.6 ms |
+
+The guess that lazy imports and symbol binding were the cost was wrong: doing them in the zygote changed
+little. The last row does not save the faults, it takes them before the job comes, for about 1 ms more
+processor time. Only reusing drivers would save them, which would give up the isolation between jobs.
+
 ## An endless loop on a one-core node
 
 Pieces are not interrupted, so one endless piece would hold a one-worker node until its timeout. A

@@ -21,9 +21,11 @@ struct Round {
   bool merge = false;
   // If not 0 there is no program, and each body is a Page of at most this many records.
   uint64_t page_records = 0;
+  // It is queued as if it had come this much earlier.
+  int64_t seniority_nanoseconds = 0;
 
   CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge,
-            page_records)
+            page_records, seniority_nanoseconds)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

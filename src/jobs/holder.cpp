@@ -59,6 +59,7 @@ struct HolderRole::Work {
   Time arrival;
   std::shared_ptr<const RoundCode> code;
   std::vector<PlannedPiece> pieces;  // The cheapest first, and taken from the back.
+  Duration total{};
   Duration started{};
   uint64_t result_bytes = 0;
 };
@@ -149,13 +150,17 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
 
 Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, Answer& answer) {
   const Round& round = *order.round;
-  Work work{round, answer, context_.env.now(), co_await load_code(round)};
+  Work work{round, answer, context_.env.now() - Duration(round.seniority_nanoseconds),
+            co_await load_code(round)};
   const Time planning = context_.env.now();
   work.pieces =
       plan_pieces(round, order.share, parts, [&](double cost) { return piece_count(round, cost); });
   std::ranges::sort(work.pieces, [](const PlannedPiece& a, const PlannedPiece& b) {
     return std::tie(a.cost, b.piece.interval.begin) < std::tie(b.cost, a.piece.interval.begin);
   });
+  for (const PlannedPiece& planned : work.pieces) {
+    work.total += context_.programs.predict(round, planned.cost);
+  }
   answer.plan_seconds = to_seconds(context_.env.now() - planning);
 
   std::vector<Task<>> lanes;
@@ -215,11 +220,10 @@ Task<> HolderRole::run_lane(Work& work) {
 }
 
 Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
-  const Duration predicted =
-      from_seconds(planned.cost * context_.programs.seconds_per_record(work.round));
+  const Duration predicted = context_.programs.predict(work.round, planned.cost);
   work.started += predicted;
-  const auto turn =
-      co_await queue_.enter({work.round.user, queue_.due(work.arrival, work.started), predicted});
+  const auto turn = co_await queue_.enter(
+      {work.round.user, queue_.due(work.arrival, work.total, work.started), predicted});
   const Time began = context_.env.now();
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views)});

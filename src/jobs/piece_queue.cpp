@@ -9,6 +9,10 @@ namespace {
 
 // A long round keeps about one part in this many of a node that short rounds could fill.
 constexpr int kYieldFactor = 8;
+// A round of next to no work passes scans that have waited for up to this long. The lead shrinks
+// to nothing at kLookupTime of work.
+constexpr Duration kLeadOfLookups = 1s;
+constexpr Duration kLookupTime = 4ms;
 constexpr int kOverrunFactor = 4;
 constexpr Duration kLeastPatience = 250ms;
 constexpr Duration kMostPatience = 1s;
@@ -39,8 +43,9 @@ Task<> PieceQueue::Turn::step_aside(Duration patience) {
   queue_.wake_next();
 }
 
-Time PieceQueue::due(Time arrival, Duration work) const {
-  return arrival + kYieldFactor * work / slots_;
+Time PieceQueue::due(Time arrival, Duration total, Duration so_far) const {
+  return arrival + kLeadOfLookups / kLookupTime * std::min(total, kLookupTime) +
+         kYieldFactor * so_far / slots_;
 }
 
 Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {

@@ -1,6 +1,6 @@
 // Decides whose piece a node's workers run next. Users get equal shares. Within a user's share the
-// piece that is due first runs first, and a piece is due later the more work its round has already
-// had: short rounds pass long ones, and nothing starves. For the node's thread only.
+// piece that is due first runs first. A piece is due later the larger its round is and the more of
+// it has run: short rounds pass long ones, and nothing starves. For the node's thread only.
 #pragma once
 
 #include <map>
@@ -37,8 +37,8 @@ class PieceQueue {
   PieceQueue(Env& env, size_t slots, size_t capacity)
       : env_(env), slots_(slots), capacity_(capacity) {}
 
-  // When a piece is due, if its round arrived at `arrival` and has `work` up to and including it.
-  Time due(Time arrival, Duration work) const;
+  // When a piece is due. Its round has `total` work here, and `so_far` up to and including it.
+  Time due(Time arrival, Duration total, Duration so_far) const;
 
   // Throws kOverloaded if the queue is full.
   Task<std::unique_ptr<Turn>> enter(Ticket ticket);

@@ -19,6 +19,9 @@ class Programs {
 
   // The predicted time of one unit of a chunk's cost.
   double seconds_per_record(const Round& round) const;
+  Duration predict(const Round& round, double cost) const {
+    return from_seconds(cost * seconds_per_record(round));
+  }
   void observe(const Round& round, double cost, Duration time);
 
  private:

@@ -6,6 +6,10 @@ namespace {
 // An obstacle that has not been met again for this long has gone.
 constexpr Duration kObstacleLifetime = 2s;
 
+// A job keeps its place in the queues for a few rounds, or two passes would mean two full waits.
+constexpr uint64_t kSeniorRounds = 4;
+constexpr Duration kMostSeniority = 1s;
+
 // Pieces begin at keys of the round, so a seed moves up to the first such key.
 std::map<Key, Bytes> place_seeds(std::map<Key, Bytes> seeds, const KeySet& keys) {
   std::map<Key, Bytes> placed;
@@ -65,12 +69,15 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
 
+  const Duration seniority =
+      ++rounds_ <= kSeniorRounds ? std::min(started - point_.started, kMostSeniority) : 0s;
   Order order = order_for({.code = std::move(request.code),
                            .machine_code = std::move(machine_code),
                            .libraries = context_.executor.libraries(),
                            .bounds = std::move(request.bounds),
                            .keep_cuts = request.keep_cuts,
-                           .merge = request.merge},
+                           .merge = request.merge,
+                           .seniority_nanoseconds = seniority.count()},
                           request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
   Route to_heads{

@@ -48,6 +48,7 @@ class Reader final : public JobLink {
   ReadPoint point_;
   std::string user_;
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
+  uint64_t rounds_ = 0;
   KeySet reading_;
   std::optional<Obstacle> obstacle_;
   double plan_seconds_ = 0;

@@ -178,6 +178,27 @@ TEST(Scheduling, AShortJobPassesLongOnes) {
   }
 }
 
+TEST(Scheduling, BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce) {
+  JobCluster cluster({.nodes = 3, .ranges = 30});
+  cluster.set_time_per_record(3us);
+  scan_twice(cluster);
+  const KeySet one(KeyInterval::with_prefix(cluster.key(7)));
+  for (size_t client = 0; client < 60; ++client) {
+    cluster.simulator.spawn_on(cluster.machine(client % 3), [&, client]() -> Task<> {
+      JobService& jobs = cluster.node(client % 3).jobs;
+      const JobRequest scan = FakeExecutor::job_of({JobCluster::round()});
+      while (true) {
+        co_await jobs.run(co_await jobs.open("t", {}), "analyst", scan);
+      }
+    });
+  }
+  cluster.simulator.run_for(1s);
+  const Duration scan = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
+  EXPECT_GT(scan, 200ms);
+  EXPECT_LT(cluster.wait(cluster.start(0, std::vector(3, JobCluster::round(one)))).time, scan / 3);
+  EXPECT_LT(cluster.wait(cluster.start(0, std::vector(3, JobCluster::round()))).time, 1.5 * scan);
+}
+
 TEST(Scheduling, OneUsersManyJobsAtMostDoubleAnothersWait) {
   JobCluster cluster({.nodes = 3, .ranges = 100, .accounts = 1000});
   cluster.set_time_per_record(100us);
