@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "frontend/deferred.h"
+#include "frontend/interrupt.h"
 #include "frontend/lower.h"
 
 namespace chunkwise {
@@ -147,6 +148,13 @@ class TableStream : public RecordStream {
       if (!loop.places[i].is_fixed()) loop.places[i].set(variables[i]);
     }
     if (loop.printed) py::handle(PySys_GetObject("stdout")).attr("writelines")(loop.printed);
+    for (const auto& [list, pairs] : loop.shortlists) {
+      // Items that come later might not be ordered with those that were dropped.
+      if (outcome.stop) throw ModelUnfaithful{kShortlists};
+      for (py::handle pair : pairs) {
+        list.get().attr("append")(pair[py::int_(1)]);
+      }
+    }
     picked_.assign(outcome.picked.begin(), outcome.picked.end());
     keys_ = outcome.stop ? keys_.intersect(KeyInterval{*outcome.stop}) : KeySet();
   }

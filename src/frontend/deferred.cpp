@@ -210,6 +210,7 @@ bool is_already_sorted(py::handle source, const py::dict& keywords) {
 }
 
 bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
+  if (loop != nullptr && !loop->shortlists.empty() && plan->mode == Mode::kPartly) give_up_model(kShortlists);
   for (const NestedLoop& level : nest) {
     if (level.unapproved == nullptr || (loop == nullptr && !*level.unapproved)) continue;
     if (loop == nullptr || !loop->may_read_ahead) give_up_model("itertools.groupby");

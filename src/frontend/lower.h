@@ -1,6 +1,7 @@
 // From a nest of live loops to the IR: the front end's main entry.
 #pragma once
 
+#include <map>
 #include <string>
 #include <variant>
 #include <vector>
@@ -12,6 +13,9 @@
 
 namespace chunkwise {
 
+// The name under which LiveLoop::shortlists are banned, like a model.
+inline constexpr const char* kShortlists = "<shortlists>";
+
 // A lowered loop, with the live things behind it.
 struct LiveLoop {
   LoweredLoop lowered;
@@ -19,6 +23,8 @@ struct LiveLoop {
   std::vector<Place> places;   // By variable.
   std::vector<Place> settled;  // Others, whose functions and classes are built into the program.
   py::object printed;          // If the loop prints: the list to which it appends the text instead.
+  // For a list of which only the best items matter, the list that gets (key, item) pairs instead.
+  std::map<Place, py::object> shortlists;
   // No loop of the nest can tell if an inner one takes its records early.
   bool may_read_ahead = false;
 };

@@ -63,6 +63,7 @@ Operand Lowerer::call_expression(const Node& node) {
     const Operand callee = super_member(name);
     return call(callee, arguments_of(node, nullptr));
   }
+  if (auto result = append_to_shortlist(node)) return *result;
   const Operand receiver = expression(function.at("value"));
   if (auto view = known_view(receiver, node)) return *view;
   const bool known = receiver.form == Form::kLive || receiver.form == Form::kInstance;

@@ -42,41 +42,11 @@ bool is_class_value(const Value& value) {
   return value.kind() == Kind::kBuilt && value.text() == kClassValue;
 }
 
-bool holds(const Value& value, Kind kind) {
-  const bool makes = value.kind() == Kind::kLibrary && value.text().ends_with(name_of(kind));
-  return value.kind() == kind || makes ||
-         std::ranges::any_of(value.items(), [&](const Value& item) { return holds(item, kind); });
-}
-
-// Whether the loop has or makes any set or frozenset, as `kind` says. A constant is only searched.
-bool involves(const LoweredLoop& loop, Kind kind) {
-  bool found =
-      std::ranges::any_of(loop.facts, [&](auto& facts) { return holds(facts.value, kind); });
-  for (const Function& function : loop.program.functions) {
-    for_each_instruction(function.body, [&](const Instruction& instruction) {
-      found =
-          found || (instruction.op == Op::kMakeSet && kind == Kind::kSet) ||
-          (instruction.constant.kind() == Kind::kLibrary && holds(instruction.constant, kind)) ||
-          (instruction.op == Op::kCallLibrary && instruction.name.ends_with(name_of(kind)));
-    });
-  }
-  return found;
-}
-
-bool is_flat_list(const Value& value) {
-  return value.kind() == Kind::kList && std::ranges::none_of(value.items(), [](const Value& item) {
-           return holds(item, Kind::kList);
-         });
-}
-
-OrderHolder holder_of(const Value& value) {
-  if (value.kind() == Kind::kSet) return OrderHolder::kSet;
-  if (value.kind() == Kind::kDefaultDict &&
-      value.items().back() == Value::library("builtins.set")) {
-    return OrderHolder::kDictOfSets;
-  }
+OrderHolder holder_of(ClassFlow& flow, VariableIndex variable, const Value& value, bool rebound) {
   const bool is_dict = value.kind() >= Kind::kDict && value.kind() <= Kind::kDefaultDict;
-  return is_dict ? OrderHolder::kDict : OrderHolder::kUnknown;
+  if (!is_dict || rebound) return !is_dict && flow.is_flat_below(variable, 0) ? OrderHolder::kFlat : OrderHolder::kUnknown;
+  if (!flow.has_flat_keys(variable)) return OrderHolder::kUnknown;
+  return flow.is_flat_below(variable, 1) ? OrderHolder::kDictOfFlat : OrderHolder::kDict;
 }
 
 }  // namespace
@@ -90,6 +60,9 @@ void Lowerer::describe_variables() {
   }
   facts.resize(origins_.size());
   describe_sharing();
+  for (const auto& [index, best] : best_only_) {
+ facts[index].best_only = best;
+}
 
   for (const Function& function : program_.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
@@ -102,8 +75,9 @@ void Lowerer::describe_variables() {
   }
   // The driver runs code that was not lowered, which may look at anything.
   if (stops_for_code_ || raise_reads_state_) return;
+  ClassFlow flow(result_.lowered);
   for (VariableIndex index = 0; index < facts.size(); ++index) {
-    describe_uses(index);
+    describe_uses(index, flow);
   }
 }
 
@@ -172,7 +146,7 @@ void Lowerer::describe_sharing() {
   }
 }
 
-void Lowerer::describe_uses(VariableIndex index) {
+void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
   const Activation* frame = origins_[index].frame;
   VariableFacts& facts = result_.lowered.facts[index];
   if (frame == nullptr || facts.elements_escape || frame->more_may_follow) return;
@@ -181,16 +155,9 @@ void Lowerer::describe_uses(VariableIndex index) {
   if (scope.introspects || scope.escaping.contains(name)) return;
   facts.used_after = read_after(*frame->loop, name);
   const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
-  if (!facts.used_after) {
-    facts.layout_seen = false;
-  } else if (!involves(result_.lowered, Kind::kSet)) {
-    facts.layout_seen =
-        !is_flat_list(facts.value) || heap_order_seen_after(*frame->loop, name, resolve);
-  } else if (!involves(result_.lowered, Kind::kFrozenSet)) {
-    const bool rebound = assumptions_.assigned.contains(result_.places[index]);
-    const OrderHolder holder = rebound ? OrderHolder::kUnknown : holder_of(facts.value);
-    facts.layout_seen = set_order_seen_after(*frame->loop, name, holder, resolve);
-  }
+  const bool rebound = assumptions_.assigned.contains(result_.places[index]);
+  const OrderHolder holder = holder_of(flow, index, facts.value, rebound);
+  facts.layout_seen = facts.used_after && order_seen_after(*frame->loop, name, holder, resolve);
 }
 
 void Lowerer::describe_model_lists() {

@@ -66,7 +66,7 @@ class Lowerer {
   void describe_value(VariableIndex index);
   Value with_factories(const Value& value);
   void describe_sharing();
-  void describe_uses(VariableIndex index);
+  void describe_uses(VariableIndex index, ClassFlow& flow);
   void describe_model_lists();
   std::string library_callee(const Activation& frame, const Node& callee);
 
@@ -120,6 +120,9 @@ class Lowerer {
   std::optional<std::vector<Operand>> unrolled(const Operand& iterable);
   std::optional<Operand> known_item(const Operand& container, const Operand& index);
   std::optional<Operand> known_view(const Operand& container, const Node& call);
+
+  // lower_shortlist.cpp
+  std::optional<Operand> append_to_shortlist(const Node& call);
 
   // lower_match.cpp
   void match_statement(const Node& node);
@@ -220,6 +223,7 @@ class Lowerer {
   std::set<Place> settled_;       // Places whose values were relied on.
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
+  std::map<VariableIndex, BestOnly> best_only_;
   bool raise_reads_state_ = false;
   bool group_reused_ = false;
   bool generator_stored_ = false;

@@ -8,22 +8,8 @@
 namespace chunkwise {
 namespace {
 
-bool ignores_heap_order(const Node& use, const Resolver& resolve) {
-  static const Names blind = {"builtins.sorted", "builtins.len",  "builtins.min",
-                              "builtins.max",    "builtins.bool", "heapq.nlargest",
-                              "heapq.nsmallest", "heapq.heappop"};
-  const Node& parent = *use.parent;
-  if (use.word("ctx") != "Load") return parent.kind != Syntax::kAugAssign;
-  if (use.role == "test") return true;
-  if (parent.kind == Syntax::kSubscript && use.role == "value" && parent.word("ctx") == "Load") {
-    const Node& index = parent.at("slice");
-    return index.kind == Syntax::kConstant && index.constant.equal(py::int_(0));
-  }
-  if (parent.kind != Syntax::kCall || use.role != "args") return false;
-  const std::string function = resolve(parent.at("func"));
-  const size_t arguments = function.starts_with("heapq.n") ? 2 : 1;
-  return blind.contains(function) && parent.list("args").size() == arguments &&
-         std::ranges::all_of(parent.list("keywords"),
+bool at_most_reversed(const Node& call) {
+  return std::ranges::all_of(call.list("keywords"),
                              [](const Node* keyword) { return keyword->word("arg") == "reverse"; });
 }
 
@@ -33,51 +19,72 @@ bool sorts(const Node& statement, std::string_view name) {
   const Node& call = statement.at("value");
   const Node& function = call.at("func");
   return function.kind == Syntax::kAttribute && function.word("attr") == "sort" &&
-         function.at("value").is_name(name) &&
-         std::ranges::all_of(call.list("keywords"),
-                             [](const Node* keyword) { return keyword->word("arg") == "reverse"; });
+         function.at("value").is_name(name) && at_most_reversed(call);
 }
 
-class SetOrder {
+class OrderUses {
  public:
-  explicit SetOrder(const Resolver& resolve) : resolve_(resolve) {}
+  explicit OrderUses(const Resolver& resolve) : resolve_(resolve) {}
 
-  // Whether nothing that is done with the value of `use` shows a set's order.
+  // Whether nothing that is done with the value of `use` shows an order.
   bool hidden(const Node& use, OrderHolder holder) {
     const Node& user = *use.parent;
-    const bool is_dict = holder == OrderHolder::kDict || holder == OrderHolder::kDictOfSets;
-    const OrderHolder inner =
-        holder == OrderHolder::kDictOfSets ? OrderHolder::kSet : OrderHolder::kUnknown;
+    const bool is_dict = holder == OrderHolder::kDict || holder == OrderHolder::kDictOfFlat;
+    const OrderHolder inner = holder == OrderHolder::kDictOfFlat ? OrderHolder::kFlat : OrderHolder::kUnknown;
     if (use.word("ctx") == "Store") return user.kind != Syntax::kAugAssign;
-    if (use.role == "test" || (user.kind == Syntax::kUnaryOp && user.word("op") == "Not"))
-      return true;
+    if (use.role == "test") return true;
     if (use.role == "iter") return is_dict;
-    if (user.kind == Syntax::kCompare) {
-      const bool searched =
-          &use == user.list("comparators").back() && user.words("ops").back().ends_with("In");
-      return searched || holder == OrderHolder::kSet;
+    switch (user.kind) {
+      case Syntax::kUnaryOp:
+        return true;
+      case Syntax::kCompare:
+        return &use == user.list("comparators").back() && user.words("ops").back().ends_with("In") &&
+               holder != OrderHolder::kUnknown;
+      case Syntax::kSubscript:
+        if (use.role != "value") return false;
+        return is_dict ? hidden(user, inner) : holder == OrderHolder::kFlat && takes_least(user);
+      case Syntax::kBinOp:
+        return hidden(user, OrderHolder::kUnknown);
+      case Syntax::kAttribute:
+        return is_dict && user.role == "func" && hidden_by_method(user, inner);
+      case Syntax::kCall:
+        return use.role == "args" && hidden_by_function(user, holder);
+      default:
+        return false;
     }
-    if (user.kind == Syntax::kSubscript)
-      return is_dict && use.role == "value" && hidden(user, inner);
-    if (user.kind == Syntax::kBinOp)
-      return holder == OrderHolder::kSet && hidden(user, OrderHolder::kUnknown);
-    if (user.kind == Syntax::kAttribute)
-      return is_dict && user.role == "func" && hidden_by_method(user, inner);
-    if (user.kind != Syntax::kCall || use.role != "args" || user.fields.size() != 2) return false;
-    const std::string function = resolve_(user.at("func"));
-    return function == "builtins.len" || function == "builtins.bool" ||
-           (function == "builtins.sorted" && holder != OrderHolder::kUnknown);
   }
 
  private:
+  static bool takes_least(const Node& subscript) {
+    const Node& index = subscript.at("slice");
+    return subscript.word("ctx") == "Load" && index.kind == Syntax::kConstant &&
+           index.constant.equal(py::int_(0));
+  }
+
+  bool hidden_by_function(const Node& call, OrderHolder holder) const {
+    static const Names selecting = {"builtins.sorted", "builtins.min",    "builtins.max",
+                                    "heapq.nlargest",  "heapq.nsmallest", "heapq.heappop"};
+    const std::string function = resolve_(call.at("func"));
+    if (function == "builtins.len" || function == "builtins.bool") return true;
+    const size_t arguments = function.starts_with("heapq.n") ? 2 : 1;
+    return selecting.contains(function) && holder != OrderHolder::kUnknown &&
+           call.list("args").size() == arguments && at_most_reversed(call);
+  }
+
   bool hidden_by_method(const Node& method, OrderHolder inner) {
     const std::string& name = method.word("attr");
     const Node& call = *method.parent;
     if (name == "keys") return true;
     if (name == "get")
       return hidden(call, call.list("args").size() == 1 ? inner : OrderHolder::kUnknown);
-    if ((name != "values" && name != "items") || call.role != "iter") return false;
-    const Node& loop = call.parent->scope ? call.parent->at("body") : *call.parent;
+    // Keys differ, so sorting the items never compares the values.
+    const Node* source = &call;
+    if (name == "items" && call.role == "args" && call.parent->list("args").size() == 1 &&
+        resolve_(call.parent->at("func")) == "builtins.sorted" && at_most_reversed(*call.parent)) {
+      source = call.parent;
+    }
+    if ((name != "values" && name != "items") || source->role != "iter") return false;
+    const Node& loop = source->parent->scope ? source->parent->at("body") : *source->parent;
     const Node* target = loop.child("target");
     if (name == "items")
       target = target->list("elts").size() == 2 ? target->list("elts")[1] : nullptr;
@@ -105,24 +112,14 @@ class SetOrder {
 
 }  // namespace
 
-bool heap_order_seen_after(const Node& loop, std::string_view name, const Resolver& resolve) {
-  const bool at_top = loop.parent->scope != nullptr;
+bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder, const Resolver& resolve) {
+  const bool may_be_sorted = loop.parent->scope != nullptr && holder == OrderHolder::kFlat;
+  OrderUses uses(resolve);
   bool seen = false;
   for (const Node* statement : loop.enclosing_scope().list("body")) {
-    if (at_top && statement->id > loop.id && sorts(*statement, name)) break;
+    if (may_be_sorted && statement->id > loop.id && sorts(*statement, name)) break;
     for_each_use_after(*statement, loop, name,
-                       [&](const Node& use) { seen = seen || !ignores_heap_order(use, resolve); });
-  }
-  return seen;
-}
-
-bool set_order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
-                          const Resolver& resolve) {
-  SetOrder order(resolve);
-  bool seen = false;
-  for (const Node* statement : loop.enclosing_scope().list("body")) {
-    for_each_use_after(*statement, loop, name,
-                       [&](const Node& use) { seen = seen || !order.hidden(use, holder); });
+                       [&](const Node& use) { seen = seen || !uses.hidden(use, holder); });
   }
   return seen;
 }

@@ -12,13 +12,14 @@ namespace chunkwise {
 // Gives the library's name for the function of a call, or nothing.
 using Resolver = std::function<std::string(const Node&)>;
 
-// For the list in a local: more than that it is a heap of certain items.
-bool heap_order_seen_after(const Node& loop, std::string_view name, const Resolver& resolve);
+// Where a value has lists or sets.
+enum class OrderHolder : uint8_t {
+  kUnknown,
+  kFlat,        // It may be one, and has none inside.
+  kDict,        // It is a dict with none among its keys.
+  kDictOfFlat,  // Likewise, and its values are kFlat.
+};
 
-// What is known of a value that may be or hold sets. No key or member of one is itself a set.
-enum class OrderHolder : uint8_t { kUnknown, kSet, kDict, kDictOfSets };
-
-bool set_order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
-                          const Resolver& resolve);
+bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder, const Resolver& resolve);
 
 }  // namespace chunkwise

@@ -22,6 +22,7 @@ bool only_inspects(const Class& type) {
 ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
   unknown_ = make();
   at(unknown_).parts = {unknown_, unknown_};
+  at(unknown_).ordered = true;
   at(unknown_).rest = {.none = true, .other = true};
   for (FunctionIndex f = 0; f < program_.functions.size(); ++f) {
     results_.push_back(make());
@@ -38,7 +39,7 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
     for_each_instruction(program_.functions[f].body,
                          [&](const Instruction& instruction) { visit(f, instruction); });
   }
-  mark_built_in_attributes();
+  propagate_marks();
   if (lost_ || !std::ranges::all_of(program_.classes, only_inspects)) {
     for (Id id = 0; id < sets_.size(); ++id) {
       unite(id, unknown_);
@@ -49,6 +50,29 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
 std::pair<std::set<uint32_t>, Receivers> ClassFlow::of(FunctionIndex function, Register reg) {
   const Set& set = at(register_set(function, reg));
   return {set.classes, set.rest};
+}
+
+// An instance's attributes are not followed.
+bool ClassFlow::holds_order(Id id, std::set<Id>& visited) {
+  if (id == kNoId || !visited.insert(find(id)).second) return false;
+  const Set& set = at(id);
+  const auto may_hide = [&](uint32_t type) { return program_.classes[type].kind != ClassKind::kNamedTuple; };
+  return set.ordered || std::ranges::any_of(set.classes, may_hide) ||
+         std::ranges::any_of(set.parts, [&](Id part) { return holds_order(part, visited); });
+}
+
+bool ClassFlow::is_flat_below(VariableIndex variable, int depth) {
+  Id id = variables_[variable];
+  for (; depth > 0; --depth) {
+    id = items(id);
+  }
+  std::set<Id> visited;
+  return at(id).classes.empty() && !holds_order(items(id), visited) && !holds_order(keys(id), visited);
+}
+
+bool ClassFlow::has_flat_keys(VariableIndex variable) {
+  std::set<Id> visited;
+  return !holds_order(keys(variables_[variable]), visited);
 }
 
 ClassFlow::Id ClassFlow::make() {
@@ -70,6 +94,7 @@ void ClassFlow::unite(Id left, Id right) {
   if (&kept == &gone) return;
   gone.leader = kept.leader;
   kept.classes.merge(gone.classes);
+  kept.ordered = kept.ordered || gone.ordered;
   kept.rest = {kept.rest.none || gone.rest.none, kept.rest.other || gone.rest.other};
   const Id leader = kept.leader;
   const std::array<Id, 2> parts = gone.parts;
@@ -137,6 +162,11 @@ void ClassFlow::seed(Id id, const Value& value) {
     return;
   }
   at(id).rest.other = true;
+  if (kind == Kind::kList || kind == Kind::kSet || kind == Kind::kFrozenSet) at(id).ordered = true;
+  // As a factory.
+  if (kind == Kind::kLibrary && (value.text().ends_with("list") || value.text().ends_with("set"))) {
+    at(items(id)).ordered = true;
+  }
   if (kind == Kind::kFunction) return unite(items(id), results_[value.number()]);
   if (kind < Kind::kTuple || kind > Kind::kDefaultDict || kind == Kind::kCounter) add_scalar(id);
   const bool is_dict = kind >= Kind::kDict && kind <= Kind::kDefaultDict;
@@ -153,9 +183,12 @@ void ClassFlow::lose_track(Id result, std::span<const Id> arguments) {
   }
 }
 
-void ClassFlow::mark_built_in_attributes() {
+void ClassFlow::propagate_marks() {
   for (bool changed = true; changed;) {
     changed = false;
+    for (const auto& [operand, result] : orders_) {
+      if (at(operand).ordered && !at(result).ordered) at(result).ordered = changed = true;
+    }
     for (const auto& [object, result] : attribute_reads_) {
       if (!at(object).rest.other || at(result).rest.other) continue;
       at(result).rest.other = changed = true;
@@ -194,11 +227,12 @@ void ClassFlow::visit(FunctionIndex function, const Instruction& instruction) {
     case Op::kCallMethod:
       return visit_method(instruction.name, result, arguments);
     case Op::kCallLibrary:
-      return visit_library(instruction.name, result, arguments);
+      return visit_library(instruction, result, arguments);
     case Op::kBinary:
     case Op::kInPlace:
       at(result).rest.other = true;
       for (const Id operand : arguments) {
+        orders_.emplace_back(operand, result);
         unite(items(result), items(operand));
         unite(keys(result), keys(operand));
       }
@@ -241,6 +275,7 @@ void ClassFlow::visit_access(const Instruction& instruction, Id result,
     case Op::kMakeSet:
     case Op::kMakeDict:
       at(result).rest.other = true;
+      at(result).ordered |= instruction.op == Op::kMakeList || instruction.op == Op::kMakeSet;
       for (size_t i = 0; i < arguments.size(); ++i) {
         unite(part(result, instruction.op == Op::kMakeDict && i % 2 == 0 ? 1 : 0), arguments[i]);
       }
@@ -260,6 +295,9 @@ void ClassFlow::visit_method(const std::string& name, Id result, const std::vect
     if (arguments.size() > 1) unite(keys(receiver), arguments[1]);
     if (arguments.size() > 2) unite(result, arguments[2]);
     if (arguments.size() == 2 && name != "pop") at(result).rest.none = true;
+  } else if (is_one_of(name, {"discard", "remove", "clear", "lower", "upper", "strip", "startswith", "endswith", "isoformat", "strftime", "date"}) && arguments.size() <= 2) {
+    add_scalar(result);
+    at(result).rest.none = true;
   } else if (name == "values") {
     at(result).rest.other = true;
     unite(items(result), items(receiver));
@@ -270,13 +308,24 @@ void ClassFlow::visit_method(const std::string& name, Id result, const std::vect
   }
 }
 
-void ClassFlow::visit_library(const std::string& name, Id result,
-                              const std::vector<Id>& arguments) {
+void ClassFlow::visit_library(const Instruction& call, Id result, const std::vector<Id>& arguments) {
+  const std::string& name = call.name;
+  const bool has_keywords = !call.keywords.empty();
   lost_ = lost_ || name.find("attr") != std::string::npos || name.starts_with("dataclasses.") ||
           is_one_of(name, {"builtins.vars", "builtins.slice", "operator.methodcaller"});
   if (is_one_of(name, {"builtins.len", "builtins.type", "builtins.isinstance", "builtins.str",
                        "builtins.repr", "builtins.print"})) {
     add_scalar(result);
+  } else if (name.starts_with("math.") || is_one_of(name, {"builtins.abs", "builtins.round", "builtins.int", "builtins.float", "builtins.bool"})) {
+    add_scalar(result);
+  } else if (name.starts_with("heapq.heap") && !arguments.empty()) {
+    unite(result, items(arguments[0]));
+    if (arguments.size() > 1) unite(result, arguments[1]);
+  } else if (is_one_of(name, {"builtins.min", "builtins.max"}) && arguments.size() == 2 && !has_keywords) {
+    unite(result, arguments[0]);
+    unite(result, arguments[1]);
+  } else if (is_one_of(name, {"builtins.set", "builtins.list"}) && arguments.empty()) {
+    at(result).rest.other = at(result).ordered = true;
   } else if (name == "collections.defaultdict" && arguments.size() == 1) {
     at(result).rest.other = true;
     unite(items(result), items(arguments[0]));

@@ -1,6 +1,8 @@
 // Which of the job's classes a register may hold an instance of, so that its methods can be
 // inlined.
 //
+// It also says how deep a variable's lists and sets go.
+//
 // Values that may ever meet are put in one set (Steensgaard's method). Each set has two more sets,
 // for the items and the keys of its containers, and each attribute name has a set.
 #pragma once
@@ -27,6 +29,10 @@ class ClassFlow {
 
   std::pair<std::set<uint32_t>, Receivers> of(FunctionIndex function, Register reg);
 
+ // Whether no list or set is ever more than `depth` containers deep in the variable, or in a key.
+  bool is_flat_below(VariableIndex variable, int depth);
+  bool has_flat_keys(VariableIndex variable);
+
  private:
   using Id = uint32_t;
   static constexpr Id kNoId = UINT32_MAX;
@@ -36,6 +42,7 @@ class ClassFlow {
     std::array<Id, 2> parts = {kNoId, kNoId};  // Its items, and its keys.
     std::set<uint32_t> classes;
     Receivers rest;
+    bool ordered = false;  // It may be a list or a set.
   };
 
   Id make();
@@ -51,12 +58,13 @@ class ClassFlow {
 
   void seed(Id id, const Value& value);
   void add_instance(Id id, uint32_t type);
+  bool holds_order(Id id, std::set<Id>& visited);
   void add_scalar(Id id);
   void visit_access(const Instruction& instruction, Id result, const std::vector<Id>& arguments);
-  void mark_built_in_attributes();
+  void propagate_marks();
   void visit(FunctionIndex function, const Instruction& instruction);
   void visit_method(const std::string& name, Id result, const std::vector<Id>& arguments);
-  void visit_library(const std::string& name, Id result, const std::vector<Id>& arguments);
+  void visit_library(const Instruction& call, Id result, const std::vector<Id>& arguments);
   void lose_track(Id result, std::span<const Id> arguments);
 
   const Program& program_;
@@ -68,6 +76,7 @@ class ClassFlow {
   std::map<std::string, Id> attributes_;
   std::set<Id> slices_;
   std::vector<std::pair<Id, Id>> attribute_reads_;  // The object and the result.
+  std::vector<std::pair<Id, Id>> orders_;  // An operator's operand and result.
   bool lost_ = false;  // Values move in ways that are not followed, so all are in `unknown_`.
 };
 

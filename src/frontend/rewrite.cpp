@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "frontend/liveness.h"
 #include "frontend/scopes.h"
 #include "frontend/sequence_uses.h"
 
@@ -16,6 +17,28 @@ bool is_steady(const Node& name) {
   return std::ranges::none_of(name.tree->nodes, [&](const Node& node) {
     return node.scope && node.scope->globals.contains(name.word("id"));
   });
+}
+
+bool is_untouched_parameter(const Node& name) {
+  const Node& function = name.enclosing_scope();
+  return function.scope->locals.contains(name.word("id")) && count_bindings(function, name.word("id")) == 0;
+}
+
+// If the value is assigned to a local that is read in one place, that place; else the value.
+const Node& only_use_of(const Node& value) {
+  const Node& function = value.enclosing_scope();
+  const Nodes targets = value.parent->list("targets");
+  if (value.parent->kind != Syntax::kAssign || targets.size() != 1 ||
+      function.kind != Syntax::kFunctionDef || function.scope->introspects ||
+      !function.scope->locals.contains(targets.front()->word("id"))) {
+    return value;
+  }
+  std::vector<const Node*> uses;
+  walk(function, [&](const Node& node) {
+    if (node.is_name(targets.front()->word("id")) && &node != targets.front()) uses.push_back(&node);
+    return true;
+  });
+  return uses.size() == 1 && &uses.front()->enclosing_scope() == &function ? *uses.front() : value;
 }
 
 bool assigns_outside(const Node& comprehension) {
@@ -114,12 +137,13 @@ class Rewriter {
     const std::string_view name = last_name(call.at("func"));
     if (zips_neighbours(call)) return make("Constant", object, py::bytes("neighbours"));
     if (name != "sorted" && name != "list") return make("Constant", object, py::none());
-    const Node* slice = call.role == "value" ? call.parent->child("slice") : nullptr;
+    const Node& result = only_use_of(call);
+    const Node* slice = result.role == "value" && result.parent->word("ctx") == "Load" ? result.parent->child("slice") : nullptr;
     const Node* end =
         slice != nullptr && slice->fields.size() == 1 ? slice->child("upper") : nullptr;
     if (end != nullptr && end->kind == Syntax::kConstant)
       return make("Constant", object, end->constant);
-    if (end != nullptr && end->kind == Syntax::kName && is_steady(*end)) {
+    if (end != nullptr && end->kind == Syntax::kName && is_steady(*end) && (&result == &call || is_untouched_parameter(*end))) {
       return hook(end->word("id").c_str(), object);
     }
     const bool only_read = use_as_sequence(call, modelled_) == SequenceUse::kOnlyRead;

@@ -177,6 +177,18 @@ TEST(Facts, TheOrderOfSetsIsSeenUnlessTheyAreOnlyMeasuredSearchedOrSorted) {
   EXPECT_TRUE(seen("sorted(d[0], key=abs)"));
 }
 
+TEST(Facts, SortingHidesOnlyTheOuterOrder) {
+  const auto seen = [](const std::string& entry) {
+    return facts_of(lower("import heapq\ndef job(txns):\n  d = {}\n  for t in txns:\n"
+                          "    heapq.heappush(d.setdefault(t.mcc, []), " + entry + ")\n"
+                          "  return {k: sorted(v) for k, v in sorted(d.items())}"), "d")
+        .layout_seen;
+  };
+  EXPECT_FALSE(seen("(round(t.amount_usd), t.ts)"));
+  EXPECT_TRUE(seen("(t.ts, {t.mcc, 3})"));
+  EXPECT_TRUE(seen("(t.ts, {t.mcc} | {3})"));
+}
+
 TEST(Facts, SharedObjectsAreNamed) {
   const LoweredLoop loop = lower(R"(
 def job(txns):

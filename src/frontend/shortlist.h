@@ -1,0 +1,24 @@
+// Finds a list that a loop only appends to, and of which later code takes only the best few:
+//
+//   rows.sort(key=..., reverse=True); rows[:k]      sorted(rows, ...)[:k]      nlargest(k, rows, ...)
+//
+// The pass then need not keep the other items.
+#pragma once
+
+#include <optional>
+
+#include "frontend/order_uses.h"
+
+namespace chunkwise {
+
+struct Shortlist {
+  const Node* limit = nullptr;  // A constant, or a parameter that is never assigned.
+  const Node* key = nullptr;    // A lambda that only picks its argument apart; or null.
+  bool greatest = false;
+};
+
+// `name` is a local of the loop's function.
+std::optional<Shortlist> find_shortlist(const Node& loop, const std::string& name,
+                                        const Resolver& resolve);
+
+}  // namespace chunkwise
