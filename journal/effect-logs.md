@@ -49,3 +49,12 @@ Dropping every displaced entry is wrong when two of them would have met in the r
 (`(1, None)` against `(1, 5)`), or when equal entries can be told apart (`1` and `1.0`, `0.0` and
 `-0.0`). Keeping them all costs about k ln(n/k) entries on random data, but n on sorted data, such
 as the newest k by time. So displaced entries are dropped only while all keys have one plain shape.
+
+## A NaN has an identity
+
+The first design only refused NaN *keys*. The random jobs (3 seeds in 3,000) showed three more ways for a
+NaN's identity to matter: `d[t.x]` twice in one record finds its own entry, the same record's NaN is found
+again in a second loop, and a replayed call had a new NaN for each operand. Now each read of a field gives
+one object, a driver keeps one NaN for each record and column, and a pass that logs a NaN or is handed a
+container with one runs sequentially. That last rule costs parallelism on tables with NaNs; numbering NaNs
+in their payload would win it back, and has not been tried.

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
+
 #include "cpython/objects.h"
 #include "cpython/step.h"
 
@@ -74,8 +76,13 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
 
   Definitions& definitions() { return definitions_; }
 
-  const ColumnBatch* batch = nullptr;
-  size_t row = 0;
+  void set_record(const ColumnBatch& batch, size_t row) {
+    batch_ = &batch;
+    row_ = row;
+    record_ = {};
+    nans_.clear();
+  }
+
   AddAll add_all;
   std::shared_ptr<void> live_closures = std::make_shared<char>();
 
@@ -86,6 +93,24 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     py::tuple captures;
     std::shared_ptr<void> counted;
   };
+
+  const py::object& record() {
+    if (!record_) record_ = definitions_.records->make(*batch_, row_, nullptr);
+    return record_;
+  }
+
+  // A dict finds a NaN only by identity, so each read of one field must give the same object.
+  py::object field(ColumnIndex index) {
+    const Column& column = program_.schema.columns[index];
+    py::object value = field_to_python(column.type, batch_->columns[index], row_);
+    if (!is_nan(value)) return value;
+    const auto& whole = definitions_.records->eager();
+    const auto is_read = [&](ColumnIndex c) { return batch_->columns[c].values != nullptr; };
+    if (std::ranges::find(whole, index) != whole.end() && std::ranges::all_of(whole, is_read)) {
+      return record().attr(column.name.c_str());
+    }
+    return nans_.try_emplace(index, std::move(value)).first->second;
+  }
 
   const std::vector<Step>& body_of(FunctionIndex function) {
     if (!bodies_[function]) {
@@ -145,10 +170,9 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         if (step.result != kNoRegister) frame.registers[step.result] = step.object;
         return Flow::kNext;
       case Op::kField:
-        return give(field_to_python(program_.schema.columns[step.index].type,
-                                    batch->columns[step.index], row));
+        return give(field(step.index));
       case Op::kRecord:
-        return give(definitions_.records->make(*batch, row, nullptr));
+        return give(record());
       case Op::kLoad:
         if (variables_[step.index]) return give(variables_[step.index]);
         return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
@@ -296,6 +320,11 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   decltype(Definitions::make_function) outer_make_;
   decltype(Definitions::read_function) outer_read_;
   std::exception_ptr thrown_;
+
+  const ColumnBatch* batch_ = nullptr;
+  size_t row_ = 0;
+  py::object record_;
+  std::map<ColumnIndex, py::object> nans_;
 };
 
 Interpreter::Interpreter(const Program& program, Definitions& definitions,
@@ -307,8 +336,7 @@ Interpreter::~Interpreter() {
 }
 
 void Interpreter::set_record(const ColumnBatch& batch, size_t row) {
-  machine_->batch = &batch;
-  machine_->row = row;
+  machine_->set_record(batch, row);
 }
 
 void Interpreter::set_add_all(AddAll add_all) {

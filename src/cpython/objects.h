@@ -3,6 +3,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include <cmath>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,10 @@ inline py::object checked(PyObject* result) {
 
 inline void checked(int status) {
   if (status < 0) throw py::error_already_set();
+}
+
+inline bool is_nan(py::handle object) {
+  return PyFloat_CheckExact(object.ptr()) && std::isnan(PyFloat_AS_DOUBLE(object.ptr()));
 }
 
 inline py::object interned(const std::string& name) {

@@ -25,6 +25,8 @@ struct RecordClass::State {
   std::vector<LazyColumn> lazy;
   std::vector<PyGetSetDef> getters;
   py::object type;
+  // Dicts and sets tell NaNs apart by identity, so in a driver a record's NaN is always one object.
+  py::dict nans;
 };
 
 namespace {
@@ -81,6 +83,23 @@ py::tuple key_of(PyObject* object) {
   return key;
 }
 
+py::object same_nan(PyObject* object, ColumnIndex column, py::object field) {
+  const State& state = *as_record(object).state;
+  if (!is_nan(field) || !state.fetch) return field;
+  return state.nans.attr("setdefault")(py::make_tuple(key_of(object), column), field);
+}
+
+py::object settled(py::object object) {
+  RecordObject& record = as_record(object.ptr());
+  for (size_t i = 0; i < record.state->eager.size(); ++i) {
+    PyObject*& slot = record.slots()[i];
+    if (!is_nan(slot)) continue;
+    const auto field = py::reinterpret_borrow<py::object>(slot);
+    Py_SETREF(slot, same_nan(object.ptr(), record.state->eager[i], field).release().ptr());
+  }
+  return object;
+}
+
 py::dict fields_of(PyObject* object) {
   RecordObject& record = as_record(object);
   py::dict fields;
@@ -116,8 +135,8 @@ void deallocate(PyObject* object) {
 }
 
 PyObject* get_lazy(PyObject* object, void* column) {
-  return guarded(
-      [&] { return field_of(as_record(object), static_cast<State::LazyColumn*>(column)->index); });
+  const ColumnIndex index = static_cast<State::LazyColumn*>(column)->index;
+  return guarded([&] { return same_nan(object, index, field_of(as_record(object), index)); });
 }
 
 PyObject* compare_records(PyObject* left, PyObject* right, int op) {
@@ -243,7 +262,7 @@ py::object RecordClass::make(const ColumnBatch& batch, size_t row,
     const ColumnType type = state_->schema.columns[column].type;
     *slot++ = field_to_python(type, batch.columns[column], row).release().ptr();
   }
-  return object;
+  return settled(std::move(object));
 }
 
 py::object RecordClass::make(const Value& record) const {
@@ -256,7 +275,7 @@ py::object RecordClass::make(const Value& record) const {
   for (const ColumnIndex column : state_->eager) {
     *slot++ = origin->field(0, column).release().ptr();
   }
-  return object;
+  return settled(std::move(object));
 }
 
 Value RecordClass::to_value(py::handle object) const {

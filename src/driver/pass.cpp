@@ -4,6 +4,7 @@
 
 #include "driver/replay.h"
 #include "driver/rounds.h"
+#include "program/compare.h"
 
 namespace chunkwise {
 namespace {
@@ -27,6 +28,7 @@ class Pass {
     for (size_t i = variables_.size(); i < plan_.program.variables.size(); ++i) {
       variables_.push_back(to_python(plan_.values.at(i), definitions_));
     }
+    refuse_held_nans();
     const Narrowing narrowing = narrow(plan_, keys, interpreter_);
     const std::map<Key, Seed> seeds =
         plan_.totals ? prefix_seeds(narrowing) : std::map<Key, Seed>();
@@ -35,6 +37,7 @@ class Pass {
     const Link link = rounds.run_fused(seeds);
     report(link, rounds.serial_records());
 
+    refuse_logged_nans(link);
     PassOutcome outcome;
     if (link.end == LinkEnd::kStop) outcome.stop = link.stop;
     if (link.records == 0) return outcome;
@@ -51,6 +54,32 @@ class Pass {
   bool spoiled() const { return spoiled_; }
 
  private:
+  void refuse_held_nans() const {
+    for (size_t i = 0; i < plan_.program.variables.size(); ++i) {
+      const Variable& variable = plan_.program.variables[i];
+      if (variable.role == Role::kDriver || plan_.values[i].items().empty()) continue;
+      if (holds_nan(plan_.values[i])) throw nan_in(variable.name);
+    }
+  }
+
+  void refuse_logged_nans(const Link& link) const {
+    for (size_t sink = 0; sink < link.calls.size(); ++sink) {
+      for (const auto* columns : {&link.calls[sink].keys, &link.calls[sink].operands}) {
+        for (const ValueColumn& column : *columns) {
+          for (size_t row = 0; column.integers() == nullptr && row < column.size(); ++row) {
+            if (holds_nan(column.at(row))) throw nan_in(plan_.program.sinks[sink].name);
+          }
+        }
+      }
+    }
+  }
+
+  static PassFailed nan_in(const std::string& name) {
+    return {.reason = fmt::format("`{}` holds a NaN, which Python's containers tell apart by "
+                                  "identity; leave NaNs out, or keep None for them",
+                                  name)};
+  }
+
   // Runs the totals, and scans them on a copy of the state to get each piece's true carry.
   std::map<Key, Seed> prefix_seeds(const Narrowing& narrowing) {
     const Program& totals = *plan_.totals;

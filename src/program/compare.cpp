@@ -180,6 +180,11 @@ std::partial_ordering compare(const Value& left, const Value& right, Classes cla
   }
 }
 
+bool holds_nan(const Value& value) {
+  if (value.kind() == Kind::kFloat) return std::isnan(value.as_float());
+  return value.kind() != Kind::kRecord && std::ranges::any_of(value.items(), holds_nan);
+}
+
 std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
   const auto kind = static_cast<uint64_t>(key.kind());
   switch (key.kind()) {

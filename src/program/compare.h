@@ -17,6 +17,10 @@ namespace chunkwise {
 std::partial_ordering compare(const Value& left, const Value& right,
                               std::span<const Class> classes = {});
 
+// Containers tell NaNs apart by identity, which a Value does not keep. A record's do not count,
+// since it is known by its key.
+bool holds_nan(const Value& value);
+
 // Equal for equal keys, and the same in every process. None for a value that cannot be a dict key
 // here: one that is mutable, holds a NaN, or has an equality that only CPython knows.
 std::optional<uint64_t> hash_key(const Value& key, std::span<const Class> classes = {});
