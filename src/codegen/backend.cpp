@@ -9,6 +9,7 @@
 #include <llvm/Transforms/Scalar/EarlyCSE.h>
 #include <llvm/Transforms/Scalar/SimplifyCFG.h>
 
+#include <map>
 #include <set>
 
 #include "base/error.h"
@@ -32,6 +33,11 @@ const llvm::Target& x86_target() {
 }
 
 }  // namespace
+
+Backend& Backend::for_cpu(const std::string& cpu_level) {
+  thread_local std::map<std::string, Backend> backends;
+  return backends.try_emplace(cpu_level, cpu_level).first->second;
+}
 
 Backend::Backend(const std::string& cpu_level) {
   static const std::set<std::string> kLevels = {"x86-64", "x86-64-v2", "x86-64-v3", "x86-64-v4"};

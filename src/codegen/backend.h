@@ -11,7 +11,10 @@ namespace chunkwise::codegen {
 
 class Backend {
  public:
-  // Throws Unsupported for a level that host_cpu_level() never gives.
+  // The calling thread's own; setting one up costs as much as compiling a short loop. Throws
+  // Unsupported for a level that host_cpu_level() never gives.
+  static Backend& for_cpu(const std::string& cpu_level);
+
   explicit Backend(const std::string& cpu_level);
 
   void optimise(llvm::Module& module);

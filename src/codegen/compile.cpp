@@ -18,7 +18,7 @@ constexpr unsigned kMaxInstructions = 40'000;
 template <class Use>
 void with_module(std::string_view bytes, const std::string& cpu_level, Use use) {
   const Program program = load_program(bytes);
-  codegen::Backend backend(cpu_level);
+  codegen::Backend& backend = codegen::Backend::for_cpu(cpu_level);
   llvm::LLVMContext context;
   context.setDiscardValueNames(true);
   codegen::Manifest manifest;

@@ -62,9 +62,12 @@ class NativeEngine : public Engine {
     try {
       for (NativeSink& sink : session_.sinks)
         stretch.calls.push_back(sink.take());
-      for (const VariableIndex variable : carry_) {
-        stretch.carry.push_back(session_.machine.to_value(session_.variables[variable]));
-      }
+      std::vector<Cell> carry;
+      for (const VariableIndex variable : carry_)
+        carry.push_back(session_.variables[variable]);
+      for (const Cell cell : carry)
+        stretch.carry.push_back(session_.machine.to_value(cell));
+      session_.machine.require_trees(carry);
     } catch (const Raised&) {
       return std::nullopt;
     }

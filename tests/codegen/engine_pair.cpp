@@ -128,11 +128,15 @@ EnginePair::EnginePair(TestLoop loop, const TestTable& table, const std::string&
   if (native_ == nullptr) throw std::runtime_error("the inputs do not fit their own types");
 }
 
-std::optional<Stretch> EnginePair::run(Engine& engine, size_t begin, size_t end) {
+bool EnginePair::start(Engine& engine) const {
   std::vector<Value> carry;
   for (const VariableIndex index : loop_.program.carry())
     carry.push_back(loop_.inputs.values[index]);
-  if (!engine.start(carry) || engine.run(batch_, begin, end) != end) return std::nullopt;
+  return engine.start(carry);
+}
+
+std::optional<Stretch> EnginePair::run(Engine& engine, size_t begin, size_t end) {
+  if (!start(engine) || engine.run(batch_, begin, end) != end) return std::nullopt;
   return engine.take();
 }
 
@@ -162,6 +166,19 @@ size_t EnginePair::compare_rows() {
     }
   }
   return declined;
+}
+
+size_t EnginePair::compare_prefix() {
+  EXPECT_TRUE(start(*native_));
+  const size_t rows = native_->run(batch_, 0, batch_.size);
+  const std::optional<Stretch> native = run(*native_, 0, rows);
+  EXPECT_TRUE(start(python_));
+  EXPECT_EQ(python_.run(batch_, 0, rows), rows);
+  const std::optional<Stretch> python = python_.take();
+  EXPECT_TRUE(python || !native);
+  if (!native || !python) return 0;
+  expect_same_carry(*native, *python, "after " + std::to_string(rows) + " rows");
+  return rows;
 }
 
 void EnginePair::compare_stretch() {

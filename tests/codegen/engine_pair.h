@@ -41,8 +41,11 @@ class EnginePair {
   size_t compare_rows();
   // All rows as one stretch, which native code must finish.
   void compare_stretch();
+  // As many rows as native code can finish, and returns how many that is.
+  size_t compare_prefix();
 
  private:
+  bool start(Engine& engine) const;
   std::optional<Stretch> run(Engine& engine, size_t begin, size_t end);
   std::string describe(size_t row) const;
 

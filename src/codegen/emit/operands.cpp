@@ -14,13 +14,15 @@ constexpr size_t kMaxSpreadValues = 64;
 
 size_t spread_depth(Ref value) {
   size_t deepest = 0;
-  for (const Ref item : value->items) deepest = std::max(deepest, spread_depth(item));
+  for (const Ref item : value->items)
+    deepest = std::max(deepest, spread_depth(item));
   return value->spread ? deepest + 1 : 0;
 }
 
 size_t spread_values(Ref value) {
   size_t count = 1;
-  for (const Ref item : value->items) count += spread_values(item);
+  for (const Ref item : value->items)
+    count += spread_values(item);
   return count;
 }
 
@@ -52,7 +54,8 @@ Ref Operands::make(StaticType type, Wire tag, Wire payload) {
 }
 
 Ref Operands::pooled(const Value& value) {
-  if (value.text() == "builtins.range" && value.kind() == Kind::kBuilt && !is_small_range(value)) give_up();
+  if (value.text() == "builtins.range" && value.kind() == Kind::kBuilt && !is_small_range(value))
+    give_up();
   const Bytes encoding = encode(value);
   Wire& address = pooled_[encoding];
   if (address == nullptr) {
@@ -114,6 +117,15 @@ Wire Operands::has_tag(Wire tag, Tags possible, Tags wanted) {
   const Tags yes = possible & wanted;
   const Tags no = possible - wanted;
   if (yes.empty() || no.empty()) return getInt1(!yes.empty());
+  // A nullable field's tag is chosen by its null flag.
+  if (auto* choice = llvm::dyn_cast<llvm::SelectInst>(tag)) {
+    const auto* then = llvm::dyn_cast<llvm::ConstantInt>(choice->getTrueValue());
+    if (then != nullptr && llvm::isa<llvm::ConstantInt>(choice->getFalseValue()) &&
+        possible.count() == 2) {
+      const bool if_true = yes.has(static_cast<Tag>(then->getZExtValue()));
+      return if_true ? choice->getCondition() : CreateNot(choice->getCondition());
+    }
+  }
   if (yes.count() == 1) return CreateICmpEQ(tag, word(yes.first()));
   if (no.count() == 1) return CreateICmpNE(tag, word(no.first()));
   return is_among(tag, yes.bits());

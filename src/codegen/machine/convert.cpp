@@ -1,5 +1,6 @@
 // Machine's conversions between Values and cells.
 #include <algorithm>
+#include <functional>
 
 #include "codegen/machine/machine.h"
 #include "codegen/machine/table.h"
@@ -70,6 +71,22 @@ Cell Machine::to_cell(const Value& value) {
   for (const ColumnIndex column : program_.record_columns)
     fields.push_back(value.items()[column]);
   return fill_sequence(*this, tag, 0, fields);
+}
+
+void Machine::require_trees(std::span<const Cell> roots) const {
+  std::vector<int64_t> mutables;
+  const std::function<void(Cell)> visit = [&](Cell cell) {
+    if (!is(cell, kCompounds) ||
+        (cell.tag == Tag::kObject && class_of(cell).kind == ClassKind::kEnum))
+      return;
+    if (is(cell, kMutables) && !(cell.tag == Tag::kObject && class_of(cell).frozen))
+      mutables.push_back(cell.word);
+    if (is(cell, kSequences)) std::ranges::for_each(sequence_of(cell).cells(), std::cref(visit));
+    if (is(cell, kTables)) for_each_entry(table_of(cell), [&](Cell, Cell value) { visit(value); });
+  };
+  std::ranges::for_each(roots, std::cref(visit));
+  std::ranges::sort(mutables);
+  if (std::ranges::adjacent_find(mutables) != mutables.end()) give_up();
 }
 
 Value Machine::to_value(Cell cell, int depth) const {

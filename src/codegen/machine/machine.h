@@ -61,6 +61,9 @@ class Machine {
   // Mutable parts are copied both ways. These give up on what the other side cannot hold.
   Cell to_cell(const Value& value);
   Value to_value(Cell cell, int depth = 0) const;
+  // Gives up if they reach one mutable object twice, which Values could not show. They must have
+  // passed to_value(), which rules out cycles.
+  void require_trees(std::span<const Cell> roots) const;
   // A cell that later changes to `cell` leave as it is.
   Cell snapshot(Cell cell);
 
