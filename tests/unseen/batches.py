@@ -27,8 +27,12 @@ class Job:
         return f"{self.batch}/{self.name}"
 
     @property
+    def path(self):
+        return FOLDER / self.batch / f"{self.name}.py"
+
+    @property
     def source(self):
-        return (FOLDER / self.batch / f"{self.name}.py").read_text()
+        return self.path.read_text()
 
 
 def names():

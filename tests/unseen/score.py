@@ -74,14 +74,20 @@ def load(db, name, table, copies):
     return stored
 
 
-def submit(table, job):
-    return table.submit(chunkwise.Source(job.source, "job"), job.parameters, timeout=TIMEOUT)
+@contextlib.contextmanager
+def imported(job):
+    """The job's function, as an analyst who imported its file would have it."""
+    with harness.job_module() as module:
+        module.__file__ = str(job.path)
+        exec(compile(job.source, job.path, "exec"), vars(module))
+        yield module.job
 
 
 def check(stored, table, job):
     with harness.job_module() as module:
         expected, _ = harness.reference(module, job.source, table, "job", job.parameters)
-        running = submit(stored, job)
+    with imported(job) as function:
+        running = stored.submit(function, job.parameters, timeout=TIMEOUT)
         try:
             with contextlib.redirect_stdout(None):
                 answer = canonical(running.result())
@@ -97,12 +103,12 @@ def check(stored, table, job):
 
 def best_seconds(stored, job):
     times = []
-    while len(times) < 2 or (len(times) < 4 and sum(times) < 2):
-        started = time.monotonic()
-        running = submit(stored, job)
-        with contextlib.suppress(Exception), contextlib.redirect_stdout(None):
-            running.result()
-        times.append(time.monotonic() - started)
+    with imported(job) as function, contextlib.redirect_stdout(None):
+        while len(times) < 5 and sum(times) < 3:
+            started = time.monotonic()
+            with contextlib.suppress(chunkwise.LimitExceeded):
+                stored.submit(function, job.parameters, timeout=TIMEOUT).result()
+            times.append(time.monotonic() - started)
     return min(times)
 
 
