@@ -50,6 +50,31 @@ Prefetching was tried twice, for the batch being decoded and for the next one. T
 gain and the second's was within the noise (1.6 against 1.8 ns), so neither was kept. It deserves another try
 on a quiet machine.
 
+## In a real cluster
+
+Five nodes, 10 million records in 190 ranges, 1,250 writes a second, and one client repeating
+`most_declined_merchants`, on a machine with a load average near 50. The shares are of all the cluster's
+processor time, which was 15 to 18 ns a record.
+
+| what | share |
+|---|--:|
+| decoding and checking columns | 11% |
+| laying new layers over cached splices | 10% |
+| encoding the newest writes, in the node | 7% |
+| mapping those small images in workers | about 5% |
+
+The micro-benchmark had hidden the second: each range is read by up to 18 workers (three replicas, six
+workers each), and each has its own cache, so most scans find the upper layers changed. That cost
+follows the write rate times the number of workers, not the job rate.
+
+Copying images under 32 KiB into the worker's message cut mapping from 2.1% to 0.9%, and unmapping from
+1.5% to under 0.7%. Keeping the newest layer to 8 records instead of 48 was meant to cut the second and
+third rows, and moved each by under one point: their cost is for each layer, not each record.
+
+Three guesses changed nothing that I could measure in the total: ranges eight times larger (14.6 against
+15.4 ns), a larger glibc thread cache, and mimalloc in the nodes. Sending a range's pieces to the same
+worker each time is the next thing to try.
+
 ## Checks
 
 A model test runs random schemas, writes, loads, splits, merges, copies, crashes and failed writes in

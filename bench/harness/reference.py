@@ -10,7 +10,7 @@ import itertools
 import multiprocessing
 import struct
 from collections import namedtuple
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from types import CodeType
 from typing import Any
@@ -39,8 +39,8 @@ def columns_read_by(function: Callable[..., Any]) -> list[str]:
     return [*data.KEY, *(name for name in data.COLUMNS if name in names and name not in data.KEY)]
 
 
-def _rows(page: bytes) -> list[Row]:
-    return list(zip(*(column.to_list() for column in unpack_columns(page)[1])))
+def _columns(page: bytes) -> list[list[Any]]:
+    return [column.to_list() for column in unpack_columns(page)[1]]
 
 
 class Snapshot:
@@ -54,24 +54,33 @@ class Snapshot:
         for writer, snapshots in enumerate(log.snapshots):
             batches = bisect.bisect_right(snapshots, snapshot)
             for page in dataset.pages(columns, end=batches, **log.generator_options(writer)):
-                latest.update((row[:KEY_SIZE], row) for row in _rows(page))
+                latest.update((row[:KEY_SIZE], row) for row in zip(*_columns(page)))
         self._written = [latest[key] for key in sorted(latest)]
 
     def __iter__(self) -> Iterator[Any]:
         rows = itertools.chain.from_iterable(self._runs())
         return map(tuple.__new__, itertools.repeat(self._record), rows)
 
-    def _runs(self) -> Iterator[Sequence[Row]]:
+    def _runs(self) -> Iterator[Iterable[Row]]:
+        """Each must be used up before the next is taken."""
         written = iter(self._written)
         write = next(written, None)
-        for rows in map(_rows, self._dataset.pages(self._columns)):
-            done = 0
-            while write is not None and (key := write[:KEY_SIZE]) <= rows[-1][:KEY_SIZE]:
-                place = bisect.bisect_left(rows, key, done)
-                yield [*rows[done:place], write]
-                done = place + (rows[place][:KEY_SIZE] == key)
+        for columns in map(_columns, self._dataset.pages(self._columns)):
+
+            def key_at(index: int) -> Row:
+                return tuple(column[index] for column in columns[:KEY_SIZE])
+
+            rows, places, done = zip(*columns), range(len(columns[0])), 0
+            while write is not None and (key := write[:KEY_SIZE]) <= key_at(-1):
+                place = bisect.bisect_left(places, key, done, key=key_at)
+                yield itertools.islice(rows, place - done)
+                yield [write]
+                done = place
+                if key_at(place) == key:
+                    next(rows)
+                    done += 1
                 write = next(written, None)
-            yield rows[done:]
+            yield rows
         if write is not None:
             yield [write, *written]
 
