@@ -11,13 +11,13 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import chunkwise
-from harness import report
-from harness.alone import time_alone, time_cpython
-from harness.dataset import Dataset
-from harness.ingest import Ingest, WriteLog
-from harness.reference import wrong_answers
-from harness.target import Target
-from harness.traffic import JOBS, Mix, Run
+from rig import report
+from rig.alone import time_alone, time_cpython
+from rig.dataset import Dataset
+from rig.ingest import Ingest, WriteLog
+from rig.reference import wrong_answers
+from rig.target import Target
+from rig.traffic import JOBS, Mix, Run
 
 RECORDS_PER_SECOND_PER_NODE = 250
 

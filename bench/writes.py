@@ -8,9 +8,9 @@ import time
 from pathlib import Path
 
 import chunkwise
-from harness import report
-from harness.dataset import Dataset
-from harness.ingest import Ingest
+from rig import report
+from rig.dataset import Dataset
+from rig.ingest import Ingest
 
 FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 

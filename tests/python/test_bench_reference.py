@@ -4,10 +4,10 @@ import statistics
 from collections import Counter
 
 from chunkwise.records import unpack
-from harness.dataset import Dataset
-from harness.ingest import WriteLog
-from harness.reference import Snapshot, identical, wrong_answers
-from harness.traffic import JOBS, Run
+from rig.dataset import Dataset
+from rig.ingest import WriteLog
+from rig.reference import Snapshot, identical, wrong_answers
+from rig.traffic import JOBS, Run
 from workload import data
 
 DATASET = Dataset(records=70_000, seed=5)

@@ -5,11 +5,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness.dataset import Dataset
-from harness.ingest import Ingest
-from harness.reference import Snapshot, identical, wrong_answers
-from harness.traffic import draw_params, run_job
 from local_cluster import wait_until
+from rig.dataset import Dataset
+from rig.ingest import Ingest
+from rig.reference import Snapshot, identical, wrong_answers
+from rig.traffic import draw_params, run_job
 from workload import data
 
 NODES = 5

@@ -4,11 +4,11 @@ import random
 from types import SimpleNamespace
 
 import pytest
-from harness.dataset import Dataset
-from harness.ingest import Ingest
-from harness.reference import Snapshot, identical, wrong_answers
-from harness.traffic import JOBS, draw_params, run_job
 from local_cluster import LocalCluster, wait_until
+from rig.dataset import Dataset
+from rig.ingest import Ingest
+from rig.reference import Snapshot, identical, wrong_answers
+from rig.traffic import JOBS, draw_params, run_job
 from workload import data
 
 NODES = 5
