@@ -85,7 +85,7 @@ def imported(job):
 
 def check(stored, table, job):
     with harness.job_module() as module:
-        expected, _ = rig.reference(module, job.source, table, "job", job.parameters)
+        expected, _ = harness.reference(module, job.source, table, "job", job.parameters)
     with imported(job) as function:
         running = stored.submit(function, job.parameters, timeout=TIMEOUT)
         try:
