@@ -21,7 +21,6 @@ namespace chunkwise {
 namespace {
 
 constexpr uint64_t kPageRecords = 8192;
-constexpr int kRepeats = 7;
 
 struct Options {
   std::string source = "bench/workload/jobs.py";
@@ -39,6 +38,7 @@ struct Options {
   uint64_t records = 8'000'000;
   uint64_t piece_records = 250'000;
   std::string cpu_level = host_cpu_level();
+  int repeats = 7;
   bool listing = false;
 };
 
@@ -109,8 +109,8 @@ void measure(const std::string& name, const Plan& plan, const Options& options) 
   if (options.listing)
     fmt::print("{}\n{}\n", to_string(program), native_listing(bytes, options.cpu_level));
   CompiledProgram compiled;
-  const double compiling =
-      least_seconds(kRepeats, [&] { compiled = compile(bytes, options.cpu_level); });
+  const double compiling = least_seconds(std::min(options.repeats, 20),
+                                         [&] { compiled = compile(bytes, options.cpu_level); });
   if (compiled.object.empty()) return fmt::print("{:28} {}\n", name, compiled.reason);
 
   const Txns table(options.records, 1);
@@ -129,12 +129,12 @@ void measure(const std::string& name, const Plan& plan, const Options& options) 
   PythonEngine python(program);
   python.set_inputs(inputs);
   const double loading = least_seconds(
-      kRepeats, [&] { NativeCode(program, compiled.object).make_engine(inputs, python); });
+      options.repeats, [&] { NativeCode(program, compiled.object).make_engine(inputs, python); });
   const NativeCode code(program, compiled.object);
   const uint64_t calls_before = probe_counts()["codegen.library_call"];
   const double native =
-      time_engine(*code.make_engine(inputs, python), plan, pages, options, kRepeats);
-  const uint64_t calls = (probe_counts()["codegen.library_call"] - calls_before) / kRepeats;
+      time_engine(*code.make_engine(inputs, python), plan, pages, options, options.repeats);
+  const uint64_t calls = (probe_counts()["codegen.library_call"] - calls_before) / options.repeats;
   fmt::print("{:28} {:10.1f} {:8.2f} {:10.2f} {:10.1f} {:14}\n", name, 1e3 * compiling,
              1e3 * loading, native,
              time_engine(python, plan, std::span(pages).first(std::min<size_t>(pages.size(), 30)),
@@ -172,6 +172,7 @@ int main(int argc, char** argv) {
   app.add_option("--records", options.records);
   app.add_option("--piece-records", options.piece_records);
   app.add_option("--cpu-level", options.cpu_level);
+  app.add_option("--repeats", options.repeats);
   app.add_flag("--listing", options.listing,
                "Print each piece program, its LLVM IR and its assembly");
   CLI11_PARSE(app, argc, argv);

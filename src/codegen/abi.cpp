@@ -12,7 +12,8 @@ Tag tag_of(ColumnType type) {
 
 bool is_small_range(const Value& value) {
   const auto is_int = [](const Value& item) { return item.kind() == Kind::kInt; };
-  return value.text() == "builtins.range" && value.items().size() == 3 && std::ranges::all_of(value.items(), is_int);
+  return value.text() == "builtins.range" && value.items().size() == 3 &&
+         std::ranges::all_of(value.items(), is_int);
 }
 
 Strategy strategy_of(const Sink& sink) {
@@ -26,8 +27,7 @@ Strategy strategy_of(const Sink& sink) {
     case Fold::kLast:
       return Strategy::kLast;
     case Fold::kBest:
-      if (!sink.limit && !sink.keep_displaced) return Strategy::kBestOne;
-      return sink.keys > 0 ? Strategy::kBestFew : Strategy::kCollector;
+      return sink.limit || sink.keep_displaced ? Strategy::kBestFew : Strategy::kBestOne;
     case Fold::kExactSum:
       break;
   }

@@ -23,14 +23,14 @@ inline constexpr size_t kMaxEntryTables = 256;
 
 // How a sink's fold is carried out.
 enum class Strategy : uint8_t {
-  kCollector,  // By runtime's Collector.
+  kCollector,  // kExactSum, by runtime's Collector.
   kList,       // kAll.
   kSum,
   kDistinct,  // kFirst without a limit.
   kFirstFew,  // kFirst with one. A group's state is its count.
   kLast,      // A group's state is its operands.
-  kBestFew,  // kBest with keys, by Collector. A group's state is a lead that enough calls have reached.
-  kBestOne,   // kBest without a limit. A group's state is its lead, then its operands.
+  kBestFew,   // kBest with a limit. A group's state is a lead that enough calls have reached.
+  kBestOne,   // kBest without one. A group's state is its lead, then its operands.
 };
 
 Tag tag_of(ColumnType type);

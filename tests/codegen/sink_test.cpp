@@ -76,6 +76,8 @@ TEST(NativeSinks, Best) {
   check_keys("(t.k % 9, t.s), t.row", {.fold = Fold::kBest, .greatest = false, .later_wins = true});
   check_keys("(t.x, t.price)", {.fold = Fold::kBest});
   check_keys("(t.k % 50, t.row)", {.fold = Fold::kBest}, {.limit = 3});
+  check_keys("t.row // 3, [t.s]", {.fold = Fold::kBest, .later_wins = true}, {.limit = 4});
+  check("math.ulp((t.row, t.k if t.row < 5000 else t.x))", {.fold = Fold::kBest}, {.limit = 4});
   check_keys("t.x, t.row", {.fold = Fold::kBest, .greatest = false, .keep_displaced = true},
              {.limit = 5});
 }

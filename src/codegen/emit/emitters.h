@@ -104,6 +104,9 @@ Ref emit_time_member(Flow& f, const Instruction& instruction, Ref value);
 Ref coarsened_for(Flow& f, Ref moment, Ref pattern);
 
 // sinks.cpp
+// While a kernel runs, the lengths of its lists of addends are in slots.
+void load_addend_counts(Flow& f);
+void store_addend_counts(Flow& f);
 void emit_sink_call(Flow& f, SinkIndex sink, const Refs& arguments);
 
 }  // namespace chunkwise::codegen

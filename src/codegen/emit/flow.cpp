@@ -87,7 +87,7 @@ Flow::Flow(llvm::Module& module, const char* name, const Program& program, Knowl
            Manifest& manifest)
     : Operands(module, name, program, knowledge.types, manifest),
       knowledge(knowledge),
-      slots(program.variables.size()) {}
+      slots(program.variables.size() + program.sinks.size()) {}
 
 void Flow::spend(uint64_t work) {
   knowledge.work += work;

@@ -92,7 +92,9 @@ class Flow : public Operands {
        Manifest& manifest);
 
   Knowledge& knowledge;
-  Refs slots;  // The variables, then the registers of each function being inlined. Null if unset.
+  // The variables, each sink's addend count, and then the registers of each function being
+  // inlined. Null if unset.
+  Refs slots;
   RowReads reads;
   std::vector<FunctionIndex> inlining;
   std::vector<const Block*> blocks;  // Those being emitted, in all of them.

@@ -38,6 +38,7 @@ void load_variables(Flow& f) {
     f.slots[i] = f.keep(std::move(value));
     if (variable.role == Role::kConstant) f.slots[i] = f.as_invariant(f.slots[i]);
   }
+  load_addend_counts(f);
   f.end_prologue();
 }
 
@@ -66,6 +67,7 @@ void emit_body(Flow& f) {
     f.report_on_failure(position);
     const auto leave = [&] {
       store_carry(f);
+      store_addend_counts(f);
       f.CreateRet(position);
       throw DeadEnd();
     };
@@ -94,6 +96,7 @@ void emit_finish(Flow& f, FunctionIndex finish) {
   load_variables(f);
   f.site = subsite(kRowLoop, UINT32_MAX);
   emit_function(f, finish, {});
+  store_addend_counts(f);
   f.CreateRet(f.word(0));
 }
 

@@ -17,6 +17,14 @@ struct KeyWords {
   Wire indexable = nullptr;
 };
 
+size_t offset_in_frame(SinkIndex sink, size_t member) {
+  return offsetof(Frame, sinks) + sink * sizeof(SinkState) + member;
+}
+
+Ref& addend_count(Flow& f, SinkIndex sink) {
+  return f.slots[f.program.variables.size() + sink];
+}
+
 class SinkEmitter {
  public:
   SinkEmitter(Flow& f, SinkIndex index, const Refs& arguments)
@@ -30,6 +38,7 @@ class SinkEmitter {
   void run() {
     switch (strategy_of(sink_)) {
       case Strategy::kList:
+      case Strategy::kCollector:
         return keep();
       case Strategy::kSum:
         return add();
@@ -42,16 +51,12 @@ class SinkEmitter {
         return keep_last();
       case Strategy::kBestFew:
       case Strategy::kBestOne:
-      case Strategy::kCollector:
         return keep_best();
     }
   }
 
  private:
-  size_t offset_of(size_t member) const {
-    return offsetof(Frame, sinks) + index_ * sizeof(SinkState) + member;
-  }
-  Wire field(size_t member) { return f_.at(f_.frame(), offset_of(member)); }
+  Wire field(size_t member) { return f_.at(f_.frame(), offset_in_frame(index_, member)); }
   Wire state_of(Wire group) {
     return f_.element(f_.load_pointer(field(offsetof(SinkState, states))), group,
                       state_width(sink_) * sizeof(Cell));
@@ -177,15 +182,17 @@ class SinkEmitter {
   // Adding to the group's total here would be slower: later loads wait for a store whose address
   // takes long to find.
   void list_word(Wire group, Wire addend) {
-    const Wire count = f_.load_word(field(offsetof(SinkState, addend_count)));
+    const Wire count = addend_count(f_, index_)->payload;
     f_.when(
         f_.CreateICmpEQ(count, f_.load_word(field(offsetof(SinkState, addend_capacity)))),
         [&] { f_.call_checked("grow_addends", {f_.frame(), f_.word(index_)}); }, Odds::kUnlikely);
     const Wire addends = f_.load_pointer(field(offsetof(SinkState, addends)));
-    const Wire rows = f_.load_pointer(field(offsetof(SinkState, addend_rows)));
     f_.store(addend, f_.element(addends, count, sizeof(int64_t)));
-    f_.store(f_.CreateTrunc(group, f_.getInt32Ty()), f_.element(rows, count, sizeof(uint32_t)));
-    f_.store(f_.CreateAdd(count, f_.word(1)), field(offsetof(SinkState, addend_count)));
+    if (!keys_.empty()) {
+      const Wire rows = f_.load_pointer(field(offsetof(SinkState, addend_rows)));
+      f_.store(f_.CreateTrunc(group, f_.getInt32Ty()), f_.element(rows, count, sizeof(uint32_t)));
+    }
+    addend_count(f_, index_) = f_.integer(f_.CreateAdd(count, f_.word(1)));
   }
 
   void keep_first_few() {
@@ -227,7 +234,7 @@ class SinkEmitter {
     const Wire tag = f_.load_word(threshold);
     const Wire word = f_.load_word(threshold, offsetof(Cell, word));
     if (keys_.empty()) {
-      f_.reads.thresholds[tag] = offset_of(offsetof(SinkState, threshold));
+      f_.reads.thresholds[tag] = offset_in_frame(index_, offsetof(SinkState, threshold));
       f_.reads.thresholds[word] = f_.reads.thresholds[tag] + offsetof(Cell, word);
     }
     const bool ties_lose = !tuple && !sink_.later_wins;
@@ -249,8 +256,6 @@ class SinkEmitter {
   }
 
   void keep_best() {
-    if (sink_.fold != Fold::kBest)
-      return keep();
     if (keys_.empty()) {
       return f_.when(
           f_.CreateNot(loses(field(offsetof(SinkState, threshold)))), [&] { keep(); },
@@ -272,6 +277,21 @@ class SinkEmitter {
 };
 
 }  // namespace
+
+void load_addend_counts(Flow& f) {
+  for (SinkIndex sink = 0; sink < f.program.sinks.size(); ++sink) {
+    const size_t offset = offset_in_frame(sink, offsetof(SinkState, addend_count));
+    addend_count(f, sink) = f.integer(f.load_word(f.frame(), offset));
+  }
+}
+
+void store_addend_counts(Flow& f) {
+  for (SinkIndex sink = 0; sink < f.program.sinks.size(); ++sink) {
+    if (!lists_words(f.knowledge.addends[sink])) continue;
+    f.store(addend_count(f, sink)->payload, f.frame(),
+            offset_in_frame(sink, offsetof(SinkState, addend_count)));
+  }
+}
 
 void emit_sink_call(Flow& f, SinkIndex sink, const Refs& arguments) {
   SinkEmitter(f, sink, arguments).run();

@@ -1,46 +1,11 @@
 #include "codegen/machine/sink.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/probe.h"
 #include "codegen/machine/order.h"
 
 namespace chunkwise::codegen {
-namespace {
-
-Cell lead_of(Cell operand) {
-  if (is(operand, kTuples) && sequence_of(operand).size > 0)
-    operand = sequence_of(operand).items[0];
-  return is(operand, kLeads) ? operand : Cell();
-}
-
-// The lead of a tuple must not be mistaken for a bare number's, so it carries a mark.
-Cell marked_lead(Cell operand) {
-  Cell lead = lead_of(operand);
-  if (lead.bound() && is(operand, kTuples)) lead.tag = tuple_lead_tag(lead.tag);
-  return lead;
-}
-
-Cell marked_lead(const Value& operand) {
-  const bool tuple = operand.kind() == Kind::kTuple && !operand.items().empty();
-  const Value& lead = tuple ? operand.items()[0] : operand;
-  const auto tag = static_cast<Tag>(lead.kind());
-  return kLeads.has(tag) ? Cell{tuple ? tuple_lead_tag(tag) : tag, lead.number()} : Cell();
-}
-
-// Whether the two are totally ordered, and whatever one compares with, so does the other.
-bool plainly_alike(Cell left, Cell right) {
-  const auto is_nan = [](Cell cell) {
-    return cell.tag == Tag::kFloat && std::isnan(cell.as_float());
-  };
-  if (is(left, kNumbers) && is(right, kNumbers)) return !is_nan(left) && !is_nan(right);
-  if (left.tag != right.tag) return false;
-  if (left.tag != Tag::kTuple) return is(left, kExactWords);
-  return std::ranges::equal(sequence_of(left).cells(), sequence_of(right).cells(), plainly_alike);
-}
-
-}  // namespace
 
 NativeSink::NativeSink(Machine& machine, SinkIndex index, SinkState& state, Tags addend_tags,
                        SinkOptions options, bool distinct_words, uint64_t& clock)
@@ -53,7 +18,8 @@ NativeSink::NativeSink(Machine& machine, SinkIndex index, SinkState& state, Tags
       strategy_(strategy_of(sink_)),
       width_(state_width(sink_)),
       columns_(sink_.keys + sink_.operands),
-      addends_(machine, state, addend_tags, options.ordered) {
+      addends_(machine, state, addend_tags, options.ordered),
+      contenders_(machine, sink_, options.limit) {
   if (sink_.keys > 0 && !distinct_words) groups_.emplace(sink_.keys, machine.program().classes);
   state_.limit = options.limit;
   clear();
@@ -69,7 +35,7 @@ void NativeSink::clear() {
     column.take();
   ticks_.clear();
   states_.clear();
-  leads_.clear();
+  contenders_.clear();
   pins_.clear();
   addends_.clear();
   state_.groups = 0;
@@ -80,6 +46,7 @@ void NativeSink::mark() const {
   machine_.heap().mark(states_);
   machine_.heap().mark(pins_);
   addends_.mark();
+  contenders_.mark();
 }
 
 bool NativeSink::pin(Cell key) {
@@ -127,17 +94,12 @@ void NativeSink::collect(std::span<const Cell> arguments) {
 }
 
 void NativeSink::keep(std::span<const Cell> arguments) {
-  if (strategy_ == Strategy::kBestOne) {
+  if (sink_.fold == Fold::kBest) {
     offer(state_.groups == 0 ? open_group({}) : 0, arguments);
     state_.threshold = states_[0];
     return;
   }
-  if (collector_) {
-    collect(arguments);
-    const Value* threshold = collector_->threshold();
-    state_.threshold = threshold != nullptr ? marked_lead(*threshold) : Cell();
-    return;
-  }
+  if (collector_) return collect(arguments);
   ticks_.push_back(clock_++);
   for (size_t i = 0; i < arguments.size(); ++i)
     columns_[i].push_back(machine_, arguments[i]);
@@ -159,33 +121,15 @@ void NativeSink::hand_over_to_collector() {
   }
 }
 
-void NativeSink::raise_threshold(uint32_t group, Cell lead) {
-  leads_.resize(state_.groups);
-  std::vector<Cell>& best = leads_[group];
-  if (!lead.bound() || (!best.empty() && best[0].tag != lead.tag)) return;
-  const bool floats = lead.tag == Tag::kFloat || lead.tag == tuple_lead_tag(Tag::kFloat);
-  const auto better = [&](Cell a, Cell b) {
-    if (!sink_.greatest) std::swap(a, b);
-    return floats ? a.as_float() > b.as_float() : a.word > b.word;
-  };
-  best.push_back(lead);
-  std::ranges::push_heap(best, better);
-  if (best.size() > options_.limit) {
-    std::ranges::pop_heap(best, better);
-    best.pop_back();
-  }
-  if (best.size() == options_.limit) state_of(group)[0] = best[0];
-}
-
 void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
   if (strategy_ == Strategy::kBestFew) {
-    collect(arguments);
-    return raise_threshold(group, marked_lead(arguments[sink_.keys]));
+    state_of(group)[0] = contenders_.offer(*collector_, clock_++, group, arguments);
+    return;
   }
   const std::span<Cell> state = state_of(group);
   const auto operands = arguments.subspan(sink_.keys);
   const bool first = !state[1].bound();
-  const bool plain = plainly_alike(operands[0], first ? operands[0] : state[1]);
+  const bool plain = plainly_alike(operands[0], first ? operands[0] : state[1], false);
   if (!plain && !collector_) hand_over_to_collector();
   if (collector_) collect(arguments);
   if (!first) {
@@ -194,7 +138,7 @@ void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
     const std::partial_ordering ordering = order(machine_, operands[0], state[1]);
     if (ordering == 0 ? !sink_.later_wins : (ordering > 0) != sink_.greatest) return;
   }
-  state[0] = marked_lead(operands[0]);
+  state[0] = lead_of(operands[0]);
   for (size_t i = 0; i < operands.size(); ++i)
     state[1 + i] = machine_.snapshot(operands[i]);
 }
@@ -212,6 +156,7 @@ std::vector<ValueColumn> NativeSink::take_keys() {
 CallTable NativeSink::take() {
   CallTable table;
   if (collector_) {
+    contenders_.flush(*collector_);
     table = collector_->take();
   } else {
     table.ticks = ticks_;

@@ -8,6 +8,7 @@
 
 #include "codegen/machine/addends.h"
 #include "codegen/machine/column_builder.h"
+#include "codegen/machine/contenders.h"
 #include "runtime/collector.h"
 #include "runtime/group_index.h"
 
@@ -37,7 +38,6 @@ class NativeSink {
  private:
   void collect(std::span<const Cell> arguments);
   void hand_over_to_collector();
-  void raise_threshold(uint32_t group, Cell lead);
   std::vector<ValueColumn> take_keys();
   std::span<Cell> state_of(uint32_t group) { return {&states_[size_t{group} * width_], width_}; }
 
@@ -55,10 +55,10 @@ class NativeSink {
   std::vector<uint64_t> ticks_;
   std::vector<ColumnBuilder> columns_;  // Keys, then operands.
   std::vector<Cell> states_;
-  std::vector<std::vector<Cell>> leads_;  // kBestFew: each group's best, the worst on top.
   std::vector<Cell> pins_;
   std::vector<Value> scratch_;
   Addends addends_;
+  Contenders contenders_;
 };
 
 }  // namespace chunkwise::codegen

@@ -1,0 +1,57 @@
+// The calls of a top-k sink that may still be among the best, on their way to its Collector.
+//
+// Most calls that beat the threshold are displaced later. They wait here as cells, and only those
+// that are left become Values. The collector alone decides ties, and sees every call from the first
+// whose operand is not plain.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "codegen/machine/machine.h"
+#include "runtime/collector.h"
+
+namespace chunkwise::codegen {
+
+// A first operand's lead, tagged as compiled code expects; unbound if it has none.
+Cell lead_of(Cell operand);
+
+// Whether the two are totally ordered, and whatever one compares with, so does the other. With
+// `strictly`, they must also be identical if they are equal.
+bool plainly_alike(Cell left, Cell right, bool strictly);
+
+class Contenders {
+ public:
+  Contenders(Machine& machine, const Sink& sink, uint64_t limit)
+      : machine_(machine), sink_(sink), limit_(limit) {}
+
+  // Returns the lead that `limit` calls of the group have reached, or an unbound cell.
+  Cell offer(Collector& collector, uint64_t tick, uint32_t group, std::span<const Cell> arguments);
+  void flush(Collector& collector);
+  void clear();
+  void mark() const { machine_.heap().mark(arguments_); }
+
+ private:
+  struct Waiting {
+    uint64_t tick = 0;
+    uint32_t group = 0;
+    Cell lead;  // Unbound for a call that must be kept.
+  };
+
+  bool is_better(Cell lead, Cell other) const;
+  Cell threshold(uint32_t group) const;
+  void note_lead(uint32_t group, Cell lead);
+  void drop_displaced();
+
+  Machine& machine_;
+  const Sink& sink_;
+  const uint64_t limit_;
+  bool direct_ = false;
+  size_t next_drop_ = 0;
+  std::vector<std::vector<Cell>> leads_;  // Each group's best, as a heap with the worst on top.
+  std::vector<Waiting> waiting_;
+  std::vector<Cell> arguments_;  // Theirs, one after another.
+  std::vector<Value> values_;
+};
+
+}  // namespace chunkwise::codegen
