@@ -93,7 +93,7 @@ Arguments Lowerer::arguments_of(const Node& call, const Operand* callee) {
     arguments.positional.insert(arguments.positional.end(), many.items.begin(), many.items.end());
   }
   for (const Node* keyword : call.list("keywords")) {
-    Operand value = expression(keyword->at("value"));
+    Operand value = keyword->word("arg") == "key" ? key_function(keyword->at("value")) : expression(keyword->at("value"));
     if (!keyword->word("arg").empty()) {
       value = {.form = Form::kKeywords, .items = {value}, .names = {keyword->word("arg")}};
     }
@@ -145,6 +145,7 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
   const std::string& name = function.word("attr");
   const auto typed = [&](const Operand& object) {
     const auto member = find_member(object.object, name);
+    if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple) return replace_fields(object, arguments);
     if (member && !is_job_class(member->owner)) return call_builtin_method(object, name, arguments);
     
     return call(attribute(object, name, nullptr), arguments);

@@ -108,6 +108,20 @@ FunctionIndex Lowerer::function_value(const py::object& callable) {
   }
 }
 
+// `key=counts.get` is a function that captures `counts`.
+Operand Lowerer::key_function(const Node& node) {
+  if (node.kind != Syntax::kAttribute || node.word("attr") != "get") return expression(node);
+  const Operand receiver = expression(node.at("value"));
+  if (receiver.form != Form::kRegister) return attribute(receiver, "get", &node);
+  const FunctionIndex index = reserve_function({});
+  define_function(index, "get", 1, 1, [&](std::vector<Operand> values) {
+    const auto typed = [&](const Operand& object) { return call(attribute(object, "get", nullptr), {{values[1]}}); };
+    return dispatch(values[0], "get", &node, typed,
+                    [&](const Operand& object) { return call_builtin_method(object, "get", {{values[1]}}); });
+  });
+  return Operand::in(out_->value({.op = Op::kMakeFunction, .arguments = {receiver.reg}, .index = index}));
+}
+
 Operand Lowerer::factory(const Operand& callable) {
   if (callable.form != Form::kLive || !is_job_class(callable.object)) return callable;
   return Operand::in(

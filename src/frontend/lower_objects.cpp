@@ -284,6 +284,17 @@ Operand Lowerer::construct_from_fields(const py::object& type, Arguments argumen
   return object;
 }
 
+// A named tuple's _replace.
+Operand Lowerer::replace_fields(const Operand& object, Arguments changes) {
+  if (!changes.positional.empty()) throw Unsupported{"_replace with positional arguments"};
+  for (const FieldOfClass& field : fields_of(object.object)) {
+    if (std::ranges::count(changes.names, field.name) > 0) continue;
+    changes.names.push_back(field.name);
+    changes.values.push_back(attribute(object, field.name, nullptr));
+  }
+  return construct_from_fields(object.object, std::move(changes));
+}
+
 Operand Lowerer::make_object(const py::object& type, std::vector<std::string> names,
                              const std::vector<Operand>& values) {
   if (py::getattr(type, "__abstractmethods__", py::tuple()).attr("__len__")().cast<int>() > 0) {

@@ -43,7 +43,7 @@ std::vector<LoweredLoop> lower_source(const std::string& source, const std::stri
                        schema, units, banned);
   try {
     const CompiledUnit& unit = units.add("job.py", source);
-    records.emplace(schema, units.columns_named(schema));
+    records.emplace(schema, units.columns_named(schema, function));
     const py::dict globals(py::arg("__name__") = "__main__",
                            py::arg("__builtins__") = hooked_builtins());
     const py::module_ builtins = py::module_::import("builtins");

@@ -191,6 +191,7 @@ class Lowerer {
   FunctionIndex function_of(const py::object& callable, const py::object& self_type = {});
   FunctionIndex function_value(const py::object& callable);
   Register make_closure(const Operand& closure, bool used_at_once);
+  Operand key_function(const Node& node);
   Operand factory(const Operand& callable);
 
   // lower_objects.cpp
@@ -206,6 +207,7 @@ class Lowerer {
   Operand super_member(const std::string& name);
   Operand construct(const py::object& type, Arguments arguments);
   Operand construct_from_fields(const py::object& type, Arguments arguments);
+  Operand replace_fields(const Operand& object, Arguments changes);
   Operand make_object(const py::object& type, std::vector<std::string> names,
                       const std::vector<Operand>& values);
   uint32_t class_index(py::handle type);

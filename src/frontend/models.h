@@ -1,4 +1,4 @@
-// Library functions that consume or transform an iterable, written as Python loops (models.py).
+// Library functions that consume or transform an iterable, written as Python loops (models/).
 // CPython runs a model in place of the real function when an argument draws on the table, and the
 // lowering inlines it, so that the analysis meets nothing but loops.
 #pragma once

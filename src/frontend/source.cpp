@@ -43,14 +43,28 @@ std::string class_of_self(const Node& object) {
   return method.enclosing_scope().kind == Syntax::kClassDef ? method.enclosing_scope().word("name") : "";
 }
 
+// What may be an attribute is also added after a dot.
 void add_words(const Node& node, Names& words) {
-  if (node.kind == Syntax::kAttribute) words.insert(node.word("attr"));
-  for (const std::string& name : node.words("kwd_attrs")) {
-    words.insert(name);
-  }
+  const auto add_attribute = [&](const std::string& name) { words.insert({name, "." + name}); };
+  if (node.kind == Syntax::kName) words.insert(node.word("id"));
+  if (node.type == "alias") words.insert(node.word("name"));
+  if (node.kind == Syntax::kAttribute) add_attribute(node.word("attr"));
+  std::ranges::for_each(node.words("kwd_attrs"), add_attribute);
   if (node.kind != Syntax::kConstant || !PyUnicode_Check(node.constant.ptr())) return;
   if (PyUnicode_IsIdentifier(node.constant.ptr()) == 1 && py::len(node.constant) <= kMaxNameBytes) {
-    words.insert(node.constant.cast<std::string>());
+    add_attribute(node.constant.cast<std::string>());
+  }
+}
+
+// A decorator may keep what it decorates, so that counts as other code.
+void index_words(CompiledUnit& unit) {
+  for (const Node* statement : unit.tree->nodes.front().list("body")) {
+    const bool registered = statement->kind == Syntax::kFunctionDef && statement->child("decorator_list") != nullptr;
+    Names& words = unit.words[registered ? "" : statement->word("name")];
+    walk(*statement, [&](const Node& node) {
+      add_words(node, words);
+      return true;
+    });
   }
 }
 
@@ -71,12 +85,12 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
     if (node.kind == Syntax::kFunctionDef || node.kind == Syntax::kLambda) {
       functions[header_of(node)] = &node;
     }
-    add_words(node, unit->words);
     unit->uses_getattr = unit->uses_getattr || node.is_name("getattr");
     if (node.kind == Syntax::kAttribute && node.word("ctx") != "Load") {
       unit->assigned_attributes.emplace(node.word("attr"), class_of_self(node.at("value")));
     }
   }
+  index_words(*unit);
   index_code(unit->code, functions, *unit);
   return unit;
 }
@@ -116,13 +130,20 @@ bool JobSource::assigns_attribute(py::handle type, const std::string& name) cons
   });
 }
 
-std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema) const {
+std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema, const std::string& function) const {
+  Names reached = {"", function};
+  for (std::vector<std::string> waiting(reached.begin(), reached.end()); !waiting.empty();) {
+    const std::string name = std::move(waiting.back());
+    waiting.pop_back();
+    for (const auto& unit : units_) {
+      const auto found = unit->words.find(name);
+      if (found == unit->words.end()) continue;
+      std::ranges::copy_if(found->second, std::back_inserter(waiting),
+                           [&](const std::string& word) { return reached.insert(word).second; });
+    }
+  }
   std::vector<ColumnIndex> columns = schema.all_columns();
-  std::erase_if(columns, [&](ColumnIndex column) {
-    const std::string& name = schema.columns[column].name;
-    return std::ranges::none_of(units_,
-                                [&](const auto& unit) { return unit->words.contains(name); });
-  });
+  std::erase_if(columns, [&](ColumnIndex column) { return !reached.contains("." + schema.columns[column].name); });
   return columns;
 }
 

@@ -21,7 +21,9 @@ struct CompiledUnit {
   bool uses_getattr = false;
   // Each attribute that is assigned, with the class if that is to `self` in one of its methods.
   std::multimap<std::string, std::string> assigned_attributes;
-  Names words;  // Its attribute names and short strings: any of them may name a column.
+  // The names, attribute names and short strings of each top-level function and class. Those of all
+  // other code are under the empty name.
+  std::map<std::string, Names> words;
 };
 
 // Throws Python's SyntaxError. `modelled` is as for rewrite().
@@ -46,8 +48,8 @@ class JobSource {
   // Whether the job may give an instance of `type` its own attribute of this name.
   bool assigns_attribute(py::handle type, const std::string& name) const;
 
-  // The columns whose names the source mentions, in order.
-  std::vector<ColumnIndex> columns_named(const Schema& schema) const;
+  // In order, the columns that are named in code which `function` may reach.
+  std::vector<ColumnIndex> columns_named(const Schema& schema, const std::string& function) const;
 
  private:
   std::vector<std::shared_ptr<const CompiledUnit>> units_;

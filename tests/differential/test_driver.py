@@ -37,7 +37,12 @@ def job(*lines):
     ],
 )
 def test_refusals_name_the_line_and_cannot_be_caught(statement, what):
-    guarded = ["    try:", f"        {statement}", "    except BaseException:", "        print('on')"]
+    guarded = [
+        "    try:",
+        f"        {statement}",
+        "    except BaseException:",
+        "        print('on')",
+    ]
     run = split(job("for _ in range(2):", *guarded))
     assert run.failure[0] == "Refused" and run.printed == ""
     assert run.failure[1].startswith("job.py, line 4: a job may not") and what in run.failure[1]
@@ -96,7 +101,9 @@ def test_bad_jobs_are_named(source, parameters, error, message):
 
 
 def test_a_traceback_has_the_analysts_lines_alone():
-    source = "def ratio(t):\n    return 1 // (t.mcc - t.mcc)\n" + job("return sum(map(ratio, txns))")
+    source = "def ratio(t):\n    return 1 // (t.mcc - t.mcc)\n" + job(
+        "return sum(map(ratio, txns))"
+    )
     kind, message, traceback = split(source).exception
     assert (kind, message) == ("builtins.ZeroDivisionError", "integer division or modulo by zero")
     assert traceback.splitlines() == [

@@ -1,0 +1,165 @@
+"""Library functions that consume or transform an iterable, written as loops.
+
+Each model does what the real function does, in the same order. Where a call could fail without a
+single item, the model calls the real function so that the message is CPython's own.
+
+The lowering goes by some of the names here: only the `limit` best of `greatest_pairs` and
+`least_pairs` matter, and only the exact sum of a list whose name begins with `exact_`. A parameter
+called `real_function` is given the function that the model stands for.
+
+The build joins the files of this folder into one module, without their imports of each other.
+"""
+
+import collections
+from collections.abc import Callable, Iterable
+from typing import Any, NoReturn, TypeVar
+
+F = TypeVar("F")
+Items = Iterable[Any]
+Function = Callable[..., Any]
+
+MODELS: list[tuple[str, Any, bool, bool, str]] = []
+
+
+class Unfaithful(BaseException):
+    """The job starts again, with the real function in place of the model."""
+
+
+def unfaithful() -> NoReturn:
+    """In the body of a loop this is a stop, and CPython calls the real function."""
+    raise Unfaithful
+
+
+def model(
+    *names: str, lazy: bool = False, errors_differ: bool = False, only: str = ""
+) -> Callable[[F], F]:
+    """See Model in models.h. `only` is "driver" or "body"."""
+
+    def register(function: F) -> F:
+        MODELS.extend((name, function, lazy, errors_differ, only) for name in names)
+        return function
+
+    return register
+
+
+def do_nothing() -> None:
+    """Stands for object.__init__."""
+
+
+# Containers
+
+
+@model("builtins.list", "<list>")
+def to_list(iterable: Items, /) -> list[Any]:
+    items = []
+    for item in iterable:
+        items.append(item)
+    return items
+
+
+def gather_some(iterable: Items, limit: int | None) -> tuple[list[Any], int]:
+    """The first `limit` items, and how many there are in all."""
+    items: list[Any] = []
+    count = 0
+    for item in iterable:
+        count += 1
+        if limit is None or len(items) < limit:
+            items.append(item)
+    return items, count
+
+
+@model("builtins.tuple")
+def to_tuple(iterable: Items, /) -> tuple[Any, ...]:
+    return tuple(to_list(iterable))
+
+
+@model("builtins.set", "<set>")
+def to_set(iterable: Items, /) -> set[Any]:
+    items = set()
+    for item in iterable:
+        items.add(item)
+    return items
+
+
+@model("builtins.frozenset")
+def to_frozenset(iterable: Items, /) -> frozenset[Any]:
+    items: dict[Any, None] = {}
+    for item in iterable:
+        items[item] = None
+    return frozenset(list(items))
+
+
+@model("<dict>")
+@model("builtins.dict", errors_differ=True)
+def to_dict(iterable: Items, /) -> dict[Any, Any]:
+    entries = {}
+    for key, value in iterable:
+        entries[key] = value
+    return entries
+
+
+@model("collections.Counter")
+def to_counter(iterable: Items, /) -> Any:
+    counts: collections.Counter[Any] = collections.Counter()
+    for item in iterable:
+        counts[item] += 1
+    return counts
+
+
+@model("collections.deque", errors_differ=True)
+def to_deque(iterable: Items, maxlen: int | None = None) -> Any:
+    items: collections.deque[Any] = collections.deque(maxlen=maxlen)
+    for item in iterable:
+        items.append(item)
+    return items
+
+
+@model("builtins.list.extend", "collections.deque.extend")
+def extend(items: Any, iterable: Items, /) -> None:
+    for item in iterable:
+        items.append(item)
+
+
+@model("builtins.set.update")
+def update_set(items: set[Any], iterable: Items, /) -> None:
+    for item in iterable:
+        items.add(item)
+
+
+@model("builtins.dict.update", errors_differ=True)
+def update_dict(entries: dict[Any, Any], iterable: Items, /) -> None:
+    for key, value in iterable:
+        entries[key] = value
+
+
+@model("builtins.dict.fromkeys")
+def from_keys(iterable: Items, value: Any = None, /) -> dict[Any, Any]:
+    entries = {}
+    for key in iterable:
+        entries[key] = value
+    return entries
+
+
+@model("builtins.set.union")
+def union(items: set[Any], iterable: Items, /) -> set[Any]:
+    united = items.copy()
+    update_set(united, iterable)
+    return united
+
+
+@model("collections.Counter.update")
+def update_counter(counts: Any, iterable: Items, /) -> None:
+    for item in iterable:
+        counts[item] += 1
+
+
+@model("builtins.str.join")
+def join(separator: str, iterable: Items, /) -> str:
+    return separator.join(to_list(iterable))
+
+
+@model("builtins.sorted")
+def sort(iterable: Items, /, *, key: Any = None, reverse: bool = False) -> list[Any]:
+    if key is None:
+        return sorted(to_list(iterable), reverse=reverse)
+    return sorted(to_list(iterable), key=key, reverse=reverse)

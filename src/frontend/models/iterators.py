@@ -1,0 +1,154 @@
+"""Models of the functions that return lazy iterators."""
+
+import itertools
+import operator
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from .containers import Function, Items, model
+
+
+@model("builtins.enumerate", lazy=True)
+def numbered(iterable: Items, start: int = 0) -> Iterator[Any]:
+    index = operator.index(start)
+    for item in iterable:
+        yield index, item
+        index += 1
+
+
+@model("builtins.filter", lazy=True)
+def kept(predicate: Any, iterable: Items, /) -> Iterator[Any]:
+    for item in iterable:
+        if item if predicate is None else predicate(item):
+            yield item
+
+
+@model("itertools.filterfalse", lazy=True)
+def rejected(predicate: Any, iterable: Items, /) -> Iterator[Any]:
+    for item in iterable:
+        if not (item if predicate is None else predicate(item)):
+            yield item
+
+
+@model("builtins.map", lazy=True)
+def mapped(function: Function, iterable: Items, /) -> Iterator[Any]:
+    for item in iterable:
+        yield function(item)
+
+
+@model("itertools.starmap", lazy=True)
+def star_mapped(function: Function, iterable: Items, /) -> Iterator[Any]:
+    for item in iterable:
+        yield function(*item)
+
+
+@model("itertools.chain", lazy=True)
+def chained(*iterables: Items) -> Iterator[Any]:
+    for iterable in iterables:
+        for item in iterable:
+            yield item
+
+
+@model("itertools.chain.from_iterable", lazy=True)
+def flattened(iterables: Iterable[Items], /) -> Iterator[Any]:
+    for iterable in iterables:
+        for item in iterable:
+            yield item
+
+
+@model("itertools.takewhile", lazy=True)
+def taken_while(predicate: Function, iterable: Items, /) -> Iterator[Any]:
+    for item in iterable:
+        if not predicate(item):
+            return
+        yield item
+
+
+@model("itertools.dropwhile", lazy=True)
+def dropped_while(predicate: Function, iterable: Items, /) -> Iterator[Any]:
+    iterator = iter(iterable)
+    for item in iterator:
+        if not predicate(item):
+            yield item
+            break
+    for item in iterator:
+        yield item
+
+
+@model("itertools.islice", lazy=True)
+def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
+    taken = 0
+    if stop != 0:
+        for item in iterable:
+            yield item
+            if stop is not None:
+                taken += 1
+                if taken == stop:
+                    return
+
+
+@model("itertools.islice", lazy=True)
+def stretch(iterable: Items, start: int | None, stop: int | None, /) -> Iterator[Any]:
+    iterator = iter(iterable)
+    for _ in range(start or 0):
+        if next(iterator, iterator) is iterator:
+            return
+    for item in head(iterator, None if stop is None else max(stop - (start or 0), 0)):
+        yield item
+
+
+@model("itertools.pairwise", lazy=True)
+def pairwise(iterable: Items, /) -> Iterator[Any]:
+    started = False
+    previous = None
+    for item in iterable:
+        if started:
+            yield previous, item
+        started = True
+        previous = item
+
+
+@model("itertools.accumulate", lazy=True)
+def running(iterable: Items, func: Any = None, *, initial: Any = None) -> Iterator[Any]:
+    iterator = iter(iterable)
+    total = next(iterator, iterator) if initial is None else initial
+    if total is not iterator:
+        yield total
+        for item in iterator:
+            total = total + item if func is None else func(total, item)
+            yield total
+
+
+@model("builtins.zip", lazy=True, only="driver")
+def zip_with_count(left: Any, right: Any, /) -> Iterator[Any]:
+    if isinstance(left, itertools.count):
+        for pair in numbered(right, next(left)):
+            yield pair
+    else:
+        for index, item in numbered(left, next(right)):
+            yield item, index
+
+
+def each(items: list[Any]) -> Iterator[Any]:
+    for item in items:
+        yield item
+
+
+@model("itertools.groupby", lazy=True, errors_differ=True, only="driver")
+def grouped(iterable: Items, key: Any = None) -> Iterator[Any]:
+    """Reads each group to its end before it gives it."""
+    group: list[Any] = []
+    current = None
+    for item in iterable:
+        label = item if key is None else key(item)
+        if not group:
+            current = label
+        elif current != label:
+            yield current, each(group)
+            group.clear()
+            group = []
+            current = label
+        group.append(item)
+    if group:
+        yield current, each(group)
+        group.clear()

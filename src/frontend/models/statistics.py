@@ -1,0 +1,90 @@
+"""Models of the statistics module. Its results are exact ratios rounded once, so exact sums do."""
+
+import math
+import statistics
+from fractions import Fraction
+from typing import Any
+
+from .containers import Function, Items, model, to_counter, to_list, unfaithful
+
+
+@model("statistics.fmean", errors_differ=True, only="driver")
+def fmean(data: Items) -> float:
+    count = 0
+    exact_addends = []
+    for item in data:
+        count += 1
+        exact_addends.append(item)
+    return math.fsum(exact_addends) / count
+
+
+def as_fraction(addends: list[float]) -> Fraction:
+    """Their exact sum."""
+    total = Fraction(0)
+    while part := math.fsum(addends):
+        total += Fraction(part)
+        addends.append(-part)
+    return total
+
+
+def moments(data: Items, squared: bool) -> tuple[int, Fraction, Fraction, bool, list[Any]]:
+    """The count, sum and sum of squares of the ints and ordinary floats; whether any was a float;
+    and the other items."""
+    count = floats = whole = whole_squares = 0
+    exact_addends, exact_highs, exact_middles, exact_lows, others = [], [], [], [], []
+    for item in data:
+        if isinstance(item, float) and (1e-120 < abs(item) < 1e120 or item == 0):
+            floats += 1
+            exact_addends.append(item)
+            if squared:
+                # Veltkamp's split, after which each product is exact.
+                scaled = 134217729.0 * item
+                high = scaled - (scaled - item)
+                low = item - high
+                exact_highs.append(high * high)
+                exact_middles.append(2.0 * high * low)
+                exact_lows.append(low * low)
+        elif isinstance(item, int):
+            count += 1
+            whole += item
+            if squared:
+                whole_squares += item * item
+        else:
+            others.append(item)
+    squares = whole_squares + as_fraction(exact_highs + exact_middles + exact_lows)
+    return count + floats, whole + as_fraction(exact_addends), squares, floats > 0, others
+
+
+MOMENTS = ["statistics." + name for name in "mean variance pvariance stdev pstdev".split()]
+
+
+@model(*MOMENTS, errors_differ=True, only="driver")
+def from_moments(real_function: Function, data: Items) -> Any:
+    name = real_function.__name__
+    count, total, squares, any_float, others = moments(data, name != "mean")
+    if count == 0:
+        return real_function(others)
+    if others:
+        unfaithful()
+    if name == "mean":
+        value = total / count
+    else:
+        value = (squares - total * total / count) / (count if name[0] == "p" else count - 1)
+    if name.endswith("stdev"):
+        return getattr(statistics, "_float_sqrt_of_frac")(value.numerator, value.denominator)
+    return float(value) if any_float or value.denominator != 1 else int(value)
+
+
+@model("statistics.mode", errors_differ=True, only="driver")
+def mode(data: Items) -> Any:
+    return to_counter(data).most_common(1)[0][0]
+
+
+GATHERING = """fmean median median_low median_high mode multimode quantiles harmonic_mean
+geometric_mean""".split()
+
+
+@model(*MOMENTS, *("statistics." + name for name in GATHERING), "math.fsum", errors_differ=True)
+def gathered(real_function: Function, data: Items, /, *rest: Any, **options: Any) -> Any:
+    """Stands for any function that reads all of its first argument, once."""
+    return real_function(to_list(data), *rest, **options)
