@@ -61,7 +61,7 @@ class TableStream : public RecordStream {
 
   void change_asker(uint64_t identity) {
     asker_ = identity;
-    if (state_ == State::kReading && passes_ >= kMaxPassesPerStream) return;
+    if (state_ == State::kReading && passes_ > kMaxPassesPerStream) return;
     // What a filter skipped was of no use to the last loop, but may be to this one.
     if (last_picked_) keys_ = KeySet(KeyInterval{key_of(last_picked_).successor()});
     last_picked_ = {};
@@ -91,12 +91,9 @@ class TableStream : public RecordStream {
     receipt().filename = position.filename;
     receipt().line = position.line;
     const Clock::time_point start = Clock::now();
-    const std::optional<std::string> reason =
-        ++passes_ > kMaxPassesPerStream ? too_many_stops_ : try_pass(nest, position.line);
+    const std::optional<std::string> reason = try_pass(nest, position.line);
     receipt().seconds += std::chrono::duration<double>(Clock::now() - start).count();
-    if (!reason) return;
-    review_nest(nest, nullptr, nullptr);
-    read_in_order(*reason);
+    if (reason) read_in_order(*reason);
   }
 
   // Returns why it could not be done.
@@ -105,13 +102,17 @@ class TableStream : public RecordStream {
                               .try_emplace({nest.empty() ? nullptr : nest.front().loop, line},
                                            PassFailed{.next = Caution::kNone})
                               .first->second;
-    if (setback.next == Caution::kSequential) return setback.reason;
+    const auto unlowered = [&](const std::string& reason) {
+      review_nest(nest, nullptr, nullptr);
+      return reason;
+    };
+    if (++passes_ > kMaxPassesPerStream) return unlowered(too_many_stops_);
+    if (setback.next == Caution::kSequential) return unlowered(setback.reason);
     auto lowered = lower_nest(nest, context_.source, context_.records);
-    if (const auto* failure = std::get_if<NotLowered>(&lowered)) return failure->reason;
+    if (const auto* failure = std::get_if<NotLowered>(&lowered)) return unlowered(failure->reason);
     auto& loop = std::get<LiveLoop>(lowered);
     const Plan plan = plan_loop(loop.lowered);
-    if (review_nest(nest, &loop, &plan))
-      return try_pass(nest, line);
+    if (review_nest(nest, &loop, &plan)) return try_pass(nest, line);
     if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
     if (plan.mode == Mode::kSequential) return plan.reason;
     if (std::string reason = why_it_stops(plan.program); !reason.empty()) {
@@ -183,8 +184,8 @@ class TableStream : public RecordStream {
   py::object read() {
     py::object record = reader_->next();
     if (record) {
- ++receipt().records;
- ++read_in_order_;
+      ++receipt().records;
+      ++read_in_order_;
     } else {
       close_reader();
       keys_ = {};

@@ -79,22 +79,13 @@ py::object with_own_cells(py::handle function) {
 py::object recomputing(py::object make, py::object source, py::object length,
                        const std::shared_ptr<Inputs>& inputs) {
   CW_PROBE("frontend.deferred_list");
-  const auto check = [inputs] {
-    if (!inputs->unchanged())
-      note_interruption(std::make_exception_ptr(ModelUnfaithful{kDeferredLists}));
-  };
   auto iterate = [=, uses = 0, items = py::object()]() mutable -> py::object {
     if (items) return py::iter(items);
-    check();
-    py::object stage = NativeType<Stage>::make({
-        .generator = make(source),
-        .model = kDeferredLists,
-        .watch = std::shared_ptr<void>(nullptr,
-                                       [check](void*) {
-                                         const py::error_scope unwinding;
-                                         if (job_running()) check();
-                                       }),
-    });
+    py::object stage =
+        NativeType<Stage>::make({.generator = make(source),
+                                 .model = kDeferredLists,
+                                 .out_of_step = true,
+                                 .is_current = [inputs] { return inputs->unchanged(); }});
     if (++uses < kMaxRecomputations) return stage;
     items = Models::get().helper("to_list")(stage);
     return py::iter(items);
@@ -210,11 +201,14 @@ bool is_already_sorted(py::handle source, const py::dict& keywords) {
 }
 
 bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
-  if (loop != nullptr && !loop->shortlists.empty() && plan->mode == Mode::kPartly) give_up_model(kShortlists);
-  for (const NestedLoop& level : nest) {
-    if (level.unapproved == nullptr || (loop == nullptr && !*level.unapproved)) continue;
-    if (loop == nullptr || !loop->may_read_ahead) give_up_model("itertools.groupby");
-    *level.unapproved = false;
+  if (loop != nullptr && !loop->shortlists.empty() && plan->mode == Mode::kPartly)
+    give_up_model(kShortlists);
+  for (size_t level = 0; level < nest.size(); ++level) {
+    Stage* stage = nest[level].out_of_step;
+    if (stage == nullptr) continue;
+    stage->approved = loop != nullptr && loop->must_keep_step != level &&
+                      (!stage->is_current || stage->is_current());
+    if (!stage->approved) give_up_model(stage->model);
   }
   if (nest.empty() || !Models::get().holds(*nest.back().loop) ||
       nest.back().loop->enclosing_scope().word("name") != "gather_some") {

@@ -57,8 +57,9 @@ bool zips_with_own_count(Stack arguments) {
 
 // A few records at the table's start are read faster than a pass could find them.
 bool takes_a_glimpse(Stack arguments) {
-  return arguments.size() == 2 && NativeType<Table>::is(arguments[0]) && !is_deferred(arguments[0]) &&
-         PyLong_CheckExact(arguments[1]) && py::handle(arguments[1]) <= py::int_(kGlimpseRecords);
+  return arguments.size() == 2 && NativeType<Table>::is(arguments[0]) &&
+         !is_deferred(arguments[0]) && PyLong_CheckExact(arguments[1]) &&
+         py::handle(arguments[1]) <= py::int_(kGlimpseRecords);
 }
 
 // One call of a function that may have a model, with an argument that draws on the table.
@@ -69,7 +70,7 @@ class HookedCall {
     const bool takes_iterator = PyGen_Check(arguments[0]) || NativeType<Stage>::is(arguments[0]);
     if ((name_ == "builtins.next" && !takes_iterator) ||
         (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
- (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
+        (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
       name_.clear();
     }
     for (PyObject* argument : arguments) {
@@ -131,8 +132,8 @@ class HookedCall {
     }
     function_(*harmless, **keywords_);
     // In the lazy models it is reading ahead that makes errors differ.
-    return NativeType<Stage>::make({model.function(*arguments_, **keywords_), name_,
-                                    model.errors_differ, model.errors_differ});
+    return NativeType<Stage>::make(
+        {model.function(*arguments_, **keywords_), name_, model.errors_differ});
   }
 
   py::object consume(const Model& model) const {

@@ -13,12 +13,12 @@
 
 namespace chunkwise {
 
+struct Stage;
+
 struct NestedLoop {
   py::object frame;
   const Node* loop = nullptr;
-  // Set if the frame is a model that reads ahead of whoever takes its items. It may not give any
-  // until this is cleared.
-  bool* unapproved = nullptr;
+  Stage* out_of_step = nullptr;  // Set if the frame is the generator of such a stage.
 };
 
 // The first loop takes records from the table; each other takes what the one before yields.

@@ -57,7 +57,7 @@ Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& r
   program_.record_columns.assign(columns.begin(), columns.end());
 
   bool more_may_follow = false;
-  for (const auto& [frame, loop, unapproved] : nest) {
+  for (const auto& [frame, loop, stage] : nest) {
     Activation& activation = activations_.emplace_back();
     activation.function = &loop->enclosing_scope();
     activation.path = {frame.ptr()};
@@ -79,7 +79,10 @@ std::optional<LiveLoop> Lowerer::run() {
   if (!unusable_.empty()) throw Unsupported{unusable_};
 
   result_.settled.assign(settled_.begin(), settled_.end());
-  result_.may_read_ahead = may_read_ahead();
+  for (size_t level = 0; level < nest_.size(); ++level) {
+    if (nest_[level].out_of_step != nullptr && !may_be_out_of_step(level))
+      result_.must_keep_step = level;
+  }
   const auto refuse = [](py::handle object) -> uint32_t {
     throw NotPlainData(py::repr(object).cast<std::string>());
   };
@@ -172,10 +175,7 @@ void Lowerer::check_receivers() {
 }
 
 // The inner loops must keep to themselves what they change, and use nothing that the outer change.
-bool Lowerer::may_read_ahead() const {
-  const auto ahead = std::ranges::find_if(nest_.rbegin(), nest_.rend(), &NestedLoop::unapproved);
-  if (ahead == nest_.rend()) return true;
-  const auto last_inner = static_cast<size_t>(nest_.rend() - ahead) - 1;
+bool Lowerer::may_be_out_of_step(size_t last_inner) const {
   for (VariableIndex index = 0; index < origins_.size(); ++index) {
     const VariableOrigin& origin = origins_[index];
     const VariableFacts& facts = result_.lowered.facts[index];
@@ -224,7 +224,8 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
   } catch (const py::error_already_set& error) {
     // An unusual object did not answer as objects do. That must not become the job's exception.
     if (job_interrupted() || error.matches(PyExc_MemoryError)) throw;
-    return NotLowered{"looking at the loop's objects raised " + error.type().attr("__name__").cast<std::string>()};
+    return NotLowered{"looking at the loop's objects raised " +
+                      error.type().attr("__name__").cast<std::string>()};
   }
   return NotLowered{"the classes of the objects in the loop could not be worked out"};
 }

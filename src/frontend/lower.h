@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -25,8 +26,8 @@ struct LiveLoop {
   py::object printed;          // If the loop prints: the list to which it appends the text instead.
   // For a list of which only the best items matter, the list that gets (key, item) pairs instead.
   std::map<Place, py::object> shortlists;
-  // No loop of the nest can tell if an inner one takes its records early.
-  bool may_read_ahead = false;
+  // A level of the nest that is out of step, where the loops around it could tell.
+  std::optional<size_t> must_keep_step;
 };
 
 // Why the loop must run in the driver.

@@ -93,10 +93,12 @@ Arguments Lowerer::arguments_of(const Node& call, const Operand* callee) {
     arguments.positional.insert(arguments.positional.end(), many.items.begin(), many.items.end());
   }
   for (const Node* keyword : call.list("keywords")) {
-    Operand value = keyword->word("arg") == "key" ? key_function(keyword->at("value")) : expression(keyword->at("value"));
-    if (!keyword->word("arg").empty()) {
-      value = {.form = Form::kKeywords, .items = {value}, .names = {keyword->word("arg")}};
-    }
+    const Node& given = keyword->at("value");
+    const std::string& name = keyword->word("arg");
+    Operand value = name.empty()    ? keywords_in(given)
+                    : name == "key" ? key_function(given)
+                                    : expression(given);
+    if (!name.empty()) value = {.form = Form::kKeywords, .items = {value}, .names = {name}};
     if (value.form != Form::kKeywords) throw Unsupported{"a call with **keywords"};
     arguments.names.insert(arguments.names.end(), value.names.begin(), value.names.end());
     arguments.values.insert(arguments.values.end(), value.items.begin(), value.items.end());
@@ -145,9 +147,10 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
   const std::string& name = function.word("attr");
   const auto typed = [&](const Operand& object) {
     const auto member = find_member(object.object, name);
-    if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple) return replace_fields(object, arguments);
+    if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple)
+      return replace_fields(object, arguments);
     if (member && !is_job_class(member->owner)) return call_builtin_method(object, name, arguments);
-    
+
     return call(attribute(object, name, nullptr), arguments);
   };
   const auto otherwise = [&](const Operand& object) {
@@ -157,6 +160,12 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
     const bool lazy =
         arguments.positional.size() == 1 && arguments.positional.front().form == Form::kGenerator;
     Arguments given = arguments;
+    if (const auto live = lazy && name == "update" ? settled_value(object) : std::nullopt) {
+      Arguments all = given;
+      all.prepend(object);
+      const std::string type = library_name(py::type::handle_of(*live)).value_or("");
+      if (auto result = call_model(type + ".update", {}, std::move(all))) return *result;
+    }
     if (lazy && name == "extend") return call_helper("extend", {object, given.positional.front()});
     const Node& root = root_of(function);
     const bool blind =

@@ -35,7 +35,7 @@ bool Lowerer::is_table_of_code(py::handle object, int depth) const {
       py::len(object) > kMaxUnrolledItems || depth >= kMaxTableDepth) {
     return false;
   }
-  if (depth == 0 && names_columns(object)) return true;
+  if (depth == 0 && ((is_dict && any_dict_is_table_) || names_columns(object))) return true;
   const py::object items = is_dict ? object.attr("values")() : borrowed(object);
   return std::any_of(items.begin(), items.end(), [&](py::handle item) {
     return is_code(item) || is_job_class(py::type::handle_of(item)) ||
@@ -71,6 +71,22 @@ std::optional<Operand> Lowerer::known_item(const Operand& container, const Opera
   if (!item) return std::nullopt;
   return read_object(item,
                      fmt::format("{}[{}]", container.names[0], py::repr(*key).cast<std::string>()));
+}
+
+// For `**options`.
+Operand Lowerer::keywords_in(const Node& node) {
+  Operand options = [&] {
+    const Scoped wanted(any_dict_is_table_, node.kind == Syntax::kName);
+    return expression(node);
+  }();
+  if (options.form != Form::kContainer || !PyDict_CheckExact(options.object.ptr())) return options;
+  Operand keywords{.form = Form::kKeywords};
+  for (auto [key, value] : py::dict(options.object)) {
+    if (!PyUnicode_Check(key.ptr())) return options;
+    keywords.names.push_back(key.cast<std::string>());
+    keywords.items.push_back(read_object(borrowed(value), keywords.names.back()));
+  }
+  return keywords;
 }
 
 // For `rules.items()` and `rules.values()`, when a loop takes them at once.

@@ -59,7 +59,7 @@ class Lowerer {
   SourceLine line_of(const Node& node);
   void check_assumptions();
   void check_receivers();
-  bool may_read_ahead() const;
+  bool may_be_out_of_step(size_t last_inner) const;
 
   // lower_facts.cpp: the variables' values and uses.
   void describe_variables();
@@ -115,6 +115,7 @@ class Lowerer {
   std::vector<Register> exception_classes(const Node& handler);
 
   // lower_tables.cpp: small containers of functions or instances, such as a list of rules.
+  Operand keywords_in(const Node& node);
   bool names_columns(py::handle container) const;
   bool is_table_of_code(py::handle object, int depth = 0) const;
   std::optional<std::vector<Operand>> unrolled(const Operand& iterable);
@@ -238,6 +239,7 @@ class Lowerer {
 
   std::deque<Activation> activations_;
   std::vector<const Activation*> inlining_;
+  bool any_dict_is_table_ = false;
   size_t level_ = 0;
   Activation* here_ = nullptr;
   const Node* call_site_ = nullptr;

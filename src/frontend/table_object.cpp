@@ -92,15 +92,14 @@ PyObject* next_of_stage(PyObject* self) {
     Stage& stage = NativeType<Stage>::of(self);
     if (stage.failed) give_up_model(stage.model);
     auto item = py::reinterpret_steal<py::object>(PyIter_Next(stage.generator.ptr()));
-    if (item && stage.needs_approval) give_up_model(stage.model);
-    if (item) return item;
-    if (PyErr_Occurred() == nullptr) {
-      stage.watch.reset();
-      return item;
-    }
+    const bool for_loop =
+        LoopLink::innermost != nullptr && LoopLink::innermost->iterator.ptr() == self;
+    if (stage.out_of_step && PyErr_Occurred() == nullptr && !(for_loop && stage.approved))
+      give_up_model(stage.model);
+    if (item || PyErr_Occurred() == nullptr) return item;
     stage.failed = true;
     py::error_already_set error;
-    if (stage.errors_differ || is_converted_stop(error)) give_up_model(stage.model);
+    if (stage.out_of_step || is_converted_stop(error)) give_up_model(stage.model);
     throw error;
   });
 }
@@ -138,10 +137,6 @@ bool reads_table(PyObject* object, int& budget) {
 TableRun& current_run() {
   if (!the_run()) throw Error(ErrorCode::kRefused, "the table was used after its job ended");
   return *the_run();
-}
-
-bool job_running() {
-  return the_run() != nullptr;
 }
 
 std::vector<PyType_Slot> Table::slots() {
@@ -201,7 +196,7 @@ Nest Asker::nest(const JobSource& source) const {
       PyObject* iterator = link->iterator.ptr();
       Stage* stage = NativeType<Stage>::is(iterator) ? &NativeType<Stage>::of(iterator) : nullptr;
       if (!is_frame_of(stage != nullptr ? stage->generator.ptr() : iterator, frame)) break;
-      if (stage != nullptr && stage->errors_differ) nest.back().unapproved = &stage->needs_approval;
+      if (stage != nullptr && stage->out_of_step) nest.back().out_of_step = stage;
       frame = frame.attr("f_back");
     }
     const Node* function = source.definition_of(frame.attr("f_code"));

@@ -21,7 +21,6 @@ struct TableRun {
 };
 
 TableRun& current_run();
-bool job_running();
 
 // The name under which the models of all three kinds of comprehension are banned.
 inline constexpr const char* kComprehensions = "<comprehensions>";
@@ -73,10 +72,12 @@ struct Stage {
 
   py::object generator;
   std::string model;
-  bool errors_differ = false;
-  bool needs_approval = false;  // It reads ahead, which only the lowering can show to be harmless.
-  bool failed = false;          // Unlike the real iterator, it cannot go on after an exception.
-  std::shared_ptr<void> watch;  // Dropped at its end.
+  // It takes records earlier or later than what it stands for would. Only the lowering can show
+  // that this is harmless, so it gives items only to loops, and only once they are `approved`.
+  bool out_of_step = false;
+  std::function<bool()> is_current;  // If set: whether what it reads is still as it must be.
+  bool approved = false;
+  bool failed = false;  // Unlike the real iterator, it cannot go on after an exception.
 };
 
 [[noreturn]] void give_up_model(std::string name);
