@@ -39,6 +39,11 @@ The same run showed 10,600 runs for 10,000 ranges: the benchmark deals triples r
 almost no two neighbours share a holder. The planner cannot fix that, so placement gives neighbouring
 ranges one triple.
 
+`bench/hot_range.py` first showed the chosen cover only 1.9 to 3.4 times faster than a piece a range
+(104 to 211 ms against 351 to 404), on 32 cores with a load of 60 to 90. The suspicion fell on the
+balance. The kernel's figures for each worker cleared it: all twelve ran for 35 to 50 ms, and single jobs
+in which none waited for a core took 55 to 60 ms, which is 6 times faster.
+
 ## What went wrong
 
 - **A test asked for the impossible.** It wanted a 50x range on 8 nodes within 1.1 of the mean, and
@@ -52,6 +57,10 @@ ranges one triple.
   settled at six pieces on a busy machine: each piece's overhead looked like slow records, which called for
   more pieces. Workers now report processor time, which the node caps by the wait. The same job
   then took four pieces, on two nodes.
+- **A seed in a gap lost a piece its replicas.** A change that moved views into pieces, where they had
+  been copied, assumed that the last piece of a view ends where the view does. It ends earlier when
+  the round does not need the keys before the next seed. The simulator's random rounds caught it
+  before it was committed.
 
 ## Epochs
 

@@ -1,9 +1,19 @@
 """The covers that the planner chooses on a real cluster, as receipts show them."""
 
+import itertools
 import random
 import time
 
-from ledgers import FIXED_RANGES, Ledger, audit, audit_in_order, probe, range_count, slow_audit
+from ledgers import (
+    FIXED_RANGES,
+    Ledger,
+    audit,
+    audit_in_order,
+    connect_through,
+    probe,
+    range_count,
+    slow_audit,
+)
 from local_cluster import wait_until
 
 
@@ -20,16 +30,20 @@ def test_ten_thousand_chunks_are_covered_while_ranges_split_merge_and_move(start
         hot = [(7, chance.randrange(10**6)) for _ in range(200)]
         return hot + [(chance.randrange(20_000), chance.randrange(3)) for _ in range(50)]
 
-    def everything_has_happened():
-        jobs.append(ledger.table.submit(audit))
+    def run_job():
+        jobs.append(ledger.table.submit(audit, timeout=120))
         jobs[-1].result()
         counts.append(range_count(db))
-        return len(jobs) >= 10 and all(probe(cluster, name) for name in wanted)
 
-    wanted = ["balance.split", "balance.merge", "balance.swap"]
+    def everything_has_happened():
+        run_job()
+        return all(probe(cluster, f"balance.{name}") for name in ("split", "merge", "swap"))
+
     with ledger.writing(hot_and_scattered):
         cluster.command("drain", cluster.nodes[3]["address"])
         wait_until(everything_has_happened, 120, "a split, a merge and a move")
+        while len(jobs) < 10:
+            run_job()
     assert len(set(counts)) > 2
     for job in jobs:
         assert ledger.check(job)["mode"] == "parallel"
@@ -49,12 +63,16 @@ def test_a_hot_range_is_covered_by_blocks_on_all_its_holders(start_cluster):
     ledger = Ledger(cluster.connect(), accounts=1_000, ranges=10)
     ledger.fill(range(1_000), 20)
     ledger.fill([555], 100_000)
-    job = ledger.table.submit(slow_audit, {"effort": ledger.effort_for(0.5)})
-    receipt = ledger.check(job, slow_audit)
-    chunks = receipt["chunks"]
-    assert chunks["block"] >= 3
-    assert sum(chunks.values()) > chunks["block"], "the other ranges should be read whole"
-    assert receipt["nodes"] == 3
+    effort = ledger.effort_for(0.3)
+
+    def is_shared_by_all():
+        """On a starved machine a node may be passed over for being slow, which is right too."""
+        receipt = ledger.check(ledger.table.submit(slow_audit, {"effort": effort}), slow_audit)
+        chunks = receipt["chunks"]
+        assert chunks["block"] >= 3
+        return receipt["nodes"] == 3 and sum(chunks.values()) > chunks["block"]
+
+    wait_until(is_shared_by_all, what="a cover of blocks and whole ranges on three nodes")
 
 
 def test_a_job_about_one_account_is_one_piece(start_cluster):
@@ -72,12 +90,18 @@ def test_intake_chunks_complete_replicas_whose_relay_has_stopped(start_cluster):
     ledger = Ledger(cluster.connect(), accounts=1_000, ranges=10)
     ledger.fill(range(1_000), 5)
 
-    def uses_intake_without(node):
+    tables = [connect_through(cluster, node).table("ledger") for node in range(5)]
+    candidates = itertools.cycle(range(5))
+
+    def uses_intake():
+        """It takes a job that comes after the relay stops, and before another takes over."""
+        node = next(candidates)
+        ledger.table = tables[node - 1]
         cluster.pause(node)
         ledger.fill(range(0, 1_000, 50), 6)
         chunks = ledger.run()["chunks"]
         cluster.resume(node)
-        time.sleep(1)
+        time.sleep(0.5)
         return "intake" in chunks
 
-    assert any(uses_intake_without(node) for node in range(5))
+    wait_until(uses_intake, what="a cover with an intake chunk")

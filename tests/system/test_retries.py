@@ -161,8 +161,11 @@ def test_a_range_with_no_route_is_named_and_never_left_out(start_cluster):
             break
         cluster.up()
         wait_until(lambda: all(n["up"] for n in db.status()["nodes"]))
+    # Until a node has heard, it may still answer, rightly, from the one whole copy that is left.
+    informed = connect_through(cluster, 0)
+    wait_until(lambda: informed.status()["ranges_without_majority"], what="the news")
     with pytest.raises(chunkwise.Unavailable, match=r"range \d+ of ledger"):
-        ledger.table.submit(audit, timeout=3).result()
+        informed.table("ledger").submit(audit, timeout=3).result()
     cluster.up()
     ledger.run()
 

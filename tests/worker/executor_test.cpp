@@ -123,7 +123,7 @@ TEST_F(ExecutorTest, SaysHowADriverEndedAndOutlivesItsZygote) {
       job.add(run("while True: pass"));
       std::optional<pid_t> driver;
       while (!(driver = busy_child_of(zygote))) {
-        co_await env->sleep(5ms);
+        CW_CHECK(!co_await job.next_within(5ms));
       }
       kill(*driver, signal);
       EXPECT_THAT(*(co_await job.next()).result, HasSubstr(words));
