@@ -11,7 +11,6 @@
 
 namespace chunkwise::codegen {
 
-struct Atom;
 struct Session;
 
 // Rows are filtered and then run in blocks whose columns stay in the first-level cache.
@@ -83,7 +82,7 @@ struct Frame {
   Cell* variables = nullptr;
   const Cell* constants = nullptr;
   const ColumnView* columns = nullptr;
-  Atom** const* texts = nullptr;  // By column and code; null until first read.
+  int64_t* const* texts = nullptr;  // Words, by column and code; zero until first read.
   // The row at a position is `base` plus the position, or with a filter, plus its `selection`.
   int64_t base = 0;
   const uint16_t* selection = nullptr;

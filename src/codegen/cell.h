@@ -51,6 +51,7 @@ enum class Tag : uint64_t {
   kView,   // Of a dict.
   kIterator,
   kMethod,     // A dict's `get` (number 1) or `__getitem__`, as a key function.
+  kHasher,     // One of kHashers, and the bytes that it was made with.
   kException,  // An exception as a value. The word is its Failure.
   kFailed,     // Not a value: what a helper returns in place of raising. The word is the Failure.
 };
@@ -130,14 +131,15 @@ inline constexpr Tags kNumbers = kIntegers | Tag::kFloat;
 inline constexpr Tags kInstants = Tag::kTimestamp | Tag::kDatetime;
 inline constexpr Tags kTimes = kInstants | Tag::kDate | Tag::kTimedelta;
 inline constexpr Tags kImmediates = kWordless | kNumbers | kTimes;
-// Held as an Atom.
+// Held as an Atom, but for short Decimals.
 inline constexpr Tags kAtoms =
     Tag::kStr | Tag::kBytes | Tag::kBigInt | Tag::kDecimal | Tag::kLibrary | Tag::kBuilt;
 inline constexpr Tags kTuples = Tag::kTuple | Tag::kNamedTuple;
 inline constexpr Tags kIndexables = kTuples | Tag::kList | Tag::kDeque;
 // Held as a Sequence.
 inline constexpr Tags kSequences = kIndexables | Tag::kRecord | Tag::kFunction | Tag::kRange |
-                                   Tag::kSlice | Tag::kView | Tag::kIterator | Tag::kMethod;
+                                   Tag::kSlice | Tag::kView | Tag::kIterator | Tag::kMethod |
+                                   Tag::kHasher;
 inline constexpr Tags kSets = Tag::kSet | Tag::kFrozenSet;
 inline constexpr Tags kDicts = Tag::kDict | Tag::kCounter | Tag::kOrderedDict | Tag::kDefaultDict;
 // Held as a Table.

@@ -15,7 +15,7 @@ namespace chunkwise {
 namespace {
 
 constexpr const char* kPreamble = R"(
-import bisect, heapq, math, operator, re, statistics
+import bisect, hashlib, heapq, math, operator, re, statistics, zlib
 from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from dataclasses import dataclass, field
 from datetime import date, datetime, timedelta, timezone

@@ -173,13 +173,32 @@ TEST(NativeExpressions, NumberFunctions) {
         "isnan", "isinf", "isfinite", "radians", "degrees", "lgamma"}) {
     check(fmt::format("math.{}(x if b else i)", name));
   }
-  check_all({"math.atan2(x, y)",    "math.fmod(x, y)", "math.pow(x, y)",
-             "math.copysign(x, y)", "math.log(x, y)",  "math.log(i, 2)",
-             "math.hypot(x, y)", "math.hypot(x / 7, i, y)", "math.fsum([x, y / 3, i, -x])", "statistics.fmean((x, y, 0.1))", "statistics.median([x, y, -0.0, 2.0][:k + 5])", "statistics.median([i, j])",    "round(x, 2)",     "round(x, k)",
-             "round(x * y, 1)",     "round(i, k)",     "min(i, j)",
-             "max(x, y)",           "max(0, x)",       "min(x, y, 1)",
-             "max(m, k)",           "max(s, u)",       "math.gcd(i, j)",
-             "i.bit_length()",      "x.is_integer()",  "isinstance(n, (int, float))",
+  check_all({"math.atan2(x, y)",
+             "math.fmod(x, y)",
+             "math.pow(x, y)",
+             "math.copysign(x, y)",
+             "math.log(x, y)",
+             "math.log(i, 2)",
+             "math.hypot(x, y)",
+             "math.hypot(x / 7, i, y)",
+             "math.fsum([x, y / 3, i, -x])",
+             "statistics.fmean((x, y, 0.1))",
+             "statistics.median([x, y, -0.0, 2.0][:k + 5])",
+             "statistics.median([i, j])",
+             "round(x, 2)",
+             "round(x, k)",
+             "round(x * y, 1)",
+             "round(i, k)",
+             "min(i, j)",
+             "max(x, y)",
+             "max(0, x)",
+             "min(x, y, 1)",
+             "max(m, k)",
+             "max(s, u)",
+             "math.gcd(i, j)",
+             "i.bit_length()",
+             "x.is_integer()",
+             "isinstance(n, (int, float))",
              "sum([x, y, k])"});
 }
 
@@ -229,6 +248,13 @@ TEST(NativeExpressions, Text) {
              "re.findall('[a-z]', s)", "re.compile('B', re.I).search(s) is None"});
 }
 
+TEST(NativeExpressions, Digests) {
+  check_all({"hashlib.sha256(s.encode() + u.encode('utf-8')).hexdigest()",
+             "hashlib.sha1(s.encode()).digest()[k:9]",
+             "int(hashlib.md5(str(i).encode()).hexdigest(), 16) % 1000", "int(s, 16)",
+             "s.encode()[k]", "zlib.crc32(s.encode())"});
+}
+
 TEST(NativeExpressions, Times) {
   check_all({"at.year, at.month, at.day",
              "at.hour, at.minute, at.second, at.microsecond",
@@ -246,7 +272,8 @@ TEST(NativeExpressions, Times) {
              "(at - on) // 7",
              "abs(at - on) < timedelta(days=900)",
              "at.strftime('%Y-%m')",
-             "at.strftime('%d %H')", "f'{at:%a %I}'",
+             "at.strftime('%d %H')",
+             "f'{at:%a %I}'",
              "f'{at:%H:%M}'",
              "at.replace(minute=k, second=0)",
              "at.isocalendar()[:2], at.date().isocalendar().weekday",
@@ -260,7 +287,20 @@ TEST(NativeExpressions, Decimals) {
     check(fmt::format("Decimal(i).scaleb(k * k * k // 4) {} Decimal(j).scaleb(m or -7)", op));
     check(fmt::format("k {} Decimal(str(x))", op));
   }
-  check_all({"float(Decimal(i).scaleb(k))", "Decimal(i) / 7"});
+  // Decimal's own exceptions are left to CPython.
+  for (const char* op : {"/", "//", "%"}) {
+    check(fmt::format("Decimal(i).scaleb(k) {} Decimal(j % 41 - 20 or 7).scaleb(m or -2)", op));
+  }
+  for (const char* rounding : {"HALF_UP", "HALF_EVEN", "UP", "DOWN", "FLOOR", "CEILING", "05UP"}) {
+    check(fmt::format(
+        "Decimal(i * 5 // 8).scaleb(k - 3).quantize(Decimal(1).scaleb(-(m or 0)), 'ROUND_{}')",
+        rounding));
+  }
+  for (const char* function :
+       {"float({})", "str({})", "abs({})", "-{}", "not {}", "round({}, m or 0)"}) {
+    check(fmt::format(fmt::runtime(function), "Decimal(i).scaleb(k * 2 - 9)"));
+  }
+  check_all({"int(Decimal(i).scaleb(k - 6))", "round(Decimal(i).scaleb(k - 6))"});
 }
 
 TEST(NativeExpressions, Containers) {

@@ -156,6 +156,17 @@ def test_counting_by(key):
     check_native(source, tables.awkward())
 
 
+@pytest.mark.parametrize("setting", ["prec = 3", "rounding = 'ROUND_FLOOR'", "prec = 50"])
+def test_decimals_follow_the_jobs_context(setting):
+    source = f"""
+        import decimal
+        def job(txns):
+            decimal.getcontext().{setting}
+            return [(t.price * 7 - t.price * 7, t.price / 8, round(t.price, -1)) for t in txns]
+    """
+    check_native(source, tables.awkward())
+
+
 @pytest.mark.parametrize("loop", LOOPS, ids=range(len(LOOPS)))
 def test_state_by_key(loop):
     source = f"{PREAMBLE}\ndef job(txns):\n    out = Counter(){loop}return out\n"

@@ -114,7 +114,7 @@ Wire Code::call(std::string_view name, std::initializer_list<Wire> arguments) {
 
 Wire Code::call_checked(std::string_view helper, std::initializer_list<Wire> arguments) {
   const Wire result = call(helper, arguments);
-  guard(CreateICmpSGE(result, word(0)));
+  guard(CreateICmpNE(result, word(kFailedWord)));
   return result;
 }
 

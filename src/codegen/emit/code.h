@@ -59,7 +59,7 @@ class Code : public llvm::IRBuilder<> {
   Wire scratch(size_t cells);
 
   Wire call(std::string_view helper, std::initializer_list<Wire> arguments);
-  // Gives up on the record if the helper returns -1.
+  // Gives up on the record if the helper returns kFailedWord.
   Wire call_checked(std::string_view helper, std::initializer_list<Wire> arguments);
 
   // Hands the current record to the Python engine.

@@ -176,6 +176,11 @@ Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
       result = builtin(f, call, name.substr(kBuiltins.size()), arguments);
     if (among(name, {"operator.itemgetter", "operator.attrgetter"}))
       result = make_getter(f, call, arguments);
+    const auto* hasher = std::ranges::find(kHashers, name);
+    if (hasher != kHashers.end() && arguments.size() == 1) {
+      result = f.aggregate({Tag::kHasher, hasher - kHashers.begin()},
+                           {f.expect(arguments[0], Tag::kBytes)});
+    }
     if (result == nullptr) result = emit_math(f, call, arguments);
   }
   return result != nullptr ? result : apply(f, call, arguments);

@@ -115,7 +115,8 @@ class Inference {
   Result get_item() {
     const Ref key = arguments_[1];
     if (arguments_[0]->is(Tag::kStr)) return type(0);
-    if (arguments_[0]->is(Tag::kBytes)) return StaticType{Tag::kBytes | Tag::kInt};
+    if (arguments_[0]->is(Tag::kBytes))
+      return StaticType{key->is(Tag::kSlice) ? Tag::kBytes : Tag::kInt};
     if (arguments_[0]->is(kIndexables) && key->is(Tag::kSlice)) {
       return container(type(0).tags.has(kTuples) ? (type(0).tags | Tag::kTuple) : type(0).tags,
                        items(0));
@@ -133,6 +134,9 @@ class Inference {
         (both.has(Tag::kStr) && both.within(Tag::kStr | kIntegers))) {
       return StaticType{Tag::kStr};
     }
+    if (both == Tag::kBytes) return type(0);
+    if (name_ == "%" && arguments_[0]->is(Tag::kBigInt) && arguments_[1]->is(Tag::kInt))
+      return type(1);
     if (both.within(kIntegers | Tag::kDecimal) &&
         (arguments_[0]->is(Tag::kDecimal) || arguments_[1]->is(Tag::kDecimal))) {
       return StaticType{Tag::kDecimal};
@@ -155,7 +159,9 @@ class Inference {
     if (arguments_[0]->is(kIndexables | kSets)) return collection_method();
     if (arguments_[0]->is(kDicts)) return dict_method();
     if (arguments_[0]->is(Tag::kBuilt)) return pattern_method(name_);
-    if (among(name_, {"strftime", "isoformat", "hex", "decode"})) return StaticType{Tag::kStr};
+    if (among(name_, {"strftime", "isoformat", "hex", "decode", "hexdigest"}))
+      return StaticType{Tag::kStr};
+    if (name_ == "digest") return StaticType{Tag::kBytes};
     if (among(name_, {"bit_length", "bit_count"})) return StaticType{Tag::kInt};
     if (name_.starts_with("is_")) return StaticType{Tag::kBool};
     if (arguments_[0]->is(Tag::kDecimal) &&
@@ -254,42 +260,29 @@ class Inference {
 
   Result scalar_function() const {
     static const std::map<std::string_view, Tags> kResults = {
-        {"builtins.int", Tag::kInt},
-        {"builtins.len", Tag::kInt},
-        {"builtins.ord", Tag::kInt},
-        {"builtins.hash", Tag::kInt},
-        {"builtins.pow", Tag::kInt},
-        {"builtins.float", Tag::kFloat},
-        {"builtins.str", Tag::kStr},
-        {"builtins.repr", Tag::kStr},
-        {"builtins.chr", Tag::kStr},
-        {"builtins.format", Tag::kStr},
-        {"builtins.bool", Tag::kBool},
-        {"builtins.any", Tag::kBool},
-        {"builtins.all", Tag::kBool},
-        {"builtins.isinstance", Tag::kBool},
-        {"math.isclose", Tag::kBool},
-        {"math.isnan", Tag::kBool},
-        {"math.isinf", Tag::kBool},
-        {"math.isfinite", Tag::kBool},
-        {"math.floor", Tag::kInt},
-        {"math.ceil", Tag::kInt},
-        {"math.trunc", Tag::kInt},
-        {"math.gcd", Tag::kInt},
-        {"math.isqrt", Tag::kInt},
-        {"math.comb", Tag::kInt},
-        {"math.factorial", Tag::kInt},
-        {"math.prod", Tag::kInt | Tag::kFloat},
-        {"zlib.crc32", Tag::kInt},
-        {"decimal.Decimal", Tag::kDecimal},
-        {"datetime.timedelta", Tag::kTimedelta},
-        {"datetime.date", Tag::kDate},
-        {"datetime.datetime.utcfromtimestamp", Tag::kDatetime},
-        {"statistics.fmean", Tag::kFloat},
-        {"statistics.stdev", Tag::kFloat},
+        {"builtins.int", Tag::kInt},        {"builtins.len", Tag::kInt},
+        {"builtins.ord", Tag::kInt},        {"builtins.hash", Tag::kInt},
+        {"builtins.pow", Tag::kInt},        {"builtins.float", Tag::kFloat},
+        {"builtins.str", Tag::kStr},        {"builtins.repr", Tag::kStr},
+        {"builtins.chr", Tag::kStr},        {"builtins.format", Tag::kStr},
+        {"builtins.bool", Tag::kBool},      {"builtins.any", Tag::kBool},
+        {"builtins.all", Tag::kBool},       {"builtins.isinstance", Tag::kBool},
+        {"math.isclose", Tag::kBool},       {"math.isnan", Tag::kBool},
+        {"math.isinf", Tag::kBool},         {"math.isfinite", Tag::kBool},
+        {"math.floor", Tag::kInt},          {"math.ceil", Tag::kInt},
+        {"math.trunc", Tag::kInt},          {"math.gcd", Tag::kInt},
+        {"math.isqrt", Tag::kInt},          {"math.comb", Tag::kInt},
+        {"math.factorial", Tag::kInt},      {"math.prod", Tag::kInt | Tag::kFloat},
+        {"zlib.crc32", Tag::kInt},          {"binascii.crc32", Tag::kInt},
+        {"decimal.Decimal", Tag::kDecimal}, {"datetime.timedelta", Tag::kTimedelta},
+        {"datetime.date", Tag::kDate},      {"datetime.datetime.utcfromtimestamp", Tag::kDatetime},
+        {"statistics.fmean", Tag::kFloat},  {"statistics.stdev", Tag::kFloat},
         {"statistics.pstdev", Tag::kFloat},
 
         {"json.dumps", Tag::kStr}};
+    if (name_ == "builtins.int.from_bytes" || (name_ == "builtins.int" && arguments_.size() == 2)) {
+      return StaticType{Tag::kInt | Tag::kBigInt};
+    }
     if (const auto found = kResults.find(name_); found != kResults.end())
       return StaticType{found->second};
     if (among(name_, {"datetime.datetime", "datetime.datetime.fromtimestamp"})) {

@@ -23,14 +23,14 @@ void expand(Flow& f, llvm::CallInst& placeholder) {
   const TextRead read = *as_text_read(&placeholder);
   const Wire atoms = f.hoist([&] {
     return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, texts)),
-                          column_of(read) * sizeof(Atom*));
+                          column_of(read) * sizeof(int64_t*));
   });
   llvm::BasicBlock* before = placeholder.getParent();
   llvm::BasicBlock* after = before->splitBasicBlock(&placeholder);
   llvm::BasicBlock* intern = f.new_block();
   before->getTerminator()->eraseFromParent();
   f.SetInsertPoint(before);
-  const Wire known = f.load_word(f.element(atoms, read.code, sizeof(Atom*)));
+  const Wire known = f.load_word(f.element(atoms, read.code, sizeof(int64_t)));
   f.branch(f.CreateIsNull(known), intern, after, Odds::kUnlikely);
   f.SetInsertPoint(intern);
   const Wire interned = f.call_checked("read_text", {f.frame(), read.column, read.code});

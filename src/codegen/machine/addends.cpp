@@ -121,12 +121,14 @@ bool Addends::total_cells(CallTable& table) {
   if (ordered_ || tags.empty() || !tags.within(kExact)) return false;
   std::vector<ExactTotal> totals(table.size());
   double magnitude = 0;
+  int exponent = 0;
+  double scale = 1;
   ValueColumn column;
   try {
     for (size_t i = 0; i < cells_.size(); ++i) {
       if (const std::optional<SmallDecimal> small = small_decimal(cells_[i])) {
-        const double scale =
-            small->exponent == 0 ? 1 : std::exp2(std::log2(10.0) * small->exponent);
+        if (std::exchange(exponent, small->exponent) != small->exponent)
+          scale = std::pow(10.0, exponent);
         magnitude += std::fabs(static_cast<double>(small->coefficient)) * scale;
         totals[rows_[i]].add(*small, cells_[i].tag == Tag::kDecimal);
         continue;

@@ -15,12 +15,16 @@ struct BuiltinEntry {
   Builtin builtin;
 };
 
+inline constexpr std::array<std::string_view, 3> kHashers = {"hashlib.md5", "hashlib.sha1",
+                                                             "hashlib.sha256"};
+
 // With this keyword, sorted, min, max and list.sort are given their keys as a list.
 inline constexpr std::string_view kKeysKeyword = "native keys";
 
 std::span<const BuiltinEntry> number_builtins();
 std::span<const BuiltinEntry> decimal_builtins();
 std::span<const BuiltinEntry> statistics_builtins();
+std::span<const BuiltinEntry> digest_builtins();
 std::span<const BuiltinEntry> item_builtins();
 std::span<const BuiltinEntry> itertools_builtins();
 std::span<const BuiltinEntry> sequence_builtins();

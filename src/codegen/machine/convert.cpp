@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "codegen/machine/decimals.h"
 #include "codegen/machine/machine.h"
 #include "codegen/machine/table.h"
 
@@ -93,8 +94,11 @@ Value Machine::to_value(Cell cell, int depth) const {
   if (cell.tag == Tag::kNone) return Value::none();
   if (cell.tag == Tag::kUnbound) return {};
   if (is(cell, kImmediates)) return Value::of_number(static_cast<Kind>(cell.tag), cell.word);
+  if (!is_object(cell) && cell.tag == Tag::kDecimal)
+    return Value::of_text(Kind::kDecimal, to_string(*small_decimal(cell)));
   if (is(cell, kAtoms)) return atom_of(cell).value;
-  if (!is(cell, kCompounds - Tag::kView - Tag::kIterator - Tag::kMethod) || depth > kMaxNesting)
+  if (!is(cell, kCompounds - Tag::kView - Tag::kIterator - Tag::kMethod - Tag::kHasher) ||
+      depth > kMaxNesting)
     give_up();
 
   std::vector<Value> items;

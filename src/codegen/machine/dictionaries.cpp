@@ -25,12 +25,12 @@ Dictionaries::Dictionaries(Machine& machine, const Manifest& manifest, Frame& fr
       manifest_(manifest),
       frame_(frame),
       dictionaries_(machine.program().schema.columns.size()),
-      atom_arrays_(dictionaries_.size()),
+      word_arrays_(dictionaries_.size()),
       tables_(manifest.entry_tables.size()) {
   for (const ColumnIndex column : machine.program().columns()) {
     if (is_text(machine.program().schema.columns[column].type)) text_columns_.push_back(column);
   }
-  frame.texts = atom_arrays_.data();
+  frame.texts = word_arrays_.data();
 }
 
 Tag Dictionaries::tag_of_column(ColumnIndex column) const {
@@ -39,9 +39,9 @@ Tag Dictionaries::tag_of_column(ColumnIndex column) const {
 
 void Dictionaries::reset(ColumnIndex column, size_t entries) {
   Dictionary& dictionary = dictionaries_[column];
-  dictionary.atoms.assign(entries, nullptr);
+  dictionary.words.assign(entries, 0);
   dictionary.searches.clear();
-  atom_arrays_[column] = dictionary.atoms.data();
+  word_arrays_[column] = dictionary.words.data();
   for (size_t i = 0; i < tables_.size(); ++i) {
     if (manifest_.entry_tables[i].column != column) continue;
     tables_[i].assign(entries, Cell());
@@ -67,17 +67,17 @@ void Dictionaries::begin_batch(const ColumnBatch& batch) {
 
 void Dictionaries::prepare_sweep() {
   for (const ColumnIndex column : text_columns_)
-    reset(column, dictionaries_[column].atoms.size());
+    reset(column, dictionaries_[column].words.size());
 }
 
 Cell Dictionaries::read(ColumnIndex column, uint32_t code) {
   const Tag tag = tag_of_column(column);
-  Atom*& atom = dictionaries_[column].atoms[code];
-  if (atom == nullptr) {
+  int64_t& word = dictionaries_[column].words[code];
+  if (word == 0) {
     const ColumnView& view = frame_.columns[column];
-    atom = &atom_of(machine_.heap().text(tag, view.dictionary_size > 0 ? view.entry(code) : ""));
+    word = machine_.heap().text(tag, view.dictionary_size > 0 ? view.entry(code) : "").word;
   }
-  return cell_of(tag, *atom);
+  return {tag, word};
 }
 
 Codes Dictionaries::codes_of(ColumnIndex column, Cell text) {

@@ -34,7 +34,7 @@ class Dictionaries {
  private:
   struct Dictionary {
     uint64_t id = 0;
-    std::vector<Atom*> atoms;
+    std::vector<int64_t> words;
     std::vector<std::pair<Cell, Codes>> searches;
   };
 
@@ -47,7 +47,7 @@ class Dictionaries {
   Frame& frame_;
   std::vector<ColumnIndex> text_columns_;
   std::vector<Dictionary> dictionaries_;  // By column.
-  std::vector<Atom**> atom_arrays_;       // Likewise.
+  std::vector<int64_t*> word_arrays_;     // Likewise.
   std::vector<std::vector<Cell>> tables_;
 };
 

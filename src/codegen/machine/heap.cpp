@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "codegen/machine/decimals.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -87,6 +88,8 @@ Cell Heap::intern(Tag tag, Value value, std::string_view identity) {
 }
 
 Cell Heap::text(Tag tag, std::string_view text) {
+  if (const Cell packed = tag == Tag::kDecimal ? pack_decimal(text) : Cell(); packed.bound())
+    return packed;
   const auto found = atoms_.find(AtomKey(tag, text));
   if (found != atoms_.end()) return cell_of(tag, *found->second);
   return intern(tag, Value::of_text(static_cast<Kind>(tag), std::string(text)), text);
@@ -94,6 +97,7 @@ Cell Heap::text(Tag tag, std::string_view text) {
 
 Cell Heap::atom(const Value& value) {
   const auto tag = static_cast<Tag>(value.kind());
+  if (tag == Tag::kDecimal) return text(tag, value.text());
   if (tag != Tag::kBuilt) {
     const auto found = atoms_.find(AtomKey(tag, value.text()));
     return found != atoms_.end() ? cell_of(tag, *found->second) : intern(tag, value, value.text());
@@ -159,7 +163,7 @@ void Heap::reserve_front(Sequence& sequence) {
 void Heap::mark(std::span<const Cell> roots) {
   std::vector<Cell> pending;
   const auto visit = [&](Cell cell) {
-    if (!is(cell, kAtoms | kCompounds) || std::exchange(object_of(cell).marked, true)) return;
+    if (!is_object(cell) || std::exchange(object_of(cell).marked, true)) return;
     if (is(cell, kCompounds)) pending.push_back(cell);
   };
   std::ranges::for_each(roots, visit);

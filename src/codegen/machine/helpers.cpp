@@ -28,7 +28,7 @@ Cell guarded(Frame* frame, Action action) noexcept {
   return Cell::failed(Failure::kGiveUp);
 }
 
-// The action's word, or -1 if it failed.
+// The action's word, or kFailedWord.
 template <class Action>
 int64_t guarded_word(Frame* frame, Action action) noexcept {
   const Cell result = guarded(frame, [&](Session& session) {
@@ -39,7 +39,7 @@ int64_t guarded_word(Frame* frame, Action action) noexcept {
       return Cell::integer(action(session));
     }
   });
-  return result.tag == Tag::kFailed ? -1 : result.word;
+  return result.tag == Tag::kFailed ? kFailedWord : result.word;
 }
 
 Cell apply(Frame* frame, uint64_t operation, const Cell* cells, size_t count) {

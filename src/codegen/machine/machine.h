@@ -70,7 +70,12 @@ class Machine {
   // Marks what the machine itself holds, and forgets what it only remembers.
   void prepare_sweep();
 
-  std::optional<bool> decimal_context_is_roomy;  // Once CPython has been asked.
+  // What CPython has answered about the job's decimal context.
+  struct DecimalContext {
+    std::optional<bool> is_roomy;
+    std::optional<bool> is_usual;
+  };
+  DecimalContext decimal_context;
 
  private:
   struct Operation {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -30,16 +29,10 @@ struct Object {
   bool marked = false;
 };
 
-struct SmallDecimal {
-  int64_t coefficient = 0;
-  int exponent = 0;
-};
-
 // An immutable value that is not a number. Atoms are interned: equal strs have one address.
 struct Atom : Object {
   Value value;
   std::string_view text;
-  std::optional<SmallDecimal> decimal;  // Once it has been parsed.
 
   bool is_ascii() const { return size == std::ssize(text); }
 };
@@ -98,6 +91,11 @@ inline Cell cell_of(Tag tag, const Object& object) {
 
 inline bool is(Cell cell, Tags tags) {
   return tags.has(cell.tag);
+}
+
+// Whether its word is an address. A Decimal's may not be.
+inline bool is_object(Cell cell) {
+  return is(cell, kAtoms | kCompounds) && cell.word % 2 == 0;
 }
 
 }  // namespace chunkwise::codegen

@@ -12,7 +12,7 @@ namespace {
 // What compares by rules that are not written here.
 constexpr Tags kForeign = Tag::kBigInt | Tag::kDecimal | Tag::kBuilt | Tag::kRecord |
                           Tag::kFunction | Tag::kRange | Tag::kSlice | Tag::kView | Tag::kIterator |
-                          Tag::kMethod | Tag::kException | Tag::kUnbound;
+                          Tag::kMethod | Tag::kHasher | Tag::kException | Tag::kUnbound;
 
 bool is_nan(Cell cell) {
   return cell.tag == Tag::kFloat && std::isnan(cell.as_float());
@@ -113,6 +113,7 @@ bool truth(const Machine& machine, Cell cell) {
   if (cell.tag == Tag::kNone) return false;
   if (cell.tag == Tag::kFloat) return cell.as_float() != 0;
   if (is(cell, kIntegers | Tag::kTimedelta)) return cell.word != 0;
+  if (const auto decimal = small_decimal(cell)) return decimal->coefficient != 0;
   if (is(cell, kSized)) return object_of(cell).size != 0;
   if (cell.tag == Tag::kView) return object_of(sequence_of(cell).items[0]).size != 0;
   if (is(cell, Tag::kDecimal | Tag::kBuilt | Tag::kRange)) give_up();
