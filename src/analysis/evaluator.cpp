@@ -238,7 +238,12 @@ const Term* Walker::unknown(Register holder) {
 
 const Term* Walker::argument(const Instruction& instruction, size_t position) {
   const Register source = instruction.arguments[position];
-  if (const auto found = registers_.find(source); found != registers_.end()) return found->second;
+  if (const auto found = registers_.find(source); found != registers_.end()) {
+    const auto reference = code_.references.find(source);
+    if (reference != code_.references.end() && reference->second == found->second)
+      enter(found->second);
+    return found->second;
+  }
   if (code_.tainted_registers.contains(source)) return give_up();
   const Term* input = terms_.input(source);
   input->type.merge(now_->arguments[position]);

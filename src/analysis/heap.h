@@ -85,7 +85,7 @@ struct Object {
   std::vector<Part> parts;
   Abstract rest;  // Under any key.
   Abstract keys;
-  Abstract factory;
+  Abstract factory;             // A defaultdict's; or what an iterator or a bound method draws on.
   int64_t length = kAnyLength;  // Of a sequence, at birth.
   bool changes = false;
   bool loses_items = false;

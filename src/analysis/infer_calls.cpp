@@ -9,7 +9,7 @@ namespace {
 
 // The kinds that adding up or averaging these numbers may give.
 Kinds numeric_result(Kinds operands) {
-  return kInts | (operands & (kFloat | kDecimal | kTimedelta | kBuilt));
+  return kInts | (operands & kScalars & ~kNone);
 }
 
 }  // namespace
@@ -68,12 +68,18 @@ Abstract Inferrer::call_value(const Abstract& callee, const Call& call) {
       result.merge(call_function(object.index, arguments));
     } else if (object.kind == Kind::kBuilt && object.name.starts_with("operator.")) {
       Abstract part = heap_.everything_in(call.all());
+      result_.reads_whole_records |= (part.kinds & kRecord) != 0;
       part.kinds |= kScalars;
       result.merge(part);
       result.merge(holding(Kind::kTuple, part, 2));
       if ((heap_.object_kinds(part.objects) & kinds_of(Kind::kDefaultDict)) != 0) {
         refuse("it looks into a defaultdict through operator.itemgetter");
       }
+    } else if (object.name.starts_with(".")) {
+      Call bound = call;
+      bound.positional.insert(bound.positional.begin(), object.factory);
+      bound.constants.clear();
+      result.merge(call_method(object.name.substr(1), bound));
     } else if (object.name == "class" && object.at_entry) {
       result.merge(instantiate(object.index, call));
     } else {
@@ -162,6 +168,7 @@ void Inferrer::render(const Abstract& value) {
   const Program& program = loop_.program;
   bool exact = (everything.kinds & kUnprintable) == 0;
   if ((everything.kinds & kRecord) != 0) {
+    result_.reads_whole_records = true;
     exact &= program.record_columns.size() == program.schema.columns.size();
   }
   for (const uint32_t id : everything.objects) {
@@ -222,7 +229,7 @@ Abstract Inferrer::library_result(char code, const Call& call) {
       group.merge(holding(Kind::kTuple, group));
       return code == 'g' ? group : holding(Kind::kList, group);
     }
-case 'j':
+    case 'j':
     case 'k': {
       Abstract any{kScalars};
       for (const Kind kind : {Kind::kList, Kind::kDict}) {
@@ -261,7 +268,7 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
       const bool is_zone =
           heap_[id].name.starts_with("datetime.") || heap_[id].name == "datetime.UTC";
       if (heap_[id].is(kinds_of(kIterator, kRange))) {
- render(in_order({0, {id}}));
+        render(in_order({0, {id}}));
       } else if (!is_zone && !heap_[id].name.starts_with("decimal.")) {
         render({0, {id}});
       }
@@ -430,6 +437,7 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
   }
   if (name == "builtins.getattr" && first.only(kRecord) &&
       loop_.program.record_columns.size() == loop_.program.schema.columns.size()) {
+    result_.reads_whole_records = true;
     Abstract value = call.at(2);
     for (const Column& column : loop_.program.schema.columns) {
       value.kinds |= kinds_of_column(column);

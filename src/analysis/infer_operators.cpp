@@ -202,7 +202,8 @@ Abstract Inferrer::get_item(const Call& call) {
     }
     if (object.kind == Kind::kObject) result.merge(run_special_methods({0, {id}}));
     if (is_slice(key) && !object.is(kDicts)) {
-      result.merge(holding(object.kind != Kind::kObject ? object.kind : Kind::kTuple, heap_.item(object, nullptr)));
+      result.merge(holding(object.kind != Kind::kObject ? object.kind : Kind::kTuple,
+                           heap_.item(object, nullptr)));
     }
     if (key.kinds != 0 || !is_slice(key) || object.is(kDicts)) {
       result.merge(heap_.item(Abstract{0, {id}}, constant));
@@ -258,6 +259,11 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
     const Object& object = heap_[id];
     if (object.kind == Kind::kDeque && name == "maxlen") {
       result.kinds |= kInt | kNone;
+    } else if (object.is(kDicts | kSequences) && is_among(name, "get count index")) {
+      const uint32_t method = fresh(Kind::kBuilt, 3);
+      heap_[method].name = "." + name;
+      heap_.grow(heap_[method].factory, {0, {id}});
+      result.objects.insert(method);
     } else if (name == "__name__" && object.is(kinds_of(Kind::kBuilt, Kind::kLibrary))) {
       result.kinds |= kStr;
     } else if (object.kind != Kind::kObject) {

@@ -386,6 +386,9 @@ uint32_t Inferrer::fresh(Kind kind, uint32_t tag, uint32_t index) {
 Abstract Inferrer::holding(Kind kind, const Abstract& items, uint32_t tag) {
   const uint32_t id = fresh(kind, tag, UINT32_MAX);
   heap_.put(id, nullptr, items);
+  for (size_t i = 0; kind == kIterator && i < now_->arguments.size(); ++i) {
+    heap_.grow(heap_[id].factory, now_->arguments[i]);
+  }
   return {0, {id}};
 }
 

@@ -47,10 +47,11 @@ struct Inference {
   std::vector<Abstract> variables;
   std::vector<IndexSet> reach;  // Objects.
 
-  IndexSet mutated;   // Objects, the filled ones too.
-  IndexSet rebound;   // Variables.
-  IndexSet written;   // Those rebound, or that reach a mutated object.
-  IndexSet captured;  // Those that a function other than the body uses.
+  IndexSet mutated;                  // Objects, the filled ones too.
+  IndexSet rebound;                  // Variables.
+  IndexSet written;                  // Those rebound, or that reach a mutated object.
+  IndexSet captured;                 // Those that a function other than the body uses.
+  bool reads_whole_records = false;  // Other than by a named attribute.
 };
 
 }  // namespace chunkwise::analysis

@@ -197,8 +197,13 @@ bool freeze_defaultdicts(Loop& loop, const Inference& inference) {
 
     const Value& value = loop.facts[variable].value;
     const auto uses = uses_of(loop, inference, variable);
-    if (value.kind() == Kind::kDefaultDict && value.items().back().kind() == Kind::kLibrary &&
-        uses && uses->size() == lookups.size() &&
+    // A copy's lists must not end up where the real ones should.
+    const IndexSet inside = inference.heap.mutable_reach(inference.variables[variable]);
+    const bool is_kept = std::ranges::any_of(
+        inference.written - IndexSet{variable},
+        [&](VariableIndex other) { return inference.reach[other].intersects(inside); });
+    if (!is_kept && value.kind() == Kind::kDefaultDict &&
+        value.items().back().kind() == Kind::kLibrary && uses && uses->size() == lookups.size() &&
         std::ranges::all_of(*uses, [](const Use& use) { return use.is(Op::kGetItem); })) {
       look_in_copy(loop, variable, *uses);
       return true;

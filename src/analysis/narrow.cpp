@@ -44,19 +44,20 @@ class BoundFinder {
   }
 
  private:
-  void visit(const Block& block, std::vector<Test> passed) {
+  // Returns the tests that a record has passed if it gets to the block's end.
+  std::vector<Test> visit(const Block& block, std::vector<Test> passed) {
     for (const Instruction& instruction : block) {
       note(instruction, passed);
+      const std::vector<Test> before = passed;
+      const bool is_branch = instruction.op == Op::kIf;
       for (size_t i = 0; i < instruction.blocks.size(); ++i) {
-        std::vector<Test> inside = passed;
-        if (instruction.op == Op::kIf) add_test(instruction.arguments[0], i == 0, inside);
-        visit(instruction.blocks[i], std::move(inside));
-      }
-      for (size_t i = 0; instruction.op == Op::kIf && i < 2; ++i) {
-        if (!falls_through(instruction.blocks[i]))
-          add_test(instruction.arguments[0], i != 0, passed);
+        std::vector<Test> inside = before;
+        if (is_branch) add_test(instruction.arguments[0], i == 0, inside);
+        inside = visit(instruction.blocks[i], std::move(inside));
+        if (is_branch && !falls_through(instruction.blocks[1 - i])) passed = std::move(inside);
       }
     }
+    return passed;
   }
 
   void note(const Instruction& instruction, const std::vector<Test>& passed) {

@@ -50,12 +50,38 @@ const Instruction* find_certain_stop(const Loop& loop) {
   return nullptr;
 }
 
+// Records that stay in the pieces need only the columns that are read there.
+void narrow_records(Loop& loop, const Inference& inference) {
+  Program& program = loop.program;
+  const auto holds_records = [&](const Abstract& value) {
+    return (inference.heap.everything_in(value).kinds & kRecord) != 0;
+  };
+  bool leave = inference.reads_whole_records;
+  for (const VariableIndex variable : inference.written) {
+    leave |= loop.facts[variable].used_after && holds_records(inference.variables[variable]);
+  }
+  IndexSet needed;
+  for (const auto& [instruction, behaviour] : inference.behaviours) {
+    const auto column = instruction->op == Op::kGetAttribute
+                            ? program.schema.find(instruction->name)
+                            : std::nullopt;
+    if (column) needed.insert(*column);
+    leave |=
+        instruction->op == Op::kEmit && std::ranges::any_of(behaviour.arguments, holds_records);
+  }
+  if (leave) return;
+  std::erase_if(program.record_columns, [&](ColumnIndex column) {
+    return !needed.contains(column) && std::ranges::count(program.schema.key, column) == 0;
+  });
+}
+
 // Simplifies a piece program, and gives each variable its role and type. `carry` lists the
 // variables that are carried whether or not the body still uses them.
 void settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
   simplify(loop, IndexSet{});
   renumber(loop.body(), {});
   const Inference inference(loop);
+  narrow_records(loop, inference);
   IndexSet used = carry | inference.written;
   for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
     used.merge(inference.of(instruction).loads);
@@ -179,12 +205,18 @@ void plan_pieces(Classification& classes, Plan& plan) {
   settle(loop, classes.carried | per_key, per_key);
   if (!loop.program.carry().empty() || !loop.deferrals.empty())
     plan.restore = add_restore(loop, classes.rebound, classes.cells);
+  plan.restore_at_end =
+      !loop.deferrals.empty() || std::ranges::any_of(classes.carried, [&](VariableIndex variable) {
+        return loop.facts[variable].used_after;
+      });
   if (!classes.totals) return;
   Loop& totals = *classes.totals;
   settle(totals, {}, per_key);
   for (size_t i = totals.facts.size(); i < loop.facts.size(); ++i) {
     totals.add_variable(loop.name_of(i), {});
   }
+  // The totals make the carry that the main program starts from.
+  totals.program.record_columns = loop.program.record_columns;
   plan.totals = std::move(totals.program);
 }
 

@@ -73,6 +73,7 @@ struct Plan {
   // Runs in the driver after the replay, on the final carry, to put it in the job's variables. An
   // unbound part of the carry arrives as an unset register.
   std::optional<FunctionIndex> restore;
+  bool restore_at_end = true;  // If not, only a stop needs it.
 
   // For prefix state: a program with the same variables, whose handlers advance the variables that
   // it has as kDriver and `program` as kCarried. It runs first, to give each piece its true carry.

@@ -294,7 +294,7 @@ bool RegionFinder::can_hand_over(const Region& region) {
   for_each_in(region.code, [&](const Instruction& instruction) {
     const Behaviour& behaviour = inference_.of(instruction);
     if (instruction.op == Op::kLoad && !driver_variables_.contains(instruction.index) &&
-        inference_.written.contains(instruction.index) && inputs.insert(instruction.result)) {
+        inference_.written.contains(instruction.index) && instruction.result != kNoRegister) {
       given.push_back(behaviour.result);
     }
     for (size_t i = 0; i < instruction.arguments.size(); ++i) {

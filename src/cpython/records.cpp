@@ -280,8 +280,14 @@ py::object RecordClass::make(const Value& record) const {
 
 Value RecordClass::to_value(py::handle object) const {
   RecordObject& record = as_record(object.ptr());
-  if (record.origin && record.origin->value() != nullptr) return *record.origin->value();
   std::vector<Value> items(state_->schema.columns.size());
+  if (record.origin && record.origin->value() != nullptr) {
+    // It may come from a pass that read fewer columns.
+    const Value& known = *record.origin->value();
+    const auto is_known = [&](ColumnIndex column) { return known.items()[column].bound(); };
+    if (std::ranges::all_of(state_->eager, is_known)) return known;
+    items.assign(known.items().begin(), known.items().end());
+  }
   for (const auto* columns : {&state_->eager, &state_->schema.key}) {
     for (const ColumnIndex column : *columns) {
       if (!items[column].bound()) items[column] = scalar_to_value(field_of(record, column));

@@ -125,7 +125,7 @@ class Pass {
   void commit(const Link& link) {
     spoiled_ = true;
     replay(plan_.program, link.calls, interpreter_, definitions_);
-    if (plan_.restore) {
+    if (plan_.restore && (plan_.restore_at_end || link.end == LinkEnd::kStop)) {
       std::vector<py::object> carry;
       for (const Value& value : link.carry_out) {
         carry.push_back(to_python(value, definitions_));

@@ -40,13 +40,13 @@ class Case:
         source = PRELUDE + self.job
         awkward = self.title.endswith("[awkward]")
         table = tables.awkward(120) if awkward else tables.transactions(600)
-        run = harness.check(source, table, cuts=(1, 40))
+        run = harness.check(source, table, cuts=(1, 20) if awkward else (5, 80))
         with harness.job_module() as module:
             exec(source, vars(module))
             answer = " ".join(run.exception[:2]) if run.exception else repr(pickle.loads(run.value))
-        explained = harness.split(source, table, explain=True).value.decode()
+        explained = harness.split(source, table, explain=True, piece_records=10**6).value.decode()
         notes = re.findall(r"^ +\^ (.*)$", explained, re.MULTILINE)
-        plan = "\n".join(re.sub(r"line \d+: ", "", note) for note in notes)
+        plan = "\n".join(re.sub(r"line \d+: |, native code|, in Python.*", "", n) for n in notes)
         return Case(self.title, self.job, plan, re.sub(r" at 0x\w+", "", answer)[:96].rstrip())
 
 
