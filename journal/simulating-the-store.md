@@ -18,6 +18,7 @@ No run has shown a wrong answer or a lost write in the product. It found:
 |---|---|
 | back-to-back moves stopped trimming for good (trimming.md) | a load's parts were never dropped |
 | a replica rebuilt from a corrupt part of a load was damaged again, for ever, and stopped all writes | 2 seeds in 8,000 |
+| a node kept reading the feed from a former log member, which named chunks that had been trimmed, and never caught up | 1 seed in the first 12,500 of a long run |
 | compaction's inputs stayed on an idle node's disk, as only a save removes files | files that no replica used |
 | a part whose staging failed halfway was never dropped | 6 seeds in 60 |
 | a third holder that heard of a commit before it had the chunk kept it as an orphan | chunks left over |

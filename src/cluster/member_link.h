@@ -26,6 +26,9 @@ class MemberLink {
     co_return reply.take();
   }
 
+  // Call it when an answer turns out to be out of date: a former member may have given it.
+  void doubt_leader() { lost_.notify(); }
+
  private:
   Address target();
   Task<> find_leader();

@@ -2,9 +2,8 @@
 // compares what the disk has with what the layout gives the node, and splits, merges, creates and
 // drops to match. So a fresh, old, empty or damaged disk all take one path.
 //
-// Invariants: the replicas in use are sound, disjoint and able to catch up; a replica of
-// keys that the node should hold is dropped only once others cover its range.
-// For the node's thread only.
+// Invariants: the replicas in use are sound, disjoint and able to catch up; a replica of keys that
+// the node should hold is dropped only once others cover its range. For the node's thread only.
 #pragma once
 
 #include "cluster/census.h"
@@ -31,7 +30,6 @@ class ReplicaHost {
   void reconcile();
   // Wakes after every apply and reconcile.
   WaitList& changed() { return changed_; }
-
   Signal& damage_found() { return damage_found_; }
 
   // The replicas in use that overlap `keys`, in key order, and the keys that they leave out.
@@ -77,9 +75,7 @@ class ReplicaHost {
   void split_at_ranges();
   void settle(const Range& range, std::vector<ReplicaPtr> candidates);
   void merge_neighbours(const Range& range);
-
   void use(ReplicaPtr replica, const Range& range);
-
   Epoch synced(const Range& range, Epoch if_missing) const;
 
   Task<> sync_forever();
@@ -94,7 +90,6 @@ class ReplicaHost {
   std::map<RangeId, Reservation> reservations_;
   std::vector<RangeId> incomplete_;
   bool unsettled_ = true;  // There are replicas to merge, or the layout has changed.
-
   bool disk_failing_ = false;
   Epoch reconciled_trim_;
   WaitList changed_;

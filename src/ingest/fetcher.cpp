@@ -24,7 +24,10 @@ class Fetcher::Gathering {
     patience_ = 100ms + transfer_allowance(bytes);
     ask_about(still_needed());
     while (!untried_.empty()) {
-      if (calls_.pending() == 0) throw unavailable_error();
+      if (calls_.pending() == 0) {
+        fetcher_.members_.doubt_leader();
+        throw unavailable_error();
+      }
       if (auto done = co_await calls_.next_within(patience_)) {
         record(asked_[done->index], done->result);
       } else {

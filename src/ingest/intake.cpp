@@ -54,8 +54,9 @@ Task<Epoch> Intake::write_here(BatchId id, TableBatch batch, Time deadline,
   const uint64_t bytes = batch.batch->byte_size();
   while (true) {
     auto outcome = co_await attempt([&]() -> Task<BatchOutcome> {
-      const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
+      // In this order, so that writes to a range that is down leave the room to others.
       co_await wait_until_writable(batch, deadline);
+      const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
       Future<BatchOutcome> decided = queue_.emplace_back(id, batch, deadline).outcome.future();
       queued_bytes_ += bytes;
       arrived_.notify();

@@ -8,7 +8,9 @@
 namespace chunkwise::simulation {
 namespace {
 
-constexpr uint64_t kSeeds = 250;
+// The sanitizers make a seed 15 times slower, and then too few run to reach every rare path.
+constexpr bool kSanitized = __has_feature(address_sanitizer);
+constexpr uint64_t kSeeds = kSanitized ? 25 : 250;
 
 TEST(Simulation, EveryPromiseIsKept) {
   spdlog::set_level(spdlog::level::off);
@@ -16,6 +18,7 @@ TEST(Simulation, EveryPromiseIsKept) {
     const RunResult result = run_seed(seed);
     ASSERT_EQ(result.failure, "") << "seed " << seed << "\n" << result.state;
   }
+  if (kSanitized) return;
   for (const char* probe : {"balance.merge",
                             "balance.moved_between_cells",
                             "balance.node_removed",
