@@ -51,8 +51,10 @@ Rows parse_rows(std::string_view text) {
 }
 
 Task<Rows> run_round(Server& server, ReadPoint point, RoundRequest round) {
-  const JobReport report = co_await server.jobs.run(point, "analyst", FakeExecutor::job_of({round}));
-  if (const auto& failure = report.outcome.failure) throw Error(failure->code, "{}", failure->message);
+  const JobReport report =
+      co_await server.jobs.run(point, "analyst", FakeExecutor::job_of({round}));
+  if (const auto& failure = report.outcome.failure)
+    throw Error(failure->code, "{}", failure->message);
   const auto results = decode<std::vector<RoundResult>>(report.outcome.value);
   co_return parse_rows(FakeExecutor::text_of(results.at(0)));
 }
@@ -78,7 +80,7 @@ void Clients::start() {
   tasks_.spawn(analyse());
   tasks_.spawn(analyse());
   tasks_.spawn(inspect());
- if (random_.chance(0.3)) tasks_.spawn(churn_tables());
+  if (random_.chance(0.3)) tasks_.spawn(churn_tables());
 }
 
 Task<> Clients::pause() {
@@ -126,7 +128,8 @@ Reading Clients::draw_reading() {
 }
 
 Task<Epoch> Clients::send(Machine& machine, const Batch& batch, BatchId id, Duration timeout) {
-  spdlog::debug("batch {}/{} to {}:{}", id.writer, id.sequence, machine.node.address(), values_of(batch));
+  spdlog::debug("batch {}/{} to {}:{}", id.writer, id.sequence, machine.node.address(),
+                values_of(batch));
   const WriteRequest request{world_.table, id, world_.write_batch(batch)};
   return world_.call(machine, timeout, [request](Server& server, Time deadline) {
     return server.store.write(request, deadline);
@@ -167,7 +170,8 @@ Task<> Clients::write_impatiently() {
   while (!stopping_) {
     Batch& batch = draw_batch(4, /*fresh_only=*/true);
     const Epoch floor = world_.model.newest();
-    auto epoch = co_await attempt(send(any_machine(), batch, {WriterId{++writers_}, 1}, any_timeout()));
+    auto epoch =
+        co_await attempt(send(any_machine(), batch, {WriterId{++writers_}, 1}, any_timeout()));
     if (epoch) {
       world_.model.acknowledge(batch, *epoch, floor);
     } else if (epoch.error().code() == ErrorCode::kUnavailable) {
@@ -182,8 +186,10 @@ Task<> Clients::write_impatiently() {
 }
 
 Task<> Clients::rest_for(Duration duration) {
- const Time end = world_.env().now() + duration;
- while (!stopping_ && world_.env().now() < end) { co_await world_.env().sleep(200ms); }
+  const Time end = world_.env().now() + duration;
+  while (!stopping_ && world_.env().now() < end) {
+    co_await world_.env().sleep(200ms);
+  }
 }
 
 // Other tables share the main one's chunks and nodes, and must not disturb it.
@@ -193,7 +199,8 @@ Task<> Clients::churn_tables() {
     const WriteBatch batch = world_.write_batch({{{shared_key(), -1}, {shared_key(), -1}}});
     const BatchId id{WriterId{++writers_}, 1};
     const uint64_t action = random_.below(6);
-    auto use = [name, batch, id, action, schema = world_.schema, cut = world_.key(shared_key())](Server& server, Time deadline) -> Task<> {
+    auto use = [name, batch, id, action, schema = world_.schema, cut = world_.key(shared_key())](
+                   Server& server, Time deadline) -> Task<> {
       ClusterClient& client = server.store.client();
       if (action == 0) co_return void(co_await client.create_table(name, schema, deadline));
       const TableId table = (co_await client.find_table(name, deadline)).id;
@@ -202,13 +209,16 @@ Task<> Clients::churn_tables() {
       if (action > 2) co_await server.store.write({table, id, batch}, deadline);
     };
     if (auto done = co_await attempt(world_.call(any_machine(), 1s, use)); !done) {
-      expect_failure(done.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown, ErrorCode::kInvalidInput});
+      expect_failure(done.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown,
+                                    ErrorCode::kInvalidInput});
     }
     co_await pause();
   }
 }
 
-Task<> Clients::load() { while (true) { co_await rest_for(random_.between(0s, 6s));
+Task<> Clients::load() {
+  while (true) {
+    co_await rest_for(random_.between(0s, 6s));
     if (stopping_) co_return;
     ++loads_begun_;
     co_await load_once();
@@ -248,7 +258,8 @@ Task<> Clients::load_once() {
     if (epoch) co_return world_.model.acknowledge(whole, *epoch, floor);
     expect_failure(epoch.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown});
     spdlog::debug("load {}: {}", id, epoch.error().what());
- whole.refused = std::string_view(epoch.error().what()).find("load was abandoned") != std::string::npos;
+    whole.refused =
+        std::string_view(epoch.error().what()).find("load was abandoned") != std::string::npos;
     if (whole.refused) co_return;
     co_await pause();
   }
@@ -259,8 +270,12 @@ Task<> Clients::run_job(Machine& machine, Reading reading, Duration timeout) {
   const bool latest = !reading.snapshot;
   const KeyInterval keys = world_.interval(reading.begin, reading.end);
   const bool by_pages = random_.chance(0.2);
-  const RoundRequest round{{.program = "list", .columns = kColumnsRead}, KeySet(keys), {}, {},
-                           false, random_.chance(0.7)};
+  const RoundRequest round{{.program = "list", .columns = kColumnsRead},
+                           KeySet(keys),
+                           {},
+                           {},
+                           false,
+                           random_.chance(0.7)};
   // Some jobs outlast the retention of their snapshot.
   const Duration delay = random_.chance(0.05) ? 2s : 0s;
   reading.source = fmt::format("a {} on {}", by_pages ? "scan" : "job", machine.node.address());
@@ -270,7 +285,8 @@ Task<> Clients::run_job(Machine& machine, Reading reading, Duration timeout) {
     const ReadPoint point = co_await server.jobs.open(std::string(World::kTable), options);
     co_await server.env.sleep(delay);
     reading.snapshot = point.snapshot.epoch;
-    reading.rows = co_await (by_pages ? scan(server, point, keys) : run_round(server, point, round));
+    reading.rows =
+        co_await (by_pages ? scan(server, point, keys) : run_round(server, point, round));
     co_return reading;
   };
   Reading result = co_await world_.call(machine, timeout + delay, job);

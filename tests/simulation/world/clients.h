@@ -38,8 +38,8 @@ class Clients {
   Task<> load();
   Task<> load_once();
   Task<> churn_tables();
- Task<> rest_for(Duration duration);
- Task<> analyse();
+  Task<> rest_for(Duration duration);
+  Task<> analyse();
   Task<> inspect();
 
   World& world_;

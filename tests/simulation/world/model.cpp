@@ -9,7 +9,9 @@ namespace {
 
 using Value = std::optional<int64_t>;
 
-std::string show(const Value& value) { return value ? std::to_string(*value) : "nothing"; }
+std::string show(const Value& value) {
+  return value ? std::to_string(*value) : "nothing";
+}
 
 class Checker {
  public:
@@ -25,8 +27,8 @@ class Checker {
 
   void check(const Reading& reading) {
     auto row = reading.rows.begin();
-    for (auto key = keys_.lower_bound(reading.begin); key != keys_.end() && key->first < reading.end;
-         ++key) {
+    for (auto key = keys_.lower_bound(reading.begin);
+         key != keys_.end() && key->first < reading.end; ++key) {
       const bool present = row != reading.rows.end() && row->first == key->first;
       check_key(reading, key->first, key->second, present ? Value((row++)->second) : Value());
     }

@@ -34,9 +34,9 @@ void Nemesis::strike() {
       {"drain", &Nemesis::drain, 1},
       {"split", &Nemesis::split, 3},
       {"move", &Nemesis::move, 6},
-{"roll back a voter", &Nemesis::roll_back_voter, 2},
-{"ambush", &Nemesis::ambush, 3},
-{"slow disk", &Nemesis::slow_disk, 3},
+      {"roll back a voter", &Nemesis::roll_back_voter, 2},
+      {"ambush", &Nemesis::ambush, 3},
+      {"slow disk", &Nemesis::slow_disk, 3},
   }};
   watch_repair();
   if (random_.chance(0.45)) return recover_something();
@@ -146,9 +146,13 @@ void Nemesis::cut_network(Machine& machine) {
   }
 }
 
-void Nemesis::jump_clock(Machine& machine) { machine.node.jump_clock(random_.between(0s, 20s)); }
+void Nemesis::jump_clock(Machine& machine) {
+  machine.node.jump_clock(random_.between(0s, 20s));
+}
 
-void Nemesis::fill_disk(Machine& machine) { machine.node.disk_faults().capacity_bytes = 0; }
+void Nemesis::fill_disk(Machine& machine) {
+  machine.node.disk_faults().capacity_bytes = 0;
+}
 
 void Nemesis::lose_disk(Machine& machine) {
   if (!begin_damage(machine, /*hidden=*/false)) return;
@@ -223,9 +227,13 @@ void Nemesis::split(Machine& machine) {
 // A careless balancer: any holder to any node, and slow to commit.
 void Nemesis::move(Machine& machine) {
   const std::optional<Range> range = any_range();
-  if (!range || !machine.node.running()) return; Machine& receiver = random_.pick(world_.machines); const Address target = receiver.node.address();
+  if (!range || !machine.node.running()) return;
+  Machine& receiver = random_.pick(world_.machines);
+  const Address target = receiver.node.address();
   const NodeId removed = random_.pick(range->holders).node;
-  const Duration delay = random_.chance(0.5) ? random_.between(2s, 5s) : random_.between(0s, 100ms);
+  const bool restart = &receiver != &machine && random_.chance(0.3);
+  const Duration longest = random_.chance(0.6) ? 6s : 100ms;
+  const Duration delay = restart ? 600ms : random_.between(longest / 3, longest);
   world_.simulator.spawn_on(machine.node, [=, &machine]() -> Task<> {
     Server& server = machine.server();
     auto ticket = co_await attempt(
@@ -233,11 +241,13 @@ void Nemesis::move(Machine& machine) {
     if (!ticket) co_return;
     co_await server.env.sleep(delay);
     co_await attempt(server.store.client().submit(
-        MoveRange{range->id, range->version, {removed}, {*ticket}}, server.env.now() + 2s)); });
- if (delay < 1s || &receiver == &machine || random_.chance(0.8)) return;
- // The ticket then outlives the process that gave it.
- world_.simulator.run_for(300ms);
- stop_process(receiver);
+        MoveRange{range->id, range->version, {removed}, {*ticket}}, server.env.now() + 2s));
+  });
+  if (!restart) return;
+  // The ticket then outlives the process that gave it.
+  world_.simulator.run_for(200ms);
+  receiver.node.crash();
+  revive(receiver);
 }
 
 std::optional<Range> Nemesis::any_range() {

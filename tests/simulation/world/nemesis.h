@@ -32,13 +32,13 @@ class Nemesis {
   void cut_power(Machine& machine);
   void crash_all(Machine& machine);
   void ambush(Machine& machine);
- void slow_disk(Machine& machine);
- void cut_network(Machine& machine);
+  void slow_disk(Machine& machine);
+  void cut_network(Machine& machine);
   void jump_clock(Machine& machine);
   void fill_disk(Machine& machine);
   void lose_disk(Machine& machine);
   void roll_back_voter(Machine& machine);
- void corrupt_disk(Machine& machine);
+  void corrupt_disk(Machine& machine);
   void destroy(Machine& machine);
   void add_node(Machine& machine);
   void drain(Machine& machine);

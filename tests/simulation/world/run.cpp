@@ -51,7 +51,8 @@ void read_every_replica(World& world, Clients& clients) {
   constexpr int64_t kStep = World::kKeys / 8;
   const Time deadline = world.simulator.now() + kRecoveryLimit;
   for (int64_t begin = 0, step = kStep; begin < World::kKeys;) {
-    if (world.simulator.now() > deadline) throw Violation("key {} lacks three readable copies", begin);
+    if (world.simulator.now() > deadline)
+      throw Violation("key {} lacks three readable copies", begin);
     world.await("there is a leader", [&] { return world.leader() != nullptr; }, kRecoveryLimit);
     const Layout& layout = world.leader()->store.leader_layout();
     const Range range = layout.range_at(world.table, world.key(begin));
@@ -61,7 +62,8 @@ void read_every_replica(World& world, Clients& clients) {
     const Reading reading{{}, world.model.newest(), begin, begin + step};
     size_t copies = 0;
     for (Machine* machine : members_of_cluster(world)) {
-      if (!machine->node.running() || !range.holder(machine->server().store.view().self())) continue;
+      if (!machine->node.running() || !range.holder(machine->server().store.view().self()))
+        continue;
       const KeyInterval keys = world.interval(reading.begin, reading.end).intersect(range.keys);
       copies += world.simulator.run(attempt(clients.read_replica(*machine, reading, keys))).ok();
     }
@@ -84,7 +86,8 @@ std::string litter(Machine& machine) {
     layers += replica->export_state().layers.size();
   }
   // The balancer may be preparing a few.
-  if (store.replicas().replicas().size() > store.view().layout().ranges_on(store.view().self()).size() + 2) {
+  if (store.replicas().replicas().size() >
+      store.view().layout().ranges_on(store.view().self()).size() + 2) {
     return "replicas of other nodes' ranges";
   }
   size_t other_files = 0;
@@ -99,11 +102,15 @@ std::string litter(Machine& machine) {
 void pass_every_expiry(World& world, Clients& clients) {
   Machine& machine = healthy_machine(world);
   const auto tick = [&] {
-    return world.simulator.run(world.call(machine, 10s, [](Server& server, Time deadline) {
-      return server.store.client().submit(AbandonLoad{}, deadline);
-    })).epoch.value;
+    return world.simulator
+        .run(world.call(machine, 10s,
+                        [](Server& server, Time deadline) {
+                          return server.store.client().submit(AbandonLoad{}, deadline);
+                        }))
+        .epoch.value;
   };
-  for (const uint64_t first = tick(); tick() <= first + world.scenario.store.ingest.chunk_expiry_epochs;) {
+  for (const uint64_t first = tick();
+       tick() <= first + world.scenario.store.ingest.chunk_expiry_epochs;) {
   }
   world.simulator.run(clients.write_one(machine));
 }
@@ -118,7 +125,8 @@ void check_disks_are_bounded(World& world, Clients& clients) {
     do {
       world.simulator.run_for(500ms);
       const std::vector<Machine*> members = members_of_cluster(world);
-      auto untidy = std::ranges::find_if(members, [](Machine* each) { return !litter(*each).empty(); });
+      auto untidy =
+          std::ranges::find_if(members, [](Machine* each) { return !litter(*each).empty(); });
       if (untidy == members.end()) return;
       found = fmt::format("{} keeps {}", (*untidy)->node.address(), litter(**untidy));
     } while (world.simulator.now() < deadline);
@@ -132,7 +140,8 @@ Task<> watch_for_storms(World& world) {
   while (true) {
     co_await world.env().sleep(250ms);
     for (const Machine& machine : world.machines) {
-      if (machine.node.running() && machine.node.env().rpc().statistics().messages_sent > kMostMessages) {
+      if (machine.node.running() &&
+          machine.node.env().rpc().statistics().messages_sent > kMostMessages) {
         throw Violation("{} has sent over {} messages", machine.node.address(), kMostMessages);
       }
     }
@@ -140,17 +149,18 @@ Task<> watch_for_storms(World& world) {
 }
 
 void begin_phase(World& world, std::string_view phase) {
- spdlog::debug("{:.3f} s: {}", to_seconds(world.simulator.now().time_since_epoch()), phase);
+  spdlog::debug("{:.3f} s: {}", to_seconds(world.simulator.now().time_since_epoch()), phase);
 }
 
 void run(World& world) {
   TaskGroup watchers;
- watchers.spawn(watch_for_storms(world));
- world.start();
+  watchers.spawn(watch_for_storms(world));
+  world.start();
   set_flakiness(world, world.scenario.network, world.scenario.disk);
   Clients clients(world);
   Nemesis nemesis(world, clients);
-  clients.start(); begin_phase(world, "faults");
+  clients.start();
+  begin_phase(world, "faults");
   const Time end = world.simulator.now() + world.scenario.length;
   while (world.simulator.now() < end) {
     world.simulator.run_for(world.random().between(0ms, 2 * world.scenario.between_faults));
@@ -159,19 +169,26 @@ void run(World& world) {
 
   nemesis.relent();
   set_flakiness(world, {}, {});
-  clients.stop(); begin_phase(world, "recovery");
+  clients.stop();
+  begin_phase(world, "recovery");
   world.await("clients finish", [&] { return clients.idle(); }, kRecoveryLimit);
   world.model.check();
-  world.await("every range has three copies", [&] { return fully_replicated(world); },
-              kRecoveryLimit);
-  world.await("a write and a job succeed", [&] {
-    Machine& machine = healthy_machine(world);
-    return world.simulator.run(attempt(clients.write_one(machine))) &&
-           world.simulator.run(attempt(clients.run_job(machine, {.end = World::kKeys}, 5s)));
-  }, kRecoveryLimit);
-  begin_phase(world, "reading every replica"); read_every_replica(world, clients);
+  world.await(
+      "every range has three copies", [&] { return fully_replicated(world); }, kRecoveryLimit);
+  world.await(
+      "a write and a job succeed",
+      [&] {
+        Machine& machine = healthy_machine(world);
+        return world.simulator.run(attempt(clients.write_one(machine))) &&
+               world.simulator.run(attempt(clients.run_job(machine, {.end = World::kKeys}, 5s)));
+      },
+      kRecoveryLimit);
+  begin_phase(world, "reading every replica");
+  read_every_replica(world, clients);
   world.model.check();
-  begin_phase(world, "clean-up"); check_disks_are_bounded(world, clients); begin_phase(world, "done");
+  begin_phase(world, "clean-up");
+  check_disks_are_bounded(world, clients);
+  begin_phase(world, "done");
   nemesis.relent();  // To hear of any node that has halted.
 }
 

@@ -31,13 +31,13 @@ StoreSettings draw_store(Dice& dice) {
   store.cluster.load_timeout = 4s;
 
   store.ingest.funnel_above = dice.one_of({5, 2000, 2000});
- store.ingest.chunk_bytes = dice.one_of({1, 1 << 20});
+  store.ingest.chunk_bytes = dice.one_of({1, 1 << 20});
   store.ingest.intake_bytes = dice.one_of({4096, 1 << 20});
   store.ingest.chunk_file_bytes = dice.one_of({1, 4096, 1 << 20});
   store.ingest.chunk_cache_bytes = dice.one_of({0, 4096, 1 << 20});
   store.ingest.delivery_bytes = dice.one_of({2048, 1 << 20});
   store.ingest.relayed_bytes = dice.one_of({64, 1 << 20});
- store.ingest.relay_cache_bytes = dice.one_of({0, 8192, 1 << 20});
+  store.ingest.relay_cache_bytes = dice.one_of({0, 8192, 1 << 20});
   store.ingest.chunk_expiry_epochs = dice.one_of({12, 40});
   store.ingest.max_writers = dice.one_of({4, 1000, 1000});
   return store;

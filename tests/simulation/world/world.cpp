@@ -5,7 +5,9 @@
 namespace chunkwise::simulation {
 namespace {
 
-Address address_of(size_t index) { return fmt::format("n{}", index + 1); }
+Address address_of(size_t index) {
+  return fmt::format("n{}", index + 1);
+}
 
 }  // namespace
 
@@ -94,10 +96,11 @@ std::string World::describe() {
     if (machine.node.running()) {
       StoreNode& store = machine.server().store;
       const LogStatus log = store.member().status();
-      text += fmt::format(" node {} cell {} epoch {} trim {} suspects {}; log {} at {}, led by {} {}",
-                          store.view().self(), store.view().cell(), store.view().epoch(),
-                          store.view().trim(), store.view().suspects(), name_of(log.standing),
-                          log.applied.epoch, log.leader, log.waiting);
+      text +=
+          fmt::format(" node {} cell {} epoch {} trim {} suspects {}; log {} at {}, led by {} {}",
+                      store.view().self(), store.view().cell(), store.view().epoch(),
+                      store.view().trim(), store.view().suspects(), name_of(log.standing),
+                      log.applied.epoch, log.leader, log.waiting);
       for (const ReplicaPtr& replica : store.replicas().replicas()) {
         text += fmt::format("\n    {} complete {} synced {}{}",
                             chunkwise::describe(schema, replica->keys()), replica->complete(),

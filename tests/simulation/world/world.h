@@ -18,8 +18,9 @@ struct Server {
         balancer(env, store, scenario.balance),
         executor(env),
         jobs(env, store, executor, scenario.jobs) {
- // Slow pieces are hedged, so that two results arrive for the same keys.
- if (env.random().chance(0.4)) executor.time_per_record = env.random().between(0ms, 5ms); }
+    // Slow pieces are hedged, so that two results arrive for the same keys.
+    if (env.random().chance(0.4)) executor.time_per_record = env.random().between(0ms, 5ms);
+  }
 
   Env& env;
   StoreNode store;
@@ -66,11 +67,11 @@ class World {
     if (!machine.node.running()) throw Error(ErrorCode::kUnreachable, "connection refused");
     Promise<T> answer;
     Future<T> answered = answer.future();
-    simulator.spawn_on(machine.node,
-                       [&machine, timeout, request, answer = std::move(answer)]() mutable -> Task<> {
-                         Server& server = machine.server();
-                         answer.resolve(co_await attempt(request(server, server.env.now() + timeout)));
-                       });
+    simulator.spawn_on(
+        machine.node, [&machine, timeout, request, answer = std::move(answer)]() mutable -> Task<> {
+          Server& server = machine.server();
+          answer.resolve(co_await attempt(request(server, server.env.now() + timeout)));
+        });
     co_return co_await with_timeout(timeout + 1s, answered);
   }
 
