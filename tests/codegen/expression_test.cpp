@@ -292,9 +292,10 @@ TEST(NativeExpressions, Decimals) {
     check(fmt::format("Decimal(i).scaleb(k) {} Decimal(j % 41 - 20 or 7).scaleb(m or -2)", op));
   }
   for (const char* rounding : {"HALF_UP", "HALF_EVEN", "UP", "DOWN", "FLOOR", "CEILING", "05UP"}) {
-    check(fmt::format(
-        "Decimal(i * 5 // 8).scaleb(k - 3).quantize(Decimal(1).scaleb(-(m or 0)), 'ROUND_{}')",
-        rounding));
+    check(
+        fmt::format("Decimal(i // 2 * 5 if -9999 < i < 9999 else i).scaleb(k - "
+                    "3).quantize(Decimal(1).scaleb(-(m or 0)), 'ROUND_{}')",
+                    rounding));
   }
   for (const char* function :
        {"float({})", "str({})", "abs({})", "-{}", "not {}", "round({}, m or 0)"}) {
