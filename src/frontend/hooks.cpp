@@ -153,14 +153,18 @@ class HookedCall {
   py::dict keywords_;
 };
 
-py::object zip_neighbours(py::handle zip, py::handle items) {
+// Null if the call is to be made as it stands.
+py::object zip_neighbours(py::handle zip, Stack arguments) {
   constexpr const char* kName = "<neighbours>";
-  if (NativeType<Table>::is(items.ptr()) && draws_on_table(items) &&
+  const py::handle items = arguments[0];
+  const bool skips_one = arguments.size() == 1 || (NativeType<Stage>::is(arguments[1]) &&
+                                                   NativeType<Stage>::of(arguments[1]).model == "itertools.islice");
+  if (skips_one && NativeType<Table>::is(items.ptr()) && draws_on_table(items) &&
       library_name(zip) == "builtins.zip" && !current_run().banned.contains(kName)) {
     return NativeType<Stage>::make({Models::get().helper("pairwise")(items), kName});
   }
-  const py::object all =
-      is_deferred(items) ? Table::as_list(items) : py::reinterpret_borrow<py::object>(items);
+  if (arguments.size() > 1) return {};
+  const py::object all = is_deferred(items) ? Table::as_list(items) : py::reinterpret_borrow<py::object>(items);
   return zip(all, all[owned(PySlice_New(py::int_(1).ptr(), nullptr, nullptr))]);
 }
 
@@ -170,7 +174,7 @@ PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count
     return draws_on_table(argument) || NativeType<Table>::is(argument);
   };
   return for_python([&] {
-    if (PyBytes_Check(all[0]) && arguments.size() == 1) return zip_neighbours(all[1], arguments[0]);
+    if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object()) return pairs;
     if (std::ranges::any_of(arguments, involves_table)) {
       return HookedCall(all[1], arguments, names).run(all[0]);
     }

@@ -132,10 +132,10 @@ class Rewriter {
   }
 
   // `...` for a list that is only read as a sequence; n for one that is cut to [:n]; bytes for
-  // zip(x, x[1:]), whose second argument is dropped; else None.
+  // a zip of neighbours, where x[1:] is left to the hook; else None.
   py::object use_of(py::handle object, const Node& call) {
     const std::string_view name = last_name(call.at("func"));
-    if (zips_neighbours(call)) return make("Constant", object, py::bytes("neighbours"));
+    if (neighbours_zipped(call) != Neighbours::kNo) return make("Constant", object, py::bytes("neighbours"));
     if (name != "sorted" && name != "list") return make("Constant", object, py::none());
     const Node& result = only_use_of(call);
     const Node* slice = result.role == "value" && result.parent->word("ctx") == "Load" ? result.parent->child("slice") : nullptr;
@@ -152,7 +152,7 @@ class Rewriter {
 
   void hook_call(py::handle object, const Node& node) {
     if (!is_hooked_call(node, modelled_)) return;
-    if (zips_neighbours(node)) object.attr("args").attr("pop")();
+    if (neighbours_zipped(node) == Neighbours::kBySlice) object.attr("args").attr("pop")();
     const py::object insert = object.attr("args").attr("insert");
     insert(0, object.attr("func"));
     insert(0, use_of(object, node));

@@ -138,17 +138,27 @@ bool is_hooked_call(const Node& call, const Names& modelled) {
          std::ranges::any_of(arguments, [](const Node* each) { return may_be_table(*each); });
 }
 
-bool zips_neighbours(const Node& call) {
+Neighbours neighbours_zipped(const Node& call) {
   const Nodes arguments = call.list("args");
   if (!call.at("func").is_name("zip") || arguments.size() != 2 || !call.list("keywords").empty() ||
-      arguments[0]->kind != Syntax::kName || arguments[1]->kind != Syntax::kSubscript ||
-      !arguments[1]->at("value").is_name(arguments[0]->word("id"))) {
-    return false;
+      arguments[0]->kind != Syntax::kName) {
+    return Neighbours::kNo;
   }
-  const Node& slice = arguments[1]->at("slice");
-  const Node* start = slice.fields.size() == 1 ? slice.child("lower") : nullptr;
-  return start != nullptr && start->kind == Syntax::kConstant &&
-         PyLong_CheckExact(start->constant.ptr()) && start->constant.equal(py::int_(1));
+  const auto is_one = [](const Node* node) {
+    return node != nullptr && node->kind == Syntax::kConstant &&
+           PyLong_CheckExact(node->constant.ptr()) && node->constant.equal(py::int_(1));
+  };
+  const std::string& name = arguments[0]->word("id");
+  const Node& rest = *arguments[1];
+  if (rest.kind == Syntax::kSubscript && rest.at("value").is_name(name) &&
+      rest.at("slice").fields.size() == 1 && is_one(rest.at("slice").child("lower"))) {
+    return Neighbours::kBySlice;
+  }
+  const Nodes bounds = rest.list("args");
+  const bool skips_one = rest.kind == Syntax::kCall && bounds.size() == 3 && bounds[0]->is_name(name) &&
+                         last_name(rest.at("func")) == "islice" && is_one(bounds[1]) &&
+                         bounds[2]->constant.ptr() == Py_None;
+  return skips_one ? Neighbours::kByIslice : Neighbours::kNo;
 }
 
 bool may_be_table(const Node& expression) {

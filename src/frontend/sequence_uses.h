@@ -18,8 +18,9 @@ SequenceUse use_as_sequence(const Node& expression, const Names& modelled);
 // Whether rewrite() sends this call through <call>.
 bool is_hooked_call(const Node& call, const Names& modelled);
 
-// Whether the call is zip(x, x[1:]).
-bool zips_neighbours(const Node& call);
+// Whether the call is zip(x, x[1:]) or zip(x, islice(x, 1, None)).
+enum class Neighbours : uint8_t { kNo, kBySlice, kByIslice };
+Neighbours neighbours_zipped(const Node& call);
 
 // False for what is plainly not the table, which then costs no hook.
 bool may_be_table(const Node& expression);

@@ -26,19 +26,30 @@ def add_up(iterable: Items, /, start: Any = 0) -> Any:
 
 @model("<sum of 3.12>", "<sum of 3.14>", only="driver")
 def add_up_with_care(real_function: Function, iterable: Items, /, start: Any = 0) -> Any:
+    """Floats and other items are kept apart, so that a sum of ints reads no state."""
     total = real_function((), start)
-    floats = []
-    mixed = False
+    running = start if type(start) is float else 0.0
+    lost = 0.0
+    floats = others = False
     for item in iterable:
         if isinstance(item, float):
-            floats.append(item)
+            floats = True
+            after = running + item
+            lost += (
+                (running - after) + item if abs(running) >= abs(item) else (item - after) + running
+            )
+            running = after
         else:
             total = total + item
             if not isinstance(item, int) or item != 0:
-                mixed = True
-    if mixed and (floats or isinstance(start, float)):
+                others = True
+    if not floats and type(start) is not float:
+        return total
+    if others or not (type(start) is float or type(start) is int and start == 0):
         unfaithful()
-    return real_function(floats, total)
+    if not floats:
+        return total
+    return running + lost if lost != 0 and math.isfinite(lost) else running
 
 
 def neumaier_sum(iterable: Items, start: Any, ints_too: bool) -> Any:
