@@ -134,8 +134,8 @@ void Lowerer::check_assumptions() {
   for (const Place& place : settled_) {
     outdated_ = outdated_ || assumptions_.assigned.contains(place);
   }
-  for (const VariableOrigin& origin : origins_) {
-    for (const void* object : origin.mutables) {
+  for (const std::vector<const void*>& reached : mutables_) {
+ for (const void* object : reached) {
       const auto found = exploded_.find(static_cast<PyObject*>(const_cast<void*>(object)));
       if (found != exploded_.end()) assumptions_.whole.insert(*found);
     }
@@ -182,7 +182,7 @@ bool Lowerer::may_be_out_of_step(size_t last_inner) const {
     if (origin.innermost > last_inner) continue;
     const bool assigned = assumptions_.assigned.contains(result_.places[index]);
     const bool shared = origin.outermost > last_inner || !facts.shares_with.empty();
-    if ((shared && (assigned || !origin.mutables.empty())) ||
+    if ((shared && (assigned || !mutables_[index].empty())) ||
         (assigned && !result_.places[index].is_slot()) || !facts.opaque.empty()) {
       return false;
     }

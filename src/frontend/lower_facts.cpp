@@ -7,6 +7,7 @@
 #include "frontend/models.h"
 #include "frontend/order_uses.h"
 #include "frontend/scopes.h"
+#include "frontend/sharing.h"
 
 namespace chunkwise {
 namespace {
@@ -59,7 +60,7 @@ void Lowerer::describe_variables() {
     describe_value(index);
   }
   facts.resize(origins_.size());
-  describe_sharing();
+  find_sharing(result_, mutables_);
   for (const auto& [index, best] : best_only_) {
  facts[index].best_only = best;
 }
@@ -101,7 +102,7 @@ void Lowerer::describe_value(VariableIndex index) {
   // Its holders are the place and `object`.
   facts.elements_escape = !facts.opaque.empty() || result_.places[index].is_fixed() ||
                           has_other_holders(object.ptr(), 2, mutables);
-  origins_[index].mutables = std::move(mutables);
+  mutables_.push_back(std::move(mutables));
 }
 
 // Pieces have no constructors, so a class that fills a defaultdict becomes a function.
@@ -122,28 +123,6 @@ Value Lowerer::with_factories(const Value& value) {
     return Value::of_text(Kind::kBuilt, std::string(value.text()), std::move(items));
   }
   return Value::of_items(value.kind(), std::move(items), value.number());
-}
-
-void Lowerer::describe_sharing() {
-  std::vector<std::pair<const void*, VariableIndex>> reached;
-  for (VariableIndex index = 0; index < origins_.size(); ++index) {
-    for (const void* object : origins_[index].mutables) {
-      reached.emplace_back(object, index);
-    }
-  }
-  std::ranges::sort(reached);
-  std::set<std::pair<VariableIndex, VariableIndex>> pairs;
-  std::set<VariableIndex> group;
-  for (size_t i = 0; i < reached.size(); ++i) {
-    if (i > 0 && reached[i].first != reached[i - 1].first) group.clear();
-    for (const VariableIndex other : group) {
-      pairs.insert({{other, reached[i].second}, {reached[i].second, other}});
-    }
-    group.insert(reached[i].second);
-  }
-  for (const auto& [index, other] : pairs) {
-    result_.lowered.facts[index].shares_with.push_back(other);
-  }
 }
 
 void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {

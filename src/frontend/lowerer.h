@@ -40,7 +40,7 @@ class Lowerer {
 
   struct VariableOrigin {
     const Activation* frame = nullptr;  // Set if it is a local of a frame of the nest.
-    std::vector<const void*> mutables;
+    
     // The levels of the nest whose code uses it.
     size_t innermost = SIZE_MAX;
     size_t outermost = 0;
@@ -65,7 +65,7 @@ class Lowerer {
   void describe_variables();
   void describe_value(VariableIndex index);
   Value with_factories(const Value& value);
-  void describe_sharing();
+  
   void describe_uses(VariableIndex index, ClassFlow& flow);
   void describe_model_lists();
   std::string library_callee(const Activation& frame, const Node& callee);
@@ -222,6 +222,7 @@ class Lowerer {
   LiveLoop result_;
   Program& program_ = result_.lowered.program;
   std::vector<VariableOrigin> origins_;  // By variable.
+  std::vector<std::vector<const void*>> mutables_;  // Likewise: the mutable objects that it reaches.
   std::map<std::pair<PyObject*, PyObject*>, FunctionIndex> functions_;
   std::set<Place> settled_;       // Places whose values were relied on.
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.

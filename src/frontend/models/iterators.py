@@ -5,7 +5,7 @@ import operator
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from .containers import Function, Items, model
+from .containers import Function, Items, model, unfaithful
 
 
 @model("builtins.enumerate", lazy=True)
@@ -64,7 +64,16 @@ def taken_while(predicate: Function, iterable: Items, /) -> Iterator[Any]:
         yield item
 
 
-@model("itertools.dropwhile", lazy=True)
+@model("itertools.dropwhile", lazy=True, only="body")
+def dropped_in_one_loop(predicate: Function, iterable: Items, /) -> Iterator[Any]:
+    dropping = True
+    for item in iterable:
+        if not dropping or not predicate(item):
+            dropping = False
+            yield item
+
+
+@model("itertools.dropwhile", lazy=True, only="driver")
 def dropped_while(predicate: Function, iterable: Items, /) -> Iterator[Any]:
     iterator = iter(iterable)
     for item in iterator:
@@ -78,6 +87,8 @@ def dropped_while(predicate: Function, iterable: Items, /) -> Iterator[Any]:
 @model("itertools.islice", lazy=True)
 def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
     taken = 0
+    if stop is not None and stop < 0:
+        unfaithful()
     if stop != 0:
         for item in iterable:
             yield item
@@ -87,7 +98,16 @@ def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
                     return
 
 
-@model("itertools.islice", lazy=True)
+@model("itertools.islice", lazy=True, only="body")
+def stretch_in_one_loop(iterable: Items, start: int, stop: int | None, /) -> Iterator[Any]:
+    if start < 0 or stop is not None and stop < start:
+        unfaithful()
+    for index, item in numbered(head(iterable, stop)):
+        if index >= start:
+            yield item
+
+
+@model("itertools.islice", lazy=True, only="driver")
 def stretch(iterable: Items, start: int | None, stop: int | None, /) -> Iterator[Any]:
     iterator = iter(iterable)
     for _ in range(start or 0):
@@ -108,7 +128,22 @@ def pairwise(iterable: Items, /) -> Iterator[Any]:
         previous = item
 
 
-@model("itertools.accumulate", lazy=True)
+@model("itertools.accumulate", lazy=True, only="body")
+def running_in_one_loop(iterable: Items, func: Any = None, *, initial: Any = None) -> Iterator[Any]:
+    total = initial
+    started = initial is not None
+    if started:
+        yield total
+    for item in iterable:
+        if started:
+            total = total + item if func is None else func(total, item)
+        else:
+            started = True
+            total = item
+        yield total
+
+
+@model("itertools.accumulate", lazy=True, only="driver")
 def running(iterable: Items, func: Any = None, *, initial: Any = None) -> Iterator[Any]:
     iterator = iter(iterable)
     total = next(iterator, iterator) if initial is None else initial

@@ -1,0 +1,16 @@
+// Which variables reach the same mutable object.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "frontend/lower.h"
+
+namespace chunkwise {
+
+// Fills in `shares_with`. `mutables` lists, by variable, its mutable objects once for each path.
+// A table of plain values that the loop only looks into, such as one list of bin edges that many
+// histograms hold, does not count.
+void find_sharing(LiveLoop& loop, std::span<const std::vector<const void*>> mutables);
+
+}  // namespace chunkwise
