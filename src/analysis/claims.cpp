@@ -118,7 +118,7 @@ class Reconciler {
                       .update = &update,
                       .family = site,
                       .commutes = update.action == Action::kSum && is_whole(update.slots[0]) &&
-                                  update.values[0]->form != Form::kChoice &&
+                                  update.values[0]->form != Form::kChoice && update.more_keys.empty() &&
                                   std::ranges::all_of(update.operands, is_whole)});
     const bool creates = update.action == Action::kCreate || update.action == Action::kFill;
     for (size_t i = 0; i < update.slots.size(); ++i) {

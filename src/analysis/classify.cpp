@@ -13,12 +13,14 @@ namespace chunkwise::analysis {
 namespace {
 
 // The loop cut down to what advances `variables`. Nothing after a stop counts, so stops can go.
-Loop slice_for(Loop loop, const IndexSet& variables) {
+// What raises on the driver's `others` starts the loop again, so it need not be caught here.
+Loop slice_for(Loop loop, const IndexSet& variables, const IndexSet& others) {
   loop.program.finish.reset();
   for (bool changed = true; changed;) {
     const Inference inference(loop);
+    const Taint taint(loop, inference, others);
     slice(loop, inference, [&](const Instruction& instruction, bool in_try) {
-      return (in_try && inference.of(instruction).may_raise) ||
+      return (in_try && inference.of(instruction).may_raise && !taint.has(instruction)) ||
              inference.writes_of(instruction).intersects(variables);
     });
     changed = straighten(loop.body());
@@ -65,7 +67,7 @@ class Classifier {
   }
 
   std::optional<Loop> totals_of(const Loop& loop, const IndexSet& prefix) const {
-    const Loop sliced = slice_for(loop, prefix);
+    const Loop sliced = slice_for(loop, prefix, inference_.written - moved() - prefix);
     const Inference inference(sliced);
     Split split = split_off(sliced, inference, (inference_.written - moved()) | prefix);
     const bool is_exact = split.logged.empty() && split.entangled.empty() &&

@@ -29,10 +29,7 @@ bool defer_last_item(Loop& loop, VariableIndex list, const std::vector<Use>& use
   const auto is_last = [&](const Use& use) {
     if (!use.is(Op::kGetItem) && !use.is(Op::kSetItem)) return false;
     const Instruction* index = definitions[use.key()];
-    if (index != nullptr && index->op == Op::kUnary && index->name == "-") {
-      index = definitions[index->arguments[0]];
-      return index != nullptr && index->constant == Value::integer(1);
-    }
+    
     return index != nullptr && index->constant == Value::integer(-1);
   };
   const auto is_truth = [](const Use& use) {

@@ -62,7 +62,8 @@ class Recogniser {
              std::vector<Update>& updates);
   bool match(Update& update);
   bool is_sum(Update& update);
-  bool is_append(Update& update);
+  bool split_parity(Update update, std::vector<Update>& updates);
+bool is_append(Update& update);
   bool is_flag(Update& update);
   bool factor_test(Update& update);
 

@@ -105,7 +105,14 @@ void check_ties(Terms& terms, const Update& update, Draft& draft) {
 
 void write_sum(const Update& update, Register addends, Draft& draft) {
   const Term* slot = update.slots[0];
-  const auto add = [&] {
+  if (!update.more_keys.empty()) {
+    Builder& out = draft.out;
+    const Register count = out.value({.op = Op::kAddAll, .arguments = {addends}});
+    const Register is_odd = out.binary(count, "&", out.constant(Value::integer(1)));
+    const Register bits = out.binary(draft.writer.value(update.more_keys[0]), "*", is_odd);
+    return draft.writer.put(slot, out.binary(draft.writer.value(slot), "^", bits));
+  }
+const auto add = [&] {
     draft.writer.put(slot, draft.out.value({.op = Op::kAddAll,
                                             .arguments = {draft.writer.value(slot), addends}}));
   };
@@ -274,7 +281,7 @@ Handler write_handler(Terms& terms, const Site& site, const std::vector<const Si
     write_update(terms, site, draft);
   }
   if (update.limit) handler.limit = write_limit(terms, update, line);
-  if (update.action == Action::kSum && !site.commutes) {
+  if (update.action == Action::kSum && !site.commutes && update.more_keys.empty()) {
     handler.peek = write_peek(terms, update, handler.key_slots, line);
   }
   handler.arguments = writer.arguments;

@@ -130,13 +130,13 @@ class CellWriter {
   }
 
   void log(Builder& out, Register key) const {
-    if (!sink_) return;
+    if (!cell_.sink) return;
     const auto truth = [&](bool value) { return out.constant(Value::boolean(value)); };
     const auto emit = [&](Register value, bool present) {
       std::vector<Register> arguments = {key, value};
       if (cell_.deleted)
         arguments.insert(arguments.end(), {truth(present), out.load(*cell_.deleted)});
-      out.emit(*sink_, std::move(arguments));
+      out.emit(*cell_.sink, std::move(arguments));
     };
     out.branch(
         out.is_bound(cell_.value), [&] { emit(out.load(cell_.value), true); },
@@ -171,7 +171,7 @@ class CellWriter {
     Builder out(handler, handler.body, loop_.line);
     put_back(loop_, cell_, out, 0, 1, cell_.deleted ? 2 : kNoRegister,
              cell_.deleted ? 3 : kNoRegister);
-    sink_ = loop_.program.sinks.size();
+    cell_.sink = loop_.program.sinks.size();
     loop_.program.sinks.push_back({.name = name,
                                    .fold = Fold::kLast,
                                    .keys = 1,
@@ -203,7 +203,6 @@ class CellWriter {
   Value entry_;
   std::optional<VariableIndex> factory_;
   std::optional<VariableIndex> at_entry_;
-  std::optional<SinkIndex> sink_;
 };
 
 }  // namespace
@@ -303,6 +302,9 @@ void use_cells(Loop& loop, std::vector<Cell>& cells) {
     }
   });
   out.keep(std::move(rest));
+  for (const Cell& cell : cells) {
+    keep_set_order(loop, cell);
+  }
 }
 
 void put_back(Loop& loop, const Cell& cell, Builder& out, Register key, Register value,

@@ -18,6 +18,7 @@ struct Cell {
   VariableIndex value = 0;
   // Whether the entry has been deleted since the key began, which moves it to the dict's end.
   std::optional<VariableIndex> deleted;
+  std::optional<SinkIndex> sink;  // None if nothing reads the container after the loop.
 };
 
 // None unless the variable is a dict or set that is keyed in this way.
@@ -25,6 +26,9 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
 
 // Rewrites the loop to use these cells, whose variables it adds. Sets its current_key and finish.
 void use_cells(Loop& loop, std::vector<Cell>& cells);
+
+// Lets the driver rebuild the very layout of the sets in a cell, if that can be done.
+void keep_set_order(Loop& loop, const Cell& cell);
 
 // Writes the driver's code that puts a cell's state in its container. `present` and `deleted` hold
 // bools, or are kNoRegister for true and for false.

@@ -12,9 +12,14 @@ namespace {
 class Placements {
  public:
   Placements(const Loop& loop, const Inference& inference) : inference_(inference) {
-    index(loop.body().body, nullptr);
-    for (const auto& [instruction, behaviour] : inference.behaviours) {
-      if (behaviour.reached) visit(*instruction, behaviour);
+    for (const Function& function : loop.program.functions) {
+      definitions_.clear();
+      parameters_ = function.captures + function.parameters;
+      index(function.body, nullptr);
+      for_each_instruction(function.body, [&](const Instruction& instruction) {
+        const auto found = inference.behaviours.find(&instruction);
+        if (found != inference.behaviours.end() && found->second.reached) visit(instruction, found->second);
+      });
     }
   }
 
@@ -43,7 +48,7 @@ class Placements {
     for (size_t i = makes ? 0 : 1; i < instruction.arguments.size(); ++i) {
       const IndexSet placed = heap.mutable_reach(behaviour.arguments[i]) & held;
       if (placed.empty()) continue;
-      if (!loops_.contains(&instruction) || !is_moved(instruction.arguments[i], instruction, 0)) {
+      if ( !is_moved(instruction.arguments[i], instruction, 0)) {
         placed_twice.merge(placed);
       }
     }
@@ -54,7 +59,7 @@ class Placements {
   bool is_moved(Register value, const Instruction& placement, int depth) {
     constexpr int kMaxCopies = 8;
     const auto [first, last] = definitions_.equal_range(value);
-    return depth < kMaxCopies &&
+    return depth < kMaxCopies && value >= parameters_ &&
            std::all_of(
                first, last,
                [&](const auto& entry) {
@@ -95,7 +100,8 @@ class Placements {
   const Inference& inference_;
   std::map<const Instruction*, const Instruction*> loops_;  // The innermost around each.
   std::multimap<Register, const Instruction*> definitions_;
-  std::map<const Instruction*, const Instruction*> claimed_;
+  Register parameters_ = 0;
+std::map<const Instruction*, const Instruction*> claimed_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "analysis/simplify.h"
 
 #include <algorithm>
+#include <map>
 
 #include "analysis/edit.h"
 #include "analysis/taint.h"
@@ -28,6 +29,25 @@ std::optional<bool> truth_of(const Value& value) {
     default:
       return std::nullopt;
   }
+}
+
+// None unless both are constant ints, and the result is one that fits.
+std::optional<int64_t> arithmetic(const std::string& symbol, const Value* left, const Value* right) {
+  if (left == nullptr || right == nullptr || left->kind() != Kind::kInt || right->kind() != Kind::kInt) return std::nullopt;
+  const int64_t a = left->number();
+  const int64_t b = right->number();
+  int64_t result = 1;
+  bool overflows = true;
+  if (symbol == "+") overflows = __builtin_add_overflow(a, b, &result);
+  if (symbol == "-") overflows = __builtin_sub_overflow(a, b, &result);
+  if (symbol == "*") overflows = __builtin_mul_overflow(a, b, &result);
+  if (symbol == "**" && b >= 0 && b < 64) {
+    overflows = false;
+    for (int64_t i = 0; i < b; ++i) {
+      overflows |= __builtin_mul_overflow(result, a, &result);
+    }
+  }
+  return overflows ? std::nullopt : std::optional(result);
 }
 
 // Changes instructions in place, so the inference stays good for all that it has yet to visit.
@@ -132,6 +152,10 @@ class Propagator {
         }
         break;
       case Op::kUnary:
+        if (const Value zero = Value::integer(0); instruction.name == "-") {
+          const auto value = arithmetic("-", &zero, constant_in(instruction.arguments[0]));
+          if (value) become(instruction, {.op = Op::kConstant, .constant = Value::integer(*value)});
+        }
         if (maker != nullptr && maker->op == Op::kConstant && instruction.name == "not") {
           if (const auto truth = truth_of(maker->constant)) become_constant(instruction, !*truth);
         }
@@ -139,15 +163,46 @@ class Propagator {
       case Op::kCompare:
         fold_none_test(instruction, behaviour);
         break;
-      case Op::kInPlace:
+      case Op::kCallLibrary:
+        if (instruction.name == "builtins.isinstance") fold_isinstance(instruction, behaviour);
+        break;
+case Op::kInPlace:
         if (behaviour.arguments[0].objects.empty()) instruction.op = Op::kBinary;
+        break;
+      case Op::kBinary:
+        if (const auto value = arithmetic(instruction.name, constant_in(instruction.arguments[0]), constant_in(instruction.arguments[1]))) {
+          become(instruction, {.op = Op::kConstant, .constant = Value::integer(*value)});
+        }
         break;
       default:
         break;
     }
   }
 
-  void fold_none_test(Instruction& test, const Behaviour& behaviour) {
+  void fold_isinstance(Instruction& test, const Behaviour& behaviour) {
+    static const std::map<std::string_view, Kinds> kInstances = {
+        {"builtins.bool", kBool}, {"builtins.int", kWhole}, {"builtins.float", kFloat},
+        {"builtins.str", kStr}, {"builtins.bytes", kBytes}, {"decimal.Decimal", kDecimal}};
+    const Known* source = test.arguments.size() == 2 ? source_of(test.arguments[1]) : nullptr;
+    if (source == nullptr || !behaviour.arguments[0].only(kScalars & ~kBuilt)) return;
+    std::vector<const Value*> classes = {constant_in(test.arguments[1])};
+    if (source->operation->op == Op::kMakeTuple) {
+      classes.clear();
+      std::ranges::transform(source->arguments, std::back_inserter(classes), [&](Register r) { return constant_in(r); });
+    } else if (const Value* tuple = classes[0]; tuple != nullptr && tuple->kind() == Kind::kTuple) {
+      classes.clear();
+      std::ranges::transform(tuple->items(), std::back_inserter(classes), [](const Value& item) { return &item; });
+    }
+    Kinds accepted = 0;
+    for (const Value* type : classes) {
+      if (type == nullptr || type->kind() != Kind::kLibrary || !kInstances.contains(type->text())) return;
+      accepted |= kInstances.at(type->text());
+    }
+    const Abstract& tested = behaviour.arguments[0];
+    if (tested.only(accepted) || tested.only(~accepted)) become_constant(test, tested.only(accepted));
+  }
+
+void fold_none_test(Instruction& test, const Behaviour& behaviour) {
     const Abstract& tested = behaviour.arguments[0];
     if (!behaviour.arguments[1].only(kNone) || behaviour.runs_job_code) return;
     if (test.name == "==" || test.name == "!=") test.name = test.name == "==" ? "is" : "is not";

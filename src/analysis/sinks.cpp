@@ -19,7 +19,7 @@ std::string merge_of(const Update& update, const Sink& sink) {
       return "keeps its last value";
     case Fold::kSum:
     case Fold::kExactSum:
-      return "is a sum";
+      return update.more_keys.empty() ? "is a sum" : "is an exclusive or";
     case Fold::kBest:
       return update.action == Action::kGate ? "sees only the records that may set a new " + best
              : sink.limit                   ? fmt::format("keeps the {} few", best)

@@ -20,7 +20,7 @@ class Slicer {
     } while (grew_);
   }
 
-  // Whether the statement is kept, after dropping what it need not keep.
+  
   void sweep(Block& block) const {
     Block result;
     for (Instruction& instruction : block) {
@@ -57,10 +57,8 @@ class Slicer {
   }
 
   bool is_needed(const Instruction& instruction, bool in_try) const {
-    if (instruction.op == Op::kLeave || instruction.op == Op::kContinue ||
-        instruction.op == Op::kReturn || is_root_(instruction, in_try)) {
-      return true;
-    }
+    if (instruction.op == Op::kLeave || instruction.op == Op::kContinue) return labels_.contains(instruction.index);
+    if (instruction.op == Op::kReturn || is_root_(instruction, in_try)) return true;
     if (instruction.result != kNoRegister && registers_.contains(instruction.result) &&
         liveness_.after(instruction).registers.contains(instruction.result)) {
       return true;
@@ -73,6 +71,7 @@ class Slicer {
   void keep(const Instruction& instruction) {
     if (!kept_.insert(&instruction).second) return;
     grew_ = true;
+    if (has_label(instruction)) labels_.insert(instruction.index);
     const Behaviour& behaviour = inference_.of(instruction);
     variables_.merge(behaviour.loads);
     for (const VariableIndex variable : behaviour.loads) {
@@ -88,7 +87,8 @@ class Slicer {
   const IsRoot& is_root_;
   const Liveness liveness_;
   std::unordered_set<const Instruction*> kept_;
-  IndexSet registers_;
+  IndexSet labels_;
+IndexSet registers_;
   IndexSet variables_;
   IndexSet objects_;
   bool grew_ = false;
