@@ -33,6 +33,15 @@ Keeping every result and searching for a tiling would waste the least work, but 
 memory. The ledger keeps a disjoint set, and lets a result replace those that it encloses. That covers the
 common race, in which a retry is in two halves and the original arrives after one of them.
 
+## A range without a majority
+
+Heads left such a range alone, and the driver's node tried another head after each refusal. On real
+processes the test for the named error then failed about one run in three: within 250 ms the job found
+a head that had not yet heard of the deaths, and was answered from the last copy. The answer came from a whole
+replica, but whether a job waited depended on luck. The driver's node now keeps back the ranges that it
+knows to lack a majority. The test had a race of its own too: it asked several nodes for their suspects,
+and took an earlier pair's for the current ones.
+
 ## Evidence
 
 In the simulator (`tests/jobs/retries_test.cpp`), on the real store:

@@ -13,6 +13,17 @@ Intervals overlapping(Intervals sorted, const KeyInterval& keys) {
   return {first, last};
 }
 
+std::vector<KeyInterval> between(const KeySet& keys) {
+  std::vector<KeyInterval> others;
+  std::optional<Key> reached = Key{};
+  for (const KeyInterval& interval : keys.intervals()) {
+    if (reached != interval.begin) others.push_back({reached.value(), interval.begin});
+    reached = interval.end;
+  }
+  if (reached) others.push_back({*reached, std::nullopt});
+  return others;
+}
+
 KeyInterval trim(const KeyInterval& interval, const KeySet& keys) {
   const Intervals inside = overlapping(keys.intervals(), interval);
   if (inside.empty() || interval.empty()) return {interval.begin, interval.begin};

@@ -13,6 +13,9 @@ using Intervals = std::span<const KeyInterval>;
 // Those of `sorted` that overlap `keys`.
 Intervals overlapping(Intervals sorted, const KeyInterval& keys);
 
+// The intervals of all other keys.
+std::vector<KeyInterval> between(const KeySet& keys);
+
 // The smallest interval that holds all of `keys` inside `interval`; empty if there are none.
 KeyInterval trim(const KeyInterval& interval, const KeySet& keys);
 

@@ -68,15 +68,9 @@ std::vector<KeyInterval> Ledger::gaps(std::span<const KeyInterval> expected) con
     taken.push_back(tile.partial.interval);
   }
   std::vector<KeyInterval> gaps;
-  const auto add = [&](const KeyInterval& between) {
-    if (KeyInterval gap = trim(between, needed_); !gap.empty()) gaps.push_back(std::move(gap));
-  };
-  std::optional<Key> reached = Key{};
-  for (const KeySet all(std::move(taken)); const KeyInterval& interval : all.intervals()) {
-    add({*reached, interval.begin});
-    reached = interval.end;
+  for (const KeyInterval& other : between(KeySet(std::move(taken)))) {
+    if (KeyInterval gap = trim(other, needed_); !gap.empty()) gaps.push_back(std::move(gap));
   }
-  if (reached) add({*reached, std::nullopt});
   return gaps;
 }
 

@@ -167,8 +167,15 @@ Task<Answer> Reader::gather_all(const Order& order, Route route) {
   co_return answer;
 }
 
-Assignments Reader::plan(const KeySet& keys, const std::vector<KeyInterval>& runs,
+Assignments Reader::plan(const KeySet& keys, const std::vector<KeyInterval>& gaps,
                          const std::set<NodeId>& avoid) {
+  // Otherwise such a range would be offered to one head after another.
+  std::vector<KeyInterval> unavailable;
+  for (const Range* range : context_.view.ranges_without_majority()) {
+    if (range->table == point_.table.id) unavailable.push_back(range->keys);
+  }
+  const std::vector<KeyInterval> runs =
+      catalog::cut_along(gaps, catalog::between(KeySet(std::move(unavailable))), keys);
   const KeySet wanted = keys.intersect(KeySet(runs));
   const catalog::Cover cover =
       plan_cover(spans_.of(layout_with_table(), point_.table.id), wanted, {});

@@ -38,7 +38,7 @@ class Reader final : public JobLink {
   const Layout& layout_with_table() const;
   Order order_for(Round round, const KeySet& keys) const;
   Task<Answer> gather_all(const Order& order, Route route);
-  Assignments plan(const KeySet& keys, const std::vector<KeyInterval>& runs,
+  Assignments plan(const KeySet& keys, const std::vector<KeyInterval>& gaps,
                    const std::set<NodeId>& avoid);
   NodeId choose_head(CellId cell, const std::set<NodeId>& avoid) const;
 

@@ -150,22 +150,25 @@ def test_a_move_does_not_drop_both_copies(start_cluster):
 
 def test_a_range_with_no_route_is_named_and_never_left_out(start_cluster):
     cluster = start_cluster(7, replace_after="1h", **FIXED_RANGES)
-    db = cluster.connect()
+    # Until a node has heard, it may still answer, rightly, from the one whole copy that is left.
+    db = connect_through(cluster, 0)
     ledger = Ledger(db, accounts=700, ranges=28)
     ledger.fill(range(700), 5)
     wait_until(lambda: len(db.status()["log"]["voters"]) == 5, what="five voters")
+
+    def has_heard_of(nodes):
+        down = {node["address"] for node in db.status()["nodes"] if not node["up"]}
+        return down == {cluster.nodes[node]["address"] for node in nodes}
+
     for pair in itertools.combinations(range(1, 7), 2):
         cluster.kill(*pair)
-        wait_until(lambda: sum(not n["up"] for n in db.status()["nodes"]) == 2)
+        wait_until(lambda: has_heard_of(pair), what="news of the deaths")
         if db.status()["ranges_without_majority"]:
             break
         cluster.up()
-        wait_until(lambda: all(n["up"] for n in db.status()["nodes"]))
-    # Until a node has heard, it may still answer, rightly, from the one whole copy that is left.
-    informed = connect_through(cluster, 0)
-    wait_until(lambda: informed.status()["ranges_without_majority"], what="the news")
+        wait_until(lambda: has_heard_of([]), what="news of the restarts")
     with pytest.raises(chunkwise.Unavailable, match=r"range \d+ of ledger"):
-        informed.table("ledger").submit(audit, timeout=3).result()
+        ledger.table.submit(audit, timeout=3).result()
     cluster.up()
     ledger.run()
 
