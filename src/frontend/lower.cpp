@@ -78,6 +78,7 @@ std::optional<LiveLoop> Lowerer::run() {
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
 
+  read_settings_directly();
   result_.settled.assign(settled_.begin(), settled_.end());
   for (size_t level = 0; level < nest_.size(); ++level) {
     if (nest_[level].out_of_step != nullptr && !may_be_out_of_step(level))

@@ -175,6 +175,7 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
   const auto& [types, rest] = found->second;
   if (rest.none && !rest.other) {
     when(compare("is", receiver, Operand::none()), [&] { out_->stop(""); });
+    
   }
   const std::function<Operand(size_t)> from = [&](size_t i) {
     if (i == types.size()) return otherwise(receiver);

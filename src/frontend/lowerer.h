@@ -125,6 +125,9 @@ class Lowerer {
   // lower_shortlist.cpp
   std::optional<Operand> append_to_shortlist(const Node& call);
 
+  // lower_settings.cpp
+  void read_settings_directly();
+
   // lower_match.cpp
   void match_statement(const Node& node);
   void pattern(const Node& node, const Operand& subject, const Jump& mismatch, Captures& captures);
@@ -227,6 +230,7 @@ class Lowerer {
   std::set<Place> settled_;       // Places whose values were relied on.
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
+  
   std::map<VariableIndex, BestOnly> best_only_;
   bool raise_reads_state_ = false;
   bool group_reused_ = false;

@@ -29,7 +29,10 @@ class ClassFlow {
 
   std::pair<std::set<uint32_t>, Receivers> of(FunctionIndex function, Register reg);
 
- // Whether no list or set is ever more than `depth` containers deep in the variable, or in a key.
+ // Whether attributes may be read or assigned without being named.
+  bool is_lost() const { return lost_; }
+
+  // Whether no list or set is ever more than `depth` containers deep in the variable, or in a key.
   bool is_flat_below(VariableIndex variable, int depth);
   bool has_flat_keys(VariableIndex variable);
 

@@ -66,11 +66,7 @@ std::map<const void*, size_t> harmless_paths(const LiveLoop& loop, const std::ma
   std::map<std::string, bool> attributes;
   const auto is_read_only = [&](const std::string& name) {
     const auto [entry, added] = attributes.try_emplace(name);
-    if (added) {
-      entry->second = is_only_looked_at(program, [&](const Instruction& instruction) {
-        return instruction.op == Op::kGetAttribute && instruction.name == name;
-      });
-    }
+    if (added) entry->second = attribute_is_only_looked_at(program, name);
     return entry->second;
   };
   for (VariableIndex index = 0; index < mutables.size(); ++index) {
@@ -88,6 +84,12 @@ std::map<const void*, size_t> harmless_paths(const LiveLoop& loop, const std::ma
 }
 
 }  // namespace
+
+bool attribute_is_only_looked_at(const Program& program, const std::string& name) {
+  return is_only_looked_at(program, [&](const Instruction& instruction) {
+    return instruction.op == Op::kGetAttribute && instruction.name == name;
+  });
+}
 
 void find_sharing(LiveLoop& loop, std::span<const std::vector<const void*>> mutables) {
   std::vector<std::pair<const void*, VariableIndex>> reached;

@@ -13,4 +13,6 @@ namespace chunkwise {
 // histograms hold, does not count.
 void find_sharing(LiveLoop& loop, std::span<const std::vector<const void*>> mutables);
 
+bool attribute_is_only_looked_at(const Program& program, const std::string& name);
+
 }  // namespace chunkwise
