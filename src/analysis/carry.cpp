@@ -158,6 +158,13 @@ FunctionIndex add_restore(Loop& loop, const IndexSet& rebound, const std::vector
     put_back(loop, cell, out, parameter(*loop.program.current_key), value, is_set,
              cell.deleted ? parameter(*cell.deleted) : kNoRegister);
   }
+  for (const auto& [cell, key] : loop.plain_cells) {
+    const Register deleted = cell.deleted ? out.load(*cell.deleted) : kNoRegister;
+    const Register value = out.constant(Value::none());
+    const Register is_set = out.is_bound(cell.value);
+    out.branch(is_set, [&] { out.move(value, out.load(cell.value)); });
+    put_back(loop, cell, out, out.load(key), value, is_set, deleted);
+  }
   finish_deferrals(loop, out);
   return loop.add_function(std::move(restore));
 }

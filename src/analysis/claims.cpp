@@ -118,14 +118,17 @@ class Reconciler {
                       .update = &update,
                       .family = site,
                       .commutes = update.action == Action::kSum && is_whole(update.slots[0]) &&
-                                  update.values[0]->form != Form::kChoice && update.more_keys.empty() &&
+                                  update.values[0]->form != Form::kChoice &&
+                                  update.more_keys.empty() &&
                                   std::ranges::all_of(update.operands, is_whole)});
     const bool creates = update.action == Action::kCreate || update.action == Action::kFill;
     for (size_t i = 0; i < update.slots.size(); ++i) {
       const Term* slot = update.slots[i];
       const bool may_write_none =
-          update.values.empty() || !Vacancy{terms_.is_none(slot), slot, true}.is_ended_by(terms_, update.values[i]);
-      claims_.push_back({site, slot->path(), access_of(terms_, update, i), creates && i > 0, may_write_none});
+          update.values.empty() ||
+          !Vacancy{terms_.is_none(slot), slot, true}.is_ended_by(terms_, update.values[i]);
+      claims_.push_back(
+          {site, slot->path(), access_of(terms_, update, i), creates && i > 0, may_write_none});
     }
     for (const Term* slot : update.replayed) {
       claims_.push_back({site, slot->path(), Access::kReplay});
@@ -177,9 +180,11 @@ class Reconciler {
     const bool are_cases = first.region == second.region && left.access == Access::kSole &&
                            right.access == Access::kSole && left.path == right.path;
     const auto fills_for = [](const Claim& fill, const Claim& other) {
-      return fill.access == Access::kFillNone && is_in(other.access, {Access::kLast, Access::kSelect}) && !other.may_write_none;
+      return fill.access == Access::kFillNone &&
+             is_in(other.access, {Access::kLast, Access::kSelect}) && !other.may_write_none;
     };
-    if (!are_cases && !agree(left.access, right.access) && !fills_for(left, right) && !fills_for(right, left)) {
+    if (!are_cases && !agree(left.access, right.access) && !fills_for(left, right) &&
+        !fills_for(right, left)) {
       return keep_apart(left, right);
     }
     if (left.access >= Access::kSum && right.access >= Access::kSum &&

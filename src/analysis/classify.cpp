@@ -210,17 +210,32 @@ class Classifier {
   std::map<VariableIndex, std::string> refusals_;
 };
 
+// The loop rewritten so that it only appends to `list`, and changes nothing that is in it.
+std::optional<Loop> without_reads_of(const Loop& loop, VariableIndex list, const IndexSet& logged) {
+  Loop other = loop;
+  if (const Inference inference(other);
+      count_appends(other, inference, list) || defer_appends(other, inference, list)) {
+    return other;
+  }
+  // Its newest item may be a dict's entry for the current key.
+  for (const VariableIndex variable : logged) {
+    other = loop;
+    if (!use_plain_cell(other, variable)) continue;
+    simplify(other);
+    if (defer_appends(other, Inference(other), list)) return other;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Classification classify(Loop loop) {
   Classification best = Classifier(loop).run();
   for (const VariableIndex list : IndexSet(best.split.logged)) {
     if (loop.facts[list].value.kind() != Kind::kList || !best.split.logged.contains(list)) continue;
-    Loop other = loop;
-    if (const Inference inference(other);
-        !count_appends(other, inference, list) && !defer_appends(other, inference, list)) {
-      continue;
-    }
+    std::optional<Loop> rewritten = without_reads_of(loop, list, best.split.logged);
+    if (!rewritten) continue;
+    Loop& other = *rewritten;
     simplify(other);
     Classification result = Classifier(other).run();
     if (!(result.split.logged - best.split.logged).empty() || result.split.logged.contains(list))

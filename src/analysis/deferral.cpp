@@ -1,6 +1,7 @@
 // A list whose newest item is still being changed gets that item only when the next one begins. The
 // item is then carried, and the list is only appended to.
 #include <algorithm>
+#include <set>
 
 #include "analysis/normalize.h"
 
@@ -29,7 +30,7 @@ bool defer_last_item(Loop& loop, VariableIndex list, const std::vector<Use>& use
   const auto is_last = [&](const Use& use) {
     if (!use.is(Op::kGetItem) && !use.is(Op::kSetItem)) return false;
     const Instruction* index = definitions[use.key()];
-    
+
     return index != nullptr && index->constant == Value::integer(-1);
   };
   const auto is_truth = [](const Use& use) {
@@ -94,6 +95,23 @@ const Instruction* store_beside(const Block& block, const Instruction& append) {
   return nullptr;
 }
 
+// Where each new value of the variable begins to take its place: at the store, or at the copies
+// into registers that lead up to it.
+void find_takeovers(const Block& block, VariableIndex variable,
+                    std::set<const Instruction*>& found) {
+  for (size_t i = 0; i < block.size(); ++i) {
+    for (const Block& inner : block[i].blocks) {
+      find_takeovers(inner, variable, found);
+    }
+    if (block[i].op != Op::kStore || block[i].index != variable) continue;
+    size_t first = i;
+    while (first > 0 && block[first - 1].op == Op::kMove) {
+      --first;
+    }
+    found.insert(&block[first]);
+  }
+}
+
 // The list's only use is to be given the object that a variable goes on changing.
 bool defer_shared_item(Loop& loop, const Inference& inference, VariableIndex list,
                        const std::vector<Use>& uses) {
@@ -106,9 +124,11 @@ bool defer_shared_item(Loop& loop, const Inference& inference, VariableIndex lis
   }
   const Deferral deferral = add_deferral(loop, list, beside->index);
   const bool stores_later = beside > append;
+  std::set<const Instruction*> takeovers;
+  find_takeovers(loop.body().body, deferral.item, takeovers);
   rewrite(loop.body(), loop.body().body, [&](Instruction& instruction, Builder& out) {
+    if (takeovers.contains(&instruction)) flush(deferral, out);
     if (instruction.op == Op::kStore && instruction.index == deferral.item) {
-      flush(deferral, out);
       out.store(deferral.pending,
                 out.constant(Value::boolean(stores_later && &instruction == beside)));
     }

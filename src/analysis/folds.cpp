@@ -89,7 +89,7 @@ bool Recogniser::split(const TermList& slots, const TermList& trees, const Guard
   }
   if (update.slots.empty()) return true;
   if (update.slots.size() == 1 && split_parity(update, updates)) return true;
-if (match(update)) return updates.push_back(std::move(update)), true;
+  if (match(update)) return updates.push_back(std::move(update)), true;
   if (condition == nullptr) return false;
   return std::ranges::all_of(std::array{true, false}, [&](bool truth) {
     Guard narrower = guard;
@@ -182,7 +182,8 @@ bool Recogniser::is_sum(Update& update) {
 bool Recogniser::split_parity(Update update, std::vector<Update>& updates) {
   const Term* slot = update.slots[0];
   const Term* value = update.values[0];
-  if (!value->is(Op::kBinary, "^") || !includes(value->parts, slot) || !slot->type.only(kInts)) return false;
+  if (!value->is(Op::kBinary, "^") || !includes(value->parts, slot) || !slot->type.only(kInts))
+    return false;
   const Term* operand = value->parts[value->parts[0] == slot ? 1 : 0];
   if (operand->stateful || !operand->type.only(kWhole | kNone)) return false;
   update.action = Action::kSum;
@@ -190,7 +191,8 @@ bool Recogniser::split_parity(Update update, std::vector<Update>& updates) {
   update.operands = {terms_.integer(1)};
   for (int shift = 0; shift < 64; shift += 8) {
     const int64_t mask = shift < 56 ? int64_t{0xff} << shift : -(int64_t{1} << shift);
-    update.more_keys = {terms_.operation({.op = Op::kBinary, .name = "&"}, {operand, terms_.integer(mask)})};
+    update.more_keys = {
+        terms_.operation({.op = Op::kBinary, .name = "&"}, {operand, terms_.integer(mask)})};
     updates.push_back(update);
   }
   return true;

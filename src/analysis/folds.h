@@ -63,7 +63,7 @@ class Recogniser {
   bool match(Update& update);
   bool is_sum(Update& update);
   bool split_parity(Update update, std::vector<Update>& updates);
-bool is_append(Update& update);
+  bool is_append(Update& update);
   bool is_flag(Update& update);
   bool factor_test(Update& update);
 

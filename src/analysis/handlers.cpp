@@ -112,7 +112,7 @@ void write_sum(const Update& update, Register addends, Draft& draft) {
     const Register bits = out.binary(draft.writer.value(update.more_keys[0]), "*", is_odd);
     return draft.writer.put(slot, out.binary(draft.writer.value(slot), "^", bits));
   }
-const auto add = [&] {
+  const auto add = [&] {
     draft.writer.put(slot, draft.out.value({.op = Op::kAddAll,
                                             .arguments = {draft.writer.value(slot), addends}}));
   };

@@ -82,8 +82,9 @@ Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_p
   const Abstract& right = call.positional[1];
   Abstract result = run_special_methods(call.all());
   result.kinds |= scalar_result(symbol, left.kinds, right.kinds);
-  if (const Value* power = call.constant(1); symbol == "**" && left.only(kWhole | kNone) && power != nullptr &&
-      power->kind() == Kind::kInt && power->number() >= 0) {
+  if (const Value* power = call.constant(1); symbol == "**" && left.only(kWhole | kNone) &&
+                                             power != nullptr && power->kind() == Kind::kInt &&
+                                             power->number() >= 0) {
     result.kinds &= ~kFloat;
   }
   if (symbol == "%" && (left.kinds & (kStr | kBytes)) != 0) {

@@ -307,6 +307,17 @@ void use_cells(Loop& loop, std::vector<Cell>& cells) {
   }
 }
 
+bool use_plain_cell(Loop& loop, VariableIndex variable) {
+  const auto cell = find_cell(loop, Inference(loop), variable);
+  if (!cell || loop.facts[variable].used_after) return false;
+  std::vector<Cell> cells = {*cell};
+  use_cells(loop, cells);
+  loop.plain_cells.emplace_back(cells[0], *std::exchange(loop.program.current_key, std::nullopt));
+  loop.program.functions.pop_back();
+  loop.program.finish.reset();
+  return true;
+}
+
 void put_back(Loop& loop, const Cell& cell, Builder& out, Register key, Register value,
               Register present, Register deleted) {
   const bool of_set = is_set(loop.facts[cell.container].value);

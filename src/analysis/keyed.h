@@ -8,24 +8,15 @@
 
 namespace chunkwise::analysis {
 
-struct Cell {
-  VariableIndex container = 0;
-  // Set where keys are tuples: the leading key's position. The cell is then a container like the
-  // original, with the current key's entries. Otherwise it is the entry, unbound while absent.
-  std::optional<size_t> position;
-  bool deletes = false;
-
-  VariableIndex value = 0;
-  // Whether the entry has been deleted since the key began, which moves it to the dict's end.
-  std::optional<VariableIndex> deleted;
-  std::optional<SinkIndex> sink;  // None if nothing reads the container after the loop.
-};
-
 // None unless the variable is a dict or set that is keyed in this way.
 std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, VariableIndex variable);
 
 // Rewrites the loop to use these cells, whose variables it adds. Sets its current_key and finish.
 void use_cells(Loop& loop, std::vector<Cell>& cells);
+
+// Makes a cell that is not tied to the carry's key, so that other state may share its object. False
+// if the variable is not keyed, or is read after the loop.
+bool use_plain_cell(Loop& loop, VariableIndex variable);
 
 // Lets the driver rebuild the very layout of the sets in a cell, if that can be done.
 void keep_set_order(Loop& loop, const Cell& cell);

@@ -115,7 +115,8 @@ std::optional<char> scalar_method(std::string_view name) {
       {'u', "", "time timetz"},
       {'x', "", "utcoffset tzname"},
       {'m', "", "match search fullmatch"},
-      {'g', "", "group"}, {'G', "", "findall"},
+      {'g', "", "group"},
+      {'G', "", "findall"},
       {'k', "", "groupdict"},
   };
   return kTable.find(name);

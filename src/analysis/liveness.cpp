@@ -52,7 +52,7 @@ Live Liveness::before(const Instruction& instruction, Live live) {
       live.variables.insert(instruction.index);
       break;
     case Op::kStore:
-      if (!instruction.arguments.empty()) live.variables.erase(instruction.index);
+      live.variables.erase(instruction.index);
       break;
     default:
       break;

@@ -26,6 +26,20 @@ struct Deferral {
   VariableIndex pending = 0;
 };
 
+// The current key's part of a keyed container: see keyed.h.
+struct Cell {
+  VariableIndex container = 0;
+  // Set where keys are tuples: the leading key's position. The cell is then a container like the
+  // original, with the current key's entries. Otherwise it is the entry, unbound while absent.
+  std::optional<size_t> position;
+  bool deletes = false;
+
+  VariableIndex value = 0;
+  // Whether the entry has been deleted since the key began, which moves it to the dict's end.
+  std::optional<VariableIndex> deleted;
+  std::optional<SinkIndex> sink;  // None if nothing reads the container after the loop.
+};
+
 struct Loop {
   explicit Loop(const LoweredLoop& lowered);
 
@@ -46,6 +60,8 @@ struct Loop {
   std::vector<VariableFacts> facts;
   std::vector<std::optional<Home>> homes;
   std::vector<Deferral> deferrals;
+  // Cells that are ordinary variables, each with the variable that holds its key.
+  std::vector<std::pair<Cell, VariableIndex>> plain_cells;
   std::vector<Remark> remarks;
   SourceLine line;
   uint32_t labels = 0;  // Above every label in use.

@@ -259,7 +259,8 @@ class Prover {
       return terms_.choice(condition, then, otherwise);
     }
     if (value == slot) return value;
-    if (step->is(Op::kBinary) && value->is(Op::kBinary) && (!slot->type.objects.empty() || is_among(step->code.name, "^ | &")))
+    if (step->is(Op::kBinary) && value->is(Op::kBinary) &&
+        (!slot->type.objects.empty() || is_among(step->code.name, "^ | &")))
       return value->parts[0];
     if (const auto addends = addends_of(step, slot)) {
       if (!addends->empty()) return unwind_sum(value, *addends);

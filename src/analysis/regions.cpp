@@ -326,12 +326,6 @@ bool RegionFinder::can_hand_over(const Region& region) {
     if (heap[id].kind == kIterator || (heap[id].kind == Kind::kBuilt && !heap[id].at_entry))
       unfit.insert(id);
   }
-  // An iterator does not reach its container here, so one that is kept may be a view of any input.
-  for (const VariableIndex variable : driver_variables_) {
-    if ((heap.object_kinds(inference_.reach[variable]) & kinds_of(kIterator)) != 0) {
-      unfit.merge(heap.mutable_reach(all));
-    }
-  }
   const Live& live = liveness_.after(*region.code.statements.back());
   for (const Register holder : live.registers - taint_.registers()) {
     const IndexSet held = heap.reach(inference_.registers[holder]) & kept;

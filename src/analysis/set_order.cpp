@@ -10,11 +10,13 @@ namespace {
 
 bool makes_empty_set(const Instruction& instruction) {
   return instruction.arguments.empty() &&
-         (instruction.op == Op::kMakeSet || (instruction.op == Op::kCallLibrary && instruction.name == "builtins.set"));
+         (instruction.op == Op::kMakeSet ||
+          (instruction.op == Op::kCallLibrary && instruction.name == "builtins.set"));
 }
 
 bool adds(const Instruction& instruction) {
-  return instruction.op == Op::kCallMethod && instruction.name == "add" && instruction.arguments.size() == 2;
+  return instruction.op == Op::kCallMethod && instruction.name == "add" &&
+         instruction.arguments.size() == 2;
 }
 
 // Whether the instruction does the same to a dict as to a set with its keys, at this argument.
@@ -35,7 +37,8 @@ bool is_alike(const Instruction& instruction, size_t position) {
     case Op::kUnary:
       return is_among(instruction.name, "not bool");
     case Op::kCompare:
-      return instruction.name.starts_with("is") || (instruction.name.ends_with("in") && position == 1);
+      return instruction.name.starts_with("is") ||
+             (instruction.name.ends_with("in") && position == 1);
     case Op::kCallLibrary:
       return is_among(instruction.name, "builtins.len builtins.sorted") && position == 0;
     case Op::kCallMethod:
@@ -47,14 +50,16 @@ bool is_alike(const Instruction& instruction, size_t position) {
 
 class SetKeeper {
  public:
-  SetKeeper(Loop& loop, const Cell& cell) : loop_(loop), cell_(cell), inference_(loop), heap_(inference_.heap) {
+  SetKeeper(Loop& loop, const Cell& cell)
+      : loop_(loop), cell_(cell), inference_(loop), heap_(inference_.heap) {
     for (const uint32_t id : inference_.reach[cell.value]) {
       if (heap_[id].is(kSets)) sets_.insert(id);
     }
   }
 
   void run() {
-    if (sets_.empty() || !can_rebuild(inference_.variables[cell_.value], 0) || !are_only_added_to()) return;
+    if (sets_.empty() || !can_rebuild(inference_.variables[cell_.value], 0) || !are_only_added_to())
+      return;
     Function& handler = loop_.program.functions[loop_.program.sinks[*cell_.sink].handler];
     Block rest = std::exchange(handler.body, {});
     Builder out(handler, handler.body, loop_.line);
@@ -63,7 +68,9 @@ class SetKeeper {
     out.keep(std::move(rest));
     for (Function& function : loop_.program.functions) {
       if (&function == &handler) continue;
-      rewrite(function, function.body, [&](const Instruction& instruction, Builder& at) { return replace(instruction, at); });
+      rewrite(function, function.body, [&](const Instruction& instruction, Builder& at) {
+        return replace(instruction, at);
+      });
     }
   }
 
@@ -78,7 +85,9 @@ class SetKeeper {
       for (size_t i = 0; i < behaviour.arguments.size() && !is_log; ++i) {
         const Abstract& argument = behaviour.arguments[i];
         if (holds_sets(argument) && !is_alike(*instruction, i)) return false;
-        if (adds(*instruction) && argument.objects.intersects(sets_) && !(argument.objects - sets_).empty()) return false;
+        if (adds(*instruction) && argument.objects.intersects(sets_) &&
+            !(argument.objects - sets_).empty())
+          return false;
       }
     }
     for (VariableIndex other = 0; other < inference_.reach.size(); ++other) {
@@ -94,10 +103,13 @@ class SetKeeper {
     if ((value.kinds & ~(kNone | kUnbound)) != 0 || depth > kMaxDepth) return false;
     if ((value.objects - sets_).empty()) return !holds_sets(heap_.iterated(value));
     const Object& object = heap_[*value.objects.begin()];
-    return value.objects.size() == 1 && object.is_mutable && !object.shifts && !holds_sets(object.rest) &&
-           !holds_sets(object.keys) && std::ranges::all_of(object.parts, [&](const Object::Part& part) {
-             const bool is_there = (part.from_birth && !object.loses_items) || object.kind == Kind::kObject;
-             return !holds_sets(part.value) || (is_there && object.rest.empty() && can_rebuild(part.value, depth + 1));
+    return value.objects.size() == 1 && object.is_mutable && !object.shifts &&
+           !holds_sets(object.rest) && !holds_sets(object.keys) &&
+           std::ranges::all_of(object.parts, [&](const Object::Part& part) {
+             const bool is_there =
+                 (part.from_birth && !object.loses_items) || object.kind == Kind::kObject;
+             return !holds_sets(part.value) ||
+                    (is_there && object.rest.empty() && can_rebuild(part.value, depth + 1));
            });
   }
 
@@ -118,8 +130,11 @@ class SetKeeper {
           continue;
         }
         const std::string name(part.key.text());
-        const Register old = out.value({.op = Op::kGetAttribute, .arguments = {value}, .name = name});
-        out.effect({.op = Op::kSetAttribute, .arguments = {value, rebuild(part.value, old, out)}, .name = name});
+        const Register old =
+            out.value({.op = Op::kGetAttribute, .arguments = {value}, .name = name});
+        out.effect({.op = Op::kSetAttribute,
+                    .arguments = {value, rebuild(part.value, old, out)},
+                    .name = name});
       }
     });
     return result;

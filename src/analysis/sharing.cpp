@@ -18,7 +18,8 @@ class Placements {
       index(function.body, nullptr);
       for_each_instruction(function.body, [&](const Instruction& instruction) {
         const auto found = inference.behaviours.find(&instruction);
-        if (found != inference.behaviours.end() && found->second.reached) visit(instruction, found->second);
+        if (found != inference.behaviours.end() && found->second.reached)
+          visit(instruction, found->second);
       });
     }
   }
@@ -48,7 +49,7 @@ class Placements {
     for (size_t i = makes ? 0 : 1; i < instruction.arguments.size(); ++i) {
       const IndexSet placed = heap.mutable_reach(behaviour.arguments[i]) & held;
       if (placed.empty()) continue;
-      if ( !is_moved(instruction.arguments[i], instruction, 0)) {
+      if (!is_moved(instruction.arguments[i], instruction, 0)) {
         placed_twice.merge(placed);
       }
     }
@@ -101,7 +102,7 @@ class Placements {
   std::map<const Instruction*, const Instruction*> loops_;  // The innermost around each.
   std::multimap<Register, const Instruction*> definitions_;
   Register parameters_ = 0;
-std::map<const Instruction*, const Instruction*> claimed_;
+  std::map<const Instruction*, const Instruction*> claimed_;
 };
 
 }  // namespace

@@ -32,8 +32,11 @@ std::optional<bool> truth_of(const Value& value) {
 }
 
 // None unless both are constant ints, and the result is one that fits.
-std::optional<int64_t> arithmetic(const std::string& symbol, const Value* left, const Value* right) {
-  if (left == nullptr || right == nullptr || left->kind() != Kind::kInt || right->kind() != Kind::kInt) return std::nullopt;
+std::optional<int64_t> arithmetic(const std::string& symbol, const Value* left,
+                                  const Value* right) {
+  if (left == nullptr || right == nullptr || left->kind() != Kind::kInt ||
+      right->kind() != Kind::kInt)
+    return std::nullopt;
   const int64_t a = left->number();
   const int64_t b = right->number();
   int64_t result = 1;
@@ -166,11 +169,12 @@ class Propagator {
       case Op::kCallLibrary:
         if (instruction.name == "builtins.isinstance") fold_isinstance(instruction, behaviour);
         break;
-case Op::kInPlace:
+      case Op::kInPlace:
         if (behaviour.arguments[0].objects.empty()) instruction.op = Op::kBinary;
         break;
       case Op::kBinary:
-        if (const auto value = arithmetic(instruction.name, constant_in(instruction.arguments[0]), constant_in(instruction.arguments[1]))) {
+        if (const auto value = arithmetic(instruction.name, constant_in(instruction.arguments[0]),
+                                          constant_in(instruction.arguments[1]))) {
           become(instruction, {.op = Op::kConstant, .constant = Value::integer(*value)});
         }
         break;
@@ -181,28 +185,32 @@ case Op::kInPlace:
 
   void fold_isinstance(Instruction& test, const Behaviour& behaviour) {
     static const std::map<std::string_view, Kinds> kInstances = {
-        {"builtins.bool", kBool}, {"builtins.int", kWhole}, {"builtins.float", kFloat},
-        {"builtins.str", kStr}, {"builtins.bytes", kBytes}, {"decimal.Decimal", kDecimal}};
+        {"builtins.bool", kBool}, {"builtins.int", kWhole},   {"builtins.float", kFloat},
+        {"builtins.str", kStr},   {"builtins.bytes", kBytes}, {"decimal.Decimal", kDecimal}};
     const Known* source = test.arguments.size() == 2 ? source_of(test.arguments[1]) : nullptr;
     if (source == nullptr || !behaviour.arguments[0].only(kScalars & ~kBuilt)) return;
     std::vector<const Value*> classes = {constant_in(test.arguments[1])};
     if (source->operation->op == Op::kMakeTuple) {
       classes.clear();
-      std::ranges::transform(source->arguments, std::back_inserter(classes), [&](Register r) { return constant_in(r); });
+      std::ranges::transform(source->arguments, std::back_inserter(classes),
+                             [&](Register r) { return constant_in(r); });
     } else if (const Value* tuple = classes[0]; tuple != nullptr && tuple->kind() == Kind::kTuple) {
       classes.clear();
-      std::ranges::transform(tuple->items(), std::back_inserter(classes), [](const Value& item) { return &item; });
+      std::ranges::transform(tuple->items(), std::back_inserter(classes),
+                             [](const Value& item) { return &item; });
     }
     Kinds accepted = 0;
     for (const Value* type : classes) {
-      if (type == nullptr || type->kind() != Kind::kLibrary || !kInstances.contains(type->text())) return;
+      if (type == nullptr || type->kind() != Kind::kLibrary || !kInstances.contains(type->text()))
+        return;
       accepted |= kInstances.at(type->text());
     }
     const Abstract& tested = behaviour.arguments[0];
-    if (tested.only(accepted) || tested.only(~accepted)) become_constant(test, tested.only(accepted));
+    if (tested.only(accepted) || tested.only(~accepted))
+      become_constant(test, tested.only(accepted));
   }
 
-void fold_none_test(Instruction& test, const Behaviour& behaviour) {
+  void fold_none_test(Instruction& test, const Behaviour& behaviour) {
     const Abstract& tested = behaviour.arguments[0];
     if (!behaviour.arguments[1].only(kNone) || behaviour.runs_job_code) return;
     if (test.name == "==" || test.name == "!=") test.name = test.name == "==" ? "is" : "is not";

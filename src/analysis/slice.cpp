@@ -20,7 +20,6 @@ class Slicer {
     } while (grew_);
   }
 
-  
   void sweep(Block& block) const {
     Block result;
     for (Instruction& instruction : block) {
@@ -57,7 +56,8 @@ class Slicer {
   }
 
   bool is_needed(const Instruction& instruction, bool in_try) const {
-    if (instruction.op == Op::kLeave || instruction.op == Op::kContinue) return labels_.contains(instruction.index);
+    if (instruction.op == Op::kLeave || instruction.op == Op::kContinue)
+      return labels_.contains(instruction.index);
     if (instruction.op == Op::kReturn || is_root_(instruction, in_try)) return true;
     if (instruction.result != kNoRegister && registers_.contains(instruction.result) &&
         liveness_.after(instruction).registers.contains(instruction.result)) {
@@ -88,7 +88,7 @@ class Slicer {
   const Liveness liveness_;
   std::unordered_set<const Instruction*> kept_;
   IndexSet labels_;
-IndexSet registers_;
+  IndexSet registers_;
   IndexSet variables_;
   IndexSet objects_;
   bool grew_ = false;
