@@ -44,7 +44,7 @@ as a list of records), and `statistics.median`, which still gathers, 1,092 ms.
   Stopping at bools did not help, since the driver's cache then lacked the ints that pieces had seen. Only
   strings, None and a lone int are now allowed.
 - **A real iterator for each `groupby` group gave items that CPython would have dropped**, when the groups were
-  kept in a list. It is now used only if the group is not stored.
+  kept in a list. The fault was in the analysis, which moved `iter()` of a carried list into a handler.
 - **`import` from C++ goes through the running job's `__import__`.** The import check imported `sys`, and so
   called itself.
 - **A thread started without any refusal** on 3.11.2, though the audit hook listened for it. `_thread` is now

@@ -131,7 +131,7 @@ SourceLine Lowerer::line_of(const Node& node) {
 }
 
 void Lowerer::check_assumptions() {
-  if (group_reused_ && !generator_stored_) outdated_ = assumptions_.groups_are_iterators = true;
+  
   for (const Place& place : settled_) {
     outdated_ = outdated_ || assumptions_.assigned.contains(place);
   }

@@ -351,11 +351,15 @@ Operand Lowerer::inline_body(Activation& callee, Nodes body) {
   return result;
 }
 
+void Lowerer::reconsider_group(const Operand& generator) {
+  if (generator.activation->callable.is(Models::get().helper("each"))) outdated_ = assumptions_.groups_are_iterators = true;
+}
+
 void Lowerer::run_generator(const Operand& generator, std::function<void(const Operand&)> consume) {
   Activation& callee = *generator.activation;
   const bool repeated = callee.emitter != out_ || callee.loop_depth != out_->loop_depth();
   if (std::exchange(callee.consumed, true) || repeated) {
-    group_reused_ = group_reused_ || callee.callable.is(Models::get().helper("each"));
+    reconsider_group(generator);
     throw Unsupported{"a generator that is used more than once"};
   }
   const std::vector<const Activation*> callers = inlining_;

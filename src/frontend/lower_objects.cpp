@@ -35,16 +35,24 @@ bool is_frozen(py::handle type) {
   return kind_of_class(type) == ClassKind::kDataclass && outline_of(type).frozen;
 }
 
-// The target, if the statement is `self.name = value` and the value does not use `self`.
-const Node* initialised_attribute(const Node& statement, const std::string& self) {
+// The attributes that a statement such as `self.a, self.b = x, y` or `self.a = self.b = x` sets,
+// each with its value. Empty if it does anything else, or a value uses `self`.
+std::vector<std::pair<std::string, const Node*>> initialised_attributes(const Node& statement, const std::string& self) {
   const bool annotated = statement.kind == Syntax::kAnnAssign;
-  if (!annotated && statement.kind != Syntax::kAssign) return nullptr;
-  const Nodes targets = statement.list(annotated ? "target" : "targets");
   const Node* value = statement.child("value");
-  const bool fits = targets.size() == 1 && targets.front()->kind == Syntax::kAttribute &&
-                    targets.front()->at("value").is_name(self) && value != nullptr &&
-                    !mentions(*value, self);
-  return fits ? targets.front() : nullptr;
+  if ((!annotated && statement.kind != Syntax::kAssign) || value == nullptr || mentions(*value, self)) return {};
+  Nodes targets = statement.list(annotated ? "target" : "targets");
+  const Nodes parts = value->list("elts");
+  const bool pairwise = targets.size() == 1 && targets.front()->kind == Syntax::kTuple &&
+                        value->kind == Syntax::kTuple && parts.size() == targets.front()->list("elts").size() &&
+                        std::ranges::count(parts, Syntax::kStarred, &Node::kind) == 0;
+  if (pairwise) targets = targets.front()->list("elts");
+  std::vector<std::pair<std::string, const Node*>> attributes;
+  for (const Node* target : targets) {
+    if (target->kind != Syntax::kAttribute || !target->at("value").is_name(self)) return {};
+    attributes.emplace_back(target->word("attr"), pairwise ? parts[attributes.size()] : value);
+  }
+  return attributes;
 }
 
 bool is_docstring(const Node& statement) {
@@ -232,17 +240,22 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
   std::vector<Operand> values;
   for (; !body.empty() && !is_frozen(type); body = body.subspan(1)) {
     if (is_docstring(*body.front())) continue;
-    const Node* target = initialised_attribute(*body.front(), self);
-    if (target == nullptr || std::ranges::count(names, target->word("attr")) > 0) break;
-    const auto member = find_member(type, target->word("attr"));
-    if (member ? is_behaviour(member->value) : !has_dict(type)) break;
+    const auto attributes = initialised_attributes(*body.front(), self);
+    const auto is_new_data = [&](const auto& attribute) {
+      const auto member = find_member(type, attribute.first);
+      return std::ranges::count(names, attribute.first) == 0 && (member ? !is_behaviour(member->value) : has_dict(type));
+    };
+    if (attributes.empty() || !std::ranges::all_of(attributes, is_new_data)) break;
     const Scoped current(here_, &callee);
     const Scoped line(line_, line_of(*body.front()));
     std::vector<const Activation*> stack = inlining_;
     stack.push_back(&callee);
     const Scoped callers(inlining_, std::move(stack));
-    names.push_back(target->word("attr"));
-    values.push_back(expression(body.front()->at("value")));
+    const Node* previous = nullptr;
+    for (const auto& [name, value] : attributes) {
+      names.push_back(name);
+      values.push_back(value == std::exchange(previous, value) ? values.back() : expression(*value));
+    }
   }
   Operand object = make_object(type, std::move(names), values);
   assign_local(callee, self, object);
@@ -285,15 +298,15 @@ Operand Lowerer::construct_from_fields(const py::object& type, Arguments argumen
   return object;
 }
 
-// A named tuple's _replace.
+// A named tuple's _replace, and dataclasses.replace.
 Operand Lowerer::replace_fields(const Operand& object, Arguments changes) {
   if (!changes.positional.empty()) throw Unsupported{"_replace with positional arguments"};
   for (const FieldOfClass& field : fields_of(object.object)) {
-    if (std::ranges::count(changes.names, field.name) > 0) continue;
+    if (!field.by_name || std::ranges::count(changes.names, field.name) > 0) continue;
     changes.names.push_back(field.name);
     changes.values.push_back(attribute(object, field.name, nullptr));
   }
-  return construct_from_fields(object.object, std::move(changes));
+  return construct(object.object, std::move(changes));
 }
 
 Operand Lowerer::make_object(const py::object& type, std::vector<std::string> names,

@@ -172,6 +172,7 @@ class Lowerer {
   std::vector<Operand> bind(const Operand& function, Arguments arguments);
   Operand default_of(const Operand& function, const std::string& parameter);
   Operand inline_body(Activation& callee, Nodes body);
+  void reconsider_group(const Operand& generator);
   void run_generator(const Operand& generator, std::function<void(const Operand&)> consume);
 
   const Node* definition(const Operand& function) const;
@@ -182,6 +183,8 @@ class Lowerer {
                                     Arguments arguments);
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
   Operand call_cached(const py::object& callee, Arguments arguments);
+  Operand replace_dataclass(Arguments arguments);
+  bool may_group_ahead(const Arguments& arguments) const;
   Operand print(const Arguments& arguments);
   Operand call_adapter(const py::object& callee, Arguments arguments);
   static std::string name_for_people(py::handle callable);
@@ -233,8 +236,7 @@ class Lowerer {
   
   std::map<VariableIndex, BestOnly> best_only_;
   bool raise_reads_state_ = false;
-  bool group_reused_ = false;
-  bool generator_stored_ = false;
+  
   bool stops_for_code_ = false;  // Some statement was not lowered.
   size_t first_printing_level_ = SIZE_MAX;
   // A call that passes more arguments than such a function takes raises, as CPython would not.

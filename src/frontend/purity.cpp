@@ -82,8 +82,12 @@ class Purity {
       }
       return true;
     });
+    if (bindings.empty() && owner != nullptr) {
+      // A parameter that is never assigned, and only computed with.
+      return looked_at;
+    }
     if (bindings.empty()) {
-      return owner == nullptr && !impure.contains(name) &&
+      return !impure.contains(name) &&
              py::hasattr(py::module_::import("builtins"), name.c_str());
     }
     const Node& binding = *bindings.front();

@@ -169,7 +169,7 @@ def each(items: list[Any]) -> Iterator[Any]:
         yield item
 
 
-@model("itertools.groupby", lazy=True, errors_differ=True, only="driver")
+@model("itertools.groupby", lazy=True, errors_differ=True)
 def grouped(iterable: Items, key: Any = None) -> Iterator[Any]:
     """Reads each group to its end before it gives it."""
     group: list[Any] = []

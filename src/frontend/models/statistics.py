@@ -85,6 +85,12 @@ geometric_mean""".split()
 
 
 @model(*MOMENTS, *("statistics." + name for name in GATHERING), "math.fsum", errors_differ=True)
+@model(
+    "itertools.combinations",
+    "itertools.permutations",
+    "collections.OrderedDict",
+    errors_differ=True,
+)
 def gathered(real_function: Function, data: Items, /, *rest: Any, **options: Any) -> Any:
     """Stands for any function that reads all of its first argument, once."""
     return real_function(to_list(data), *rest, **options)
