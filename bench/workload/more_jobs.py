@@ -186,3 +186,7 @@ def distinct_merchants(txns):
     for t in txns:
         merchants[t.country].add(t.mcc)
     return {country: len(seen) for country, seen in merchants.items()}
+
+
+def largest_records(txns, k=10):
+    return [(t.txn_id, t.raw[:8]) for t in heapq.nlargest(k, txns, key=lambda t: t.amount_usd)]

@@ -18,6 +18,10 @@
 namespace chunkwise::codegen {
 namespace {
 
+// Beyond these numbers of instructions, the time that the steps take grows much faster.
+constexpr unsigned kMostToCombine = 500;
+constexpr unsigned kMostToOptimise = 5000;
+
 constexpr const char* kTriple = "x86_64-unknown-linux-gnu";
 
 const llvm::Target& x86_target() {
@@ -66,7 +70,11 @@ void Backend::optimise(llvm::Module& module) {
   llvm::FunctionPassManager passes;
   passes.addPass(llvm::SimplifyCFGPass());
   passes.addPass(llvm::EarlyCSEPass());
-  passes.addPass(llvm::InstCombinePass());
+  const unsigned size = module.getInstructionCount();
+  if (size <= kMostToCombine) passes.addPass(llvm::InstCombinePass());
+  machine_->setOptLevel(size <= kMostToOptimise ? llvm::CodeGenOptLevel::Less
+                                                : llvm::CodeGenOptLevel::None);
+  machine_->setFastISel(size > kMostToOptimise);
   passes.addPass(llvm::ADCEPass());
   passes.addPass(llvm::SimplifyCFGPass());
   for (llvm::Function& function : module) {

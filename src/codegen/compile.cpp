@@ -11,7 +11,7 @@
 namespace chunkwise {
 namespace {
 
-// LLVM takes about a second for this many.
+// Bounds the time that one compilation can take.
 constexpr unsigned kMaxInstructions = 40'000;
 
 // `use` is given the program's optimised module and its manifest.

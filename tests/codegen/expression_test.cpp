@@ -24,26 +24,9 @@ const std::vector<int64_t> kInts = {0,         1,          -1,
 const std::vector<double> kFloats = {
     0.0, -0.0,  1.0,   -1.0,   0.5,    -0.5,    1.5,   2.5,    -2.5,     2.675,     0.1,
     3.0, -7.25, 710.0, 0x1p53, 0x1p63, -0x1p63, 1e308, 5e-324, INFINITY, -INFINITY, NAN};
-const std::vector<std::string_view> kTexts = {"",
-                                              "a",
-                                              "ab",
-                                              "AB c",
-                                              " a b  ",
-                                              "12",
-                                              "-7",
-                                              "1.5",
-                                              "1.",
-                                              ".5",
-                                              "-",
-                                              "a,b,,c",
-                                              ",",
-                                              "é",
-                                              "送金 ab",
-                                              "\x1c"
-                                              "a\n",
-                                              "aaa",
-                                              "1e3",
-                                              "007"};
+const std::vector<std::string_view> kTexts = {
+    "",  "a",      "ab", "AB c", " a b  ",  "12",      "-7",  "1.5", "1.", ".5",
+    "-", "a,b,,c", ",",  "é",    "送金 ab", "\034a\n", "aaa", "1e3", "007"};
 const std::vector<int64_t> kInstants = {0,
                                         -1,
                                         1,

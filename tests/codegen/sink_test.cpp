@@ -87,7 +87,8 @@ TEST(NativeSinks, ANanKeyFailsTheFold) {
 }
 
 void check_filter(const std::string& condition) {
-  for (const std::string& cpu_level : {host_cpu_level(), std::string("x86-64")}) {
+  for (const char* cpu_level : {"x86-64", "x86-64-v3", "x86-64-v4"}) {
+    if (cpu_level > host_cpu_level()) break;
     check(fmt::format("if {}: math.ulp(t.row)", condition), {.fold = Fold::kAll}, {}, cpu_level);
   }
 }

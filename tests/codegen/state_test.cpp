@@ -185,6 +185,22 @@ TEST(NativeState, GarbageIsCollected) {
   EXPECT_GT(probe_counts()["codegen.collection"], before + 3);
 }
 
+std::string loop_with_rules(int rules) {
+  std::string body = "    z = 0\n    for t in txns:";
+  for (int i = 2; i < rules; ++i) {
+    body += fmt::format("\n        if t.row % {0} == 1 and t.x > {0}.5: z += round(t.x) // {0}", i);
+  }
+  return body + "\n    return z";
+}
+
+TEST(NativeState, ALongLoopIsCompiledWithoutOptimising) {
+  check(loop_with_rules(200), 300);
+}
+
+TEST(NativeState, ALongerOneIsRefused) {
+  EXPECT_THAT(reason_for(loop_with_rules(1200)), HasSubstr("too long"));
+}
+
 TEST(NativeState, WhatIsUnsupportedNamesItsLine) {
   EXPECT_THAT(reason_for(R"(
     def depth(n):

@@ -1,5 +1,6 @@
 #include "codegen/emit/texts.h"
 
+#include <llvm/IR/Dominators.h>
 #include <llvm/IR/Module.h>
 
 #include <algorithm>
@@ -17,6 +18,19 @@ bool is_field(Ref value) {
 
 size_t column_of(const TextRead& read) {
   return llvm::cast<llvm::ConstantInt>(read.column)->getZExtValue();
+}
+
+// Moves it to the last point that all of its uses come after, which is often a rare branch.
+void delay(llvm::CallInst& placeholder, const llvm::DominatorTree& dominators) {
+  llvm::Instruction* latest = nullptr;
+  for (const llvm::Use& use : placeholder.uses()) {
+    auto* user = llvm::cast<llvm::Instruction>(use.getUser());
+    if (const auto* phi = llvm::dyn_cast<llvm::PHINode>(user))
+      user = phi->getIncomingBlock(use)->getTerminator();
+    if (!dominators.isReachableFromEntry(user->getParent())) return;
+    latest = latest == nullptr ? user : dominators.findNearestCommonDominator(latest, user);
+  }
+  if (latest != nullptr) placeholder.moveBefore(latest);
 }
 
 void expand(Flow& f, llvm::CallInst& placeholder) {
@@ -62,6 +76,9 @@ std::optional<TextRead> as_text_read(Wire word) {
 void expand_text_reads(Flow& f) {
   llvm::Function* placeholder = f.function().getParent()->getFunction(kPlaceholder);
   if (placeholder == nullptr) return;
+  const llvm::DominatorTree dominators(f.function());
+  for (llvm::User* user : placeholder->users())
+    delay(*llvm::cast<llvm::CallInst>(user), dominators);
   for (llvm::User* user : llvm::make_early_inc_range(placeholder->users())) {
     auto* call = llvm::cast<llvm::CallInst>(user);
     if (!call->use_empty()) expand(f, *call);
