@@ -50,6 +50,11 @@ Dropping every displaced entry is wrong when two of them would have met in the r
 `-0.0`). Keeping them all costs about k ln(n/k) entries on random data, but n on sorted data, such
 as the newest k by time. So displaced entries are dropped only while all keys have one plain shape.
 
+That test was at first made by each piece alone, which was wrong: a piece of plain keys dropped `(6, 2)`,
+which in the real run met an earlier piece's `(6, None)` and raised. One random job in about 15,000 showed
+it. The driver now looks at every key that was kept and at the tuples that the state starts with, and runs
+the pass again keeping displaced entries if they are not all of one plain shape.
+
 ## A NaN has an identity
 
 The first design only refused NaN *keys*. The random jobs (3 seeds in 3,000) showed three more ways for a

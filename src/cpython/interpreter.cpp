@@ -75,6 +75,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   }
 
   Definitions& definitions() { return definitions_; }
+  std::span<const py::object> variables() const { return variables_; }
 
   void set_record(const ColumnBatch& batch, size_t row) {
     batch_ = &batch;
@@ -333,6 +334,10 @@ Interpreter::Interpreter(const Program& program, Definitions& definitions,
 
 Interpreter::~Interpreter() {
   machine_->detach();
+}
+
+std::span<const py::object> Interpreter::variables() const {
+  return machine_->variables();
 }
 
 void Interpreter::set_record(const ColumnBatch& batch, size_t row) {

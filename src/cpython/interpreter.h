@@ -26,6 +26,8 @@ class Interpreter {
               Emit emit = {});
   ~Interpreter();
 
+  std::span<const py::object> variables() const;
+
   // What kField and kRecord read.
   void set_record(const ColumnBatch& batch, size_t row);
 

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "cpython/decimal_context.h"
 #include "cpython/objects.h"
+#include "driver/displaced.h"
 
 namespace chunkwise {
 namespace {
@@ -105,10 +106,26 @@ std::vector<Link> Rounds::run_apart() {
 
 Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
   return until_folds_hold([&] {
-    std::vector<Link> links = run_chain(seeds, true);
-    if (links.empty()) return Link{.carry_out = entry_};
-    return fuse(program_, arguments_.inputs.sinks, links);
+    while (true) {
+      std::vector<Link> links = run_chain(seeds, true);
+      if (links.empty()) return Link{.carry_out = entry_};
+      Link link = fuse(program_, arguments_.inputs.sinks, links);
+      if (!keep_displaced_where_needed(link)) return link;
+    }
   });
+}
+
+bool Rounds::keep_displaced_where_needed(const Link& link) {
+  bool changed = false;
+  for (SinkIndex index = 0; index < program_.sinks.size(); ++index) {
+    Sink& sink = program_.sinks[index];
+    if (sink.fold != Fold::kBest || sink.keep_displaced) continue;
+    sink.keep_displaced = displaced_may_matter(program_, sink, link.calls[index],
+                                               interpreter_.variables(), definitions_);
+    changed = changed || sink.keep_displaced;
+  }
+  if (changed) code_.program = encode(program_);
+  return changed;
 }
 
 std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge) {

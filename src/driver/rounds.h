@@ -33,10 +33,11 @@ class Rounds {
   std::vector<Link> run_chain(const std::map<Key, Seed>& seeds, bool merge);
   void add_seed(RoundRequest& request, const Key& from, const Seed& seed) const;
   std::vector<Link> run_round(RoundRequest request);
+  bool keep_displaced_where_needed(const Link& link);
   uint64_t limit_of(const Sink& sink);
   double peek(SinkIndex sink, std::span<const Value> keys);
 
-  const Program& program_;
+  Program program_;  // A fold may be made more careful.
   const Narrowing& narrowing_;
   TableLink& table_;
   Interpreter& interpreter_;

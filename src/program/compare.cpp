@@ -180,6 +180,27 @@ std::partial_ordering compare(const Value& left, const Value& right, Classes cla
   }
 }
 
+bool is_plain_like(const Value& key, const Value& model) {
+  if (key.kind() != model.kind()) return false;
+  switch (key.kind()) {
+    case Kind::kFloat:
+      return !std::isnan(key.as_float()) && key != Value::real(-0.0);
+    case Kind::kTuple:
+      return std::ranges::equal(key.items(), model.items(), is_plain_like);
+    case Kind::kBool:
+    case Kind::kInt:
+    case Kind::kStr:
+    case Kind::kBytes:
+    case Kind::kTimestamp:
+    case Kind::kDatetime:
+    case Kind::kDate:
+    case Kind::kTimedelta:
+      return true;
+    default:
+      return false;
+  }
+}
+
 bool holds_nan(const Value& value) {
   if (value.kind() == Kind::kFloat) return std::isnan(value.as_float());
   return value.kind() != Kind::kRecord && std::ranges::any_of(value.items(), holds_nan);

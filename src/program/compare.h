@@ -17,6 +17,10 @@ namespace chunkwise {
 std::partial_ordering compare(const Value& left, const Value& right,
                               std::span<const Class> classes = {});
 
+// Whether `key` has the shape of `model`, and keys of that shape are totally ordered and identical
+// whenever they are equal.
+bool is_plain_like(const Value& key, const Value& model);
+
 // Containers tell NaNs apart by identity, which a Value does not keep. A record's do not count,
 // since it is known by its key.
 bool holds_nan(const Value& value);

@@ -14,28 +14,6 @@
 namespace chunkwise {
 namespace {
 
-// Whether `key` is plain and has the shape of `model`.
-bool is_plain_like(const Value& key, const Value& model) {
-  if (key.kind() != model.kind()) return false;
-  switch (key.kind()) {
-    case Kind::kFloat:
-      return !std::isnan(key.as_float()) && key != Value::real(-0.0);
-    case Kind::kTuple:
-      return std::ranges::equal(key.items(), model.items(), is_plain_like);
-    case Kind::kBool:
-    case Kind::kInt:
-    case Kind::kStr:
-    case Kind::kBytes:
-    case Kind::kTimestamp:
-    case Kind::kDatetime:
-    case Kind::kDate:
-    case Kind::kTimedelta:
-      return true;
-    default:
-      return false;
-  }
-}
-
 bool starts_with_nan(const Value& key) {
   if (key.kind() == Kind::kFloat) return std::isnan(key.as_float());
   return !key.items().empty() && starts_with_nan(key.items().front());

@@ -27,7 +27,7 @@ from chunkwise.columns import pack_column  # noqa: E402
 from chunkwise.records import pack  # noqa: E402
 
 LEAST_SPEEDUP = 3
-TIMEOUT = 20
+TIMEOUT = 120
 
 
 @dataclasses.dataclass

@@ -1,0 +1,29 @@
+"""An entry that is later displaced from the best may have met one that it cannot compare with."""
+
+import pytest
+from harness import check
+from tables import Table
+
+
+def table(pairs):
+    rows = [dict(id=i, a=a, b=b) for i, (a, b) in enumerate(pairs)]
+    return Table(dict(id="int", a="int", b="int?"), ("id",), rows)
+
+
+@pytest.mark.parametrize("seed", range(0, 60, 6))
+def test_it_meets_an_earlier_pieces_entry(seed):
+    source = "def job(txns): return max((t.a, t.b) for t in txns)"
+    run = check(source, table([(6, None), (6, 2), (7, 3)]), seed=seed, cuts=(1, 2, 3))
+    assert run.exception[0].endswith("TypeError")
+
+
+def test_it_meets_the_start_value():
+    source = """
+        def job(txns):
+            best = (0, None)
+            for t in txns:
+                best = max(best, (t.a, t.id))
+            return best
+    """
+    assert check(source, table([(0, 1), (1, 1), (2, 1)])).exception[0].endswith("TypeError")
+    assert check(source, table([(3, 1), (1, 1), (4, 1)])).modes == {"parallel"}
