@@ -62,5 +62,5 @@ tries several rewrites and gives up took 22 ms.
 ## Left out
 
 State that is read at another key than the leading one is most of what stays partly parallel in the
-random programs. It needs records regrouped by that key, not a cleverer fold. A memo dict, and a ratio
-recomputed from two sums on every record, do have folds, but no rule yet.
+random programs. It needs records regrouped by that key, not a cleverer fold. A ratio that is
+recomputed from two sums on every record does have a fold, but no rule yet.

@@ -200,7 +200,8 @@ void normalize(Loop& loop) {
     if (!promote_privates(loop, inference) && !reuse_branches(loop, inference) &&
         !split_records(loop, inference) && !freeze_defaultdicts(loop, inference) &&
         !test_before_lookups(loop, inference) && !freeze_keys(loop, inference) &&
-        !spell_out_updates(loop, inference) && !test_for_none(loop, inference)) {
+        !spell_out_updates(loop, inference) && !test_for_none(loop, inference) &&
+        !recompute_memos(loop, inference)) {
       return;
     }
   }

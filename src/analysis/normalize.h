@@ -33,6 +33,9 @@ bool freeze_defaultdicts(Loop& loop, const Inference& inference);
 // Membership in a dict whose values change, but never its keys, is tested on a constant.
 bool freeze_keys(Loop& loop, const Inference& inference);
 
+// A dict that only remembers a pure function of its key is not read.
+bool recompute_memos(Loop& loop, const Inference& inference);
+
 // `n or 0` on an int tests for None instead.
 bool test_for_none(Loop& loop, const Inference& inference);
 
