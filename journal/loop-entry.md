@@ -66,3 +66,13 @@ as a list of records), and `statistics.median`, which still gathers, 1,092 ms.
 In the last case a profile gave 38% to the analysis, 33% to parsing and compiling (two thirds of that CPython's
 own) and 7% to the lowering. The aim was about 1 ms. A cache of compiled source was removed, since a driver runs
 one job. All of `jobs.py` as the source, in place of the two functions, took 6.6 ms against 2.0.
+
+## Misses in the first batch of unseen jobs
+
+Two of its 32 small-state jobs ran sequentially, both because of the front end.
+
+- `min(accumulate(...))` inside a `groupby` body. The model took its first item with `next()` and then looped,
+  which uses a generator twice. Models that are inlined now have one loop.
+- Histogram objects that all held one list of edges. Ignoring the sharing of a list that is only looked into
+  made it partly parallel, no more: reading `self.edges` still made the histograms state that is read. An
+  attribute that is the same in every instance is now read as a variable, and the job is parallel and native.

@@ -49,3 +49,8 @@ void after_fork_in_child() {
 }
 
 }  // namespace chunkwise
+
+// CPython is never shut down, and LeakSanitizer cannot see the pointers inside its arenas.
+extern "C" int __lsan_is_turned_off() {
+  return Py_IsInitialized();
+}

@@ -133,7 +133,8 @@ class Job {
   }
 
   std::vector<ColumnIndex> eager_columns(const py::dict& parameters) const {
-    const std::vector<ColumnIndex> named = source_.columns_named(table_.schema(), request_.function);
+    const std::vector<ColumnIndex> named =
+        source_.columns_named(table_.schema(), request_.function);
     std::set<ColumnIndex> columns(named.begin(), named.end());
     for (auto parameter : parameters) {
       add_named_columns(parameter.second, table_.schema(), columns);

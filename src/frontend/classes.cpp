@@ -48,7 +48,8 @@ std::string role_of(py::handle field) {
 
 std::string why_not_plain_enum(py::handle type) {
   if (is_job_class(find_member(type, "__init__")->owner)) return "which defines __init__";
-  return py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value" : "";
+  return py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value"
+                                                            : "";
 }
 
 std::string why_not_plain_dataclass(py::handle type) {

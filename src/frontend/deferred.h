@@ -25,8 +25,8 @@ bool is_deferred(py::handle object);
 // the sort key is how the table's own key begins.
 bool is_already_sorted(py::handle source, const py::dict& keywords);
 
-// To be told of each nest before it is run or read; `loop` and `plan` are null if it was not lowered.
-// True if it has changed the nest's variables, so that it must be lowered again.
+// To be told of each nest before it is run or read; `loop` and `plan` are null if it was not
+// lowered. True if it has changed the nest's variables, so that it must be lowered again.
 bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan);
 
 }  // namespace chunkwise

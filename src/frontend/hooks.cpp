@@ -157,14 +157,16 @@ class HookedCall {
 py::object zip_neighbours(py::handle zip, Stack arguments) {
   constexpr const char* kName = "<neighbours>";
   const py::handle items = arguments[0];
-  const bool skips_one = arguments.size() == 1 || (NativeType<Stage>::is(arguments[1]) &&
-                                                   NativeType<Stage>::of(arguments[1]).model == "itertools.islice");
+  const bool skips_one =
+      arguments.size() == 1 || (NativeType<Stage>::is(arguments[1]) &&
+                                NativeType<Stage>::of(arguments[1]).model == "itertools.islice");
   if (skips_one && NativeType<Table>::is(items.ptr()) && draws_on_table(items) &&
       library_name(zip) == "builtins.zip" && !current_run().banned.contains(kName)) {
     return NativeType<Stage>::make({Models::get().helper("pairwise")(items), kName});
   }
   if (arguments.size() > 1) return {};
-  const py::object all = is_deferred(items) ? Table::as_list(items) : py::reinterpret_borrow<py::object>(items);
+  const py::object all =
+      is_deferred(items) ? Table::as_list(items) : py::reinterpret_borrow<py::object>(items);
   return zip(all, all[owned(PySlice_New(py::int_(1).ptr(), nullptr, nullptr))]);
 }
 
@@ -174,7 +176,8 @@ PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count
     return draws_on_table(argument) || NativeType<Table>::is(argument);
   };
   return for_python([&] {
-    if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object()) return pairs;
+    if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object())
+      return pairs;
     if (std::ranges::any_of(arguments, involves_table)) {
       return HookedCall(all[1], arguments, names).run(all[0]);
     }

@@ -131,12 +131,11 @@ SourceLine Lowerer::line_of(const Node& node) {
 }
 
 void Lowerer::check_assumptions() {
-  
   for (const Place& place : settled_) {
     outdated_ = outdated_ || assumptions_.assigned.contains(place);
   }
   for (const std::vector<const void*>& reached : mutables_) {
- for (const void* object : reached) {
+    for (const void* object : reached) {
       const auto found = exploded_.find(static_cast<PyObject*>(const_cast<void*>(object)));
       if (found != exploded_.end()) assumptions_.whole.insert(*found);
     }

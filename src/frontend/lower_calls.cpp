@@ -352,7 +352,8 @@ Operand Lowerer::inline_body(Activation& callee, Nodes body) {
 }
 
 void Lowerer::reconsider_group(const Operand& generator) {
-  if (generator.activation->callable.is(Models::get().helper("each"))) outdated_ = assumptions_.groups_are_iterators = true;
+  if (generator.activation->callable.is(Models::get().helper("each")))
+    outdated_ = assumptions_.groups_are_iterators = true;
 }
 
 void Lowerer::run_generator(const Operand& generator, std::function<void(const Operand&)> consume) {

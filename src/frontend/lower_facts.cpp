@@ -45,7 +45,8 @@ bool is_class_value(const Value& value) {
 
 OrderHolder holder_of(ClassFlow& flow, VariableIndex variable, const Value& value, bool rebound) {
   const bool is_dict = value.kind() >= Kind::kDict && value.kind() <= Kind::kDefaultDict;
-  if (!is_dict || rebound) return !is_dict && flow.is_flat_below(variable, 0) ? OrderHolder::kFlat : OrderHolder::kUnknown;
+  if (!is_dict || rebound)
+    return !is_dict && flow.is_flat_below(variable, 0) ? OrderHolder::kFlat : OrderHolder::kUnknown;
   if (!flow.has_flat_keys(variable)) return OrderHolder::kUnknown;
   return flow.is_flat_below(variable, 1) ? OrderHolder::kDictOfFlat : OrderHolder::kDict;
 }
@@ -62,8 +63,8 @@ void Lowerer::describe_variables() {
   facts.resize(origins_.size());
   find_sharing(result_, mutables_);
   for (const auto& [index, best] : best_only_) {
- facts[index].best_only = best;
-}
+    facts[index].best_only = best;
+  }
 
   for (const Function& function : program_.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {

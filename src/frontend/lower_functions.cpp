@@ -115,11 +115,15 @@ Operand Lowerer::key_function(const Node& node) {
   if (receiver.form != Form::kRegister) return attribute(receiver, "get", &node);
   const FunctionIndex index = reserve_function({});
   define_function(index, "get", 1, 1, [&](std::vector<Operand> values) {
-    const auto typed = [&](const Operand& object) { return call(attribute(object, "get", nullptr), {{values[1]}}); };
-    return dispatch(values[0], "get", &node, typed,
-                    [&](const Operand& object) { return call_builtin_method(object, "get", {{values[1]}}); });
+    const auto typed = [&](const Operand& object) {
+      return call(attribute(object, "get", nullptr), {{values[1]}});
+    };
+    return dispatch(values[0], "get", &node, typed, [&](const Operand& object) {
+      return call_builtin_method(object, "get", {{values[1]}});
+    });
   });
-  return Operand::in(out_->value({.op = Op::kMakeFunction, .arguments = {receiver.reg}, .index = index}));
+  return Operand::in(
+      out_->value({.op = Op::kMakeFunction, .arguments = {receiver.reg}, .index = index}));
 }
 
 Operand Lowerer::factory(const Operand& callable) {

@@ -55,7 +55,8 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
   if (auto result = call_intrinsic(name, arguments)) return *result;
   if (auto result = call_model(name, callee, arguments)) return *result;
   if (name.starts_with('<')) throw Unsupported{"a call with the wrong arguments"};
-  if (name == "dataclasses.replace" && arguments.positional.size() == 1) return replace_dataclass(std::move(arguments));
+  if (name == "dataclasses.replace" && arguments.positional.size() == 1)
+    return replace_dataclass(std::move(arguments));
   if (name == "builtins.print") return print(arguments);
   if (name == "collections.defaultdict" && !arguments.positional.empty()) {
     arguments.positional.front() = factory(arguments.positional.front());
@@ -64,28 +65,32 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
 }
 
 Operand Lowerer::replace_dataclass(Arguments arguments) {
-    Operand object = arguments.positional.front();
-    if (object.form != Form::kRegister) object = Operand::in(reg(object));
-    arguments.positional.clear();
-    const auto typed = [&](const Operand& instance) {
-      if (kind_of_class(instance.object) != ClassKind::kDataclass) throw Unsupported{"replace on what is no dataclass"};
-      return replace_fields(instance, arguments);
-    };
-    // Until the object's class is known, the result is taken to be like it.
-    return dispatch(object, "__dataclass_fields__", nullptr, typed, [&](const Operand& unknown) {
-      when(emit(Op::kCompare, {unknown, unknown}, "is"), [&] { out_->stop(""); });
-      return unknown;
-    });
-  }
+  Operand object = arguments.positional.front();
+  if (object.form != Form::kRegister) object = Operand::in(reg(object));
+  arguments.positional.clear();
+  const auto typed = [&](const Operand& instance) {
+    if (kind_of_class(instance.object) != ClassKind::kDataclass)
+      throw Unsupported{"replace on what is no dataclass"};
+    return replace_fields(instance, arguments);
+  };
+  // Until the object's class is known, the result is taken to be like it.
+  return dispatch(object, "__dataclass_fields__", nullptr, typed, [&](const Operand& unknown) {
+    when(emit(Op::kCompare, {unknown, unknown}, "is"), [&] { out_->stop(""); });
+    return unknown;
+  });
+}
 
 // Whether groupby's source and key do not care when they run.
 bool Lowerer::may_group_ahead(const Arguments& arguments) const {
   if (arguments.positional.empty()) return false;
   const Operand& source = arguments.positional.front();
-  if (is_generator(source) && !source.activation->callable.is(Models::get().helper("each"))) return false;
-  const Operand& key = arguments.values.empty() ? arguments.positional.back() : arguments.values.front();
+  if (is_generator(source) && !source.activation->callable.is(Models::get().helper("each")))
+    return false;
+  const Operand& key =
+      arguments.values.empty() ? arguments.positional.back() : arguments.values.front();
   const Node* function = definition(key);
-  if (function == nullptr) return &key == &source || key.form == Form::kConstant || key.form == Form::kLive;
+  if (function == nullptr)
+    return &key == &source || key.form == Form::kConstant || key.form == Form::kLive;
   return !source_.is_spread() && is_pure_function(*function);
 }
 
@@ -97,7 +102,8 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
       name.starts_with("<sum") || (name == "builtins.sum" && !library_name(callee)) ||
       (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
   if (name == "itertools.groupby" && !may_group_ahead(arguments)) return std::nullopt;
-  if (!calls_ours && name != "itertools.groupby" && std::ranges::none_of(given, is_generator)) return std::nullopt;
+  if (!calls_ours && name != "itertools.groupby" && std::ranges::none_of(given, is_generator))
+    return std::nullopt;
   const Model* model = Models::get().find(name, given.size(), arguments.names, Where::kBody);
   if (model == nullptr || (model->errors_differ && out_->try_depth() > 0)) return std::nullopt;
   if (model->takes_function) arguments.prepend(Operand::live(callee));

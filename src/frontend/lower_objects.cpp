@@ -37,14 +37,18 @@ bool is_frozen(py::handle type) {
 
 // The attributes that a statement such as `self.a, self.b = x, y` or `self.a = self.b = x` sets,
 // each with its value. Empty if it does anything else, or a value uses `self`.
-std::vector<std::pair<std::string, const Node*>> initialised_attributes(const Node& statement, const std::string& self) {
+std::vector<std::pair<std::string, const Node*>> initialised_attributes(const Node& statement,
+                                                                        const std::string& self) {
   const bool annotated = statement.kind == Syntax::kAnnAssign;
   const Node* value = statement.child("value");
-  if ((!annotated && statement.kind != Syntax::kAssign) || value == nullptr || mentions(*value, self)) return {};
+  if ((!annotated && statement.kind != Syntax::kAssign) || value == nullptr ||
+      mentions(*value, self))
+    return {};
   Nodes targets = statement.list(annotated ? "target" : "targets");
   const Nodes parts = value->list("elts");
   const bool pairwise = targets.size() == 1 && targets.front()->kind == Syntax::kTuple &&
-                        value->kind == Syntax::kTuple && parts.size() == targets.front()->list("elts").size() &&
+                        value->kind == Syntax::kTuple &&
+                        parts.size() == targets.front()->list("elts").size() &&
                         std::ranges::count(parts, Syntax::kStarred, &Node::kind) == 0;
   if (pairwise) targets = targets.front()->list("elts");
   std::vector<std::pair<std::string, const Node*>> attributes;
@@ -183,7 +187,6 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
   const auto& [types, rest] = found->second;
   if (rest.none && !rest.other) {
     when(compare("is", receiver, Operand::none()), [&] { out_->stop(""); });
-    
   }
   const std::function<Operand(size_t)> from = [&](size_t i) {
     if (i == types.size()) return otherwise(receiver);
@@ -243,7 +246,8 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
     const auto attributes = initialised_attributes(*body.front(), self);
     const auto is_new_data = [&](const auto& attribute) {
       const auto member = find_member(type, attribute.first);
-      return std::ranges::count(names, attribute.first) == 0 && (member ? !is_behaviour(member->value) : has_dict(type));
+      return std::ranges::count(names, attribute.first) == 0 &&
+             (member ? !is_behaviour(member->value) : has_dict(type));
     };
     if (attributes.empty() || !std::ranges::all_of(attributes, is_new_data)) break;
     const Scoped current(here_, &callee);
@@ -254,7 +258,8 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
     const Node* previous = nullptr;
     for (const auto& [name, value] : attributes) {
       names.push_back(name);
-      values.push_back(value == std::exchange(previous, value) ? values.back() : expression(*value));
+      values.push_back(value == std::exchange(previous, value) ? values.back()
+                                                               : expression(*value));
     }
   }
   Operand object = make_object(type, std::move(names), values);

@@ -11,9 +11,9 @@ namespace {
 
 // Where the instances of one class get one attribute from.
 struct AttributeSources {
-  size_t instances = 0;               // Those that have it.
-  std::vector<Value> values;          // At loop entry.
-  std::vector<Instruction> makers;    // In constructors: each a kConstant, a kLoad or something else.
+  size_t instances = 0;             // Those that have it.
+  std::vector<Value> values;        // At loop entry.
+  std::vector<Instruction> makers;  // In constructors: each a kConstant, a kLoad or something else.
 };
 
 using SettingSource = std::variant<std::monostate, Instruction, Value>;
@@ -30,8 +30,7 @@ class AttributeCensus {
   }
 
   // A kConstant or kLoad that gives the attribute for all of `classes`, or its one value at entry.
-  SettingSource source(const std::set<uint32_t>& classes,
-                                                          const std::string& name) {
+  SettingSource source(const std::set<uint32_t>& classes, const std::string& name) {
     std::vector<Value> values;
     std::vector<Instruction> makers;
     for (const uint32_t type : classes) {
@@ -41,11 +40,13 @@ class AttributeCensus {
       makers.insert(makers.end(), sources.makers.begin(), sources.makers.end());
     }
     if (makers.empty()) {
-      const bool alike = !values.empty() && std::ranges::count(values, values[0]) == std::ssize(values);
+      const bool alike =
+          !values.empty() && std::ranges::count(values, values[0]) == std::ssize(values);
       return alike ? SettingSource(values[0]) : SettingSource();
     }
     const Instruction& first = makers.front();
-    const bool steady = first.op == Op::kConstant || (first.op == Op::kLoad && !stored_.contains(first.index));
+    const bool steady =
+        first.op == Op::kConstant || (first.op == Op::kLoad && !stored_.contains(first.index));
     const bool alike = std::ranges::all_of(makers, [&](const Instruction& each) {
       return each.op == first.op && each.index == first.index && each.constant == first.constant;
     });
@@ -65,7 +66,8 @@ class AttributeCensus {
       for (size_t i = 0; i + 1 < items.size(); i += 2) {
         AttributeSources& sources = attributes_[{type, std::string(items[i].text())}];
         ++sources.instances;
-        if (sources.values.empty() || sources.values.back() != items[i + 1]) sources.values.push_back(items[i + 1]);
+        if (sources.values.empty() || sources.values.back() != items[i + 1])
+          sources.values.push_back(items[i + 1]);
       }
     }
     for (const Value& item : items) {
@@ -77,7 +79,8 @@ class AttributeCensus {
   void count(const Function& function) {
     std::map<Register, Instruction> simple;
     for_each_instruction(function.body, [&](const Instruction& instruction) {
-      if (instruction.op == Op::kConstant || instruction.op == Op::kLoad) simple[instruction.result] = instruction;
+      if (instruction.op == Op::kConstant || instruction.op == Op::kLoad)
+        simple[instruction.result] = instruction;
       if (instruction.op == Op::kConstant) count(instruction.constant);
       if (instruction.op == Op::kStore) stored_.insert(instruction.index);
       if (instruction.op == Op::kSetAttribute) assigned_.insert(instruction.name);
@@ -102,10 +105,11 @@ class AttributeCensus {
 Instruction unless_none(Function& function, const Instruction& read, const Instruction& direct) {
   const Register none = function.new_register();
   const Register test = function.new_register();
-  Block steps = {{.op = Op::kConstant, .result = none, .constant = Value::none()},
-                 {.op = Op::kCompare, .result = test, .arguments = {read.arguments[0], none}, .name = "is"},
-                 {.op = Op::kIf, .arguments = {test}, .blocks = {{{.op = Op::kStop}}, {}}},
-                 direct};
+  Block steps = {
+      {.op = Op::kConstant, .result = none, .constant = Value::none()},
+      {.op = Op::kCompare, .result = test, .arguments = {read.arguments[0], none}, .name = "is"},
+      {.op = Op::kIf, .arguments = {test}, .blocks = {{{.op = Op::kStop}}, {}}},
+      direct};
   for_each_instruction(steps, [&](Instruction& step) { step.line = read.line; });
   // Labels count up from zero, and this block encloses no other.
   return {.op = Op::kBlock, .index = UINT16_MAX, .blocks = {std::move(steps)}, .line = read.line};
@@ -117,10 +121,11 @@ bool is_scalar(const Value& value) {
 
 }  // namespace
 
-
 void Lowerer::read_settings_directly() {
   const LoweredLoop& loop = result_.lowered;
-  const auto is_plain = [](const VariableFacts& facts) { return facts.opaque.empty() && facts.shares_with.empty(); };
+  const auto is_plain = [](const VariableFacts& facts) {
+    return facts.opaque.empty() && facts.shares_with.empty();
+  };
   if (program_.classes.empty() || !std::ranges::all_of(loop.facts, is_plain)) return;
   ClassFlow flow(loop);
   if (flow.is_lost()) return;
@@ -130,15 +135,20 @@ void Lowerer::read_settings_directly() {
     for_each_instruction(program_.functions[function].body, [&](Instruction& read) {
       if (read.op != Op::kGetAttribute) return;
       const auto [classes, rest] = flow.of(function, read.arguments[0]);
-      const auto is_enum = [&](uint32_t type) { return program_.classes[type].kind == ClassKind::kEnum; };
+      const auto is_enum = [&](uint32_t type) {
+        return program_.classes[type].kind == ClassKind::kEnum;
+      };
       if (rest.other || std::ranges::any_of(classes, is_enum)) return;
       const auto source = census.source(classes, read.name);
       Instruction direct{.op = Op::kLoad};
       if (const auto* maker = std::get_if<Instruction>(&source)) {
         direct = *maker;
       } else if (const auto* value = std::get_if<Value>(&source)) {
-        const bool copies_will_do = is_scalar(*value) || (std::ranges::all_of(value->items(), is_scalar) &&
-            (value->kind() == Kind::kTuple || value->kind() == Kind::kList || value->kind() == Kind::kDict) && attribute_is_only_looked_at(program_, read.name));
+        const bool copies_will_do =
+            is_scalar(*value) || (std::ranges::all_of(value->items(), is_scalar) &&
+                                  (value->kind() == Kind::kTuple || value->kind() == Kind::kList ||
+                                   value->kind() == Kind::kDict) &&
+                                  attribute_is_only_looked_at(program_, read.name));
         if (!copies_will_do && !copies.contains({classes, read.name})) return;
         const auto [copy, added] = copies.try_emplace({classes, read.name}, origins_.size());
         if (added) {

@@ -28,13 +28,15 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
       *here_->loop, name, [&](const Node& callee) { return library_callee(*here_, callee); });
   if (!shortlist) return std::nullopt;
   const Node& written = *shortlist->limit;
-  const Place limit = written.kind == Syntax::kConstant ? Place::fixed(written.constant)
-                                                        : *Place::in_frame(here_->frame, written.word("id"));
+  const Place limit = written.kind == Syntax::kConstant
+                          ? Place::fixed(written.constant)
+                          : *Place::in_frame(here_->frame, written.word("id"));
   if (!PyLong_CheckExact(limit.get().ptr()) || limit.get() <= py::int_(0)) return std::nullopt;
 
   Operand item = expression(call.at("args"));
   if (item.form == Form::kTuple) item.reg = reg(item);
-  const Operand key = shortlist->key != nullptr ? this->call(closure(*shortlist->key), {{item}}) : item;
+  const Operand key =
+      shortlist->key != nullptr ? this->call(closure(*shortlist->key), {{item}}) : item;
   const py::object pairs = result_.shortlists.try_emplace(*local->place, py::list()).first->second;
   const VariableIndex index = variable(Place::fixed(pairs), name, nullptr);
   best_only_[index] = {variable(limit, "limit", nullptr), shortlist->greatest};

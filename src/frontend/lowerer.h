@@ -40,7 +40,7 @@ class Lowerer {
 
   struct VariableOrigin {
     const Activation* frame = nullptr;  // Set if it is a local of a frame of the nest.
-    
+
     // The levels of the nest whose code uses it.
     size_t innermost = SIZE_MAX;
     size_t outermost = 0;
@@ -65,7 +65,7 @@ class Lowerer {
   void describe_variables();
   void describe_value(VariableIndex index);
   Value with_factories(const Value& value);
-  
+
   void describe_uses(VariableIndex index, ClassFlow& flow);
   void describe_model_lists();
   std::string library_callee(const Activation& frame, const Node& callee);
@@ -228,15 +228,16 @@ class Lowerer {
   LiveLoop result_;
   Program& program_ = result_.lowered.program;
   std::vector<VariableOrigin> origins_;  // By variable.
-  std::vector<std::vector<const void*>> mutables_;  // Likewise: the mutable objects that it reaches.
+  std::vector<std::vector<const void*>>
+      mutables_;  // Likewise: the mutable objects that it reaches.
   std::map<std::pair<PyObject*, PyObject*>, FunctionIndex> functions_;
   std::set<Place> settled_;       // Places whose values were relied on.
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
-  
+
   std::map<VariableIndex, BestOnly> best_only_;
   bool raise_reads_state_ = false;
-  
+
   bool stops_for_code_ = false;  // Some statement was not lowered.
   size_t first_printing_level_ = SIZE_MAX;
   // A call that passes more arguments than such a function takes raises, as CPython would not.

@@ -39,7 +39,7 @@ Models::Models() : unit_(compile_unit("<chunkwise>", kSource, {})) {
   namespace_["__name__"] = "<chunkwise>";
   namespace_["__builtins__"] = hooked_builtins();
   py::module_::import("builtins").attr("exec")(unit_->code, namespace_);
-  
+
   for (py::handle entry : namespace_["MODELS"]) {
     const auto [name, function, lazy, errors_differ, only] =
         entry.cast<std::tuple<std::string, py::object, bool, bool, std::string>>();

@@ -30,7 +30,8 @@ class OrderUses {
   bool hidden(const Node& use, OrderHolder holder) {
     const Node& user = *use.parent;
     const bool is_dict = holder == OrderHolder::kDict || holder == OrderHolder::kDictOfFlat;
-    const OrderHolder inner = holder == OrderHolder::kDictOfFlat ? OrderHolder::kFlat : OrderHolder::kUnknown;
+    const OrderHolder inner =
+        holder == OrderHolder::kDictOfFlat ? OrderHolder::kFlat : OrderHolder::kUnknown;
     if (use.word("ctx") == "Store") return user.kind != Syntax::kAugAssign;
     if (use.role == "test") return true;
     if (use.role == "iter") return is_dict;
@@ -38,8 +39,8 @@ class OrderUses {
       case Syntax::kUnaryOp:
         return true;
       case Syntax::kCompare:
-        return &use == user.list("comparators").back() && user.words("ops").back().ends_with("In") &&
-               holder != OrderHolder::kUnknown;
+        return &use == user.list("comparators").back() &&
+               user.words("ops").back().ends_with("In") && holder != OrderHolder::kUnknown;
       case Syntax::kSubscript:
         if (use.role != "value") return false;
         return is_dict ? hidden(user, inner) : holder == OrderHolder::kFlat && takes_least(user);
@@ -112,7 +113,8 @@ class OrderUses {
 
 }  // namespace
 
-bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder, const Resolver& resolve) {
+bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
+                      const Resolver& resolve) {
   const bool may_be_sorted = loop.parent->scope != nullptr && holder == OrderHolder::kFlat;
   OrderUses uses(resolve);
   bool seen = false;

@@ -20,6 +20,7 @@ enum class OrderHolder : uint8_t {
   kDictOfFlat,  // Likewise, and its values are kFlat.
 };
 
-bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder, const Resolver& resolve);
+bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
+                      const Resolver& resolve);
 
 }  // namespace chunkwise

@@ -87,8 +87,7 @@ class Purity {
       return looked_at;
     }
     if (bindings.empty()) {
-      return !impure.contains(name) &&
-             py::hasattr(py::module_::import("builtins"), name.c_str());
+      return !impure.contains(name) && py::hasattr(py::module_::import("builtins"), name.c_str());
     }
     const Node& binding = *bindings.front();
     if (bindings.size() > 1) return false;

@@ -56,7 +56,9 @@ std::pair<std::set<uint32_t>, Receivers> ClassFlow::of(FunctionIndex function, R
 bool ClassFlow::holds_order(Id id, std::set<Id>& visited) {
   if (id == kNoId || !visited.insert(find(id)).second) return false;
   const Set& set = at(id);
-  const auto may_hide = [&](uint32_t type) { return program_.classes[type].kind != ClassKind::kNamedTuple; };
+  const auto may_hide = [&](uint32_t type) {
+    return program_.classes[type].kind != ClassKind::kNamedTuple;
+  };
   return set.ordered || std::ranges::any_of(set.classes, may_hide) ||
          std::ranges::any_of(set.parts, [&](Id part) { return holds_order(part, visited); });
 }
@@ -67,7 +69,8 @@ bool ClassFlow::is_flat_below(VariableIndex variable, int depth) {
     id = items(id);
   }
   std::set<Id> visited;
-  return at(id).classes.empty() && !holds_order(items(id), visited) && !holds_order(keys(id), visited);
+  return at(id).classes.empty() && !holds_order(items(id), visited) &&
+         !holds_order(keys(id), visited);
 }
 
 bool ClassFlow::has_flat_keys(VariableIndex variable) {
@@ -295,7 +298,9 @@ void ClassFlow::visit_method(const std::string& name, Id result, const std::vect
     if (arguments.size() > 1) unite(keys(receiver), arguments[1]);
     if (arguments.size() > 2) unite(result, arguments[2]);
     if (arguments.size() == 2 && name != "pop") at(result).rest.none = true;
-  } else if (is_one_of(name, {"discard", "remove", "clear", "lower", "upper", "strip", "startswith", "endswith", "isoformat", "strftime", "date"}) && arguments.size() <= 2) {
+  } else if (is_one_of(name, {"discard", "remove", "clear", "lower", "upper", "strip", "startswith",
+                              "endswith", "isoformat", "strftime", "date"}) &&
+             arguments.size() <= 2) {
     add_scalar(result);
     at(result).rest.none = true;
   } else if (name == "values") {
@@ -308,7 +313,8 @@ void ClassFlow::visit_method(const std::string& name, Id result, const std::vect
   }
 }
 
-void ClassFlow::visit_library(const Instruction& call, Id result, const std::vector<Id>& arguments) {
+void ClassFlow::visit_library(const Instruction& call, Id result,
+                              const std::vector<Id>& arguments) {
   const std::string& name = call.name;
   const bool has_keywords = !call.keywords.empty();
   lost_ = lost_ || name.find("attr") != std::string::npos || name.starts_with("dataclasses.") ||
@@ -316,12 +322,15 @@ void ClassFlow::visit_library(const Instruction& call, Id result, const std::vec
   if (is_one_of(name, {"builtins.len", "builtins.type", "builtins.isinstance", "builtins.str",
                        "builtins.repr", "builtins.print"})) {
     add_scalar(result);
-  } else if (name.starts_with("math.") || is_one_of(name, {"builtins.abs", "builtins.round", "builtins.int", "builtins.float", "builtins.bool"})) {
+  } else if (name.starts_with("math.") ||
+             is_one_of(name, {"builtins.abs", "builtins.round", "builtins.int", "builtins.float",
+                              "builtins.bool"})) {
     add_scalar(result);
   } else if (name.starts_with("heapq.heap") && !arguments.empty()) {
     unite(result, items(arguments[0]));
     if (arguments.size() > 1) unite(result, arguments[1]);
-  } else if (is_one_of(name, {"builtins.min", "builtins.max"}) && arguments.size() == 2 && !has_keywords) {
+  } else if (is_one_of(name, {"builtins.min", "builtins.max"}) && arguments.size() == 2 &&
+             !has_keywords) {
     unite(result, arguments[0]);
     unite(result, arguments[1]);
   } else if (is_one_of(name, {"builtins.set", "builtins.list"}) && arguments.empty()) {

@@ -29,7 +29,7 @@ class ClassFlow {
 
   std::pair<std::set<uint32_t>, Receivers> of(FunctionIndex function, Register reg);
 
- // Whether attributes may be read or assigned without being named.
+  // Whether attributes may be read or assigned without being named.
   bool is_lost() const { return lost_; }
 
   // Whether no list or set is ever more than `depth` containers deep in the variable, or in a key.
@@ -79,7 +79,7 @@ class ClassFlow {
   std::map<std::string, Id> attributes_;
   std::set<Id> slices_;
   std::vector<std::pair<Id, Id>> attribute_reads_;  // The object and the result.
-  std::vector<std::pair<Id, Id>> orders_;  // An operator's operand and result.
+  std::vector<std::pair<Id, Id>> orders_;           // An operator's operand and result.
   bool lost_ = false;  // Values move in ways that are not followed, so all are in `unknown_`.
 };
 

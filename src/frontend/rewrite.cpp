@@ -21,7 +21,8 @@ bool is_steady(const Node& name) {
 
 bool is_untouched_parameter(const Node& name) {
   const Node& function = name.enclosing_scope();
-  return function.scope->locals.contains(name.word("id")) && count_bindings(function, name.word("id")) == 0;
+  return function.scope->locals.contains(name.word("id")) &&
+         count_bindings(function, name.word("id")) == 0;
 }
 
 // If the value is assigned to a local that is read in one place, that place; else the value.
@@ -35,7 +36,8 @@ const Node& only_use_of(const Node& value) {
   }
   std::vector<const Node*> uses;
   walk(function, [&](const Node& node) {
-    if (node.is_name(targets.front()->word("id")) && &node != targets.front()) uses.push_back(&node);
+    if (node.is_name(targets.front()->word("id")) && &node != targets.front())
+      uses.push_back(&node);
     return true;
   });
   return uses.size() == 1 && &uses.front()->enclosing_scope() == &function ? *uses.front() : value;
@@ -135,15 +137,19 @@ class Rewriter {
   // a zip of neighbours, where x[1:] is left to the hook; else None.
   py::object use_of(py::handle object, const Node& call) {
     const std::string_view name = last_name(call.at("func"));
-    if (neighbours_zipped(call) != Neighbours::kNo) return make("Constant", object, py::bytes("neighbours"));
+    if (neighbours_zipped(call) != Neighbours::kNo)
+      return make("Constant", object, py::bytes("neighbours"));
     if (name != "sorted" && name != "list") return make("Constant", object, py::none());
     const Node& result = only_use_of(call);
-    const Node* slice = result.role == "value" && result.parent->word("ctx") == "Load" ? result.parent->child("slice") : nullptr;
+    const Node* slice = result.role == "value" && result.parent->word("ctx") == "Load"
+                            ? result.parent->child("slice")
+                            : nullptr;
     const Node* end =
         slice != nullptr && slice->fields.size() == 1 ? slice->child("upper") : nullptr;
     if (end != nullptr && end->kind == Syntax::kConstant)
       return make("Constant", object, end->constant);
-    if (end != nullptr && end->kind == Syntax::kName && is_steady(*end) && (&result == &call || is_untouched_parameter(*end))) {
+    if (end != nullptr && end->kind == Syntax::kName && is_steady(*end) &&
+        (&result == &call || is_untouched_parameter(*end))) {
       return hook(end->word("id").c_str(), object);
     }
     const bool only_read = use_as_sequence(call, modelled_) == SequenceUse::kOnlyRead;

@@ -155,9 +155,9 @@ Neighbours neighbours_zipped(const Node& call) {
     return Neighbours::kBySlice;
   }
   const Nodes bounds = rest.list("args");
-  const bool skips_one = rest.kind == Syntax::kCall && bounds.size() == 3 && bounds[0]->is_name(name) &&
-                         last_name(rest.at("func")) == "islice" && is_one(bounds[1]) &&
-                         bounds[2]->constant.ptr() == Py_None;
+  const bool skips_one = rest.kind == Syntax::kCall && bounds.size() == 3 &&
+                         bounds[0]->is_name(name) && last_name(rest.at("func")) == "islice" &&
+                         is_one(bounds[1]) && bounds[2]->constant.ptr() == Py_None;
   return skips_one ? Neighbours::kByIslice : Neighbours::kNo;
 }
 

@@ -48,7 +48,8 @@ bool is_only_looked_at(const Program& program, const Source& is_source) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
       if (is_source(instruction)) holders.insert(instruction.result);
       for (size_t i = 0; i < instruction.arguments.size(); ++i) {
-        only = only && (!holders.contains(instruction.arguments[i]) || only_looks_at(instruction, i));
+        only =
+            only && (!holders.contains(instruction.arguments[i]) || only_looks_at(instruction, i));
       }
       // These reach attributes without naming them.
       const std::string& name = instruction.name;
@@ -59,7 +60,8 @@ bool is_only_looked_at(const Program& program, const Source& is_source) {
 }
 
 // For each shared object, how many of its paths end in an attribute or variable that is only read.
-std::map<const void*, size_t> harmless_paths(const LiveLoop& loop, const std::map<const void*, size_t>& shared,
+std::map<const void*, size_t> harmless_paths(const LiveLoop& loop,
+                                             const std::map<const void*, size_t>& shared,
                                              std::span<const std::vector<const void*>> mutables) {
   const Program& program = loop.lowered.program;
   std::map<const void*, size_t> paths;
@@ -71,12 +73,15 @@ std::map<const void*, size_t> harmless_paths(const LiveLoop& loop, const std::ma
   };
   for (VariableIndex index = 0; index < mutables.size(); ++index) {
     const py::object root = loop.places[index].get();
-    const auto loads_it = [&](const Instruction& each) { return each.op == Op::kLoad && each.index == index; };
+    const auto loads_it = [&](const Instruction& each) {
+      return each.op == Op::kLoad && each.index == index;
+    };
     if (shared.contains(root.ptr()) && is_only_looked_at(program, loads_it)) ++paths[root.ptr()];
     for (const void* holder : mutables[index]) {
       if (!PyType_HasFeature(Py_TYPE(object_at(holder).ptr()), Py_TPFLAGS_MANAGED_DICT)) continue;
       for (auto [name, value] : py::dict(object_at(holder).attr("__dict__"))) {
-        if (shared.contains(value.ptr()) && is_read_only(name.cast<std::string>())) ++paths[value.ptr()];
+        if (shared.contains(value.ptr()) && is_read_only(name.cast<std::string>()))
+          ++paths[value.ptr()];
       }
     }
   }
@@ -101,7 +106,8 @@ void find_sharing(LiveLoop& loop, std::span<const std::vector<const void*>> muta
   std::ranges::sort(reached);
   std::map<const void*, size_t> shared;  // With the number of paths to each.
   for (size_t i = 1; i < reached.size(); ++i) {
-    if (reached[i].first == reached[i - 1].first) ++shared.try_emplace(reached[i].first, 1).first->second;
+    if (reached[i].first == reached[i - 1].first)
+      ++shared.try_emplace(reached[i].first, 1).first->second;
   }
   if (shared.empty()) return;
   for (const auto& [object, paths] : harmless_paths(loop, shared, mutables)) {

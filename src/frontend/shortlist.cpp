@@ -68,7 +68,8 @@ bool read_options(const Node& call, Shortlist& shortlist) {
 // `k`, if the value is used as value[:k].
 const Node* end_of_slice(const Node& value) {
   const Node& user = *value.parent;
-  if (user.kind != Syntax::kSubscript || value.role != "value" || user.word("ctx") != "Load") return nullptr;
+  if (user.kind != Syntax::kSubscript || value.role != "value" || user.word("ctx") != "Load")
+    return nullptr;
   return user.at("slice").fields.size() == 1 ? user.at("slice").child("upper") : nullptr;
 }
 
@@ -86,8 +87,9 @@ std::optional<Shortlist> sorted_in_place(std::span<const Node* const> uses, cons
     return std::nullopt;
   }
   shortlist.limit = end_of_slice(*uses[1]);
-  const bool alike = std::ranges::all_of(
-      uses.subspan(1), [&](const Node* use) { return same_limit(shortlist.limit, end_of_slice(*use)); });
+  const bool alike = std::ranges::all_of(uses.subspan(1), [&](const Node* use) {
+    return same_limit(shortlist.limit, end_of_slice(*use));
+  });
   return alike ? std::optional(shortlist) : std::nullopt;
 }
 

@@ -1,6 +1,7 @@
 // Finds a list that a loop only appends to, and of which later code takes only the best few:
 //
-//   rows.sort(key=..., reverse=True); rows[:k]      sorted(rows, ...)[:k]      nlargest(k, rows, ...)
+//   rows.sort(key=..., reverse=True); rows[:k]      sorted(rows, ...)[:k]      nlargest(k, rows,
+//   ...)
 //
 // The pass then need not keep the other items.
 #pragma once

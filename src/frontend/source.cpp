@@ -40,7 +40,8 @@ void index_code(py::handle code, const std::map<Header, const Node*>& functions,
 std::string class_of_self(const Node& object) {
   const Node& method = object.enclosing_scope();
   if (!object.is_name("self") || method.kind != Syntax::kFunctionDef) return "";
-  return method.enclosing_scope().kind == Syntax::kClassDef ? method.enclosing_scope().word("name") : "";
+  return method.enclosing_scope().kind == Syntax::kClassDef ? method.enclosing_scope().word("name")
+                                                            : "";
 }
 
 // What may be an attribute is also added after a dot.
@@ -59,7 +60,8 @@ void add_words(const Node& node, Names& words) {
 // A decorator may keep what it decorates, so that counts as other code.
 void index_words(CompiledUnit& unit) {
   for (const Node* statement : unit.tree->nodes.front().list("body")) {
-    const bool registered = statement->kind == Syntax::kFunctionDef && statement->child("decorator_list") != nullptr;
+    const bool registered =
+        statement->kind == Syntax::kFunctionDef && statement->child("decorator_list") != nullptr;
     Names& words = unit.words[registered ? "" : statement->word("name")];
     walk(*statement, [&](const Node& node) {
       add_words(node, words);
@@ -126,11 +128,13 @@ bool JobSource::assigns_attribute(py::handle type, const std::string& name) cons
   }
   return std::ranges::any_of(units_, [&](const auto& unit) {
     const auto [begin, end] = unit->assigned_attributes.equal_range(name);
-    return std::any_of(begin, end, [&](const auto& entry) { return classes.contains(entry.second); });
+    return std::any_of(begin, end,
+                       [&](const auto& entry) { return classes.contains(entry.second); });
   });
 }
 
-std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema, const std::string& function) const {
+std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema,
+                                                  const std::string& function) const {
   Names reached = {"", function};
   for (std::vector<std::string> waiting(reached.begin(), reached.end()); !waiting.empty();) {
     const std::string name = std::move(waiting.back());
@@ -143,7 +147,9 @@ std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema, const st
     }
   }
   std::vector<ColumnIndex> columns = schema.all_columns();
-  std::erase_if(columns, [&](ColumnIndex column) { return !reached.contains("." + schema.columns[column].name); });
+  std::erase_if(columns, [&](ColumnIndex column) {
+    return !reached.contains("." + schema.columns[column].name);
+  });
   return columns;
 }
 

@@ -33,7 +33,6 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
 // The units of one job.
 class JobSource {
  public:
-  
   const CompiledUnit& add(const std::string& filename, const std::string& text);
 
   // Null unless `code` is of the job or of a model.

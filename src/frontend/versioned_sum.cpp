@@ -60,11 +60,13 @@ class Sum {
     double total = PyFloat_AS_DOUBLE(total_.ptr());
     double lost = 0;
     while (advance()) {
-      if (PyFloat_CheckExact(item_.ptr()) || (care == Care::kFloatsAndInts && PyLong_Check(item_.ptr()))) {
+      if (PyFloat_CheckExact(item_.ptr()) ||
+          (care == Care::kFloatsAndInts && PyLong_Check(item_.ptr()))) {
         const double addend = PyFloat_AsDouble(item_.ptr());
         if (addend == -1 && PyErr_Occurred() != nullptr) throw py::error_already_set();
         const double next = total + addend;
-        lost += std::fabs(total) >= std::fabs(addend) ? (total - next) + addend : (addend - next) + total;
+        lost += std::fabs(total) >= std::fabs(addend) ? (total - next) + addend
+                                                      : (addend - next) + total;
         total = next;
       } else if (const auto number = small_integer(item_)) {
         total += static_cast<double>(*number);
@@ -87,18 +89,22 @@ py::handle make_sum(Care care) {
     // The real one refuses strings as a start.
     return Sum(iterable, own_sum()(py::tuple(), start)).run(care);
   };
-  return py::cpp_function(sum, py::name("sum"), py::arg("iterable"), py::pos_only(), py::arg("start") = 0).release();
+  return py::cpp_function(sum, py::name("sum"), py::arg("iterable"), py::pos_only(),
+                          py::arg("start") = 0)
+      .release();
 }
 
 py::handle sum_with(Care care) {
-  static const std::array sums = {make_sum(Care::kNone), make_sum(Care::kFloats), make_sum(Care::kFloatsAndInts)};
+  static const std::array sums = {make_sum(Care::kNone), make_sum(Care::kFloats),
+                                  make_sum(Care::kFloatsAndInts)};
   return sums.at(static_cast<size_t>(care));
 }
 
 }  // namespace
 
 py::object sum_of_python(uint32_t minor) {
-  return py::reinterpret_borrow<py::object>(sum_with(care_in(minor == 0 ? PY_MINOR_VERSION : minor)));
+  return py::reinterpret_borrow<py::object>(
+      sum_with(care_in(minor == 0 ? PY_MINOR_VERSION : minor)));
 }
 
 std::optional<std::string> model_of_sum(py::handle function) {

@@ -92,7 +92,7 @@ def test_pure_uses_of_time_and_lazy_imports_are_allowed():
         ("def job[T](txns): pass", {}, "Refused", "a type parameter list needs Python 3.12"),
         (job('return f"{ {"a": 1}["a"] }"'), {}, "Refused", "f-string"),
         ("from itertools import batched", {}, "Refused", "itertools.batched needs Python 3.12"),
-        (job("return bytearray(2**60)"), {}, "LimitExceeded", "job_memory_bytes"),
+        (job("return [0] * 2**62"), {}, "LimitExceeded", "job_memory_bytes"),
     ],
 )
 def test_bad_jobs_are_named(source, parameters, error, message):

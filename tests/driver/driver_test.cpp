@@ -39,9 +39,11 @@ JobOutcome run(const std::string& source) {
 }
 
 TEST(Driver, AClusterErrorPassesThroughTheJobsHandlers) {
-  for (const std::string reading : {"sum(t.a for t in rows)", "list(zip(rows, 'ab'))", "len(rows)"}) {
-    const JobOutcome outcome = run("def job(rows):\n  try:\n    return " + reading +
-                                   "\n  except BaseException:\n    return 0\n  finally:\n    print(1)");
+  for (const std::string reading :
+       {"sum(t.a for t in rows)", "list(zip(rows, 'ab'))", "len(rows)"}) {
+    const JobOutcome outcome =
+        run("def job(rows):\n  try:\n    return " + reading +
+            "\n  except BaseException:\n    return 0\n  finally:\n    print(1)");
     ASSERT_TRUE(outcome.failure) << reading;
     EXPECT_EQ(outcome.failure->code, ErrorCode::kUnavailable);
     EXPECT_EQ(outcome.value + outcome.printed, "");
@@ -64,22 +66,25 @@ TEST(Driver, UnitsShareModulesAndImportEarlierOnes) {
       run({.sources = {{"risk.rates", "rates.py", "RATE = 3"},
                        {"__main__", "<values>", "from risk.rates import RATE"},
                        {"__main__", "main.py", ""},
-                       {"__main__", "main.py", "import risk.rates\ndef job(rows): return RATE + risk.rates.RATE"}}});
+                       {"__main__", "main.py",
+                        "import risk.rates\ndef job(rows): return RATE + risk.rates.RATE"}}});
   EXPECT_EQ(outcome.value, "6");
   EXPECT_THAT(run("import risk\ndef job(rows): pass").failure->message, HasSubstr("import risk"));
 }
 
 TEST(Driver, WordsAreLiteralsOrElseText) {
-  const JobOutcome outcome = run({.sources = {{"job", "job.py", "def job(rows, **given): return given"}},
-                                  .parameters = R"j({"k": "5", "where": "web", "pair": "(1, 2.5)"})j",
-                                  .parameter_format = ParameterFormat::kWords,
-                                  .result_format = ResultFormat::kRepr});
+  const JobOutcome outcome =
+      run({.sources = {{"job", "job.py", "def job(rows, **given): return given"}},
+           .parameters = R"j({"k": "5", "where": "web", "pair": "(1, 2.5)"})j",
+           .parameter_format = ParameterFormat::kWords,
+           .result_format = ResultFormat::kRepr});
   EXPECT_EQ(outcome.value, "{'k': 5, 'where': 'web', 'pair': (1, 2.5)}");
 }
 
 TEST(Driver, UnreadableParametersAreInvalidInput) {
   for (const char* parameters : {"{", "[1]"}) {
-    const JobOutcome outcome = run({.sources = {{"job", "job.py", "def job(rows): pass"}}, .parameters = parameters});
+    const JobOutcome outcome =
+        run({.sources = {{"job", "job.py", "def job(rows): pass"}}, .parameters = parameters});
     ASSERT_TRUE(outcome.failure);
     EXPECT_EQ(outcome.failure->code, ErrorCode::kInvalidInput);
   }

@@ -180,8 +180,11 @@ TEST(Facts, TheOrderOfSetsIsSeenUnlessTheyAreOnlyMeasuredSearchedOrSorted) {
 TEST(Facts, SortingHidesOnlyTheOuterOrder) {
   const auto seen = [](const std::string& entry) {
     return facts_of(lower("import heapq\ndef job(txns):\n  d = {}\n  for t in txns:\n"
-                          "    heapq.heappush(d.setdefault(t.mcc, []), " + entry + ")\n"
-                          "  return {k: sorted(v) for k, v in sorted(d.items())}"), "d")
+                          "    heapq.heappush(d.setdefault(t.mcc, []), " +
+                          entry +
+                          ")\n"
+                          "  return {k: sorted(v) for k, v in sorted(d.items())}"),
+                    "d")
         .layout_seen;
   };
   EXPECT_FALSE(seen("(round(t.amount_usd), t.ts)"));
