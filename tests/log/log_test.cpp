@@ -104,6 +104,8 @@ TEST(Log, NeitherSlowDisksNorAFlappingMemberCauseAnElection) {
     log.simulator.run_for(1s);
   }
   EXPECT_EQ(log.member(log.wait_for_leader()).status().term, term);
+  log.node(0).kill();
+  log.write("an election still works after all that", 30s);
 }
 
 TEST(Log, ElectionsFinishOnSlowDisks) {

@@ -1,6 +1,5 @@
 """The covers that the planner chooses on a real cluster, as receipts show them."""
 
-import itertools
 import random
 import time
 
@@ -72,7 +71,7 @@ def test_a_hot_range_is_covered_by_blocks_on_all_its_holders(start_cluster):
         assert chunks["block"] >= 3
         return receipt["nodes"] == 3 and sum(chunks.values()) > chunks["block"]
 
-    wait_until(is_shared_by_all, what="a cover of blocks and whole ranges on three nodes")
+    assert any(is_shared_by_all() for _ in range(5))
 
 
 def test_a_job_about_one_account_is_one_piece(start_cluster):
@@ -91,11 +90,9 @@ def test_intake_chunks_complete_replicas_whose_relay_has_stopped(start_cluster):
     ledger.fill(range(1_000), 5)
 
     tables = [connect_through(cluster, node).table("ledger") for node in range(5)]
-    candidates = itertools.cycle(range(5))
 
-    def uses_intake():
+    def uses_intake_without(node):
         """It takes a job that comes after the relay stops, and before another takes over."""
-        node = next(candidates)
         ledger.table = tables[node - 1]
         cluster.pause(node)
         ledger.fill(range(0, 1_000, 50), 6)
@@ -104,4 +101,4 @@ def test_intake_chunks_complete_replicas_whose_relay_has_stopped(start_cluster):
         time.sleep(0.5)
         return "intake" in chunks
 
-    wait_until(uses_intake, what="a cover with an intake chunk")
+    assert any(uses_intake_without(node) for node in [*range(5)] * 2)

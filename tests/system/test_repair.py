@@ -110,6 +110,8 @@ def test_two_replicas_cut_off_give_the_named_error_until_they_return(start_clust
     for node in set(range(5)) - set(cut_off):
         with connect_without(cluster, set(range(5)) - {node}) as db:
             wait_until(lambda: db.status()["ranges_without_majority"])
+    with pytest.raises(chunkwise.Unavailable, match="range 1 of t"):
+        table.submit(count_and_ends, {}, timeout=3).result()
     with connect_without(cluster, cut_off) as db:
         with pytest.raises(chunkwise.Unavailable, match="range 1 of t"):
             db.table("t").submit(count_and_ends, {}, timeout=3).result()
