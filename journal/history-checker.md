@@ -40,3 +40,19 @@ A record of two minutes with 10,000 reads, 1,832 of them jobs, is checked in 13 
 
 One alarm was the checker's own mistake: the HTTP API names an exception `builtins.ValueError`, and the
 recorder expected `ValueError`.
+
+## The long run
+
+No separate machines could be had, so the 15-minute run was of 32 processes on one machine. It found
+nothing new; [the figures](../docs/checking.md#results) are in the docs. Every finding above came in the
+first five minutes of running on 5 to 12 nodes.
+
+I expected the number of ranges to follow the table's size, which swings fivefold. It stayed between
+about 320 and 500 for at most 20,000 records. Merges do happen, but lag far behind deletes. I did not
+find out why.
+
+## What it would miss
+
+The local faults come one at a time, and none of them cuts the network or loses unsynced data. An
+acknowledgement sent before the sync would pass every local run. Its checks were shown to fail on
+doctored records and on the real bugs above, not on planted bugs.
