@@ -110,7 +110,8 @@ bool Recogniser::is_best(Update& update) {
   }
   const auto contest = contest_in(tree, no);
   if (!contest || !contest->held->stateful || !reads_only(contest->held, update.slots) ||
-      terms_.substitute(contest->held, update.slots, update.values) != contest->score) {
+      !terms_.is_same_value(terms_.substitute(contest->held, update.slots, update.values),
+                            contest->score)) {
     return false;
   }
   // While a slot is vacant, the score may have to beat a default instead.

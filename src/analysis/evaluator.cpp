@@ -18,7 +18,9 @@ Outcomes::Outcomes(Terms& terms, const RegionCode& code, const Premises& premise
   constexpr size_t kMaxPaths = 600;
   std::vector<bool> script;
   while (true) {
-    paths_.push_back(Walker(terms, code, premises, script, paths_.size() < kMaxPaths).run());
+    paths_.push_back(
+        Walker(terms, code, premises, script, paths_.size() < kMaxPaths && !terms.is_spent())
+            .run());
     script.clear();
     for (const auto& [condition, truth] : paths_.back().decisions) {
       script.push_back(truth);

@@ -148,7 +148,8 @@ class TieFinder {
     if (score_ != nullptr || !condition->is(Op::kCompare)) return;
     const size_t side = condition->parts[0]->stateful ? 0 : 1;
     const Term* score = condition->parts[1 - side];
-    if (score->stateful || terms_.substitute(condition->parts[side], {slot_}, {value}) != score)
+    if (score->stateful ||
+        !terms_.is_same_value(terms_.substitute(condition->parts[side], {slot_}, {value}), score))
       return;
     held_ = condition->parts[side];
     score_ = score;

@@ -77,6 +77,8 @@ Terms::Terms(const Loop& loop, const Inference& inference)
 const Term* Terms::make(Form form, const Instruction& code, TermList parts) {
   size_t hash = boost::hash_value(parts);
   boost::hash_combine(hash, std::tuple(form, code.op, code.index, code.constant.number()));
+  boost::hash_combine(hash, std::pair(code.name, code.constant.text()));
+  ++work_;
   for (auto [at, end] = index_.equal_range(hash); at != end; ++at) {
     const Term* known = at->second;
     if (known->form == form && known->parts == parts && same_operation(known->code, code))
@@ -343,6 +345,24 @@ const Term* Terms::substitute(const Term* term, const TermList& from, const Term
   }
   return term->form == Form::kOperation ? operation(term->code, parts)
                                         : make(term->form, term->code, parts);
+}
+
+bool Terms::is_same_value(const Term* term, const Term* other) {
+  if (term == other) return true;
+  if (term->form != Form::kOperation || term->is_volatile) return false;
+  const Instruction* code = other->form == Form::kOperation ? &other->code : nullptr;
+  TermList parts = other->parts;
+  if (other->form == Form::kInput) {
+    code = definitions_[other->code.index];
+    if (code == nullptr || inference_.of(*code).runs_job_code) return false;
+    for (const Register argument : code->arguments) {
+      if (definitions_[argument] == nullptr) return false;
+      parts.push_back(input(argument));
+    }
+  }
+  return code != nullptr && same_operation(term->code, *code) &&
+         std::ranges::equal(term->parts, parts,
+                            [&](auto* a, auto* b) { return is_same_value(a, b); });
 }
 
 const Term* Terms::assume(const Term* tree, const Term* condition, bool truth) {

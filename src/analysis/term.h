@@ -68,6 +68,9 @@ class Terms {
   const Heap& heap() const { return inference_.heap; }
   Kinds object_kinds(const Term* term) const { return heap().object_kinds(term->type.objects); }
 
+  // Whether enough terms have been made for one loop. What is left then gets no fold.
+  bool is_spent() const { return work_ > 200'000; }
+
   const Term* constant(const Value& value);
   const Term* boolean(bool truth) { return constant(Value::boolean(truth)); }
   const Term* integer(int64_t value) { return constant(Value::integer(value)); }
@@ -90,6 +93,8 @@ class Terms {
   std::vector<const Value*> entry_values(const Term* slot) const;
 
   const Term* substitute(const Term* term, const TermList& from, const TermList& to);
+  // Whether `term` is what `other` is, or what the piece computed for it.
+  bool is_same_value(const Term* term, const Term* other);
 
   // On trees.
   const Term* assume(const Term* tree, const Term* condition, bool truth);
@@ -109,6 +114,7 @@ class Terms {
   const Loop& loop_;
   const Inference& inference_;
   std::vector<const Instruction*> definitions_;
+  size_t work_ = 0;
   std::deque<Term> terms_;
   std::unordered_multimap<size_t, const Term*> index_;
 };
