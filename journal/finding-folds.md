@@ -52,12 +52,17 @@ say nothing of first-sight coverage. Of the second set's 49 jobs, 26 were not fu
   iterator did not count as reaching its container. Found by a language test.
 - **A gate could read a sum through a reference** (`firsts.append(tuple(entry))`) without claiming that
   slot. Found by going through the argument for each fold again; it is now a case in `traps.txt`.
+- **Two cases of one gate had different tests** (`if len(seen) < n or t.flag:` around a dedupe). They
+  shared a sink, so a call that was refused for lack of room hid a later one that needed none. Seed
+  1042962 of the random programs. A gate's cases must now have one test.
 
 ## Cost
 
 Planning one of nine benchmark loops took 0.3 to 3.4 ms, on a machine with a load of 60 on 32 cores:
 the most for keyed and carried state, since each move of a variable splits the loop again. A loop that
-tries several rewrites and gives up took 22 ms.
+tries several rewrites and gives up took 22 ms. Sixty statements that each read the one before took
+over 15 s, since terms were hashed without their strings and nothing bounded the paths of all regions
+together. There is now a budget of terms for each attempt.
 
 ## Left out
 

@@ -17,7 +17,11 @@ class GateFinder {
   bool split(const Term* test, const Guard& guard, std::vector<Update>& updates) {
     if (test == terms_.boolean(false)) return true;
     Update update{.action = Action::kGate, .guard = guard, .test = test, .slots = {slot_}};
-    if (match(update)) return updates.push_back(std::move(update)), true;
+    if (match(update)) {
+      // The cases share a sink, so a call of one must close the gate for the others.
+      updates.push_back(std::move(update));
+      return updates.front().test == test;
+    }
     const Term* condition = Recogniser::record_condition(test);
     return condition != nullptr && std::ranges::all_of(std::array{true, false}, [&](bool truth) {
              Guard narrower = guard;

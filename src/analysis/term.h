@@ -69,7 +69,7 @@ class Terms {
   Kinds object_kinds(const Term* term) const { return heap().object_kinds(term->type.objects); }
 
   // Whether enough terms have been made for one loop. What is left then gets no fold.
-  bool is_spent() const { return work_ > 200'000; }
+  bool is_spent() const { return work_ > 60'000; }
 
   const Term* constant(const Value& value);
   const Term* boolean(bool truth) { return constant(Value::boolean(truth)); }
