@@ -223,12 +223,24 @@ TEST(NativeExpressions, Text) {
              "float(s)",
              "str(i)",
              "str(x)",
+             "f'{x / 7}{y * 1e11}{x / 1e4}'",
              "f'{s}:{i}:{x:.2f}:{m!r:>4}'",
              "'%s-%d' % (s, k)",
              "[c for c in s]",
              "s.encode()"});
   check_all({"bool(re.search('a.', s))", "re.match(r'(\\d)(x)?', s).groups()",
              "re.findall('[a-z]', s)", "re.compile('B', re.I).search(s) is None"});
+}
+
+TEST(NativeExpressions, Patterns) {
+  for (const char* pattern :
+       {R"(\b(ab|c)\b)", R"(^\s*a.*$)", R"(-?\d+(?:\.\d*)?)", "[^a-c,]{2,3}", "a{,2}", "a{02}",
+        "[[:alpha:]]", R"(\B)", "(a|ab)(?P<rest>,b)?", "a*+a", R"(\W\w$)", "(?i)b", ""}) {
+    check(fmt::format(
+        "[bool(m) for m in (re.search(r'{0}', s), re.match(r'{0}', s + u), re.fullmatch(r'{0}', s),"
+        " re.compile(r'{0}', re.I).search(u + s))]",
+        pattern));
+  }
 }
 
 TEST(NativeExpressions, Digests) {

@@ -13,9 +13,10 @@ bool among(std::string_view name, std::initializer_list<std::string_view> names)
 
 std::vector<Builtin> builtins_for(const Instruction& operation) {
   std::vector<Builtin> found;
-  for (const auto family : {number_builtins, decimal_builtins, statistics_builtins, digest_builtins,
-                            item_builtins, itertools_builtins, sequence_builtins, ordering_builtins,
-                            dict_builtins, set_builtins, text_builtins, time_builtins}) {
+  for (const auto family :
+       {number_builtins, decimal_builtins, statistics_builtins, digest_builtins, item_builtins,
+        itertools_builtins, sequence_builtins, ordering_builtins, dict_builtins, set_builtins,
+        text_builtins, pattern_builtins, time_builtins}) {
     for (const BuiltinEntry& entry : family()) {
       if (entry.op == operation.op && (entry.name.empty() || entry.name == operation.name)) {
         found.push_back(entry.builtin);

@@ -25,6 +25,7 @@ std::span<const BuiltinEntry> number_builtins();
 std::span<const BuiltinEntry> decimal_builtins();
 std::span<const BuiltinEntry> statistics_builtins();
 std::span<const BuiltinEntry> digest_builtins();
+std::span<const BuiltinEntry> pattern_builtins();
 std::span<const BuiltinEntry> item_builtins();
 std::span<const BuiltinEntry> itertools_builtins();
 std::span<const BuiltinEntry> sequence_builtins();
@@ -47,6 +48,7 @@ bool returns_fresh(const Instruction& operation);
 // Python's `left + right`, for builtins that add.
 Cell add(Machine& machine, Cell left, Cell right);
 Cell subtract(Machine& machine, Cell left, Cell right);
+Cell decimal_arithmetic(const Call& call);
 bool contains(Machine& machine, Cell container, Cell item);
 
 // Passes a value through, and raises a kFailed.

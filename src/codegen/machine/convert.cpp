@@ -96,7 +96,11 @@ Value Machine::to_value(Cell cell, int depth) const {
   if (is(cell, kImmediates)) return Value::of_number(static_cast<Kind>(cell.tag), cell.word);
   if (!is_object(cell) && cell.tag == Tag::kDecimal)
     return Value::of_text(Kind::kDecimal, to_string(*small_decimal(cell)));
-  if (is(cell, kAtoms)) return atom_of(cell).value;
+  if (is(cell, kAtoms)) {
+    Atom& atom = atom_of(cell);
+    if (!atom.value.bound()) atom.value = Value::of_text(static_cast<Kind>(cell.tag), atom.bytes);
+    return atom.value;
+  }
   if (!is(cell, kCompounds - Tag::kView - Tag::kIterator - Tag::kMethod - Tag::kHasher) ||
       depth > kMaxNesting)
     give_up();

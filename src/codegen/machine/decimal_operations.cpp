@@ -87,7 +87,6 @@ Cell unary(const Call& call) {
   if (!number) return kDeclined;
   const std::string_view name = call.operation.name;
   if (name == "bool") return Cell::boolean(number->coefficient != 0);
-  if (name == "builtins.str") return call.machine.heap().str(to_string(*number));
   if (name == "builtins.float") return Cell::real(*decimal_to_float(call[0]));
   if (!context_is_roomy(call.machine)) return kDeclined;
   return pack_decimal(
@@ -157,7 +156,6 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kUnary, "-", unary},
     {Op::kUnary, "bool", unary},
     {Op::kCallLibrary, "builtins.abs", unary},
-    {Op::kCallLibrary, "builtins.str", unary},
     {Op::kCallLibrary, "builtins.float", unary},
     {Op::kCallLibrary, "builtins.int", to_integer},
     {Op::kCallLibrary, "builtins.round", to_integer},
@@ -167,6 +165,10 @@ constexpr BuiltinEntry kBuiltins[] = {
 };
 
 }  // namespace
+
+Cell decimal_arithmetic(const Call& call) {
+  return arithmetic(call);
+}
 
 std::span<const BuiltinEntry> decimal_builtins() {
   return kBuiltins;

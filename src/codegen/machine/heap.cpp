@@ -20,17 +20,6 @@ size_t footprint(const Table& table) {
   return sizeof table + table.entries.capacity() * sizeof(Table::Entry);
 }
 
-template <class Map>
-size_t sweep_atoms(Map& atoms) {
-  size_t live = 0;
-  absl::erase_if(atoms, [&](auto& entry) {
-    Atom& atom = *entry.second;
-    if (atom.marked) live += sizeof atom + atom.text.size();
-    return !std::exchange(atom.marked, false);
-  });
-  return live;
-}
-
 }  // namespace
 
 int64_t count_code_points(std::string_view text) {
@@ -71,40 +60,25 @@ void Heap::charge(size_t bytes) {
   if (allocated_ > allowance_ + kMostBetweenCollections) give_up();
 }
 
-Cell Heap::intern(Tag tag, Value value, std::string_view identity) {
-  charge(2 * sizeof(Atom) + identity.size());
-  auto atom = std::make_unique<Atom>();
-  atom->value = std::move(value);
-  atom->text = atom->value.text();
-  atom->size = tag == Tag::kStr ? count_code_points(atom->text) : std::ssize(atom->text);
-  const Cell cell = cell_of(tag, *atom);
-  if (tag == Tag::kBuilt) {
-    built_.emplace(identity, std::move(atom));
-  } else {
-    const AtomKey key(tag, atom->text);
-    atoms_.emplace(key, std::move(atom));
-  }
-  return cell;
-}
-
 Cell Heap::text(Tag tag, std::string_view text) {
   if (const Cell packed = tag == Tag::kDecimal ? pack_decimal(text) : Cell(); packed.bound())
     return packed;
-  const auto found = atoms_.find(AtomKey(tag, text));
-  if (found != atoms_.end()) return cell_of(tag, *found->second);
-  return intern(tag, Value::of_text(static_cast<Kind>(tag), std::string(text)), text);
+  const auto [atom, added] = atoms_.intern(tag, text);
+  if (added) {
+    atom.size = tag == Tag::kStr ? count_code_points(text) : std::ssize(text);
+    charge(2 * sizeof(Atom) + text.size());
+  }
+  return cell_of(tag, atom);
 }
 
 Cell Heap::atom(const Value& value) {
   const auto tag = static_cast<Tag>(value.kind());
-  if (tag == Tag::kDecimal) return text(tag, value.text());
-  if (tag != Tag::kBuilt) {
-    const auto found = atoms_.find(AtomKey(tag, value.text()));
-    return found != atoms_.end() ? cell_of(tag, *found->second) : intern(tag, value, value.text());
-  }
-  const Bytes identity = encode(value);
-  const auto found = built_.find(identity);
-  return found != built_.end() ? cell_of(tag, *found->second) : intern(tag, value, identity);
+  if (tag != Tag::kBuilt) return text(tag, value.text());
+  const Cell cell = text(tag, encode(value));
+  Atom& atom = atom_of(cell);
+  if (!atom.value.bound()) atom.value = value;
+  atom.text = atom.value.text();
+  return cell;
 }
 
 Cell Heap::sequence(Tag tag, std::span<const Cell> items, int64_t number) {
@@ -183,7 +157,7 @@ void Heap::mark(std::span<const Cell> roots) {
 }
 
 void Heap::sweep() {
-  size_t live = sweep_atoms(atoms_) + sweep_atoms(built_);
+  size_t live = atoms_.sweep();
   live += sequences_.sweep([](std::unique_ptr<Sequence>& spare) {
     if (spare->capacity() > 2 * int64_t{kLargestSpareBuffer}) spare = std::make_unique<Sequence>();
   });

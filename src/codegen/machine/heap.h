@@ -2,15 +2,12 @@
 // swept and kept for reuse, so memory stays bounded over any number of records. One thread.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "base/checksum.h"
-#include "codegen/machine/objects.h"
+#include "codegen/machine/atoms.h"
 
 namespace chunkwise::codegen {
 
@@ -53,12 +50,6 @@ class Heap {
     size_t sweep(Recycle recycle);
   };
 
-  using AtomKey = std::pair<Tag, std::string_view>;
-  struct AtomHash {
-    size_t operator()(const AtomKey& key) const { return checksum(key.second); }
-  };
-
-  Cell intern(Tag tag, Value value, std::string_view identity);
   void move_items(Sequence& sequence, int64_t capacity, int64_t offset);
 
   static constexpr size_t kLeastAllowance = size_t{2} << 20;
@@ -68,8 +59,7 @@ class Heap {
   size_t allowance_ = kLeastAllowance;
   Pool<Sequence> sequences_;
   Pool<Table> tables_;
-  absl::flat_hash_map<AtomKey, std::unique_ptr<Atom>, AtomHash> atoms_;
-  absl::flat_hash_map<Bytes, std::unique_ptr<Atom>> built_;  // By encoding.
+  AtomSet atoms_;
 };
 
 }  // namespace chunkwise::codegen

@@ -9,6 +9,7 @@
 
 #include "codegen/abi.h"
 #include "codegen/machine/heap.h"
+#include "codegen/machine/patterns.h"
 #include "runtime/engine.h"
 
 namespace chunkwise::codegen {
@@ -76,6 +77,7 @@ class Machine {
     std::optional<bool> is_usual;
   };
   DecimalContext decimal_context;
+  Patterns patterns;
 
  private:
   struct Operation {

@@ -66,7 +66,9 @@ Cell arithmetic(std::string_view name, Cell left, Cell right) {
 Cell arithmetic_or_library(Machine& machine, const Instruction& operation, Cell left, Cell right) {
   if (const Cell result = arithmetic(operation.name, left, right); result.bound()) return result;
   const Cell operands[] = {left, right};
-  return checked(machine.evaluate({machine, operation, operands}));
+  const Call call{machine, operation, operands};
+  const Cell decimal = decimal_arithmetic(call);
+  return decimal.bound() ? decimal : checked(machine.evaluate(call));
 }
 
 Cell binary(const Call& call) {

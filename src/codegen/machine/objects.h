@@ -31,8 +31,10 @@ struct Object {
 
 // An immutable value that is not a number. Atoms are interned: equal strs have one address.
 struct Atom : Object {
-  Value value;
   std::string_view text;
+  std::string bytes;  // What identifies it: the text, or a kBuilt's encoding.
+  uint64_t hash = 0;
+  Value value;  // Unbound until one is needed, except for a kBuilt.
 
   bool is_ascii() const { return size == std::ssize(text); }
 };

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "codegen/machine/builtins.h"
+#include "codegen/machine/decimals.h"
 #include "codegen/machine/iterate.h"
 
 namespace chunkwise::codegen {
@@ -183,6 +184,18 @@ Cell all_ascii(const Call& call) {
 
 Cell plain_text(Machine& machine, Cell value) {
   if (is_str(value)) return value;
+  if (const auto decimal = value.tag == Tag::kDecimal ? small_decimal(value) : std::nullopt) {
+    // The context says whether an exponent is written with a capital.
+    const std::string text = to_string(*decimal);
+    return text.find('E') == kNowhere ? machine.heap().str(text) : kDeclined;
+  }
+  if (value.tag == Tag::kFloat) {
+    // In this range neither fmt nor Python uses an exponent.
+    const double number = value.as_float();
+    if (!(std::fabs(number) >= 1e-4 && std::fabs(number) < 1e15)) return kDeclined;
+    return machine.heap().str(
+        fmt::format("{}{}", number, number == std::trunc(number) ? ".0" : ""));
+  }
   if (value.tag != Tag::kInt) return kDeclined;
   const fmt::format_int digits(value.word);
   return machine.heap().str({digits.data(), digits.size()});
@@ -207,31 +220,7 @@ Cell format(const Call& call) {
   return call.machine.heap().str(fmt::format("{:.{}f}", call[0].as_float(), spec[1] - '0'));
 }
 
-// A re.Match is not plain data, so it is held as the call that makes it.
-Cell match(const Call& call) {
-  static const Instruction kTruth{.op = Op::kUnary, .name = "bool"};
-  const bool method = call.operation.op == Op::kCallMethod;
-  if (!call.takes(2, 3) ||
-      (method && (call[0].tag != Tag::kBuilt || text_of(call[0]) != "re.compile"))) {
-    return kDeclined;
-  }
-  std::vector<Value> arguments;
-  for (const Cell argument : call.arguments)
-    arguments.push_back(call.machine.to_value(argument));
-  const std::string name = (method ? "re.Pattern." : "") + call.operation.name;
-  const Cell found = call.machine.to_cell(Value::of_text(Kind::kBuilt, name, std::move(arguments)));
-  const Cell truth = call.machine.evaluate({call.machine, kTruth, {&found, 1}});
-  if (truth.tag == Tag::kFailed) return truth;
-  return truth.word != 0 ? found : Cell::none();
-}
-
 constexpr BuiltinEntry kBuiltins[] = {
-    {Op::kCallLibrary, "re.search", match},
-    {Op::kCallLibrary, "re.match", match},
-    {Op::kCallLibrary, "re.fullmatch", match},
-    {Op::kCallMethod, "search", match},
-    {Op::kCallMethod, "match", match},
-    {Op::kCallMethod, "fullmatch", match},
     {Op::kGetItem, "", subscript},
     {Op::kGetItem, "", slice},
     {Op::kConcatenate, "", concatenate},
