@@ -24,7 +24,7 @@ hand-written C++ that calls libm on each record took 17.6 to 25.6.
 It first measured 11 to 12 ns, and we blamed the vector loop. The generator's `channel` dictionary
 repeats "web" three times, which put a fifth of the rows in doubt; storage does not repeat entries. With
 that and prefetching it took 7 to 9. About 40% of the rest was Values made for calls that were soon displaced.
-Keeping those as cells took it from 8.1 to 5.5 on 65,000 records.
+Keeping those as cells, with the change to sums below, took it from 8.1 to 5.5 on 65,000 records.
 
 ## Prefetching
 
@@ -35,7 +35,8 @@ Keeping those as cells took it from 8.1 to 5.5 on 65,000 records.
 | follow_the_money | 7.1 | 2.5 |
 | longest_decline_run | 4.3 | 3.0 |
 
-Prefetching 1,024 or 2,048 rows ahead into the second-level cache was no better.
+Prefetching 1,024 or 2,048 rows ahead into the second-level cache was no better. In the same runs
+amount_histogram went from 4.0 to 7.8, but it moves between 3 and 7 from run to run either way.
 
 ## Int sums: a guess that did not pay
 
