@@ -56,6 +56,9 @@ say nothing of first-sight coverage. Of the second set's 49 jobs, 26 were not fu
   shared a sink, so a call that was refused for lack of room hid a later one that needed none. Seed
   1042962 of the random programs. A gate's cases must now have one test.
 
+The general generator does not write the rarer kinds (ties, sorted lists, caps, memos, a list's newest
+item), so they got one of their own: 10,400 programs, 53% fully parallel, no wrong answer.
+
 ## Cost
 
 Planning one of nine benchmark loops took 0.3 to 3.4 ms, on a machine with a load of 60 on 32 cores:

@@ -1,8 +1,8 @@
 """Text files in cases/, each holding jobs with their expected plans and answers.
 
 A case is `=== title`, a job, `--- plan` with the notes that `explain` gives, and `--- answer` with
-the start of CPython's answer. A title that ends in `[awkward]` runs on that table, and the others on
-the benchmark's. To record the plans and answers of new cases, run this file on their files.
+the start of CPython's answer. A title that ends in `[awkward]` runs on that table, and the others
+on the benchmark's. To record the plans and answers of new cases, run this file on their files.
 """
 
 import dataclasses
