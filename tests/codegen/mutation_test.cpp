@@ -43,17 +43,20 @@ void mutate(Program& program, std::mt19937_64& random) {
       break;
     case 2:
       if (!target.blocks.empty() || !model.blocks.empty()) break;
-      target = {model.op, target.result, target.arguments, model.index, model.name, model.keywords, model.constant};
+      target = {model.op,   target.result,  target.arguments, model.index,
+                model.name, model.keywords, model.constant};
       target.arguments.resize(model.arguments.size(), 0);
       break;
     case 3:
       program.sinks[0].fold = static_cast<Fold>(random() % 6);
       break;
     case 4:
-      program.variables[random() % program.variables.size()].type = program.variables[random() % program.variables.size()].type;
+      program.variables[random() % program.variables.size()].type =
+          program.variables[random() % program.variables.size()].type;
       break;
     default:
-      if (!target.arguments.empty()) target.arguments[random() % target.arguments.size()] = model.result;
+      if (!target.arguments.empty())
+        target.arguments[random() % target.arguments.size()] = model.result;
   }
 }
 
@@ -76,7 +79,8 @@ TEST(Compiler, SurvivesMutatedPrograms) {
       }
     }
     const CompiledProgram result = compile(encode(program), host_cpu_level());
-    ASSERT_THAT(result.reason, testing::Not(testing::HasSubstr("mistake"))) << i << "\n" << to_string(program);
+    ASSERT_THAT(result.reason, testing::Not(testing::HasSubstr("mistake"))) << i << "\n"
+                                                                            << to_string(program);
     compiled += result.object.empty() ? 0 : 1;
   }
   EXPECT_GT(compiled, mutants / 2);

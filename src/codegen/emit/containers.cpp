@@ -19,16 +19,23 @@ Wire at_usual_place(Flow& f, Ref table, Ref key, llvm::function_ref<Wire()> sear
   const auto place = f.knowledge.places.find(key->constant.text());
   if (key->constant.kind() != Kind::kStr || place == f.knowledge.places.end()) return search();
   Join found(f);
-  f.when(f.CreateICmpUGT(f.size_of(table), f.getInt64(place->second)), [&] {
-    const Wire entries = f.load_word(table->payload, offsetof(Table, entry_data));
-    const Wire entry = f.CreateAdd(entries, f.getInt64(place->second * sizeof(Table::Entry)));
-    const Wire same = f.both(f.CreateICmpEQ(f.load_word(entry), key->tag),
-                             f.CreateICmpEQ(f.load_word(entry, offsetof(Cell, word)), key->payload));
-    f.when(same, [&] {
-      found.arrive(f.integer(f.CreateAdd(entry, f.word(offsetof(Table::Entry, value)))));
-      throw DeadEnd();
-    }, Odds::kLikely);
-  }, Odds::kLikely);
+  f.when(
+      f.CreateICmpUGT(f.size_of(table), f.getInt64(place->second)),
+      [&] {
+        const Wire entries = f.load_word(table->payload, offsetof(Table, entry_data));
+        const Wire entry = f.CreateAdd(entries, f.getInt64(place->second * sizeof(Table::Entry)));
+        const Wire same =
+            f.both(f.CreateICmpEQ(f.load_word(entry), key->tag),
+                   f.CreateICmpEQ(f.load_word(entry, offsetof(Cell, word)), key->payload));
+        f.when(
+            same,
+            [&] {
+              found.arrive(f.integer(f.CreateAdd(entry, f.word(offsetof(Table::Entry, value)))));
+              throw DeadEnd();
+            },
+            Odds::kLikely);
+      },
+      Odds::kLikely);
   found.take([&] { return f.integer(search()); });
   return found.finish()->payload;
 }
@@ -166,7 +173,8 @@ void note_place(Flow& f, Ref key, size_t place) {
 
 Wire emit_lookup(Flow& f, Ref table, Ref key) {
   return at_usual_place(f, table, key, [&] {
-    if (key->is(kExactWords | Tag::kNone)) return f.call("lookup", {table->payload, key->tag, key_word(f, key)});
+    if (key->is(kExactWords | Tag::kNone))
+      return f.call("lookup", {table->payload, key->tag, key_word(f, key)});
     key = f.boxed(key);
     return f.call_checked("lookup_any", {f.frame(), table->payload, key->tag, f.as_word(key)});
   });

@@ -68,7 +68,8 @@ Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& argumen
     case Op::kMakeFunction:
       return f.aggregate({Tag::kFunction, instruction.index}, arguments);
     case Op::kMakeDict:
-      for (size_t i = 0; i < arguments.size(); i += 2) note_place(f, arguments[i], i / 2);
+      for (size_t i = 0; i < arguments.size(); i += 2)
+        note_place(f, arguments[i], i / 2);
       return apply(f, instruction, arguments);
     case Op::kFormat: {
       const Ref value = name.empty() ? coarsened_for(f, arguments[0], arguments[1]) : arguments[0];

@@ -108,17 +108,21 @@ class FunctionEmitter {
 
   // If the consumer takes every item, and any exception gives the record up, laziness cannot show.
   bool can_map_eagerly(const Instruction& made, const Instruction& consumer) const {
-    return made.op == Op::kCallLibrary && made.name == "builtins.map" && made.arguments.size() == 2 &&
-           made.keywords.empty() && f_.handlers.empty() && consumer.keywords.empty() &&
-           (consumer.op == Op::kUnpack || (consumer.op == Op::kCallMethod && consumer.name == "join") ||
+    return made.op == Op::kCallLibrary && made.name == "builtins.map" &&
+           made.arguments.size() == 2 && made.keywords.empty() && f_.handlers.empty() &&
+           consumer.keywords.empty() &&
+           (consumer.op == Op::kUnpack ||
+            (consumer.op == Op::kCallMethod && consumer.name == "join") ||
             (consumer.op == Op::kCallLibrary && consumer.arguments.size() == 1 &&
-             among(consumer.name, {"builtins.list", "builtins.tuple", "builtins.sum", "builtins.min",
-                                   "builtins.max", "builtins.sorted", "builtins.set"})));
+             among(consumer.name,
+                   {"builtins.list", "builtins.tuple", "builtins.sum", "builtins.min",
+                    "builtins.max", "builtins.sorted", "builtins.set"})));
   }
 
   // `x in [a, b]` and `map(f, [a, b])` need not build their list.
   bool needs_no_list(const Instruction& made, const Instruction& next) const {
-    if ((made.op != Op::kMakeList && made.op != Op::kMakeSet) || made.arguments.size() > kMaxTuplePositions) {
+    if ((made.op != Op::kMakeList && made.op != Op::kMakeSet) ||
+        made.arguments.size() > kMaxTuplePositions) {
       return false;
     }
     if (next.op == Op::kCallLibrary) return made.op == Op::kMakeList && next.name == "builtins.map";

@@ -37,7 +37,8 @@ Ref moved(Flow& f, std::string_view name, Ref moment, Ref by) {
 bool is_utc(Flow& f, Ref zone) {
   if (!zone->is(Tag::kLibrary)) return false;
   const std::set<std::string> names = f.types.node(zone->type.node).libraries;
-  if (names.size() != 1 || !among(*names.begin(), {"datetime.timezone.utc", "datetime.UTC"})) return false;
+  if (names.size() != 1 || !among(*names.begin(), {"datetime.timezone.utc", "datetime.UTC"}))
+    return false;
   if (!zone->constant.bound()) {
     f.guard(f.CreateICmpEQ(zone->payload, f.literal(Value::library(*names.begin()))->payload));
   }
@@ -136,16 +137,19 @@ Ref emit_from_timestamp(Flow& f, const Instruction& call, const Refs& arguments)
   const bool naive = call.name == "datetime.datetime.utcfromtimestamp";
   if (!naive && call.name != "datetime.datetime.fromtimestamp") return nullptr;
   if (arguments.size() != (naive ? 1 : 2) || !arguments[0]->is(Tag::kInt)) return nullptr;
-  if (!call.keywords.empty() && (naive || call.keywords != std::vector<std::string>{"tz"})) return nullptr;
+  if (!call.keywords.empty() && (naive || call.keywords != std::vector<std::string>{"tz"}))
+    return nullptr;
   if (!naive && !is_utc(f, arguments[1])) return nullptr;
   const Wire seconds = arguments[0]->payload;
   f.guard(f.in_range(seconds, kFirstDay * kSecondsPerDay, (kLastDay + 1) * kSecondsPerDay - 1));
-  return f.make({naive ? Tag::kDatetime : Tag::kTimestamp}, f.CreateNSWMul(seconds, f.word(kMicrosPerSecond)));
+  return f.make({naive ? Tag::kDatetime : Tag::kTimestamp},
+                f.CreateNSWMul(seconds, f.word(kMicrosPerSecond)));
 }
 
 Ref coarsened_for(Flow& f, Ref moment, Ref pattern) {
   const std::string_view text = pattern->constant.text();
-  if (!is_one_of(moment, kInstants) || pattern->constant.kind() != Kind::kStr || text.empty()) return moment;
+  if (!is_one_of(moment, kInstants) || pattern->constant.kind() != Kind::kStr || text.empty())
+    return moment;
   int64_t period = kMicrosPerDay;
   for (size_t at = 0; (at = text.find('%', at)) != std::string_view::npos; at += 2) {
     const auto is_any_of = [&](std::string_view letters) {

@@ -12,11 +12,13 @@ namespace chunkwise::codegen {
 namespace {
 
 bool is_exact_float(Cell cell) {
-  return cell.tag == Tag::kFloat || (cell.tag == Tag::kInt && cell.word > -kExactInFloat && cell.word < kExactInFloat);
+  return cell.tag == Tag::kFloat ||
+         (cell.tag == Tag::kInt && cell.word > -kExactInFloat && cell.word < kExactInFloat);
 }
 
 [[gnu::always_inline]] inline bool less(const Machine& machine, Cell left, Cell right) {
-  if (!is_exact_float(left) || !is_exact_float(right)) return holds(machine, left, Relation::kLess, right);
+  if (!is_exact_float(left) || !is_exact_float(right))
+    return holds(machine, left, Relation::kLess, right);
   return to_float(left) < to_float(right);
 }
 

@@ -15,7 +15,8 @@ bool read_floats(std::span<const Cell> cells, std::vector<double>& floats) {
     if (!is(cell, kNumbers)) return false;
     const double value = to_float(cell);
     const double size = std::fabs(value);
-    if (!(size < (cell.tag == Tag::kFloat ? 1e100 : 0x1p53)) || (size != 0 && size < 1e-100)) return false;
+    if (!(size < (cell.tag == Tag::kFloat ? 1e100 : 0x1p53)) || (size != 0 && size < 1e-100))
+      return false;
     floats.push_back(value);
   }
   return true;
@@ -27,7 +28,8 @@ Cell hypotenuse(const Call& call) {
   std::vector<double> sides;
   if (!call.takes(2, 3) || !read_floats(call.arguments, sides)) return kDeclined;
   long double squares = 0;
-  for (const long double side : sides) squares += side * side;
+  for (const long double side : sides)
+    squares += side * side;
   const long double length = std::sqrt(squares);
   constexpr long double kMargin = 0x1p-59L;
   const auto low = static_cast<double>(length * (1 - kMargin));
@@ -35,23 +37,31 @@ Cell hypotenuse(const Call& call) {
 }
 
 Cell median(const Call& call) {
-  if (!call.takes(1) || !is(call[0], kIndexables) || sequence_of(call[0]).size == 0) return kDeclined;
+  if (!call.takes(1) || !is(call[0], kIndexables) || sequence_of(call[0]).size == 0)
+    return kDeclined;
   const std::span<const Cell> items = sequence_of(call[0]).cells();
   // Which of two equal items is in the middle must not show: 1 and 1.0, or 0.0 and -0.0.
-  const auto is_plain = [&](Cell item) { return item.tag == items[0].tag && item != Cell::real(-0.0); };
+  const auto is_plain = [&](Cell item) {
+    return item.tag == items[0].tag && item != Cell::real(-0.0);
+  };
   std::vector<double> floats;
   floats.reserve(items.size());
-  if (items[0].tag == Tag::kBool || !std::ranges::all_of(items, is_plain) || !read_floats(items, floats)) return kDeclined;
+  if (items[0].tag == Tag::kBool || !std::ranges::all_of(items, is_plain) ||
+      !read_floats(items, floats))
+    return kDeclined;
   const auto middle = floats.begin() + std::ssize(floats) / 2;
   std::ranges::nth_element(floats, middle);
-  if (floats.size() % 2 == 0) return Cell::real((*std::max_element(floats.begin(), middle) + *middle) / 2);
-  return items[0].tag == Tag::kFloat ? Cell::real(*middle) : Cell::integer(static_cast<int64_t>(*middle));
+  if (floats.size() % 2 == 0)
+    return Cell::real((*std::max_element(floats.begin(), middle) + *middle) / 2);
+  return items[0].tag == Tag::kFloat ? Cell::real(*middle)
+                                     : Cell::integer(static_cast<int64_t>(*middle));
 }
 
 // The sum is kept as a double and its rounding errors, which almost always add up exactly.
 Cell exact_sum(const Call& call) {
   std::vector<double> floats;
-  if (!call.takes(1) || !is(call[0], kIndexables) || !read_floats(sequence_of(call[0]).cells(), floats)) {
+  if (!call.takes(1) || !is(call[0], kIndexables) ||
+      !read_floats(sequence_of(call[0]).cells(), floats)) {
     return kDeclined;
   }
   const auto add_to = [](double& total, double addend) {
@@ -66,7 +76,8 @@ Cell exact_sum(const Call& call) {
   }
   total += errors;
   if (total == 0) return kDeclined;  // Its sign has rules of its own.
-  return Cell::real(call.operation.name == "math.fsum" ? total : total / static_cast<double>(floats.size()));
+  return Cell::real(
+      call.operation.name == "math.fsum" ? total : total / static_cast<double>(floats.size()));
 }
 
 constexpr BuiltinEntry kBuiltins[] = {
@@ -78,6 +89,8 @@ constexpr BuiltinEntry kBuiltins[] = {
 
 }  // namespace
 
-std::span<const BuiltinEntry> statistics_builtins() { return kBuiltins; }
+std::span<const BuiltinEntry> statistics_builtins() {
+  return kBuiltins;
+}
 
 }  // namespace chunkwise::codegen
