@@ -15,6 +15,7 @@
 #include "cpython/embed.h"
 #include "driver/driver.h"
 #include "worker/children.h"
+#include "worker/heap.h"
 #include "worker/messages.h"
 #include "worker/rehearsal.h"
 #include "worker/sandbox.h"
@@ -131,6 +132,7 @@ class Zygote {
 }  // namespace worker
 
 void run_zygote_if_asked(int argc, char** argv) {
+  worker::keep_freed_memory();
   if (argc != 2 || argv[1] != worker::kZygoteArgument) return;
   prctl(PR_SET_NAME, "cw-zygote");
   std::ignore = nice(worker::kDriverNiceness);

@@ -4,7 +4,8 @@
 
 namespace chunkwise {
 
-// Call first in main(). It returns only if this process was not started as a zygote.
+// Call first in main(). It returns only if this process was not started as a zygote, having
+// set up the allocator either way.
 void run_zygote_if_asked(int argc, char** argv);
 
 }  // namespace chunkwise
