@@ -70,6 +70,28 @@ binaryfunc comparison_named(const std::string& name) {
   return kComparisons.at(name);
 }
 
+// Counter, unless the job has changed how it reads and writes items. It defines some of its item
+// methods in Python, so CPython takes a slow path for all of them.
+py::object plain_counter_type() {
+  static const py::handle kCounter = for_ever(py::module_::import("collections").attr("Counter"));
+  static const py::handle kMissing = for_ever(kCounter.attr("__missing__"));
+  static const py::handle kCode = for_ever(kMissing.attr("__code__"));
+  const py::object members = kCounter.attr("__dict__");
+  const bool plain = !members.contains("__getitem__") && !members.contains("__setitem__") &&
+                     kMissing.is(members.attr("get")("__missing__")) &&
+                     kCode.is(kMissing.attr("__code__"));
+  return plain ? py::reinterpret_borrow<py::object>(kCounter) : py::object();
+}
+
+bool is_plain_counter(const Step& step, PyObject* container) {
+  return reinterpret_cast<PyObject*>(Py_TYPE(container)) == step.object.ptr();
+}
+
+PyObject* count_of(PyObject* counter, PyObject* key) {
+  if (PyObject* count = PyDict_GetItemWithError(counter, key)) return Py_NewRef(count);
+  return PyErr_Occurred() != nullptr ? nullptr : PyLong_FromLong(0);
+}
+
 py::tuple tuple_of(PyObject* const* items, size_t count) {
   py::tuple tuple(count);
   for (size_t i = 0; i < count; ++i) {
@@ -161,6 +183,10 @@ Step resolve(const Instruction& instruction, Definitions& definitions) {
     case Op::kCallMethod:
       step.object = interned(instruction.name);
       break;
+    case Op::kGetItem:
+    case Op::kSetItem:
+      step.object = plain_counter_type();
+      break;
     case Op::kCallLibrary:
       step.object = library_object(instruction.name);
       break;
@@ -184,8 +210,12 @@ PyObject* apply(const Step& step, PyObject* const* arguments, const Definitions&
     case Op::kCompare:
       return step.binary(arguments[0], arguments[1]);
     case Op::kGetItem:
+      if (is_plain_counter(step, arguments[0])) return count_of(arguments[0], arguments[1]);
       return PyObject_GetItem(arguments[0], arguments[1]);
     case Op::kSetItem:
+      if (is_plain_counter(step, arguments[0])) {
+        return none_unless_failed(PyDict_SetItem(arguments[0], arguments[1], arguments[2]));
+      }
       return none_unless_failed(PyObject_SetItem(arguments[0], arguments[1], arguments[2]));
     case Op::kDeleteItem:
       return none_unless_failed(PyObject_DelItem(arguments[0], arguments[1]));

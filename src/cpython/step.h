@@ -17,7 +17,8 @@ struct Step {
   uint32_t index = 0;
   std::vector<std::vector<Step>> blocks;
 
-  py::object object;            // The constant, the attribute's or method's name, or the callee.
+  // The constant, the attribute's or method's name, the callee, or for an item the Counter type.
+  py::object object;
   py::object keywords;          // A tuple of names; null if there are none.
   unaryfunc unary = nullptr;    // Also the conversion of a kFormat.
   binaryfunc binary = nullptr;  // Also a comparison.

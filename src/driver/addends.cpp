@@ -79,6 +79,10 @@ py::object Addends::add(py::handle start, size_t row) const {
 }
 
 py::object Addends::add_total(py::handle start, size_t row) const {
+  if (const auto* totals = table_.operands[0].integers();
+      totals != nullptr && start && PyLong_CheckExact(start.ptr())) {
+    return checked(PyNumber_Add(start.ptr(), py::int_((*totals)[row]).ptr()));
+  }
   const Value total = table_.operands[0].at(row);
   const Value from = start ? scalar_to_value(start) : Value::integer(0);
   const bool exact = start ? total_is_exact(from, total, table_.magnitude)

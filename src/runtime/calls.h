@@ -28,6 +28,7 @@ class ValueColumn {
   void append(const ValueColumn& other);
 
   const std::vector<int64_t>* integers() const { return std::get_if<0>(&storage_); }
+  std::vector<int64_t>* integers() { return std::get_if<0>(&storage_); }
   const std::vector<double>* floats() const { return std::get_if<1>(&storage_); }
 
   CW_FIELDS(storage_)

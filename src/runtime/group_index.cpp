@@ -23,7 +23,7 @@ void GroupIndex::reserve(size_t groups) {
 
 template <class Matches, class Add>
 uint32_t GroupIndex::find_or_add(uint64_t hash, Matches matches, Add add) {
-  reserve(size() + 1);
+  if ((size() + 1) * 2 > slots_.size()) reserve(size() + 1);
   const size_t mask = slots_.size() - 1;
   size_t slot = hash & mask;
   for (; slots_[slot] != 0; slot = (slot + 1) & mask) {
@@ -63,12 +63,12 @@ std::vector<uint32_t> GroupIndex::insert_all(const CallTable& table) {
 
   // Most large tables are keyed by one int.
   if (keys_.size() == 1 && keys_[0].integers() != nullptr && table.keys[0].integers() != nullptr) {
-    const std::vector<int64_t>& known = *keys_[0].integers();
+    std::vector<int64_t>& known = *keys_[0].integers();
     for (size_t row = 0; row < groups.size(); ++row) {
       const int64_t key = (*table.keys[0].integers())[row];
       groups[row] = find_or_add(
           hash_integer(key), [&](uint32_t group) { return known[group] == key; },
-          [&] { keys_[0].push_back(Value::integer(key)); });
+          [&] { known.push_back(key); });
     }
     return groups;
   }

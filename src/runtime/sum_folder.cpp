@@ -29,7 +29,8 @@ class SumFolder : public SinkFolder {
     if (listed && !was_listed) list_zeros(table_, identity(known));
 
     const std::vector<uint32_t> groups = groups_.insert_all(table);
-    for (size_t row = 0; row < groups.size(); ++row) {
+    const size_t added = listed || was_listed ? 0 : add_int_totals(table, groups, tick_offset);
+    for (size_t row = added; row < groups.size(); ++row) {
       if (groups[row] == table_.size()) {
         table_.ticks.push_back(table.ticks[row] + tick_offset);
         for (size_t i = 0; i < sink_.operands; ++i) {
@@ -59,6 +60,24 @@ class SumFolder : public SinkFolder {
     std::vector<uint32_t> groups(size);
     std::ranges::generate(groups, [next = 0U]() mutable { return next++; });
     return groups;
+  }
+
+  // The usual case, without boxing. Returns how many rows it took: it stops at an overflow.
+  size_t add_int_totals(const CallTable& table, std::span<const uint32_t> groups,
+                        uint64_t tick_offset) {
+    std::vector<int64_t>* totals = table_.operands[0].integers();
+    const std::vector<int64_t>* addends = table.operands[0].integers();
+    if (sink_.operands != 1 || totals == nullptr || addends == nullptr) return 0;
+    for (size_t row = 0; row < groups.size(); ++row) {
+      if (groups[row] == totals->size()) {
+        table_.ticks.push_back(table.ticks[row] + tick_offset);
+        totals->push_back(0);
+      }
+      int64_t sum = 0;
+      if (__builtin_add_overflow((*totals)[groups[row]], (*addends)[row], &sum)) return row;
+      (*totals)[groups[row]] = sum;
+    }
+    return groups.size();
   }
 
   void add_to_total(uint32_t group, const Value& addend) {
