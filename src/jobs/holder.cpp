@@ -14,6 +14,8 @@ namespace {
 // Enough for a head to share one range evenly among its holders.
 constexpr size_t kStepsForHeads = 48;
 constexpr double kMostPieces = 4096;
+// A piece does at least this many times the work that it repeats of its neighbours'.
+constexpr double kWorkPerRepeat = 10;
 // Pages of a few keys are read on the node's thread, which is quicker than a trip to another.
 constexpr uint64_t kReadInPlaceRecords = 16;
 
@@ -170,7 +172,14 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
   co_await when_all(std::move(lanes));
   std::ranges::sort(answer.tiles, {},
                     [](const auto& tile) -> const Key& { return tile.partial.interval.begin; });
+  const size_t unmerged = answer.tiles.size();
   answer.tiles = co_await merge_neighbours(context_, order, std::move(answer.tiles));
+  if (answer.tiles.size() == unmerged) co_return;
+  uint64_t saved_bytes = work.result_bytes;
+  for (const catalog::Tile& tile : answer.tiles) {
+    saved_bytes -= std::min<uint64_t>(saved_bytes, tile.partial.body.size());
+  }
+  context_.programs.observe_merge(round, saved_bytes / (unmerged - answer.tiles.size()));
 }
 
 Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round) {
@@ -196,7 +205,10 @@ size_t HolderRole::piece_count(const Round& round, double cost) const {
   const size_t slots = context_.executor.slots();
   const auto width = static_cast<double>(queue_.waiting() > slots ? 1 : slots);
   const double waves = std::ceil(seconds / width / to_seconds(settings.longest_piece_time));
-  const double worthwhile = seconds / to_seconds(settings.least_piece_time);
+  const double repeated = kWorkPerRepeat * context_.programs.repeated_seconds(round);
+  const double least = std::max(to_seconds(settings.least_piece_time),
+                                std::min(repeated, to_seconds(settings.longest_piece_time)));
+  const double worthwhile = seconds / least;
   return static_cast<size_t>(std::min({kMostPieces, waves * width, worthwhile}));
 }
 

@@ -39,6 +39,14 @@ Outline outline_of(const View& view, std::span<const ColumnBounds> bounds, size_
   return outline;
 }
 
+double cost_of(const View& view, std::span<const ColumnBounds> bounds) {
+  double total = kRangeCost;
+  view.for_each_block([&](const Segment&, const Block& block, const Key&) {
+    total += cost_of(BlockSummary{.records = block.records, .skippable = !block.may_match(bounds)});
+  });
+  return total;
+}
+
 double cost_of(const Outline& outline) {
   double total = 0;
   for (const auto& [begin, cost] : outline) {

@@ -1,5 +1,9 @@
 #include "jobs/pieces.h"
 
+#include <algorithm>
+#include <numeric>
+
+#include "catalog/intervals.h"
 #include "catalog/planner.h"
 #include "jobs/outline.h"
 
@@ -9,17 +13,34 @@ namespace {
 using catalog::ChunkSize;
 
 constexpr size_t kMostSteps = 1024;
+// A piece that has this many parts is even enough without cutting any.
+constexpr double kUncutPartsPerPiece = 4;
 
 ChunkSize size_of(const LocalPart& part) {
   if (!part.whole_range) return ChunkSize::kBlock;
   return part.view.layers.size() == 1 ? ChunkSize::kSegment : ChunkSize::kRange;
 }
 
-catalog::Catalog catalog_of(const Round& round, std::span<const LocalPart> parts) {
-  std::vector<catalog::Chunk> chunks;
+// Lists the blocks only of parts that may have to be cut, or that are not wholly needed.
+catalog::Catalog catalog_of(const Round& round, const KeySet& needed,
+                            std::span<const LocalPart> parts,
+                            const std::function<size_t(double)>& count) {
+  std::vector<double> costs;
   for (const LocalPart& part : parts) {
-    add_outlined(chunks, {size_of(part), part.view.keys},
-                 outline_of(part.view, round.bounds, kMostSteps));
+    const auto wanted = catalog::overlapping(needed.intervals(), part.view.keys);
+    const bool whole = !wanted.empty() && wanted.front().contains(part.view.keys);
+    costs.push_back(whole ? cost_of(part.view, round.bounds) : 0);
+  }
+  const double total = std::reduce(costs.begin(), costs.end());
+  const auto pieces = static_cast<double>(std::max<size_t>(count(total), 1));
+  const double small = pieces > 1 ? total / pieces / kUncutPartsPerPiece : total;
+  const bool all_whole = std::ranges::find(costs, 0) == costs.end();
+  std::vector<catalog::Chunk> chunks;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const View& view = parts[i].view;
+    add_outlined(chunks, {size_of(parts[i]), view.keys},
+                 all_whole && costs[i] <= small ? Outline{{view.keys.begin, costs[i]}}
+                                                : outline_of(view, round.bounds, kMostSteps));
   }
   return catalog::Catalog(std::move(chunks));
 }
@@ -67,7 +88,7 @@ std::vector<PlannedPiece> plan_pieces(const Round& round, const Share& share,
   const KeySet needed = share.keys.intersect(KeySet(std::move(held)));
   std::vector<PlannedPiece> pieces;
   for (const auto& chosen :
-       catalog::cut_evenly(catalog_of(round, parts), needed, count, barriers)) {
+       catalog::cut_evenly(catalog_of(round, needed, parts, count), needed, count, barriers)) {
     pieces.push_back(fill_in(chosen, share, parts));
   }
 

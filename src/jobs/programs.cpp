@@ -18,6 +18,8 @@ constexpr double kPythonSecondsPerRecord = 500e-9;
 constexpr double kWeightOfPiece = 0.5;
 // A shorter piece may have been slow only because of its fixed costs, and counts for less.
 constexpr Duration kTellingTime = 10ms;
+// To build, send, decode and merge a table of groups.
+constexpr double kSecondsPerRepeatedByte = 10e-9;
 
 }  // namespace
 
@@ -60,22 +62,38 @@ void Programs::evict() {
   }
 }
 
+Programs::Pace Programs::pace_of(const Round& round) const {
+  const auto known = paces_.find(checksum(round.code.program));
+  if (known != paces_.end()) return known->second;
+  return {round.machine_code.object.empty() ? kPythonSecondsPerRecord : kNativeSecondsPerRecord};
+}
+
 double Programs::seconds_per_record(const Round& round) const {
-  const auto known = seconds_per_record_.find(checksum(round.code.program));
-  if (known != seconds_per_record_.end()) return known->second;
-  return round.machine_code.object.empty() ? kPythonSecondsPerRecord : kNativeSecondsPerRecord;
+  return pace_of(round).seconds_per_record;
+}
+
+double Programs::repeated_seconds(const Round& round) const {
+  return pace_of(round).repeated_bytes * kSecondsPerRepeatedByte;
 }
 
 void Programs::observe(const Round& round, double cost, Duration time) {
   if (cost <= 0 || time <= 0s) return;
-  const double estimate = seconds_per_record(round);
-  const double ratio = to_seconds(time) / cost / estimate;
+  Pace pace = pace_of(round);
+  const double ratio = to_seconds(time) / cost / pace.seconds_per_record;
   const double trust = ratio < 1 ? 1 : std::min(1.0, to_seconds(time) / to_seconds(kTellingTime));
-  if (seconds_per_record_.size() >= kMostPrograms) {
-    seconds_per_record_.erase(seconds_per_record_.begin());
-  }
-  seconds_per_record_[checksum(round.code.program)] =
-      estimate * std::pow(ratio, kWeightOfPiece * trust);
+  pace.seconds_per_record *= std::pow(ratio, kWeightOfPiece * trust);
+  remember(round, pace);
+}
+
+void Programs::observe_merge(const Round& round, uint64_t saved_bytes) {
+  Pace pace = pace_of(round);
+  pace.repeated_bytes = static_cast<double>(saved_bytes);
+  remember(round, pace);
+}
+
+void Programs::remember(const Round& round, Pace pace) {
+  if (paces_.size() >= kMostPrograms) paces_.erase(paces_.begin());
+  paces_[checksum(round.code.program)] = pace;
 }
 
 }  // namespace chunkwise::jobs

@@ -24,12 +24,24 @@ class Programs {
   }
   void observe(const Round& round, double cost, Duration time);
 
+  // The predicted time that one more piece spends on groups that its neighbours also have.
+  double repeated_seconds(const Round& round) const;
+  // `saved_bytes` is how much the results shrank for each pair that was merged.
+  void observe_merge(const Round& round, uint64_t saved_bytes);
+
  private:
   struct Compiled {
     Promise<MachineCode> code;
     uint64_t last_use = 0;
   };
 
+  struct Pace {
+    double seconds_per_record = 0;
+    double repeated_bytes = 0;
+  };
+
+  Pace pace_of(const Round& round) const;
+  void remember(const Round& round, Pace pace);
   Task<> compile(Bytes program);
   void evict();
 
@@ -39,7 +51,7 @@ class Programs {
   std::map<Bytes, Compiled> compiled_;
   size_t program_bytes_ = 0;
   uint64_t uses_ = 0;
-  std::map<uint64_t, double> seconds_per_record_;
+  std::map<uint64_t, Pace> paces_;
   TaskGroup tasks_;
 };
 

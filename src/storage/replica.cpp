@@ -117,6 +117,7 @@ View Replica::view(const KeyInterval& keys, Epoch snapshot) {
     throw Error(ErrorCode::kSnapshotExpired, "snapshot {} has expired; the oldest one kept is {}",
                 snapshot, oldest_snapshot_);
   }
+  view.layers.reserve(layers_.size());
   for (const HeldLayer& held : layers_) {
     if (held.layer.after < snapshot && held.layer.keys.overlaps(keys)) {
       view.layers.push_back(held.layer);

@@ -70,6 +70,7 @@ void SegmentWriter::finish_block() {
     Bytes& out = columns_[block_.columns.size()];
     block_.columns.push_back(encode_column(out, column, view, block_.records, compress));
   };
+  block_.columns.reserve(columns_.size());
   for (ColumnData& data : records_.columns) {
     const bool in_key = std::ranges::find(schema.key, data.index) != schema.key.end();
     encode(schema.columns[data.index], data.view(), options_.compress && !in_key);
@@ -93,7 +94,9 @@ Bytes SegmentWriter::finish() {
     }
     size += columns_[column].size();
   }
-  const Bytes footer = encode(footer_);
+  Bytes footer;
+  footer.reserve(footer_.blocks.size() * columns_.size() * sizeof(ColumnBlock));
+  Encoder{footer}(footer_);
   const SegmentTrailer trailer{footer.size(), checksum(footer, kSegmentFormat)};
   Bytes out;
   out.reserve(size + footer.size() + sizeof trailer);

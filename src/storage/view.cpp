@@ -56,24 +56,29 @@ View View::extend(Epoch through, std::span<const Change> changes) const {
   return extended;
 }
 
+void View::for_each_block(const BlockVisitor& visit) const {
+  for (const Layer& layer : layers) {
+    const Key& first = std::max(layer.keys.begin, keys.begin);
+    const Segment& segment = *layer.segment;
+    for (const Block& block :
+         std::span(segment.blocks()).subspan(segment.find_block(first.bytes))) {
+      const Key& begin = std::max(block.first_key, first);
+      if ((keys.end && *keys.end <= begin) || (layer.keys.end && *layer.keys.end <= begin)) break;
+      visit(segment, block, begin);
+    }
+  }
+}
+
 std::vector<BlockSummary> View::summarize(std::span<const ColumnIndex> columns,
                                           std::span<const ColumnBounds> bounds) const {
   std::vector<BlockSummary> summaries;
-  for (const Layer& layer : layers) {
-    const KeyInterval inside = layer.keys.intersect(keys);
-    const Segment& segment = *layer.segment;
-    for (const Block& block :
-         std::span(segment.blocks()).subspan(segment.find_block(inside.begin.bytes))) {
-      const Key& begin = std::max(block.first_key, inside.begin);
-      if (!inside.contains(begin)) break;
-      BlockSummary summary{begin, block.records, 0, !block.may_match(bounds)};
-      for (const ColumnIndex index : columns) {
-        if (index < segment.label().schema.columns.size())
-          summary.bytes += block.columns[index].size;
-      }
-      summaries.push_back(std::move(summary));
+  for_each_block([&](const Segment& segment, const Block& block, const Key& begin) {
+    BlockSummary summary{begin, block.records, 0, !block.may_match(bounds)};
+    for (const ColumnIndex index : columns) {
+      if (index < segment.label().schema.columns.size()) summary.bytes += block.columns[index].size;
     }
-  }
+    summaries.push_back(std::move(summary));
+  });
   std::ranges::sort(summaries, {}, &BlockSummary::begin);
   return summaries;
 }

@@ -5,6 +5,7 @@
 // layer's `segment->image()`; there, set each `segment` again with open_segment.
 #pragma once
 
+#include <functional>
 #include <variant>
 
 #include "base/write_batch.h"
@@ -59,6 +60,10 @@ struct View {
   // only footers. Blocks of newer layers overlap those of older ones.
   std::vector<BlockSummary> summarize(std::span<const ColumnIndex> columns,
                                       std::span<const ColumnBounds> bounds = {}) const;
+
+  // Calls `visit` with the same blocks, layer by layer.
+  using BlockVisitor = std::function<void(const Segment&, const Block&, const Key& begin)>;
+  void for_each_block(const BlockVisitor& visit) const;
 
   CW_FIELDS(table, schema, keys, snapshot, layers)
 };

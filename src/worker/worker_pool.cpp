@@ -17,6 +17,7 @@ constexpr size_t kMaxMappings = 30'000;
 // The newest writes are small images that live for a few jobs. Copying them is cheaper than
 // mapping.
 constexpr size_t kMaxCopiedBytes = 32 << 10;
+constexpr size_t kSampledViews = 6;
 
 // A worker may fail a piece only in ways that a piece can fail.
 Error believable(const JobFailure& failure) {
@@ -59,6 +60,18 @@ class WorkerPool::Worker {
     if (!change.removed.empty()) co_await child->send(encode(ToWorker(std::move(change))));
   }
 
+  // Of a sample of the views. A worker that has a layer has also decoded its footer, and worked out
+  // where its records fall among those below.
+  size_t familiar_layers(std::span<const View> views) const {
+    size_t count = 0;
+    for (size_t i = 0; i < views.size(); i += views.size() / kSampledViews + 1) {
+      count += std::ranges::count_if(views[i].layers, [&](const Layer& layer) {
+        return images_.contains(layer.segment->image()->id());
+      });
+    }
+    return count;
+  }
+
   bool reusable() const { return !child->ended() && images_.size() < kMaxMappings; }
 
   std::unique_ptr<Nursery::Child> child;
@@ -95,7 +108,7 @@ WorkerPool::WorkerPool(Env& env, Nursery& nursery, size_t idle_limit, Duration i
 WorkerPool::~WorkerPool() = default;
 
 Task<PieceResult> WorkerPool::run(PieceTask task) {
-  WorkerPtr worker = acquire(*task.round);
+  WorkerPtr worker = acquire(task);
   if (env_.now() - worker->tidied > kTidyInterval) {
     worker->tidied = env_.now();
     co_await worker->forget_dead_images();
@@ -115,12 +128,19 @@ Task<PieceResult> WorkerPool::run(PieceTask task) {
   co_return std::get<PieceResult>(std::move(*reply));
 }
 
-WorkerPool::WorkerPtr WorkerPool::acquire(const RoundCode& round) {
+WorkerPool::WorkerPtr WorkerPool::acquire(const PieceTask& task) {
   idle_.remove_if([](const WorkerPtr& worker) { return !worker->reusable(); });
-  auto found = std::ranges::find(idle_, round.id, &Worker::round);
-  if (found == idle_.end()) found = std::ranges::find(idle_, round.user, &Worker::user);
-  if (found == idle_.end())
+  const RoundCode& round = *task.round;
+  auto found = idle_.end();
+  std::pair<size_t, bool> best;
+  for (auto next = idle_.begin(); next != idle_.end(); ++next) {
+    if ((*next)->user != round.user) continue;
+    const std::pair warmth((*next)->familiar_layers(task.views), (*next)->round == round.id);
+    if (found == idle_.end() || warmth > best) std::tie(found, best) = std::pair(next, warmth);
+  }
+  if (found == idle_.end()) {
     return std::make_unique<Worker>(nursery_.fork(Role::kWorker), round.user);
+  }
   WorkerPtr worker = std::move(*found);
   idle_.erase(found);
   return worker;

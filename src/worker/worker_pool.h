@@ -21,7 +21,7 @@ class WorkerPool {
   class Worker;
   using WorkerPtr = std::unique_ptr<Worker>;
 
-  WorkerPtr acquire(const RoundCode& round);
+  WorkerPtr acquire(const PieceTask& task);
   void release(WorkerPtr worker);
   Task<> drain(WorkerPtr worker);
   Task<> tidy();
