@@ -61,3 +61,17 @@ timed to an acknowledgement, a voter rolled back behind a partition, and a limit
 
 Two of the bugs lose data and show as a stall, not as a wrong answer, because a replica that cannot get
 an epoch refuses to go past it.
+
+## Long runs
+
+On 6 cores of a busy machine, at 0.11 to 0.2 s of CPU a seed. No one commit has had 100,000 seeds.
+
+| commit | seeds | failures |
+|---|---|---|
+| 14bd3c8 | about 29,000 | none |
+| 14d2e7d | 22,500 | one: the former member's feed, above |
+| 6e7ac57, with that fixed | 38,000 | none |
+
+The last run checked 2,999,308 acknowledgements and 1,117,602 answers, through 24,915 lost or
+rolled-back disks, 197,258 splits, 799,948 moves and 4,333 duplicate results. 150 seeds also ran
+clean under ASan and UBSan, at 2 s each.
