@@ -150,6 +150,14 @@ void assemble(const LoweredLoop& lowered, Loop loop, std::vector<Bound> bounds, 
                            (plan.totals && is_sent(*plan.totals));
     plan.values.push_back(is_needed ? loop.facts[i].value : Value());
   }
+  for (const Sink& sink : loop.program.sinks) {
+    bool shows = false;
+    for_each_instruction(loop.program.functions[sink.handler].body, [&](const Instruction& step) {
+      const bool reaches_state = step.op == Op::kLoad || step.op == Op::kStore;
+      shows = shows || (reaches_state && loop.facts[step.index].layout_seen);
+    });
+    plan.shows_set_order.push_back(shows);
+  }
   plan.remarks = std::move(loop.remarks);
   plan.program = std::move(loop.program);
 }

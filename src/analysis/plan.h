@@ -69,6 +69,9 @@ struct Plan {
   Program program;
   std::vector<Value> values;  // By variable, at loop entry. Unbound will do for kDriver.
   std::vector<Condition> conditions;
+  // By sink: the job may see the order of a set that its handler stores. A logged set is a copy,
+  // whose order may differ.
+  std::vector<bool> shows_set_order;
 
   // Runs in the driver after the replay, on the final carry, to put it in the job's variables. An
   // unbound part of the carry arrives as an unset register.

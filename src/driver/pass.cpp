@@ -12,6 +12,12 @@ namespace {
 // Below this many records, work in one place is too little to call a pass partly parallel.
 constexpr uint64_t kNoticeableRecords = 100'000;
 
+bool holds_ordered_set(const Value& value) {
+  const bool is_set = value.kind() == Kind::kSet || value.kind() == Kind::kFrozenSet;
+  return (is_set && value.items().size() > 1) ||
+         std::ranges::any_of(value.items(), holds_ordered_set);
+}
+
 class Pass {
  public:
   Pass(const Plan& plan, Caution caution, TableLink& table, Definitions& definitions,
@@ -38,6 +44,7 @@ class Pass {
     report(link, rounds.serial_records());
 
     refuse_logged_nans(link);
+    refuse_logged_sets(link);
     PassOutcome outcome;
     if (link.end == LinkEnd::kStop) outcome.stop = link.stop;
     if (link.records == 0) return outcome;
@@ -69,6 +76,21 @@ class Pass {
           for (size_t row = 0; column.integers() == nullptr && row < column.size(); ++row) {
             if (holds_nan(column.at(row))) throw nan_in(plan_.program.sinks[sink].name);
           }
+        }
+      }
+    }
+  }
+
+  void refuse_logged_sets(const Link& link) const {
+    for (size_t sink = 0; sink < link.calls.size(); ++sink) {
+      if (!plan_.shows_set_order[sink]) continue;
+      for (const ValueColumn& column : link.calls[sink].operands) {
+        const bool boxed = column.integers() == nullptr && column.floats() == nullptr;
+        for (size_t row = 0; boxed && row < column.size(); ++row) {
+          if (!holds_ordered_set(column.at(row))) continue;
+          throw PassFailed{.reason = fmt::format("`{}` keeps a set whose order may be seen after "
+                                                 "the loop; use sorted() on it there",
+                                                 plan_.program.sinks[sink].name)};
         }
       }
     }
