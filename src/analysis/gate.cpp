@@ -206,6 +206,16 @@ size_t count_writes(const Terms& terms, const RegionCode& code, VariableIndex va
   return count;
 }
 
+// The outcomes follow no handler, but a gate's code is replayed with its own, and one of them could
+// leave the gate open.
+bool catches(const RegionCode& code) {
+  bool found = false;
+  for (const Instruction* statement : code.statements) {
+    for_each_within(*statement, [&](const Instruction& inner) { found |= inner.op == Op::kTry; });
+  }
+  return found;
+}
+
 // Whether the term uses the slot's value, other than to find a slot inside it.
 bool reads_whole(const Term* term, const Term* slot) {
   if (term->is_slot() || term->form == Form::kHas) return term == slot;
@@ -246,7 +256,7 @@ TermList slots_used(const Outcomes& outcomes, const Term* gate) {
 std::optional<Proof> prove_gate(Terms& terms, const RegionCode& code, const Outcomes& outcomes,
                                 const IndexSet& excluded) {
   Proof proof{.stops = outcomes.when(&Path::stops), .is_wild = outcomes.any_wild()};
-  if (proof.stops->stateful) return std::nullopt;
+  if (proof.stops->stateful || catches(code)) return std::nullopt;
   const Term* acts = outcomes.when(
       [](const Path& path) { return path.wild || path.may_raise_unseen || !path.writes.empty(); });
   for (const Term* slot : outcomes.written()) {

@@ -189,6 +189,32 @@ Function write_peek(Terms& terms, const Update& update, const TermList& key_slot
   return draft.finish();
 }
 
+// Whether comparing two such values cannot raise, whichever of their parts tie.
+bool always_compares(const Heap& heap, const Abstract& value, int depth = 0) {
+  constexpr int kMaxDepth = 4;
+  if (value.objects.empty()) {
+    // The fold itself compares every scalar.
+    return depth == 0 ||
+           std::ranges::any_of(std::array{kNumbers | kDecimal, kStr, kBytes, kMoments, kTimedelta},
+                               [&](Kinds family) { return value.only(family); });
+  }
+  const auto compares_at = [&](const Value* key) {
+    Abstract items;
+    for (const uint32_t id : value.objects) {
+      items.merge(heap.item(heap[id], key));
+    }
+    return always_compares(heap, items, depth + 1);
+  };
+  return depth < kMaxDepth && value.kinds == 0 &&
+         std::ranges::all_of(value.objects, [&](uint32_t id) {
+           const Object& object = heap[id];
+           return object.is(kSequences | kinds_of(Kind::kObject)) &&
+                  (object.rest.empty() || compares_at(nullptr)) &&
+                  std::ranges::all_of(object.parts,
+                                      [&](const auto& part) { return compares_at(&part.key); });
+         });
+}
+
 // Only part of an appended list may matter to the code after the loop.
 void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& draft) {
   const Term* slot = update.slots[0];
@@ -201,6 +227,9 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
     const Register partials = draft.writer.parameter(item);
     draft.out.call_method("extend", {draft.writer.value(slot), partials});
   } else if (facts.best_only) {
+    const Value first = Value::integer(0);
+    const Abstract keys = terms.heap().item(terms.heap().iterated(slot->type), &first);
+    if (facts.best_only->sorts_all && !always_compares(terms.heap(), keys)) return;
     handler.sink.fold = Fold::kBest;
     handler.sink.greatest = facts.best_only->greatest;
     draft.writer.parameter(terms.operation({.op = Op::kGetItem}, {item, terms.integer(0)}));

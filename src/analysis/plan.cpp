@@ -42,6 +42,45 @@ std::string find_aliasing(const Loop& loop) {
   return "";
 }
 
+// The analysis takes a lookup in a defaultdict to do the same whenever it is replayed.
+std::string find_stateful_factory(const Loop& loop) {
+  if (loop.program.functions.size() == 1) return "";
+  const Inference inference(loop);
+  IndexSet used;
+  for (const auto& [instruction, behaviour] : inference.behaviours) {
+    if (behaviour.filled.empty()) continue;
+    used.merge(behaviour.stores);
+    for (const VariableIndex variable : behaviour.loads& inference.written) {
+      if (!inference.reach[variable].intersects(behaviour.filled)) used.insert(variable);
+    }
+  }
+  if (used.empty()) return "";
+  return at(loop.line, fmt::format("a defaultdict's factory uses {}, which the loop changes; make "
+                                   "new entries in the loop itself",
+                                   loop.names_of(used)));
+}
+
+// A piece may run past a `break`, or from a wrong guess, where a `while` loop need never end. So it
+// leaves a long one to the driver, which runs only the records that CPython would.
+void limit_turns(Function& body) {
+  constexpr int64_t kMaxTurns = 1 << 20;
+  rewrite(body, body.body, [](Instruction& loop, Builder& out) {
+    if (loop.op != Op::kLoop) return false;
+    const Register turns = out.new_register();
+    out.move(turns, out.constant(Value::integer(0)));
+    Block turn;
+    out.fill(turn, [&] {
+      out.move(turns, out.binary(turns, "+", out.constant(Value::integer(1))));
+      out.branch(out.compare(turns, ">", out.constant(Value::integer(kMaxTurns))),
+                 [&] { out.stop(); });
+      out.keep(std::move(loop.blocks[0]));
+    });
+    loop.blocks[0] = std::move(turn);
+    out.keep(std::move(loop));
+    return true;
+  });
+}
+
 const Instruction* find_certain_stop(const Loop& loop) {
   for (const Instruction& statement : loop.body().body) {
     if (statement.op == Op::kStop && !statement.name.empty()) return &statement;
@@ -79,6 +118,7 @@ void narrow_records(Loop& loop, const Inference& inference) {
 // variables that are carried whether or not the body still uses them.
 void settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
   simplify(loop, IndexSet{});
+  limit_turns(loop.body());
   renumber(loop.body(), {});
   const Inference inference(loop);
   narrow_records(loop, inference);
@@ -235,8 +275,9 @@ Plan plan_loop(const LoweredLoop& lowered) {
   using namespace analysis;
   Loop loop(lowered);
   fix_set_orders(loop);
-  if (std::string reason = find_aliasing(loop); !reason.empty())
-    return sequential(std::move(reason));
+  for (const auto find : {find_aliasing, find_stateful_factory}) {
+    if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
+  }
   normalize(loop);
   if (const Instruction* stop = find_certain_stop(loop))
     return sequential(at(stop->line, stop->name));

@@ -14,6 +14,7 @@ namespace chunkwise {
 struct BestOnly {
   VariableIndex limit = 0;
   bool greatest = true;
+  bool sorts_all = false;  // So it raises if any two of them cannot be compared.
 };
 
 // What is known of a variable at loop entry. The defaults of the uses are the safe ones.

@@ -28,6 +28,33 @@ void for_each_in(const RegionCode& code, Visitor&& visit) {
   }
 }
 
+// A fold takes from the piece whatever owes nothing to the state, and so would take a copy of any
+// of the `objects` that is in it.
+bool copies_any(const Heap& heap, const Term* term, const IndexSet& objects) {
+  if (term->invariant) return false;
+  if (!term->stateful && heap.reach(term->type).intersects(objects)) return true;
+  const bool takes_parts = term->stateful || term->form == Form::kChoice || term->type.empty() ||
+                           !term->type.objects.empty();
+  return takes_parts && std::ranges::any_of(term->parts, [&](const Term* part) {
+           return copies_any(heap, part, objects);
+         });
+}
+
+// Whether the updates would store a copy of something mutable that the loop only reads.
+bool copies_constant(const Inference& inference, const Proof& proof) {
+  IndexSet stored;
+  IndexSet constant;
+  for (VariableIndex variable = 0; variable < inference.variables.size(); ++variable) {
+    (inference.written.contains(variable) ? stored : constant)
+        .merge(inference.heap.mutable_reach(inference.variables[variable]));
+  }
+  const IndexSet both = stored & constant;
+  return !both.empty() && std::ranges::any_of(proof.updates, [&](const Update& update) {
+    return std::ranges::any_of(
+        update.values, [&](const Term* value) { return copies_any(inference.heap, value, both); });
+  });
+}
+
 }  // namespace
 
 // The region that is being gathered. Untainted statements overtake it.
@@ -266,7 +293,8 @@ bool RegionFinder::close(const Pending& pending, const Outcomes& outcomes, Block
   if (!can_hand_over(region)) return false;
 
   region.proof = prove_updates(terms_, region.code, outcomes);
-  if (region.proof && !region.proof->updates.empty() && region.variables.intersects(logged_)) {
+  if (region.proof && !region.proof->updates.empty() &&
+      (region.variables.intersects(logged_) || copies_constant(inference_, *region.proof))) {
     region.proof.reset();
   }
   if (!region.proof) region.proof = prove_gate(terms_, region.code, outcomes, logged_);
@@ -332,7 +360,9 @@ bool RegionFinder::can_hand_over(const Region& region) {
     if (!held.empty() && !sharing_.is_private_at(holder, *region.code.statements.back()))
       unfit.merge(held);
   }
-  for (const VariableIndex variable : live.variables - driver_variables_) {
+  // What the loop only reads is there for the next record too.
+  const IndexSet constants = other_variables(terms_.loop(), inference_.written);
+  for (const VariableIndex variable : (live.variables | constants) - driver_variables_) {
     unfit.merge(inference_.reach[variable] & kept);
   }
   unfit.merge(sharing_.shared_among(given) & kept);

@@ -49,6 +49,9 @@ inline constexpr std::string_view kClassValue = "class";
 Value to_value(py::handle object, Definitions& definitions,
                std::vector<const void*>* mutables = nullptr);
 
+// Whether something else holds the object's __dict__, and so may read or change its attributes.
+bool shares_attributes(py::handle object);
+
 // Fresh objects throughout. Null for kUnbound.
 py::object to_python(const Value& value, Definitions& definitions);
 

@@ -5,6 +5,15 @@
 #include "cpython/classes.h"
 
 namespace chunkwise {
+namespace {
+
+// Values are trees, so one that holds an object twice would come back holding two.
+bool is_tree(std::vector<const void*>& mutables) {
+  std::ranges::sort(mutables);
+  return std::ranges::adjacent_find(mutables) == mutables.end();
+}
+
+}  // namespace
 
 PythonEngine::PythonEngine(const Program& program)
     : program_(program),
@@ -83,9 +92,7 @@ std::optional<Stretch> PythonEngine::take() {
       stretch.carry.push_back(to_value(variables_[index], definitions_, &mutables));
     }
   });
-  // Values are trees, so a carry that holds one object twice would come back as two.
-  std::ranges::sort(mutables);
-  if (!taken || std::ranges::adjacent_find(mutables) != mutables.end()) return std::nullopt;
+  if (!taken || !is_tree(mutables)) return std::nullopt;
   for (Collector& collector : collectors_) {
     stretch.calls.push_back(collector.take());
   }
@@ -95,7 +102,10 @@ std::optional<Stretch> PythonEngine::take() {
 void PythonEngine::emit(SinkIndex sink, std::span<PyObject* const> arguments) {
   emitted_.clear();
   for (PyObject* argument : arguments) {
-    emitted_.push_back(to_value(argument, definitions_));
+    std::vector<const void*> mutables;
+    emitted_.push_back(to_value(argument, definitions_, &mutables));
+    // A ranked pair may hold its item twice, once as the key.
+    if (program_.sinks[sink].fold != Fold::kBest && !is_tree(mutables)) throw StopRequested{};
   }
   collectors_[sink].emit(tick_++, emitted_);
 }

@@ -159,6 +159,8 @@ class ValueReader {
       }
     } else if (PyExceptionInstance_Check(object.ptr())) {
       refuse(object);
+    } else if (shares_attributes(object)) {
+      throw NotPlainData("an object whose vars() is kept too");
     } else {
       for (const py::handle name : known().slot_names(object.get_type())) {
         if (py::hasattr(object, name)) add(name, object.attr(name));
@@ -212,6 +214,11 @@ class ValueReader {
 };
 
 }  // namespace
+
+bool shares_attributes(py::handle object) {
+  const py::object attributes = py::getattr(object, "__dict__", py::handle());
+  return attributes && attributes.ref_count() > 2;
+}
 
 Value to_value(py::handle object, Definitions& definitions, std::vector<const void*>* mutables) {
   return ValueReader(definitions, mutables).read(object);

@@ -7,6 +7,7 @@
 #include "frontend/deferred.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower.h"
+#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {
@@ -60,6 +61,7 @@ class TableStream : public RecordStream {
   PassReceipt& receipt() { return context_.receipts[*receipt_]; }
 
   void change_asker(uint64_t identity) {
+    if (!out_of_step_.empty()) throw ModelUnfaithful{out_of_step_};
     asker_ = identity;
     if (state_ == State::kReading && passes_ > kMaxPassesPerStream) return;
     // What a filter skipped was of no use to the last loop, but may be to this one.
@@ -83,6 +85,9 @@ class TableStream : public RecordStream {
     state_ = State::kPassed;
     if (keys_.empty()) return;
     const Nest nest = asker.nest(context_.source);
+    for (const auto& level : nest) {
+      if (level.out_of_step != nullptr) out_of_step_ = level.out_of_step->model;
+    }
     const SourcePosition position = position_of(nest, context_.source);
     if (!receipt_) {
       if (context_.receipts.size() < kMaxReceipts) context_.receipts.emplace_back();
@@ -203,6 +208,7 @@ class TableStream : public RecordStream {
   const StreamContext& context_;
   State state_ = State::kUndecided;
   uint64_t asker_ = 0;
+  std::string out_of_step_;  // A model that may have read ahead, so that no other loop can follow.
   KeySet keys_ = KeySet::all();
   std::deque<py::object> picked_;
   py::object last_picked_;

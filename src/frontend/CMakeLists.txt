@@ -1,4 +1,4 @@
-chunkwise_library(frontend cw_cpython)
+chunkwise_library(frontend cw_analysis cw_cpython)
 
 # The models are compiled into the program as one string.
 set(models "")

@@ -48,8 +48,12 @@ std::string role_of(py::handle field) {
 
 std::string why_not_plain_enum(py::handle type) {
   if (is_job_class(find_member(type, "__init__")->owner)) return "which defines __init__";
-  return py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value"
-                                                            : "";
+  for (py::handle member : type) {
+    if (PyObject_Hash(member.attr("value").ptr()) != -1) continue;
+    PyErr_Clear();
+    return "whose values can be changed";
+  }
+  return py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value" : "";
 }
 
 std::string why_not_plain_dataclass(py::handle type) {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "analysis/inference.h"
 #include "base/probe.h"
+#include "cpython/decimal_context.h"
 #include "frontend/classes.h"
 #include "frontend/models.h"
 #include "frontend/scoped.h"
@@ -17,6 +19,28 @@ constexpr const char* kDeferredLists = "<deferred lists>";
 // A list that is looped over this often had better be built.
 constexpr int kMaxRecomputations = 32;
 
+// Adds what the lowering may have built into a program, on seeing this object.
+void add_outline(py::handle object, std::vector<py::object>& outline) {
+  const auto add_all = [&](py::handle items) {
+    for (py::handle item : items) {
+      outline.push_back(py::reinterpret_borrow<py::object>(item));
+    }
+  };
+  if (PyDict_Check(object.ptr())) add_all(object.attr("values")());
+  if (PyDict_Check(object.ptr()) || PyList_Check(object.ptr())) add_all(object);
+  if (is_job_class(py::type::handle_of(object))) {
+    add_all(py::getattr(object, "__dict__", py::tuple()));
+    add_outline(py::type::handle_of(object), outline);
+  }
+  if (!is_job_class(object)) return;
+  for (py::handle base : object.attr("__mro__")) {
+    for (auto [name, member] : py::dict(base.attr("__dict__"))) {
+      // Copying an instance adds this one.
+      if (!name.equal(py::str("__slotnames__"))) add_all(py::make_tuple(member));
+    }
+  }
+}
+
 // What a deferred list was computed from, and must still be when it is computed again.
 class Inputs {
  public:
@@ -27,11 +51,14 @@ class Inputs {
     for (const Place& place : loop.places) {
       if (!place.is_slot()) values_.emplace_back(place, to_value(place.get(), definitions_));
     }
+    outline_ = outline();
   }
 
   bool unchanged() {
     try {
-      return std::ranges::all_of(objects_,
+      return decimal_context_ == current_decimal_context() &&
+             std::ranges::equal(outline_, outline(), [](auto& a, auto& b) { return a.is(b); }) &&
+             std::ranges::all_of(objects_,
                                  [](auto& then) { return then.first.get().is(then.second); }) &&
              std::ranges::all_of(values_, [&](auto& then) {
                return to_value(then.first.get(), definitions_) == then.second;
@@ -41,18 +68,20 @@ class Inputs {
     }
   }
 
-  // Whether a change to one of `items` could be told from a change to a copy.
-  bool any_mutable(py::handle items) {
-    std::vector<const void*> mutables;
-    try {
-      to_value(items, definitions_, &mutables);
-    } catch (const NotPlainData&) {
-      return true;
+ private:
+  std::vector<py::object> outline() const {
+    std::vector<py::object> outline;
+    for (const auto& [place, object] : objects_) {
+      if (object) add_outline(object, outline);
     }
-    return mutables.size() > 1;
+    for (const py::object& type : definitions_.classes) {
+      add_outline(type, outline);
+    }
+    return outline;
   }
 
- private:
+  const Value decimal_context_ = current_decimal_context();
+  std::vector<py::object> outline_;
   Definitions definitions_;
   std::vector<std::pair<Place, py::object>> objects_;
   std::vector<std::pair<Place, Value>> values_;
@@ -93,9 +122,19 @@ py::object recomputing(py::object make, py::object source, py::object length,
   return NativeType<Table>::make({.iterate = std::move(iterate), .length = std::move(length)});
 }
 
+// Whether a change to one of the items could be told from a change to a copy.
+bool gathers_mutables(const Nest& nest, const LiveLoop& loop) {
+  const analysis::Loop lowered(loop.lowered);
+  const analysis::Inference inference(lowered);
+  const auto items = std::ranges::find(loop.places, *Place::in_frame(nest.back().frame, "items"));
+  if (items == loop.places.end()) return false;
+  const analysis::Abstract& list = inference.variables[items - loop.places.begin()];
+  return !inference.heap.mutable_reach(inference.heap.iterated(list)).empty();
+}
+
 // Whether running the nest again, with the same values, gives the same items and does nothing else.
 bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
-  if (plan.mode != Mode::kParallel || loop.printed) return false;
+  if (plan.mode != Mode::kParallel || loop.printed || gathers_mutables(nest, loop)) return false;
   bool repeatable = true;
   for (const Function& function : loop.lowered.program.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
@@ -161,7 +200,6 @@ py::object defer_list(py::handle make, py::handle source, ListSite site) {
   py::object items = gathered[0];
   if (py::len(items) == gathered[1].cast<size_t>()) return items;
   if (!inputs) give_up_model(kDeferredLists);
-  if (inputs->any_mutable(items)) return consume("to_list", frozen);
   py::object list =
       recomputing(frozen, py::reinterpret_borrow<py::object>(source), gathered[1], inputs);
   const Table& from = NativeType<Table>::of(source.ptr());

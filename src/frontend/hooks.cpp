@@ -6,6 +6,8 @@
 
 #include "base/error.h"
 #include "cpython/convert.h"
+#include "cpython/scalars.h"
+#include "frontend/classes.h"
 #include "frontend/deferred.h"
 #include "frontend/models.h"
 #include "frontend/table_object.h"
@@ -43,6 +45,37 @@ PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_
     CW_CHECK(count == 4);
     const bool may_escape = arguments[3] == Py_True && current_run().source.is_spread();
     return defer_list(arguments[0], arguments[1], {arguments[2] == Py_True, may_escape});
+  });
+}
+
+// Whether a pass hands back an equal object in place of this one.
+bool is_copied(py::handle object) {
+  if (PyTuple_Check(object.ptr()) || PyFrozenSet_Check(object.ptr())) return true;
+  const py::handle type = py::type::handle_of(object);
+  if (!is_job_class(type)) return scalar_to_value(object).bound();
+  const py::object options = py::getattr(type, "__dataclass_params__", py::none());
+  return !options.is_none() && options.attr("frozen").cast<bool>();
+}
+
+// A record is made anew each time that it is read, and is known by its key.
+PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&]() -> py::object {
+    CW_CHECK(count == 2);
+    const py::handle left = arguments[0];
+    const py::handle right = arguments[1];
+    if (left.is(right) || Py_TYPE(left.ptr()) != Py_TYPE(right.ptr())) {
+      return py::bool_(left.is(right));
+    }
+    if (std::string_view(Py_TYPE(left.ptr())->tp_name) == "chunkwise.Record") {
+      return py::bool_(left.equal(right));
+    }
+    if (current_run().may_hold_copies && is_copied(left)) {
+      if (PyObject_RichCompareBool(left.ptr(), right.ptr(), Py_EQ) != 0) {
+        PyErr_Clear();
+        give_up_model(kCopies);
+      }
+    }
+    return py::bool_(false);
   });
 }
 
@@ -197,6 +230,7 @@ PyMethodDef method(const char* name, Function* function, int flags) {
 py::dict hooked_builtins() {
   static std::array hooks = {method("<loop>", hook_loop, METH_FASTCALL),
                              method("<call>", hook_call, METH_FASTCALL | METH_KEYWORDS),
+                             method("<is>", hook_is, METH_FASTCALL),
                              method("<offer>", hook_offer, METH_O),
                              method("<take>", hook_take, METH_NOARGS),
                              method("<defer>", hook_defer, METH_FASTCALL)};

@@ -8,6 +8,7 @@
 #include "frontend/liveness.h"
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
+#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {
@@ -211,6 +212,10 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
         "the records are taken one at a time, by next() or by a library function that cannot be "
         "split; use a for loop or a comprehension"};
   }
+  if (current_run().banned.contains(kCopies)) {
+    return NotLowered{"the job asks whether two equal values are one object; use == instead"};
+  }
+  current_run().may_hold_copies = true;
   Assumptions assumptions;
   try {
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {

@@ -148,7 +148,8 @@ void Lowerer::describe_model_lists() {
     std::optional<BestOnly> best;
     if (name == "greatest_pairs" || name == "least_pairs") {
       best = {variable(*Place::in_frame(frame->frame, "limit"), "n", nullptr),
-              name == "greatest_pairs"};
+              name == "greatest_pairs",
+              Place::in_frame(frame->frame, "sorts_all")->get().cast<bool>()};
     }
     result_.lowered.facts.resize(origins_.size());
     result_.lowered.facts[index].best_only = best;

@@ -173,7 +173,14 @@ Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
       });
     }
   }
-  return call(function, std::move(arguments));
+  Operand result = call(function, std::move(arguments));
+  // Every caller would get the same one.
+  for (const Operand& part : result.form == Form::kTuple ? result.items : std::vector{result}) {
+    for (const char* type : {"builtins.list", "builtins.dict", "builtins.set"}) {
+      when(is_a(part, type), stop);
+    }
+  }
+  return result;
 }
 
 // The text is appended to a list, which the driver writes out after the pass.
@@ -181,6 +188,8 @@ Operand Lowerer::print(const Arguments& arguments) {
   if (library_name(py::type::handle_of(PySys_GetObject("stdout"))) != "io.StringIO") {
     throw Unsupported{"print, now that sys.stdout is another object"};
   }
+  // It might run in the middle of another print, whose text is appended whole.
+  if (function_ != program_.body) throw Unsupported{"print in a function that is used as a value"};
   std::map<std::string, Operand> options = {{"sep", Operand::constant(py::str(" "))},
                                             {"end", Operand::constant(py::str("\n"))}};
   for (size_t i = 0; i < arguments.names.size(); ++i) {

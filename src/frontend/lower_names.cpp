@@ -193,7 +193,7 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
       if (!is_namespace(object)) type = py::type::of(object);
       const ClassKind kind = kind_of_class(py::type::handle_of(object));
       const bool open = kind == ClassKind::kPlain || kind == ClassKind::kDataclass;
-      if (open && !assumptions_.whole.contains(object.ptr())) {
+      if (open && !assumptions_.whole.contains(object.ptr()) && !shares_attributes(object)) {
         exploded_.insert(object.ptr());
         return {.form = Form::kInstance, .object = object, .place = place, .names = {name}};
       }

@@ -58,6 +58,14 @@ bool only_filters(const Node& comprehension) {
          inner->at("value").at("value").is_name(target.word("id"));
 }
 
+// Whether it is `a is b` or `a is not b`, of values that a pass might have copied.
+bool asks_identity(const Node& node) {
+  return node.kind == Syntax::kCompare && node.words("ops").size() == 1 &&
+         node.words("ops").front().starts_with("Is") &&
+         node.at("left").kind != Syntax::kConstant &&
+         node.at("comparators").kind != Syntax::kConstant;
+}
+
 class Rewriter {
  public:
   Rewriter(const SyntaxTree& tree, const std::unordered_map<PyObject*, const Node*>& origins,
@@ -81,6 +89,7 @@ class Rewriter {
     visit_children(object);
     if (node.kind == Syntax::kFor) hook_loop(object, node);
     if (node.kind == Syntax::kCall) hook_call(object, node);
+    if (asks_identity(node)) return hook_identity(object, node);
     if (node.kind == Syntax::kLambda && lambdas_[node.line] > 1) set_apart(object, node);
     return node.is_comprehension() ? hook_comprehension(result, node) : result;
   }
@@ -163,6 +172,13 @@ class Rewriter {
     insert(0, object.attr("func"));
     insert(0, use_of(object, node));
     object.attr("func") = hook("<call>", object);
+  }
+
+  py::object hook_identity(py::handle object, const Node& node) {
+    py::object same = call("<is>", object, py::object(object.attr("left")),
+                           py::object(object.attr("comparators")[py::int_(0)]));
+    if (node.words("ops").front() == "Is") return same;
+    return make("UnaryOp", object, ast_.attr("Not")(), same);
   }
 
   py::list linked_clauses(py::handle object, const Node& node) {

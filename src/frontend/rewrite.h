@@ -3,6 +3,7 @@
 //
 //   for x in E        for x in <loop>(site, E)
 //   sum(E)            <call>(use, sum, E), for the functions that have models
+//   A is B            <is>(A, B)
 //   [F for x in E]    <list>(F for x in <loop>(site, <take>())) if <offer>(E)
 //                     else [F for x in <take>()]
 //

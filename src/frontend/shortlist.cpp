@@ -107,6 +107,7 @@ std::optional<Shortlist> selected(const Node& use, const Resolver& resolve) {
   } else if ((function == "heapq.nlargest" || function == "heapq.nsmallest") && arguments == 2) {
     shortlist.limit = call.child("args");
     shortlist.greatest = function == "heapq.nlargest";
+    shortlist.sorts_all = false;
   }
   return shortlist.limit != nullptr ? std::optional(shortlist) : std::nullopt;
 }

@@ -16,6 +16,7 @@ struct Shortlist {
   const Node* limit = nullptr;  // A constant, or a parameter that is never assigned.
   const Node* key = nullptr;    // A lambda that only picks its argument apart; or null.
   bool greatest = false;
+  bool sorts_all = true;
 };
 
 // `name` is a local of the loop's function.

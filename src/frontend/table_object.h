@@ -18,12 +18,16 @@ struct TableRun {
 
   std::unordered_set<std::unique_ptr<RecordStream>*> streams;  // Of the living iterators.
   py::object offered;                                          // Between <offer> and <take>.
+  bool may_hold_copies = false;  // Of immutable values, made by a pass.
 };
 
 TableRun& current_run();
 
 // The name under which the models of all three kinds of comprehension are banned.
 inline constexpr const char* kComprehensions = "<comprehensions>";
+
+// The name under which all passes are banned, once `is` has met two equal values.
+inline constexpr const char* kCopies = "<copies>";
 
 inline constexpr Py_ssize_t kGlimpseRecords = 1000;
 

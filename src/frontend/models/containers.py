@@ -4,8 +4,9 @@ Each model does what the real function does, in the same order. Where a call cou
 single item, the model calls the real function so that the message is CPython's own.
 
 The lowering goes by some of the names here: only the `limit` best of `greatest_pairs` and
-`least_pairs` matter, and only the exact sum of a list whose name begins with `exact_`. A parameter
-called `real_function` is given the function that the model stands for.
+`least_pairs` matter (see BestOnly for `sorts_all`), and only the exact sum of a list whose name
+begins with `exact_`. A parameter called `real_function` is given the function that the model stands
+for.
 
 The build joins the files of this folder into one module, without their imports of each other.
 """

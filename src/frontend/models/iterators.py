@@ -87,7 +87,7 @@ def dropped_while(predicate: Function, iterable: Items, /) -> Iterator[Any]:
 @model("itertools.islice", lazy=True)
 def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
     taken = 0
-    if stop is not None and stop < 0:
+    if stop is not None and (not isinstance(stop, int) or stop < 0):
         unfaithful()
     if stop != 0:
         for item in iterable:
@@ -100,7 +100,7 @@ def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
 
 @model("itertools.islice", lazy=True, only="body")
 def stretch_in_one_loop(iterable: Items, start: int, stop: int | None, /) -> Iterator[Any]:
-    if start < 0 or stop is not None and stop < start:
+    if not isinstance(start, int) or start < 0 or stop is not None and stop < start:
         unfaithful()
     for index, item in numbered(head(iterable, stop)):
         if index >= start:

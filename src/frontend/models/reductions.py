@@ -210,14 +210,14 @@ def fold_from(function: Function, iterable: Items, total: Any, /) -> Any:
     return total
 
 
-def greatest_with_keys(limit: int, iterable: Items, key: Any) -> list[Any]:
+def greatest_with_keys(limit: int, iterable: Items, key: Any, sorts_all: bool) -> list[Any]:
     greatest_pairs = []
     for item in iterable:
         greatest_pairs.append((item if key is None else key(item), item))
     return greatest_pairs
 
 
-def least_with_keys(limit: int, iterable: Items, key: Any) -> list[Any]:
+def least_with_keys(limit: int, iterable: Items, key: Any, sorts_all: bool) -> list[Any]:
     least_pairs = []
     for item in iterable:
         least_pairs.append((item if key is None else key(item), item))
@@ -227,7 +227,7 @@ def least_with_keys(limit: int, iterable: Items, key: Any) -> list[Any]:
 @model("heapq.nlargest", "heapq.nsmallest", errors_differ=True, only="driver")
 def select(real_function: Function, n: int, iterable: Items, key: Any = None) -> list[Any]:
     with_keys = greatest_with_keys if real_function is heapq.nlargest else least_with_keys
-    pairs = with_keys(operator.index(n), iterable, key) if n > 0 else []
+    pairs = with_keys(operator.index(n), iterable, key, False) if n > 0 else []
     # heapq takes another path when it can tell the length, and with NaN the paths differ.
     candidates = pairs if hasattr(iterable, "__len__") else iter(pairs)
     return [pair[1] for pair in real_function(n, candidates, key=operator.itemgetter(0))]
@@ -241,5 +241,5 @@ def select_gathered(real_function: Function, n: int, iterable: Items, key: Any =
 @model("<sorted head>", errors_differ=True)
 def sorted_head(n: int, iterable: Items, /, *, key: Any = None, reverse: bool = False) -> Any:
     """Stands for sorted(...) when only its first n items are taken."""
-    pairs = (greatest_with_keys if reverse else least_with_keys)(n, iterable, key)
+    pairs = (greatest_with_keys if reverse else least_with_keys)(n, iterable, key, True)
     return [pair[1] for pair in sorted(pairs, key=operator.itemgetter(0), reverse=reverse)]
