@@ -206,13 +206,15 @@ bool always_compares(const Heap& heap, const Abstract& value, int depth = 0) {
     return always_compares(heap, items, depth + 1);
   };
   return depth < kMaxDepth && value.kinds == 0 &&
-         std::ranges::all_of(value.objects, [&](uint32_t id) {
-           const Object& object = heap[id];
-           return object.is(kSequences | kinds_of(Kind::kObject)) &&
-                  (object.rest.empty() || compares_at(nullptr)) &&
-                  std::ranges::all_of(object.parts,
-                                      [&](const auto& part) { return compares_at(&part.key); });
-         });
+         std::ranges::all_of(
+             value.objects,
+             [&](uint32_t id) {
+               const Object& object = heap[id];
+               return object.is(kSequences | kinds_of(Kind::kObject)) &&
+                      (object.rest.empty() || compares_at(nullptr)) &&
+                      std::ranges::all_of(object.parts,
+                                          [&](const auto& part) { return compares_at(&part.key); });
+             });
 }
 
 // Only part of an appended list may matter to the code after the loop.

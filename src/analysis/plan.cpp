@@ -50,7 +50,7 @@ std::string find_stateful_factory(const Loop& loop) {
   for (const auto& [instruction, behaviour] : inference.behaviours) {
     if (behaviour.filled.empty()) continue;
     used.merge(behaviour.stores);
-    for (const VariableIndex variable : behaviour.loads& inference.written) {
+    for (const VariableIndex variable : behaviour.loads & inference.written) {
       if (!inference.reach[variable].intersects(behaviour.filled)) used.insert(variable);
     }
   }
@@ -63,7 +63,7 @@ std::string find_stateful_factory(const Loop& loop) {
 // A piece may run past a `break`, or from a wrong guess, where a `while` loop need never end. So it
 // leaves a long one to the driver, which runs only the records that CPython would.
 void limit_turns(Function& body) {
-  constexpr int64_t kMaxTurns = 1 << 20;
+  constexpr int64_t kMaxTurns = 1 << 16;
   rewrite(body, body.body, [](Instruction& loop, Builder& out) {
     if (loop.op != Op::kLoop) return false;
     const Register turns = out.new_register();

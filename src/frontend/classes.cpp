@@ -53,7 +53,8 @@ std::string why_not_plain_enum(py::handle type) {
     PyErr_Clear();
     return "whose values can be changed";
   }
-  return py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value" : "";
+  return py::len(type.attr("__members__")) != py::len(type) ? "which has two names for one value"
+                                                            : "";
 }
 
 std::string why_not_plain_dataclass(py::handle type) {

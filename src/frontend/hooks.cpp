@@ -58,6 +58,19 @@ bool is_copied(py::handle object) {
 }
 
 // A record is made anew each time that it is read, and is known by its key.
+bool is_record(py::handle object) {
+  return std::string_view(Py_TYPE(object.ptr())->tp_name) == "chunkwise.Record";
+}
+
+PyObject* hook_id(PyObject* /*module*/, PyObject* object) {
+  return for_python([&] {
+    PyObject* first = is_record(object)
+                          ? PyDict_SetDefault(current_run().identified.ptr(), object, object)
+                          : object;
+    return owned(first != nullptr ? PyLong_FromVoidPtr(first) : nullptr);
+  });
+}
+
 PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   return for_python([&]() -> py::object {
     CW_CHECK(count == 2);
@@ -66,9 +79,7 @@ PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t c
     if (left.is(right) || Py_TYPE(left.ptr()) != Py_TYPE(right.ptr())) {
       return py::bool_(left.is(right));
     }
-    if (std::string_view(Py_TYPE(left.ptr())->tp_name) == "chunkwise.Record") {
-      return py::bool_(left.equal(right));
-    }
+    if (is_record(left)) return py::bool_(left.equal(right));
     if (current_run().may_hold_copies && is_copied(left)) {
       if (PyObject_RichCompareBool(left.ptr(), right.ptr(), Py_EQ) != 0) {
         PyErr_Clear();
@@ -231,6 +242,7 @@ py::dict hooked_builtins() {
   static std::array hooks = {method("<loop>", hook_loop, METH_FASTCALL),
                              method("<call>", hook_call, METH_FASTCALL | METH_KEYWORDS),
                              method("<is>", hook_is, METH_FASTCALL),
+                             method("id", hook_id, METH_O),
                              method("<offer>", hook_offer, METH_O),
                              method("<take>", hook_take, METH_NOARGS),
                              method("<defer>", hook_defer, METH_FASTCALL)};

@@ -39,7 +39,8 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
       shortlist->key != nullptr ? this->call(closure(*shortlist->key), {{item}}) : item;
   const py::object pairs = result_.shortlists.try_emplace(*local->place, py::list()).first->second;
   const VariableIndex index = variable(Place::fixed(pairs), name, nullptr);
-  best_only_[index] = {variable(limit, "limit", nullptr), shortlist->greatest, shortlist->sorts_all};
+  best_only_[index] = {variable(limit, "limit", nullptr), shortlist->greatest,
+                       shortlist->sorts_all};
   return emit(Op::kCallMethod, {read_object(pairs, name), Operand::tuple({key, item})}, "append");
 }
 

@@ -61,8 +61,7 @@ bool only_filters(const Node& comprehension) {
 // Whether it is `a is b` or `a is not b`, of values that a pass might have copied.
 bool asks_identity(const Node& node) {
   return node.kind == Syntax::kCompare && node.words("ops").size() == 1 &&
-         node.words("ops").front().starts_with("Is") &&
-         node.at("left").kind != Syntax::kConstant &&
+         node.words("ops").front().starts_with("Is") && node.at("left").kind != Syntax::kConstant &&
          node.at("comparators").kind != Syntax::kConstant;
 }
 

@@ -74,6 +74,14 @@ PyObject* table_item(PyObject* self, Py_ssize_t index) {
   return table_subscript(self, py::int_(index).ptr());
 }
 
+PyObject* attribute_of_table(PyObject* self, PyObject* name) {
+  const auto is = [&](const char* method) {
+    return PyUnicode_CompareWithASCIIString(name, method) == 0;
+  };
+  if (!is("index") && !is("count")) return PyObject_GenericGetAttr(self, name);
+  return for_python([&] { return py::getattr(Table::as_list(self), name); });
+}
+
 PyObject* next_of_link(PyObject* self) {
   LoopLink& link = NativeType<LoopLink>::of(self);
   link.outer = std::exchange(LoopLink::innermost, &link);
@@ -141,7 +149,8 @@ TableRun& current_run() {
 
 std::vector<PyType_Slot> Table::slots() {
   return {slot(Py_tp_iter, iterate_table), slot(Py_sq_length, table_length),
-          slot(Py_sq_item, table_item), slot(Py_mp_subscript, table_subscript)};
+          slot(Py_sq_item, table_item), slot(Py_mp_subscript, table_subscript),
+          slot(Py_tp_getattro, attribute_of_table)};
 }
 
 py::object Table::as_list(py::handle table) {

@@ -18,6 +18,7 @@ struct TableRun {
 
   std::unordered_set<std::unique_ptr<RecordStream>*> streams;  // Of the living iterators.
   py::object offered;                                          // Between <offer> and <take>.
+  py::dict identified;  // The records that id() was given, kept so that no other gets their ids.
   bool may_hold_copies = false;  // Of immutable values, made by a pass.
 };
 

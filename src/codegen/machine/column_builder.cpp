@@ -14,7 +14,7 @@ void ColumnBuilder::push_other(const Machine& machine, Cell cell) {
     values_.push_back(machine.to_value({packed_, word}));
   words_.clear();
   packed_ = Tag::kFailed;
-  values_.push_back(machine.to_value(cell));
+  values_.push_back(machine.to_tree(cell));
 }
 
 ValueColumn ColumnBuilder::take() {

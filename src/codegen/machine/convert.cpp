@@ -90,6 +90,15 @@ void Machine::require_trees(std::span<const Cell> roots) const {
   if (std::ranges::adjacent_find(mutables) != mutables.end()) give_up();
 }
 
+Value Machine::to_tree(Cell cell) const {
+  Value value = to_value(cell);
+  const auto nests = [](const Value& item) {
+    return item.kind() >= Kind::kTuple && item.kind() != Kind::kRecord;
+  };
+  if (std::ranges::any_of(value.items(), nests)) require_trees({&cell, 1});
+  return value;
+}
+
 Value Machine::to_value(Cell cell, int depth) const {
   if (cell.tag == Tag::kNone) return Value::none();
   if (cell.tag == Tag::kUnbound) return {};

@@ -85,7 +85,7 @@ Cell advance(Frame* frame, int64_t iterator) {
 }
 
 Cell snapshot(Frame* frame, Tag tag, int64_t word) {
-  return guarded(frame, [&](Session& s) { return s.machine.snapshot({tag, word}); });
+  return guarded(frame, [&](Session& s) { return s.machine.snapshot({tag, word}, true); });
 }
 
 int64_t read_text(Frame* frame, uint64_t column, uint64_t code) {

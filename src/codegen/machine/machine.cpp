@@ -161,11 +161,11 @@ Cell Machine::call_library(Cell function, std::span<const Cell> arguments) {
   return run(found->second.second, arguments);
 }
 
-Cell Machine::snapshot(Cell cell) {
+Cell Machine::snapshot(Cell cell, bool must_be_tree) {
   const auto is_flat = [](Cell part) { return !is(part, kCompounds); };
   const bool immutable = is_flat(cell) || (is(cell, kTuples | Tag::kRecord) &&
                                            std::ranges::all_of(sequence_of(cell).cells(), is_flat));
-  return immutable ? cell : to_cell(to_value(cell));
+  return immutable ? cell : to_cell(must_be_tree ? to_tree(cell) : to_value(cell));
 }
 
 void Machine::prepare_sweep() {

@@ -65,8 +65,9 @@ class Machine {
   // Gives up if they reach one mutable object twice, which Values could not show. They must have
   // passed to_value(), which rules out cycles.
   void require_trees(std::span<const Cell> roots) const;
+  Value to_tree(Cell cell) const;  // Both of the above.
   // A cell that later changes to `cell` leave as it is.
-  Cell snapshot(Cell cell);
+  Cell snapshot(Cell cell, bool must_be_tree = false);
 
   // Marks what the machine itself holds, and forgets what it only remembers.
   void prepare_sweep();

@@ -89,7 +89,8 @@ uint32_t NativeSink::open_group(std::span<const Cell> arguments) {
 void NativeSink::collect(std::span<const Cell> arguments) {
   scratch_.clear();
   for (const Cell argument : arguments)
-    scratch_.push_back(machine_.to_value(argument));
+    scratch_.push_back(sink_.fold == Fold::kBest ? machine_.to_value(argument)
+                                                 : machine_.to_tree(argument));
   collector_->emit(clock_++, scratch_);
 }
 
