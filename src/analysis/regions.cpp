@@ -28,19 +28,8 @@ void for_each_in(const RegionCode& code, Visitor&& visit) {
   }
 }
 
-// A fold takes from the piece whatever owes nothing to the state, and so would take a copy of any
-// of the `objects` that is in it.
-bool copies_any(const Heap& heap, const Term* term, const IndexSet& objects) {
-  if (term->invariant) return false;
-  if (!term->stateful && heap.reach(term->type).intersects(objects)) return true;
-  const bool takes_parts = term->stateful || term->form == Form::kChoice || term->type.empty() ||
-                           !term->type.objects.empty();
-  return takes_parts && std::ranges::any_of(term->parts, [&](const Term* part) {
-           return copies_any(heap, part, objects);
-         });
-}
-
-// Whether the updates would store a copy of something mutable that the loop only reads.
+// Whether a fold would take from the piece, and store, a copy of an object that the loop only
+// reads.
 bool copies_constant(const Inference& inference, const Proof& proof) {
   IndexSet stored;
   IndexSet constant;
@@ -50,8 +39,9 @@ bool copies_constant(const Inference& inference, const Proof& proof) {
   }
   const IndexSet both = stored & constant;
   return !both.empty() && std::ranges::any_of(proof.updates, [&](const Update& update) {
-    return std::ranges::any_of(
-        update.values, [&](const Term* value) { return copies_any(inference.heap, value, both); });
+    return std::ranges::any_of(update.operands, [&](const Term* operand) {
+      return inference.heap.reach(operand->type).intersects(both);
+    });
   });
 }
 

@@ -12,7 +12,7 @@ Register TermWriter::parameter(const Term* term) {
 
 // A copy would lose an object's identity, or a set's order.
 bool TermWriter::is_made_in_driver(const Term* term) const {
-  if (term->form == Form::kInput || term->is(Op::kLoad)) return false;
+  if (term->form == Form::kInput || (term->is(Op::kLoad) && !term->invariant)) return false;
   if (term->is(Op::kMakeTuple) || term->form == Form::kChoice) {
     return std::any_of(term->parts.begin() + (term->form == Form::kChoice ? 1 : 0),
                        term->parts.end(),
