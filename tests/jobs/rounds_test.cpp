@@ -216,6 +216,7 @@ TEST(Scheduling, AnEndlessPieceHoldsUpNobodyAndEndsAtTheTimeout) {
   auto endless = std::make_shared<int>();
   for (size_t i = 0; i < 3; ++i) {
     cluster.node(i).executor.before_result = [&, i](const Piece& piece) -> Task<> {
+      // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the copy counts this piece.
       const auto running = endless;
       if (piece.seed) co_await cluster.machine(i).env().sleep(100h);
     };
