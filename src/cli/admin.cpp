@@ -18,6 +18,13 @@ void print_log(const Json& log) {
   }
 }
 
+void print_copies(const Json& status) {
+  const Json& count = status["ranges_short_of_copies"];
+  fmt::print("Ranges short of {} {}: {}.\n", text_of(status["copies"]),
+             status["copies"] == 1 ? "copy" : "copies",
+             count.is_null() ? "unknown without the log's leader" : text_of(count));
+}
+
 std::string_view role_in(const Json& log, const Json& address) {
   if (log["leader"] == address) return "leader";
   return std::count(log["voters"].begin(), log["voters"].end(), address) > 0 ? "voter" : "";
@@ -42,6 +49,7 @@ void print_status(const Target& target, bool as_json) {
   fmt::print("The cluster is {} at epoch {}.\n",
              status["serving"] == true ? "serving" : "not serving", text_of(status["epoch"]));
   print_log(status["log"]);
+  print_copies(status);
   for (const Json& range : status["ranges_without_majority"]) {
     fmt::print("No majority: {}.\n", text_of(range));
   }

@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "server/copy_counter.h"
 #include "server/routes.h"
 
 namespace chunkwise::routes {
@@ -59,6 +60,12 @@ Json describe_ranges_without_majority(const ClusterView& view) {
   return ranges;
 }
 
+// Null if the leader does not answer.
+Task<Json> count_short_ranges(Env& env, Address leader) {
+  auto count = co_await attempt(env.rpc().call(leader, CountShortRanges{}, kRefreshTimeout));
+  co_return count.ok() ? Json(*count) : Json(nullptr);
+}
+
 }  // namespace
 
 Task<HttpResponse> health(ApiCall& call) {
@@ -81,6 +88,8 @@ Task<HttpResponse> status(ApiCall& call) {
   const bool serving =
       (co_await attempt(store.client().refresh(call.context.env.now() + kRefreshTimeout))).ok();
   const std::vector<LogStatus> members = co_await store.log().survey();
+  Json short_ranges;
+  if (serving) short_ranges = co_await count_short_ranges(call.context.env, store.log().leader());
   const ClusterView& view = store.view();
   co_return json_response({{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
                            {"serving", serving},
@@ -90,6 +99,8 @@ Task<HttpResponse> status(ApiCall& call) {
                            {"log", describe_log(members)},
                            {"nodes", describe_nodes(view)},
                            {"tables", describe_tables(view.layout())},
+                           {"copies", view.layout().copies()},
+                           {"ranges_short_of_copies", short_ranges},
                            {"ranges_without_majority", describe_ranges_without_majority(view)}});
 }
 

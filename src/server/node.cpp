@@ -5,6 +5,7 @@
 #include "balance/balancer.h"
 #include "base/checksum.h"
 #include "server/api_server.h"
+#include "server/copy_counter.h"
 #include "server/settings.h"
 #include "worker/process_executor.h"
 
@@ -47,6 +48,7 @@ class Node {
       : env_(env),
         store_(env, options.seeds, settings.store, options.found),
         balancer_(env, store_, settings.balance),
+        copy_counter_(env, store_),
         executor_(make_process_executor(env, settings.worker)),
         jobs_(env, store_, *executor_, settings.jobs),
         api_(env, store_, jobs_, settings) {}
@@ -61,6 +63,7 @@ class Node {
   RealEnv& env_;
   StoreNode store_;
   Balancer balancer_;
+  CopyCounter copy_counter_;
   std::unique_ptr<Executor> executor_;
   JobService jobs_;
   ApiServer api_;

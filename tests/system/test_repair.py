@@ -1,5 +1,7 @@
 """Placement on real processes: spreading, repair, joining and draining, with writes going on."""
 
+import shutil
+
 import chunkwise
 import pytest
 from live_writes import COLUMNS, LiveWrites, connect_without, ids, rows
@@ -54,6 +56,22 @@ def test_one_range_ends_up_evenly_on_five_nodes(start_cluster):
     table = filled(cluster)
     wait_until(lambda: is_even(ranges_by_node(cluster)), what="an even spread")
     assert ids(table) == list(range(RECORDS))
+
+
+def test_status_counts_the_ranges_that_are_short_of_copies(start_cluster):
+    cluster = start_cluster(3)
+    filled(cluster)
+
+    def short():
+        return cluster.status()["ranges_short_of_copies"]
+
+    wait_until(lambda: short() == 0, what="three copies")
+    cluster.kill(2)
+    wait_until(lambda: short() == 1, what="a missing copy")
+    shutil.rmtree(cluster.nodes[2]["dir"])
+    cluster.up()
+    wait_until(lambda: short() == 0, what="a restored copy")
+    wait_until(lambda: "Ranges short of 3 copies: 0." in cluster.command("status").stdout)
 
 
 def test_one_hot_account_is_split(start_cluster):
