@@ -1,6 +1,7 @@
 """A small table of (account, n, amount) with a model of its contents, and jobs that notice any
 record that is missing, repeated or out of order."""
 
+import math
 import threading
 from collections import namedtuple
 from contextlib import closing, contextmanager
@@ -99,16 +100,16 @@ class Ledger:
         return self.check(self.table.submit(function, params), function, **params)
 
     def effort_for(self, seconds):
-        """The effort at which `slow_audit` takes about this long, on this machine and engine."""
-        effort = 1
+        """The effort at which `slow_audit` takes about this long, on this machine and engine.
+
+        A time counts only once it grows with the effort: before that it is start-up or waiting."""
+        effort, previous = 1, math.inf
         while True:
-            times = []
-            for _ in range(2):
-                job = self.table.submit(slow_audit, {"effort": effort})
-                times.append(job.receipt["seconds"]["total"])
-            if min(times) > seconds / 8:
-                return max(1, round(effort * seconds / min(times)))
-            effort *= 4
+            jobs = (self.table.submit(slow_audit, {"effort": effort}) for _ in range(3))
+            least = min(job.receipt["seconds"]["total"] for job in jobs)
+            if least > max(seconds / 8, 2 * previous):
+                return max(1, round(effort * seconds / least))
+            effort, previous = 4 * effort, least
 
     @contextmanager
     def writing(self, next_keys):
