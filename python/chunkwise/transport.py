@@ -52,6 +52,7 @@ class Attempt:
     share: float  # Seconds that this attempt may take.
     remaining: float  # Seconds until the request's deadline.
     unanswered_before: bool  # An earlier attempt may have been carried out.
+    silent: str | None = None  # The last node that gave this request no answer.
 
 
 class NodeFailure(Exception):
@@ -147,14 +148,17 @@ class Transport:
         share, pause, unanswered = first_share, 0.01, False
         tried: set[str] = set()
         cause: Exception | None = None
+        silent = None
         while (remaining := deadline - time.monotonic()) > 0 or cause is None:
             remaining = max(remaining, 0.001)
-            attempt = Attempt(self._choose(tried), min(share, remaining), remaining, unanswered)
+            address = self._choose(tried)
+            attempt = Attempt(address, min(share, remaining), remaining, unanswered, silent)
             started = time.monotonic()
             try:
                 return send(attempt)
             except NodeFailure as failure:
                 unanswered |= failure.sent
+                silent = address
                 cause = cause if isinstance(cause, Error) else failure  # A node's word says more.
             except (Unavailable, OutcomeUnknown) as error:
                 unanswered |= isinstance(error, OutcomeUnknown)
@@ -209,6 +213,8 @@ class Transport:
         headers = {"Authorization": f"Bearer {self._token}", **request.headers}
         if seen := self._seen[1]:
             headers["Chunkwise-Seen"] = seen
+        if attempt.silent:
+            headers["Chunkwise-Silent"] = attempt.silent
         response = None
         try:
             # A node that refuses a large body early closes the connection, but has answered.

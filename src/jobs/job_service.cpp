@@ -61,6 +61,11 @@ JobService::~JobService() = default;
 
 Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
   StoreNode& store = parts_->context.store;
+  // The client has waited for that node once, and its job should not wait for it again as a holder.
+  if (const NodeInfo* silent = store.view().layout().node_at(options.silent)) {
+    CW_PROBE("jobs.client_met_silence");
+    parts_->context.peers.lost(silent->id);
+  }
   ReadPoint point{.started = parts_->context.env.now()};
   point.deadline = point.started + std::min(options.timeout, kLongestTimeout);
   const Time opened_by =

@@ -17,6 +17,7 @@ struct ReadOptions {
   Stamp seen;                     // The newest that the client has seen.
   Duration timeout = 10min;
   Duration start_timeout = Duration::max();  // For `open` alone.
+  Address silent;  // A node that has just left the client without an answer.
 };
 
 // A table at a snapshot, which stays readable while this lives.

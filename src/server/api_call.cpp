@@ -96,7 +96,8 @@ Task<TableInfo> ApiCall::find_table() const {
 
 Task<ReadPoint> ApiCall::open_table() const {
   ReadOptions options{.seen = parse_seen(std::string(request.header("chunkwise-seen"))),
-                      .timeout = timeout_};
+                      .timeout = timeout_,
+                      .silent = Address(request.header("chunkwise-silent"))};
   if (const auto snapshot = number("snapshot")) options.snapshot = Epoch{*snapshot};
   if (const auto found = parameters_.find("start_timeout"); found != parameters_.end()) {
     options.start_timeout = parse_timeout(found->second);

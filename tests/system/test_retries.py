@@ -76,6 +76,16 @@ def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster):
     assert probe(cluster, "worker.killed") == 1
 
 
+def test_a_job_that_left_a_paused_node_does_not_wait_for_it_again(start_cluster):
+    cluster = start_cluster(3, **FIXED_RANGES)
+    ledger = Ledger(cluster.connect(), accounts=600, ranges=30)
+    ledger.fill(range(600), 10)
+    cluster.pause(2)
+    for _ in range(3):  # The client takes the nodes in turn.
+        ledger.run()
+    assert probe(cluster, "jobs.client_met_silence", [0, 1]) >= 1
+
+
 def test_an_endless_loop_ends_at_its_timeout_while_other_jobs_run(start_cluster):
     cluster = start_cluster(3, workers=1, **FIXED_RANGES)
     ledger = Ledger(cluster.connect(), accounts=600, ranges=30)
