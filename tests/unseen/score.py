@@ -127,7 +127,10 @@ def time_on_cores(table, scores, copies):
 
 def score_batch(batch, options):
     jobs = [job for job in batches.jobs(batch) if options.only in job.name]
-    for name, group in itertools.groupby(sorted(jobs, key=lambda j: j.table), lambda j: j.table):
+    groups = itertools.groupby(sorted(jobs, key=lambda j: j.table), lambda j: j.table)
+    for number, (name, group) in enumerate(groups):
+        if options.table not in (None, number):
+            continue
         table = tables.Table(*batches.table(batch, name, options.records))
         with chunkwise.local(3) as db:
             stored = load(db, name, table, 1)
@@ -162,6 +165,7 @@ def main():
     parser.add_argument("--records", type=int, default=150_000)
     parser.add_argument("--copies", type=int, default=0)
     parser.add_argument("--only", default="", help="the jobs whose names contain this")
+    parser.add_argument("--table", type=int, help="only the jobs of this table, counting from 0")
     options = parser.parse_args()
     scores = []
     for batch in options.batches:
