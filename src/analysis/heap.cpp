@@ -40,8 +40,9 @@ uint32_t Heap::add(Kind kind, uint32_t index) {
   object.is_mutable = object.is(kDicts | kinds_of(Kind::kList, Kind::kSet, Kind::kDeque));
   if (kind == Kind::kObject) {
     const Class& type = program_.classes[index];
-    object.is_mutable =
-        !type.frozen && type.kind != ClassKind::kNamedTuple && type.kind != ClassKind::kEnum;
+    // Without equality a frozen object is known by its identity, as a mutable one is.
+    object.is_mutable = !(type.frozen && type.equality) && type.kind != ClassKind::kNamedTuple &&
+                        type.kind != ClassKind::kEnum;
   }
   changed_ = true;
   return objects_.size() - 1;

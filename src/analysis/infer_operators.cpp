@@ -307,7 +307,7 @@ void Inferrer::set_attribute(const Abstract& owner, const std::string& name,
     const Object& object = heap_[id];
     const Class* type =
         object.kind == Kind::kObject ? &loop_.program.classes[object.index] : nullptr;
-    if (type == nullptr || !object.is_mutable || type->properties.contains(name) ||
+    if (type == nullptr || !object.is_mutable || type->frozen || type->properties.contains(name) ||
         type->methods.contains("__setattr__")) {
       return refuse(fmt::format("it sets `.{}` on something other than a plain object", name));
     }

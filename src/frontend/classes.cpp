@@ -49,6 +49,9 @@ std::string role_of(py::handle field) {
 std::string why_not_plain_enum(py::handle type) {
   if (is_job_class(find_member(type, "__init__")->owner)) return "which defines __init__";
   for (py::handle member : type) {
+    for (py::handle name : member.attr("__dict__")) {
+      if (!name.cast<std::string>().starts_with('_')) return "whose members have attributes";
+    }
     if (PyObject_Hash(member.attr("value").ptr()) != -1) continue;
     PyErr_Clear();
     return "whose values can be changed";

@@ -28,6 +28,9 @@ void add_outline(py::handle object, std::vector<py::object>& outline) {
   };
   if (PyDict_Check(object.ptr())) add_all(object.attr("values")());
   if (PyDict_Check(object.ptr()) || PyList_Check(object.ptr())) add_all(object);
+  if (PyFunction_Check(object.ptr())) {
+    add_all(py::make_tuple(object.attr("__code__"), object.attr("__defaults__")));
+  }
   if (is_job_class(py::type::handle_of(object))) {
     add_all(py::getattr(object, "__dict__", py::tuple()));
     add_outline(py::type::handle_of(object), outline);
