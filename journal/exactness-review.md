@@ -1,0 +1,43 @@
+# Looking for wrong answers that the generator cannot make
+
+The random programs had stopped finding faults. They never set up aliases before a loop, never ask about
+identity, and never change anything between two uses of a value. So the splitter's code was read for
+assumptions, and about 490 small jobs and 350 single expressions were written against them (all
+model-written) and run through `harness.check`, in both engines, at two piece sizes.
+
+The expressions (strings, formats, big ints, Decimals, dates) found nothing but `islice`'s bounds. Narrowing,
+sums, exits, empty tables and every type of leading key found nothing. Nearly all faults were about
+**identity**, or about **something that a short cut had taken to be fixed**. Each has a case in
+`tests/differential/language/exactness.txt`.
+
+| job | what went wrong | fix |
+|---|---|---|
+| `if a is not b` on records; `id(t)` | a record is made anew at each read, and a freed one's address is reused | `is` compares records by key; `id` keeps the first object of each |
+| `v is SENTINEL`, for a tuple or frozen dataclass | a pass returns copies | if `is` meets two equal copyable values after a pass, the job starts again with no passes |
+| `out[k] = (config, x)`; `min(table[k] ...)` | the piece sent a copy of a constant list | the tuple is built in the driver; a score that holds a constant object gets no fold |
+| `(row, row)`, `rows + rows`, `pairwise(rows)` | a logged value is a tree | both engines check each logged value, and stop at one that is not |
+| a frozen dataclass with `eq=False` | treated as a value | treated as mutable |
+| a stored constant `frozenset` | its copy had another order | it stays in the driver |
+| `defaultdict(lambda: n)`, where the loop changes `n` | the factory ran at replay | sequential |
+| dedupe, with `except: continue` before `seen.add` | only the first record of a key was kept, and it had left the gate open | code with a `try` is no gate |
+| `sorted(pairs)[:3]`, where two losers tie and then cannot be compared | CPython raises; the pass had dropped them | a sort keeps only its best if the key's type always compares |
+| a `while` loop past a `break`, or under a wrong guess | never ended | a piece stops at 65,536 turns, and the driver runs that record |
+| a deferred list, then a change to the Decimal context, a class, an instance, a default or a dict of functions | recomputed with the new value | these are among its inputs |
+| a deferred list whose mutable items come late | only the first items were checked | asked of the type inference |
+| `groupby(it)`, `break`, `next(it)` | the model had read ahead | the model is given up when another loop follows it |
+| a cached function that returns a list | each caller got its own | such a record stops |
+| `vars(obj)`; attributes or lists on enum members; `print` inside `__str__` | an alias or an effect that was not seen | sequential |
+
+## Options that were dropped
+
+- **Sharing inside one value** was first fixed in the analysis, by noting an object that is two arguments
+  of one instruction. That caught `(row, row)` and missed `rows + rows`, `pairwise`, `combinations` and
+  `dict(a=row, b=row)`. The check at run time catches them all, so the static one was removed.
+- **Constant objects** first lost every fold whose value held one. That turned a plain filter into
+  `partly`, and a recorded plan caught it. The handler's writer already rebuilt such tuples, and only missed a bare variable.
+- **The limit on turns** began at 2^20. The wrong-guess case then took 24 s over its four runs. It is added
+  after classification, since a stop inside state-dependent code would change the plan (reasoned, not tried).
+- **Interning records** would make `is` right with no hook, at the price of a key lookup for each record
+  that is read in order (reasoned, not tried).
+
+What is still different is listed under "Known differences" in `docs/frontend.md`.
