@@ -60,3 +60,19 @@ faster, so it never saw this. The balancer now uses the cluster's own list of su
 The log can replace all three holders in one command. But a prepared copy holds back trimming for
 only a few seconds, so the first would go stale while the last was being made. Single swaps copy the
 same bytes, and each leaves two of the old holders in place.
+
+## Ranges under churn
+
+The history runs kept 320 to 500 ranges for at most 20,000 records, which looked like slow merging. I
+wrote 20,000 records to 5 nodes with their settings (16K ranges, 15 s of retention), and deleted 16,000:
+
+| writes meanwhile | ranges before the deletes | 5 s after | 25 s after | 50 s after |
+|---|---|---|---|---|
+| none | 111 | 254 | 50 | 47 |
+| 1,000 new and 1,000 deleted a second | 290, rising | 406 | 408 | 408 |
+
+So merging takes under 10 s once the snapshots have expired. Until then a deletion adds to a range's size,
+as does the record that it hides. With churn there are always 30,000 such versions beside 4,000 live
+records, and pairs of ranges stay above the 40% at which they merge. The rule against merging ranges
+that are filling may add to that; I did not separate the two. I changed nothing: those bytes are really
+held, copied and scanned, and merging by live size would make ranges that split again at once.

@@ -48,8 +48,8 @@ nothing new; [the figures](../docs/checking.md#results) are in the docs. Every f
 first five minutes of running on 5 to 12 nodes.
 
 I expected the number of ranges to follow the table's size, which swings fivefold. It stayed between
-about 320 and 500 for at most 20,000 records. Merges do happen, but lag far behind deletes. I did not
-find out why.
+about 320 and 500 for at most 20,000 records. Merges do happen, but lag far behind deletes. The reason is
+in [balancing](balancing.md#ranges-under-churn).
 
 ## What it would miss
 
