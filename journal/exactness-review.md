@@ -2,7 +2,7 @@
 
 The random programs had stopped finding faults. They never set up aliases before a loop, never ask about
 identity, and never change anything between two uses of a value. So the splitter's code was read for
-assumptions, and about 490 small jobs and 350 single expressions were written against them (all
+assumptions, and about 580 small jobs and 350 single expressions were written against them (all
 model-written) and run through `harness.check`, in both engines, at two piece sizes.
 
 The expressions (strings, formats, big ints, Decimals, dates) found nothing but `islice`'s bounds. Narrowing,
@@ -16,6 +16,8 @@ sums, exits, empty tables and every type of leading key found nothing. Nearly al
 | `v is SENTINEL`, for a tuple or frozen dataclass | a pass returns copies | if `is` meets two equal copyable values after a pass, the job starts again with no passes |
 | `out[k] = (config, x)`; `min(table[k] ...)` | the piece sent a copy of a constant list | the tuple is built in the driver; a score that holds a constant object gets no fold |
 | `(row, row)`, `rows + rows`, `pairwise(rows)` | a logged value is a tree | both engines check each logged value, and stop at one that is not |
+| `out.append(row.copy())`, then a change inside `row` | a term held the new object as it then was | no fold where a result shares the inside of a new object |
+| `sorted(items, key=f)[:3]`, where `f` changes what `items` reads | keys were taken as the items came | given up unless the two are apart, as for `groupby` |
 | a frozen dataclass with `eq=False` | treated as a value | treated as mutable |
 | a stored constant `frozenset` | its copy had another order | it stays in the driver |
 | `defaultdict(lambda: n)`, where the loop changes `n` | the factory ran at replay | sequential |

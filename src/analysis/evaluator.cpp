@@ -328,6 +328,17 @@ const Term* Walker::evaluate(const Instruction& instruction, const TermList& arg
 const Term* Walker::compute(const Instruction& instruction, const TermList& arguments) {
   const Op op = instruction.op;
   const bool holds = op >= Op::kMakeTuple && op <= Op::kMakeObject;
+  // A term holds a new object as it is now, but a shallow copy or a slice shares what is inside it.
+  const Heap& heap = terms_.heap();
+  const bool grows_state = op == Op::kBinary && arguments[0]->stateful;
+  for (size_t i = 0; !holds && !grows_state && i < arguments.size(); ++i) {
+    if (fresh(arguments[i]) == nullptr || i >= now_->arguments.size()) continue;
+    for (const uint32_t id : now_->arguments[i].objects) {
+      if (heap.mutable_reach(heap.contents(heap[id])).intersects(heap.reach(now_->result))) {
+        return give_up();
+      }
+    }
+  }
   TermList parts = arguments;
   for (const Term*& part : parts) {
     if (!holds && !(op == Op::kGetItem && part->is(Op::kMakeTuple))) part = current(part);

@@ -244,6 +244,9 @@ bool is_already_sorted(py::handle source, const py::dict& keywords) {
 bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
   if (loop != nullptr && !loop->shortlists.empty() && plan->mode == Mode::kPartly)
     give_up_model(kShortlists);
+  if (takes_sort_keys_early(nest) && (loop == nullptr || loop->must_keep_step == nest.size() - 2)) {
+    give_up_model("<sorted head>");
+  }
   for (size_t level = 0; level < nest.size(); ++level) {
     Stage* stage = nest[level].out_of_step;
     if (stage == nullptr) continue;

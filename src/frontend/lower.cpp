@@ -82,7 +82,8 @@ std::optional<LiveLoop> Lowerer::run() {
   read_settings_directly();
   result_.settled.assign(settled_.begin(), settled_.end());
   for (size_t level = 0; level < nest_.size(); ++level) {
-    if (nest_[level].out_of_step != nullptr && !may_be_out_of_step(level))
+    const bool keys_early = level + 2 == nest_.size() && takes_sort_keys_early(nest_);
+    if ((nest_[level].out_of_step != nullptr || keys_early) && !may_be_out_of_step(level))
       result_.must_keep_step = level;
   }
   const auto refuse = [](py::handle object) -> uint32_t {
@@ -189,6 +190,13 @@ bool Lowerer::may_be_out_of_step(size_t last_inner) const {
     }
   }
   return first_printing_level_ > last_inner && !stops_for_code_;
+}
+
+bool takes_sort_keys_early(const Nest& nest) {
+  if (nest.size() < 2 || !Models::get().holds(*nest.back().loop)) return false;
+  const auto sorts_all = Place::in_frame(nest.back().frame, "sorts_all");
+  return sorts_all && sorts_all->get().cast<bool>() &&
+         !Place::in_frame(nest.back().frame, "key")->get().is_none();
 }
 
 SourcePosition position_of(const Nest& nest, const JobSource& source) {

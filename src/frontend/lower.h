@@ -40,6 +40,9 @@ struct SourcePosition {
   uint32_t line = 0;
 };
 
+// Whether the nest feeds sorted(...)[:k], whose model takes each key before the next item is made.
+bool takes_sort_keys_early(const Nest& nest);
+
 // The analyst's line for a nest, which may be empty: its outermost loop, or else the running call.
 SourcePosition position_of(const Nest& nest, const JobSource& source);
 
