@@ -33,8 +33,32 @@ The price is a second, short round for truly carried state.
 ## State that never forgets
 
 Repairing every seam at once would cost pieces² when no repair ever rejoins its guess, because each
-round changes the carry that the next seam was repaired from. After three such rounds only the
-first broken seam is repaired, so the work is linear, and the receipt says `partly`.
+round changes the carry that the next seam was repaired from. After three rounds that no rule (below)
+explains, only the first broken seam is repaired, so the work is linear, and the receipt says `partly`.
+
+## State that composes
+
+I assumed that per-key state either forgets or is a plain accumulator. A table whose one key spans 28 of 30
+pieces showed otherwise: of twelve everyday loops, eight ran one piece after another (46 to 51 rounds), among
+them a running balance, "sum until the account changes" and "time since the first record".
+
+One option was a symbolic summary from the analysis: a totals program for each key, with resets. It would take
+two rounds, but needs a proof for each shape of code; it was not built. The one built learns from the repairs
+themselves. Two runs of a link from different starts show, scalar by scalar, whether the state adds, keeps,
+forgets or takes a maximum, and that forecasts every seam at once. It needs no proof, since the seam check
+still decides. A float sum moves by the same ulps only from a start with the same last bits, so the forecast
+uses the earlier run whose start is most alike.
+
+| loop | rounds before | after, 30 pieces | after, 300 pieces |
+|---|--:|--:|--:|
+| running int balance | 51 | 3 | 6 |
+| running float sum | 51 | 5 | 8 |
+| running mean, reset at each key | 51 | 5 | 6 |
+| first value; maximum so far | 51; 46 | 3 | not run |
+| `groupby` with a sum over each group | 51 | 51 | not run |
+
+The price is reading the hot key three to eight times, in parallel. `groupby` carries the group's records in
+a growing list, which no rule fits.
 
 ## A wrong first design
 

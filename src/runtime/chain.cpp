@@ -9,9 +9,11 @@
 namespace chunkwise {
 namespace {
 
-// Repairing every seam at once is right while most guesses end in the true carry. If they do not,
-// each round undoes the last, so after this many only the first broken seam is repaired.
-constexpr int kParallelRepairs = 3;
+// Repairing every seam at once pays while forecasts hold. If they do not, each round undoes the
+// last, so only the first broken seam is repaired: after the first number of rounds if no rule
+// explains the carry, and after the second in any case.
+constexpr int kUnexplainedRepairs = 3;
+constexpr int kParallelRepairs = 16;
 
 bool ends_by(const KeyInterval& interval, const Key& key) {
   return interval.end && *interval.end <= key;
@@ -90,17 +92,56 @@ Rerun Chain::repair(size_t first, size_t end) const {
   return rerun;
 }
 
+std::vector<CarrySample> Chain::samples_of(const Link& link) const {
+  const auto earlier = earlier_.find(link.interval.begin);
+  auto samples = earlier == earlier_.end() ? std::vector<CarrySample>() : earlier->second;
+  samples.push_back({Value::tuple(link.carry_in), Value::tuple(link.carry_out)});
+  return samples;
+}
+
+std::vector<Rerun> Chain::repair_by_forecast(size_t first) {
+  Forecaster forecaster;
+  for (const Link& link : links_) {
+    if (link.end < LinkEnd::kStop) forecaster.learn(samples_of(link));
+  }
+  std::vector<Rerun> reruns;
+  size_t unexplained = 0;
+  std::optional<Value> carry =
+      Value::tuple({carry_before(first).begin(), carry_before(first).end()});
+  for (const Link& link : std::span(links_).subspan(first)) {
+    const bool holds = !carry || follows(program_, carry->items(), link);
+    if (!holds) {
+      reruns.push_back({link.interval, {.carry = {carry->items().begin(), carry->items().end()}}});
+    }
+    if (link.end >= LinkEnd::kStop) {
+      carry.reset();
+    } else if (holds) {
+      carry = Value::tuple(link.carry_out);
+    } else {
+      Forecaster::Forecast forecast = forecaster.forecast(samples_of(link), *carry);
+      unexplained += forecast.explained ? 0 : 1;
+      carry = std::move(forecast.out);
+    }
+  }
+  explained_ = unexplained * 4 <= reruns.size();
+  return reruns;
+}
+
 std::vector<Rerun> Chain::next_round(const Peek& peek) {
   const std::vector<size_t> broken = broken_seams();
   if (broken.empty()) return second_round(peek);
   CW_PROBE("a guessed carry was wrong");
-  const bool serial = ++repairs_ > kParallelRepairs;
+  if (++repairs_ > 1 && !serial_) {
+    std::vector<Rerun> reruns = repair_by_forecast(broken.front());
+    serial_ = repairs_ > (explained_ ? kParallelRepairs : kUnexplainedRepairs);
+    if (!serial_) return reruns;
+  }
   std::vector<Rerun> reruns;
   for (size_t i = 0; i < broken.size(); ++i) {
     const size_t first = broken[i];
     if (first > 0 && links_[first - 1].end >= LinkEnd::kStop) continue;
     reruns.push_back(repair(first, i + 1 < broken.size() ? broken[i + 1] : links_.size()));
-    if (serial) break;
+    if (serial_) break;
   }
   return reruns;
 }
@@ -143,7 +184,7 @@ void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
     // A piece may reach into the gaps between reruns, where it read nothing.
     if (!rerun->interval.contains(link.interval.begin)) continue;
     link.interval = link.interval.intersect(rerun->interval);
-    if (rerun->seed.starts.empty()) repaired_records_ += link.records;
+    if (rerun->seed.starts.empty() && (serial_ || !explained_)) repaired_records_ += link.records;
     fresh.push_back(std::move(link));
   }
 
@@ -156,6 +197,12 @@ void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
     if (next == fresh.end() || !next->interval.overlaps(old.interval)) {
       kept.push_back(std::move(old));
       continue;
+    }
+    if (next->interval.begin == old.interval.begin && next->records == old.records &&
+        old.end < LinkEnd::kStop) {
+      earlier_[old.interval.begin] = samples_of(old);
+    } else {
+      earlier_.erase(old.interval.begin);
     }
     // What is left of a link that was only partly run again is unread.
     KeySet left(old.interval);

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "runtime/forecast.h"
 #include "runtime/link.h"
 
 namespace chunkwise {
@@ -40,13 +41,18 @@ class Chain {
   std::span<const Value> carry_before(size_t link) const;
   std::vector<size_t> broken_seams();
   Rerun repair(size_t first, size_t end) const;
+  std::vector<CarrySample> samples_of(const Link& link) const;
+  std::vector<Rerun> repair_by_forecast(size_t first);
   std::vector<Rerun> second_round(const Peek& peek) const;
 
   const Program& program_;
   const KeySet& keys_;
   std::vector<Value> entry_;
   std::vector<Link> links_;
+  std::map<Key, std::vector<CarrySample>> earlier_;  // Replaced runs, by where their link begins.
   int repairs_ = 0;
+  bool explained_ = true;  // Rules fitted most of the last round's forecasts.
+  bool serial_ = false;
   uint64_t repaired_records_ = 0;
 };
 

@@ -1,0 +1,87 @@
+"""One key holds nearly all of the table, and spans about 30 pieces."""
+
+import random
+import textwrap
+
+import pytest
+from harness import check
+from tables import Table
+
+
+def hot_table():
+    r = random.Random(1)
+    rows = [
+        dict(
+            k=1000 if 1000 < i < 29_000 else i // 100 + (1000 if i > 1000 else 0),
+            ts=i,
+            x=r.uniform(1, 90),
+            cents=r.randrange(-50, 60),
+            declined=r.random() < 0.3,
+        )
+        for i in range(30_000)
+    ]
+    return Table(
+        dict(k="int", ts="int", x="float", cents="int", declined="bool"), ("k", "ts"), rows
+    )
+
+
+TABLE = hot_table()
+SPLITTABLE = {
+    "smoothed average": """
+        usual = state.get(t.k, t.x)
+        n += t.x > 2 * usual
+        state[t.k] = 0.1 * t.x + 0.9 * usual""",
+    "sliding window": """
+        window = state.setdefault(t.k, deque())
+        window.append(t.ts)
+        while window[0] < t.ts - 300:
+            window.popleft()
+        n += len(window) > 100""",
+    "streak": """
+        run = run + 1 if t.declined and t.k == previous else 0
+        previous = t.k
+        n = max(n, run)""",
+    "running balance": """
+        state[t.k] = state.get(t.k, 0) + t.cents
+        n += state[t.k] > 500""",
+    "running float sum": """
+        state[t.k] = state.get(t.k, 0.0) + t.x
+        n += state[t.k] % 7 > 3""",
+    "sum that is reset when the key changes": """
+        if t.k != previous:
+            previous, run = t.k, 0
+        run += t.x
+        n = max(n, run)""",
+    "time since the first record": """
+        if t.k not in state:
+            state[t.k] = t.ts
+        n += t.ts - state[t.k] > 50""",
+    "maximum so far": """
+        if t.x > state.get(t.k, 0):
+            n += 1
+            state[t.k] = t.x""",
+}
+
+
+def run_body(body):
+    source = f"""
+from collections import deque
+def job(txns):
+    state, previous, run, n = {{}}, None, 0, 0
+    for t in txns:{textwrap.indent(textwrap.dedent(body), " " * 8)}
+    return n
+"""
+    return check(source, TABLE, cuts=[1000])
+
+
+@pytest.mark.parametrize("name", SPLITTABLE)
+def test_state_that_forgets_or_composes_takes_few_rounds(name):
+    (only,) = run_body(SPLITTABLE[name]).passes
+    assert only["mode"] == "parallel" and only["rounds"] <= 10, only
+
+
+def test_state_that_does_neither_is_reported_as_partly_parallel():
+    body = """
+        state[t.k] = (state.get(t.k, 0) * 31 + t.cents) % 1_000_003
+        n += state[t.k] % 2"""
+    assert run_body(body).modes == {"partly"}
