@@ -37,3 +37,11 @@ unchanged, and the test then passed 9 of 9 runs, three at a time on the same two
 
 One weakness is real: a node that has never run a program assumes 10 ns a record, so the first run of
 a heavy program on a small table is cut too little.
+
+## A job that outlived its node's membership
+
+With four test processes on two cores, the test that drains two nodes hung. The cluster was healthy,
+but a removed node's `jobs.no_route` counter stood at 543. It had been driving a job when it was
+removed; it then chose itself as head, under an id that was now none, and would have retried until the job's
+ten-minute timeout while sending the client signs of life. A removed node now ends its reads with
+`Unavailable`, and the client resubmits at the same snapshot.

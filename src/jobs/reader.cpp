@@ -1,5 +1,7 @@
 #include "jobs/reader.h"
 
+#include "base/probe.h"
+
 namespace chunkwise::jobs {
 namespace {
 
@@ -142,6 +144,11 @@ void Reader::check_columns(std::span<const ColumnIndex> columns) const {
 }
 
 const Layout& Reader::layout_with_table() const {
+  if (!context_.view.self()) {
+    CW_PROBE("jobs.node_removed");
+    throw Error(ErrorCode::kUnavailable, "{} has left the cluster; try another node",
+                context_.env.address());
+  }
   if (context_.view.layout().table(point_.table.id) == nullptr) {
     throw Error(ErrorCode::kInvalidInput, "table {} was dropped while it was being read",
                 point_.table.name);

@@ -16,6 +16,7 @@ from ledgers import (
     probe,
     range_count,
     slow_audit,
+    transport_to,
 )
 from local_cluster import wait_until
 
@@ -156,6 +157,27 @@ def test_a_move_does_not_drop_both_copies(start_cluster):
     wait_until(is_drained, what="the moves")
     cluster.kill(3, 4)
     ledger.run()
+
+
+def test_a_job_whose_node_is_drained_away_goes_to_another(start_cluster):
+    def endless_passes(entries):
+        while True:
+            audit(entries)
+
+    cluster = start_cluster(4, **FIXED_RANGES)
+    transport = transport_to(cluster, 3)
+    ledger = Ledger(chunkwise.Database(transport), accounts=100, ranges=4)
+    ledger.fill(range(100), 2)
+    job = ledger.table.submit(endless_passes)
+    wait_until(lambda: children(cluster.nodes[3]["pid"]), what="the job's start")
+    transport.add_nodes([node["address"] for node in cluster.nodes])
+    cluster.command("drain", cluster.nodes[3]["address"])
+    wait_until(lambda: probe(cluster, "jobs.node_removed", [3]), what="the job's end there")
+    with pytest.raises(TimeoutError):
+        job.result(timeout=1)
+    job.cancel()
+    with pytest.raises(chunkwise.Error, match="cancelled"):
+        job.result()
 
 
 def test_a_range_with_no_route_is_named_and_never_left_out(start_cluster):
