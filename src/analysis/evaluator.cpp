@@ -134,7 +134,7 @@ void Walker::finish() {
       path_.references[holder] = value;
     }
   }
-  TermList met;
+  TermList met = captured_;
   for (auto& [slot, value] : path_.writes) {
     value = freeze(value, met);
   }
@@ -222,7 +222,8 @@ void Walker::skip_loop(const Instruction& loop) {
       continue;
     }
     Fresh* object = fresh(held->second);
-    is_apart &= !held->second->stateful && (object == nullptr || object->entries.empty());
+    is_apart &= !held->second->stateful &&
+                (object == nullptr || (object->entries.empty() && !object->is_sealed));
     if (object != nullptr) *object = {unknown(source), object->kind, true};
   }
   for (const Register result : assigned_in(loop)) {
@@ -328,17 +329,7 @@ const Term* Walker::evaluate(const Instruction& instruction, const TermList& arg
 const Term* Walker::compute(const Instruction& instruction, const TermList& arguments) {
   const Op op = instruction.op;
   const bool holds = op >= Op::kMakeTuple && op <= Op::kMakeObject;
-  // A term holds a new object as it is now, but a shallow copy or a slice shares what is inside it.
-  const Heap& heap = terms_.heap();
-  const bool grows_state = op == Op::kBinary && arguments[0]->stateful;
-  for (size_t i = 0; !holds && !grows_state && i < arguments.size(); ++i) {
-    if (fresh(arguments[i]) == nullptr || i >= now_->arguments.size()) continue;
-    for (const uint32_t id : now_->arguments[i].objects) {
-      if (heap.mutable_reach(heap.contents(heap[id])).intersects(heap.reach(now_->result))) {
-        return give_up();
-      }
-    }
-  }
+  if (!holds) capture(op, arguments);
   TermList parts = arguments;
   for (const Term*& part : parts) {
     if (!holds && !(op == Op::kGetItem && part->is(Op::kMakeTuple))) part = current(part);

@@ -280,6 +280,10 @@ bool RegionFinder::close(const Pending& pending, const Outcomes& outcomes, Block
   for (const Instruction* statement : region.code.statements) {
     region.variables.merge(variables_of(*statement, region.code.references));
   }
+  // An object that it changes may be in other variables too.
+  for_each_in(region.code, [&](const Instruction& instruction) {
+    region.variables.merge(inference_.writes_of(instruction) & driver_variables_ & logged_);
+  });
   if (!can_hand_over(region)) return false;
 
   region.proof = prove_updates(terms_, region.code, outcomes);

@@ -170,6 +170,7 @@ const Term* Terms::attribute(const Term* parent, const std::string& name) {
   const Term* term = make(Form::kAttribute, {.name = name}, {parent});
   for (const uint32_t id : parent->type.objects) {
     term->type.merge(heap().attribute(heap()[id], name));
+    if (heap()[id].kind != Kind::kObject) continue;
     // An instance may lack an attribute that its class has.
     const auto& shared = loop_.program.classes[heap()[id].index].constants;
     if (const auto found = shared.find(name); found != shared.end()) {

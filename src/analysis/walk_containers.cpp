@@ -113,6 +113,41 @@ const Term* Walker::freeze(const Term* value, TermList& met) {
   return frozen;
 }
 
+void Walker::seal(const Term* value, TermList& met) {
+  freeze(value, met);
+  for (const Term* inside : met) {
+    if (Fresh* object = fresh(inside)) object->is_sealed = true;
+  }
+}
+
+// A term holds its parts as they are now, but a shallow copy, a slice or a sum of sequences shares
+// what is inside them. What it shares must neither change afterwards nor be kept a second time.
+void Walker::capture(Op op, const TermList& arguments) {
+  const Heap& heap = terms_.heap();
+  const IndexSet result = heap.mutable_reach(now_->result);
+  const bool projects = op == Op::kGetItem && arguments[0]->is(Op::kMakeTuple) &&
+                        arguments[1]->is_integer() && arguments[1]->code.constant.number() >= 0;
+  if (result.empty() || projects) return;
+  const bool is_operator = op == Op::kBinary || op == Op::kInPlace;
+  for (size_t i = 0; i < std::min(arguments.size(), now_->arguments.size()); ++i) {
+    const Term* argument = arguments[i];
+    const bool is_new = fresh(argument) != nullptr;
+    Abstract shared = is_new ? Abstract{} : now_->arguments[i];
+    for (const uint32_t id : now_->arguments[i].objects) {
+      shared.merge(heap.contents(heap[id]));
+    }
+    // A call may return the argument itself.
+    if (is_new && !is_operator && op != Op::kGetItem) shared.merge(argument->type);
+    if (!heap.reach(shared).intersects(result)) continue;
+    const auto earlier = std::ssize(captured_);
+    seal(argument, captured_);
+    const bool takes_new = std::any_of(captured_.begin() + earlier, captured_.end(),
+                                       [&](const Term* term) { return fresh(term) != nullptr; });
+    // Any other result would make those objects again wherever it is used.
+    if (takes_new && !(is_operator && arguments[0]->stateful)) give_up();
+  }
+}
+
 // The one kind of container that the term is; OrderedDict and deque count as dict and list.
 std::optional<Kind> Walker::kind_of(const Term* container) const {
   if (container->form == Form::kFresh) {
@@ -246,6 +281,7 @@ void Walker::set(const Term* container, const Term* key, const Term* value) {
   const auto kind = kind_of(container);
   if (!kind || kind == Kind::kTuple || key->is(Op::kMakeSlice)) return void(give_up());
   if (Fresh* object = fresh(container)) {
+    if (object->is_sealed) return void(give_up());
     if (const Term** found = entry(*object, key)) {
       *found = value;
     } else {
@@ -305,6 +341,7 @@ const Term* Walker::change(const Instruction& call, const TermList& arguments) {
     return give_up();
   }
   if (Fresh* object = fresh(container)) {
+    if (object->is_sealed) return give_up();
     const bool appends =
         call.name == "append" || (call.name == "heapq.heappush" && object->entries.empty());
     if (kind_of(container) != Kind::kList || !appends || arguments.size() != 2) return give_up();
@@ -313,6 +350,11 @@ const Term* Walker::change(const Instruction& call, const TermList& arguments) {
   }
   const Term* replacement = path_.written(container);
   if (replacement != nullptr && replacement->form != Form::kChanged) return give_up();
+  // The arguments are frozen at the region's end, but `extend` and the like look at them now.
+  for (size_t i = 1; call.name != "append" && i < arguments.size(); ++i) {
+    TermList met;
+    seal(arguments[i], met);
+  }
   TermList parts = arguments;
   parts[0] = current(container);
   enter(container);

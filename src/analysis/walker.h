@@ -23,6 +23,7 @@ class Walker {
     Kind kind = Kind::kList;
     bool is_opaque = false;
     std::vector<std::pair<const Term*, const Term*>> entries;  // A sequence's keys are null.
+    bool is_sealed = false;  // A term depends on its present contents, so it must not change.
   };
 
   // evaluator.cpp. Once the path has ended, these return a placeholder.
@@ -62,6 +63,8 @@ class Walker {
   const Term* allocate(const Term* maker);
   const Term* thaw(const Term* value);
   const Term* freeze(const Term* value, TermList& met);
+  void seal(const Term* value, TermList& met);
+  void capture(Op op, const TermList& arguments);
 
   bool ended() const { return path_.wild || path_.stops; }
 
@@ -74,7 +77,8 @@ class Walker {
   Path path_;
   std::map<Register, const Term*> registers_;
   std::deque<Fresh> fresh_;
-  TermList present_;  // Slots.
+  TermList present_;   // Slots.
+  TermList captured_;  // Mutable objects that the result of an operation may hold.
   const Behaviour* now_ = nullptr;
 };
 
