@@ -291,7 +291,9 @@ bool RegionFinder::close(const Pending& pending, const Outcomes& outcomes, Block
       (region.variables.intersects(logged_) || copies_constant(inference_, *region.proof))) {
     region.proof.reset();
   }
-  if (!region.proof) region.proof = prove_gate(terms_, region.code, outcomes, logged_);
+  if (!region.proof && !changes_shared(region.variables)) {
+    region.proof = prove_gate(terms_, region.code, outcomes, logged_);
+  }
   if (!region.proof) {
     logged_.merge(region.variables);
   } else if (region.proof->is_wild) {
@@ -306,6 +308,15 @@ bool RegionFinder::close(const Pending& pending, const Outcomes& outcomes, Block
                  .line = region.line()});
   found_.regions.push_back(std::move(region));
   return true;
+}
+
+// Folds take different slots to be different objects. A gate's code, which runs as written, may put
+// one object in several.
+bool RegionFinder::changes_shared(const IndexSet& variables) const {
+  const IndexSet changed = sharing_.shared_among(inference_.variables) & inference_.mutated;
+  return std::ranges::any_of(variables, [&](VariableIndex variable) {
+    return inference_.reach[variable].intersects(changed);
+  });
 }
 
 // The handlers get copies of the piece's objects. If a copy will not do, the objects are pinned.

@@ -55,6 +55,7 @@ class RegionFinder {
   IndexSet variables_of(const Instruction& statement, const References& references) const;
   std::optional<References> references_after(const Outcomes& outcomes, const IndexSet& live) const;
   bool close(const Pending& pending, const Outcomes& outcomes, Block& out);
+  bool changes_shared(const IndexSet& variables) const;
   bool can_hand_over(const Region& region);
   void check_references(const Region& region, const References& references, const Live& live);
 
