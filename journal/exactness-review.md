@@ -42,4 +42,18 @@ sums, exits, empty tables and every type of leading key found nothing. Nearly al
 - **Interning records** would make `is` right with no hook, at the price of a key lookup for each record
   that is read in order (reasoned, not tried).
 
+## Closing the listed differences
+
+The review left nine differences in the docs. A listed wrong answer is still wrong, and the jobs are rare, so each got the
+bluntest fix that is sound. All 120 jobs in `tests/unseen` kept their modes and engines.
+
+- One scan of the source for names (`operator.is_`, `globals`, `__del__`, ...) turns off every pass and model. Hooking
+  each feature would keep such jobs parallel, at a hook apiece (reasoned, not tried). Turning off passes is not enough
+  for `operator.is_`, since a record is made anew at each read, so these jobs also intern their records.
+- `id` is not in that scan, because `id(t)` of a record is already exact. Any other argument restarts the job.
+- A cached function's result was checked against three mutable types, one level deep. It is now checked against a list of
+  immutable types, at every level.
+- The bound on powers first missed in native code, and `3 ** 10**13` past a `break` still hung. It went by the instruction's
+  count of registers, but what native code hands to CPython comes with values instead. It now counts the values.
+
 What is still different is listed under "Known differences" in `docs/frontend.md`.

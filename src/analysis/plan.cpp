@@ -118,7 +118,7 @@ void narrow_records(Loop& loop, const Inference& inference) {
 // variables that are carried whether or not the body still uses them.
 void settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
   simplify(loop, IndexSet{});
-  limit_turns(loop.body());
+  std::ranges::for_each(loop.program.functions, limit_turns);
   renumber(loop.body(), {});
   const Inference inference(loop);
   narrow_records(loop, inference);

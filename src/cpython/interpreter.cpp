@@ -32,6 +32,11 @@ Flow raise(PyObject* type, const char* message) {
   return Flow::kRaise;
 }
 
+Flow stop() {
+  PyErr_SetNone(interruption().ptr());
+  return Flow::kRaise;
+}
+
 Flow assign(Frame& frame, const Step& step, PyObject* value) {
   if (value == nullptr) return Flow::kRaise;
   auto owned = py::reinterpret_steal<py::object>(value);
@@ -67,11 +72,18 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   }
 
   py::object call(FunctionIndex function, std::span<PyObject* const> arguments) {
+    turns_ = 0;
     if (PyObject* result = invoke(function, arguments)) return checked(result);
     if (PyErr_ExceptionMatches(interruption().ptr()) == 0) throw py::error_already_set();
     PyErr_Clear();
     if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
     throw StopRequested{};
+  }
+
+  py::object evaluate(const Step& step, const Arguments& arguments) {
+    turns_ = 0;
+    if (bounded && is_too_much_work(step.growth, arguments)) throw StopRequested{};
+    return checked(apply(step, arguments.data(), definitions_));
   }
 
   Definitions& definitions() { return definitions_; }
@@ -84,6 +96,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     nans_.clear();
   }
 
+  bool bounded = false;
   AddAll add_all;
   std::shared_ptr<void> live_closures = std::make_shared<char>();
 
@@ -94,6 +107,9 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     py::tuple captures;
     std::shared_ptr<void> counted;
   };
+
+  // Counts one turn of a loop, or one call.
+  bool is_spent() { return bounded && ++turns_ > kMaxWorkPerRecord; }
 
   const py::object& record() {
     if (!record_) record_ = definitions_.records->make(*batch_, row_, nullptr);
@@ -139,7 +155,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     }
     Flow flow = Flow::kRaise;
     try {
-      flow = run(body_of(index), frame);
+      flow = is_spent() ? stop() : run(body_of(index), frame);
     } catch (...) {
       thrown_ = std::current_exception();
       PyErr_SetNone(interruption().ptr());
@@ -199,6 +215,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         return give(add_all(arguments.size() == 2 ? arguments[0] : nullptr, arguments.back()));
       default:
         if (step.op >= Op::kIf) return control(step, arguments, frame);
+        if (bounded && is_too_much_work(step.growth, arguments)) return stop();
         return assign(frame, step, apply(step, arguments.data(), definitions_));
     }
   }
@@ -232,8 +249,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         }
         return Flow::kRaise;
       default:
-        PyErr_SetNone(interruption().ptr());
-        return Flow::kRaise;
+        return stop();
     }
   }
 
@@ -244,6 +260,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       if (!iterator) return Flow::kRaise;
     }
     do {
+      if (step.op != Op::kBlock && is_spent()) return stop();
       if (iterator && assign(frame, step, PyIter_Next(iterator.ptr())) == Flow::kRaise) {
         return PyErr_Occurred() != nullptr ? Flow::kRaise : Flow::kNext;
       }
@@ -324,6 +341,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
 
   const ColumnBatch* batch_ = nullptr;
   size_t row_ = 0;
+  int64_t turns_ = 0;
   py::object record_;
   std::map<ColumnIndex, py::object> nans_;
 };
@@ -342,6 +360,10 @@ std::span<const py::object> Interpreter::variables() const {
 
 void Interpreter::set_record(const ColumnBatch& batch, size_t row) {
   machine_->set_record(batch, row);
+}
+
+void Interpreter::bound_work() {
+  machine_->bounded = true;
 }
 
 void Interpreter::set_add_all(AddAll add_all) {
@@ -364,7 +386,7 @@ py::object Interpreter::evaluate(const Instruction& instruction,
   for (const py::object& argument : arguments) {
     raw.push_back(argument.ptr());
   }
-  return checked(apply(step, raw.data(), machine_->definitions()));
+  return machine_->evaluate(step, raw);
 }
 
 bool Interpreter::has_escaped_closures() const {

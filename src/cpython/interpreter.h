@@ -28,6 +28,9 @@ class Interpreter {
 
   std::span<const py::object> variables() const;
 
+  // From now on, a call that would take too much work stops (effort.h).
+  void bound_work();
+
   // What kField and kRecord read.
   void set_record(const ColumnBatch& batch, size_t row);
 

@@ -22,7 +22,9 @@ PythonEngine::PythonEngine(const Program& program)
       definitions_{.records = &records_},
       variables_(program.variables.size()),
       interpreter_(program, definitions_, variables_,
-                   [this](SinkIndex sink, auto arguments) { emit(sink, arguments); }) {}
+                   [this](SinkIndex sink, auto arguments) { emit(sink, arguments); }) {
+  interpreter_.bound_work();
+}
 
 template <class Body>
 bool PythonEngine::attempt(Body body) {

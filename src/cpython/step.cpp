@@ -150,6 +150,7 @@ py::object build(const Step& step, PyObject* const* arguments, const Definitions
 
 Step resolve(const Instruction& instruction, Definitions& definitions) {
   Step step{instruction.op, instruction.result, instruction.arguments, instruction.index};
+  step.growth = growth_of(instruction);
   for (const Block& block : instruction.blocks) {
     auto& steps = step.blocks.emplace_back();
     for (const Instruction& inner : block) {

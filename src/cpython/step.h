@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cpython/convert.h"
+#include "cpython/effort.h"
 #include "program/ir.h"
 
 namespace chunkwise {
@@ -22,6 +23,7 @@ struct Step {
   py::object keywords;          // A tuple of names; null if there are none.
   unaryfunc unary = nullptr;    // Also the conversion of a kFormat.
   binaryfunc binary = nullptr;  // Also a comparison.
+  Growth growth = Growth::kNone;
 };
 
 Step resolve(const Instruction& instruction, Definitions& definitions);

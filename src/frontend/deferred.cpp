@@ -126,18 +126,18 @@ py::object recomputing(py::object make, py::object source, py::object length,
 }
 
 // Whether a change to one of the items could be told from a change to a copy.
-bool gathers_mutables(const Nest& nest, const LiveLoop& loop) {
+bool gathers_mutables(const Nest& nest, const LiveLoop& loop, const std::string& name) {
   const analysis::Loop lowered(loop.lowered);
   const analysis::Inference inference(lowered);
-  const auto items = std::ranges::find(loop.places, *Place::in_frame(nest.back().frame, "items"));
+  const auto items = std::ranges::find(loop.places, *Place::in_frame(nest.back().frame, name));
   if (items == loop.places.end()) return false;
   const analysis::Abstract& list = inference.variables[items - loop.places.begin()];
   return !inference.heap.mutable_reach(inference.heap.iterated(list)).empty();
 }
 
-// Whether running the nest again, with the same values, gives the same items and does nothing else.
-bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
-  if (plan.mode != Mode::kParallel || loop.printed || gathers_mutables(nest, loop)) return false;
+// Whether the nest changes nothing but what its last loop gathers.
+bool only_gathers(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
+  if (plan.mode != Mode::kParallel || loop.printed) return false;
   bool repeatable = true;
   for (const Function& function : loop.lowered.program.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
@@ -153,6 +153,36 @@ bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
     });
   }
   return repeatable;
+}
+
+// Whether running the nest again, with the same values, gives the same items and does nothing else.
+bool is_repeatable(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
+  return only_gathers(nest, loop, plan) && !gathers_mutables(nest, loop, "items");
+}
+
+// Whether its generator yields nothing before this loop, and does nothing after it.
+bool is_whole_generator(const Node& loop) {
+  const Node& generator = loop.enclosing_scope();
+  bool whole = generator.list("body").back() == &loop && loop.list("orelse").empty();
+  walk(generator, [&](const Node& node) {
+    whole = whole && node.kind != Syntax::kYield && node.kind != Syntax::kYieldFrom;
+    return &node != &loop;
+  });
+  return whole;
+}
+
+// sorted() takes no key until it has every item. Whether taking each as its item comes is the same.
+bool may_take_keys_early(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
+  if (loop.must_keep_step == nest.size() - 2) return false;
+  bool has_statements = false;
+  for (const NestedLoop& level : std::span(nest).first(nest.size() - 1)) {
+    if (!is_whole_generator(*level.loop)) return false;
+    has_statements |=
+        !level.loop->enclosing_scope().is_comprehension() && !Models::get().holds(*level.loop);
+  }
+  if (!has_statements && only_gathers(nest, loop, plan)) return true;
+  const bool least = nest.back().loop->enclosing_scope().word("name") == "least_with_keys";
+  return !gathers_mutables(nest, loop, least ? "least_pairs" : "greatest_pairs");
 }
 
 // The attribute names that a key function returns, if that is all it does.
@@ -244,8 +274,12 @@ bool is_already_sorted(py::handle source, const py::dict& keywords) {
 bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
   if (loop != nullptr && !loop->shortlists.empty() && plan->mode == Mode::kPartly)
     give_up_model(kShortlists);
-  if (takes_sort_keys_early(nest) && (loop == nullptr || loop->must_keep_step == nest.size() - 2)) {
+  if (takes_sort_keys_early(nest) &&
+      (loop == nullptr || !may_take_keys_early(nest, *loop, *plan))) {
     give_up_model("<sorted head>");
+  }
+  if (!nest.empty() && nest.back().loop->enclosing_scope().word("name").ends_with("_with_keys")) {
+    ++current_run().early_keys_approved;
   }
   for (size_t level = 0; level < nest.size(); ++level) {
     Stage* stage = nest[level].out_of_step;

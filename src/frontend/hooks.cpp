@@ -64,6 +64,7 @@ bool is_record(py::handle object) {
 
 PyObject* hook_id(PyObject* /*module*/, PyObject* object) {
   return for_python([&] {
+    if (!is_record(object) && current_run().may_hold_copies) give_up_model(kCopies);
     PyObject* first = is_record(object)
                           ? PyDict_SetDefault(current_run().identified.ptr(), object, object)
                           : object;
@@ -134,7 +135,12 @@ class HookedCall {
       return model->lazy ? start_stage(*model) : consume(*model);
     }
     for (size_t i = 0; i < arguments_.size(); ++i) {
-      if (is_deferred(py::object(arguments_[i]))) arguments_[i] = Table::as_list(arguments_[i]);
+      const py::object argument = arguments_[i];
+      if (NativeType<Stage>::is(argument.ptr()) &&
+          (name_ == "builtins.type" || name_ == "builtins.isinstance")) {
+        give_up_model(NativeType<Stage>::of(argument.ptr()).model);
+      }
+      if (is_deferred(argument)) arguments_[i] = Table::as_list(arguments_[i]);
     }
     return function_(*arguments_, **keywords_);
   }
@@ -165,7 +171,13 @@ class HookedCall {
     if (model == nullptr) return {};
     name_ = "<sorted head>";
     arguments_.insert(0, use);
-    return consume(*model);
+    const uint64_t approved = current_run().early_keys_approved;
+    py::object head = consume(*model);
+    // No nest was reviewed, so nothing is known of how the source treats its items.
+    if (current_run().early_keys_approved == approved && !NativeType<Table>::is(source.ptr())) {
+      give_up_model(name_);
+    }
+    return head;
   }
 
   // The real function checks the arguments at once, as a generator would not.
@@ -222,7 +234,7 @@ PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count
   return for_python([&] {
     if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object())
       return pairs;
-    if (std::ranges::any_of(arguments, involves_table)) {
+    if (std::ranges::any_of(arguments, involves_table) && !current_run().rare_feature) {
       return HookedCall(all[1], arguments, names).run(all[0]);
     }
     // Null with the error set: the job's own exceptions are too common to unwind C++ for.

@@ -215,13 +215,15 @@ SourcePosition position_of(const Nest& nest, const JobSource& source) {
 
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records) {
+  if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
   if (nest.empty() || yields_in(*nest.back().loop)) {
     return NotLowered{
         "the records are taken one at a time, by next() or by a library function that cannot be "
         "split; use a for loop or a comprehension"};
   }
   if (current_run().banned.contains(kCopies)) {
-    return NotLowered{"the job asks whether two equal values are one object; use == instead"};
+    return NotLowered{
+        "the job asks whether two equal values are one object, with `is` or id(); use == instead"};
   }
   current_run().may_hold_copies = true;
   Assumptions assumptions;

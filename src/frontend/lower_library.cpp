@@ -1,5 +1,6 @@
 // Calls of the standard library: those that become loops or single instructions, and the rest.
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "frontend/classes.h"
@@ -174,12 +175,19 @@ Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
     }
   }
   Operand result = call(function, std::move(arguments));
-  // Every caller would get the same one.
-  for (const Operand& part : result.form == Form::kTuple ? result.items : std::vector{result}) {
-    for (const char* type : {"builtins.list", "builtins.dict", "builtins.set"}) {
-      when(is_a(part, type), stop);
+  // Every caller would get the same object, so each part must be one that cannot change.
+  static constexpr std::array kImmutable = {"builtins.str", "builtins.int", "builtins.float",
+                                            "decimal.Decimal", "datetime.date"};
+  const std::function<void(const Operand&, size_t)> require = [&](const Operand& part, size_t i) {
+    if (part.form == Form::kTuple) {
+      std::ranges::for_each(part.items, [&](const Operand& item) { require(item, 0); });
+    } else if (i == kImmutable.size()) {
+      when(compare("is", part, Operand::none()), {}, stop);
+    } else {
+      when(is_a(part, kImmutable.at(i)), {}, [&] { require(part, i + 1); });
     }
-  }
+  };
+  require(result, 0);
   return result;
 }
 

@@ -104,8 +104,11 @@ class Purity {
 }  // namespace
 
 bool is_pure_function(const Node& function) {
+  // The cache would be looked at, or would hold what was computed under another Decimal context.
+  static const Names telling = {"cache_info", "getcontext", "setcontext", "localcontext"};
   const bool inspected = std::ranges::any_of(function.tree->nodes, [](const Node& node) {
-    return node.kind == Syntax::kAttribute && node.word("attr") == "cache_info";
+    return telling.contains(node.type == "alias" ? std::string_view(node.word("name"))
+                                                 : last_name(node));
   });
   return !inspected && Purity().of(function);
 }

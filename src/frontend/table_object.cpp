@@ -21,7 +21,12 @@ std::unique_ptr<TableRun>& the_run() {
 PyObject* next_record(PyObject* self) {
   return for_python([&] {
     const auto& stream = NativeType<TableIterator>::of(self).stream;
-    return stream ? stream->next(Asker(self)) : py::object();
+    py::object record = stream ? stream->next(Asker(self)) : py::object();
+    if (!record) return record;
+    const std::optional<RareFeature>& feature = current_run().rare_feature;
+    if (!feature || !feature->sees_identity) return record;
+    return owned(
+        Py_XNewRef(PyDict_SetDefault(the_run()->identified.ptr(), record.ptr(), record.ptr())));
   });
 }
 
@@ -222,7 +227,8 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
                                                             .attr("register")(py::type::of(object_))
                                                             .release();
   CW_CHECK(!the_run());
-  the_run() = std::make_unique<TableRun>(TableRun{std::move(open), schema, source, banned});
+  the_run() = std::make_unique<TableRun>(
+      TableRun{std::move(open), schema, source, banned, find_rare_feature(source)});
 }
 
 JobTable::~JobTable() {
@@ -235,7 +241,7 @@ JobTable::~JobTable() {
 
 bool draws_on_table(py::handle object) {
   int budget = kMaxPipelineDepth;
-  return reads_table(object.ptr(), budget);
+  return reads_table(object.ptr(), budget) && !(the_run() && the_run()->rare_feature);
 }
 
 }  // namespace chunkwise

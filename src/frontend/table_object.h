@@ -6,6 +6,7 @@
 
 #include "frontend/hooks.h"
 #include "frontend/native_type.h"
+#include "frontend/rare_features.h"
 
 namespace chunkwise {
 
@@ -14,12 +15,14 @@ struct TableRun {
   JobTable::Open open;
   const Schema& schema;
   const JobSource& source;
-  const Names& banned;  // Models that proved unfaithful in an earlier run.
+  const Names& banned;                      // Models that proved unfaithful in an earlier run.
+  std::optional<RareFeature> rare_feature;  // If set, there are no passes and no models.
 
   std::unordered_set<std::unique_ptr<RecordStream>*> streams;  // Of the living iterators.
   py::object offered;                                          // Between <offer> and <take>.
   py::dict identified;  // The records that id() was given, kept so that no other gets their ids.
-  bool may_hold_copies = false;  // Of immutable values, made by a pass.
+  bool may_hold_copies = false;      // Of immutable values, made by a pass.
+  uint64_t early_keys_approved = 0;  // How often a sort's keys proved safe to take early.
 };
 
 TableRun& current_run();
@@ -27,7 +30,8 @@ TableRun& current_run();
 // The name under which the models of all three kinds of comprehension are banned.
 inline constexpr const char* kComprehensions = "<comprehensions>";
 
-// The name under which all passes are banned, once `is` has met two equal values.
+// The name under which all passes are banned, once `is` has met two equal values, or id()
+// anything but a record.
 inline constexpr const char* kCopies = "<copies>";
 
 inline constexpr Py_ssize_t kGlimpseRecords = 1000;

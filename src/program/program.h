@@ -19,6 +19,9 @@
 
 namespace chunkwise {
 
+// A piece leaves a record to the driver if it takes more turns of loops, or makes more items.
+inline constexpr int64_t kMaxWorkPerRecord = 1 << 22;
+
 // Handlers and the other functions that run in the driver see every variable's real object.
 enum class Role : uint8_t {
   kDriver,    // Pieces do not touch it.

@@ -26,6 +26,9 @@ void count_from(Flow& f, Wire start, Wanted at_head,
 void walk_range(Flow& f, const Refs& range, Wanted at_head, Join& done, Turn turn) {
   const Wire stop = range[1]->payload;
   const Wire step = range[2]->payload;
+  const auto real = [&](Wire word) { return f.CreateSIToFP(word, f.getDoubleTy()); };
+  const Wire turns = f.CreateFDiv(f.CreateFSub(real(stop), real(range[0]->payload)), real(step));
+  f.guard(f.CreateFCmpOLE(turns, f.number(kMaxWorkPerRecord)));
   count_from(f, range[0]->payload, at_head, [&](Ref& counter, Join& again) {
     const Ref value = counter;
     const Wire next = f.CreateBinaryIntrinsic(llvm::Intrinsic::sadd_sat, value->payload, step);

@@ -130,6 +130,10 @@ Cell iterate(Machine& machine, Cell iterable) {
     return make_walk(machine, Walk::kKeys, iterable);
   }
   if (iterable.tag == Tag::kRange) {
+    const auto bound = [&](int i) {
+      return static_cast<double>(sequence_of(iterable).items[i].word);
+    };
+    if ((bound(1) - bound(0)) / bound(2) > kMaxWorkPerRecord) give_up();
     return make_walk(machine, Walk::kRange, iterable, sequence_of(iterable).items[0].word);
   }
   if (iterable.tag != Tag::kView) {

@@ -160,6 +160,7 @@ Cell repeat(const Call& call) {
   const Cell source = call[side];
   const Cell times = call[1 - side];
   if (!is(source, Tag::kList | Tag::kTuple) || times.tag != Tag::kInt) return kDeclined;
+  if (times.word > kMaxWorkPerRecord / std::max<int64_t>(sequence_of(source).size, 1)) give_up();
   const Cell result = call.machine.heap().sequence(source.tag);
   for (int64_t i = 0; i < times.word && sequence_of(source).size > 0; ++i) {
     extend_with(call.machine, result, source);

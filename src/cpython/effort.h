@@ -1,0 +1,27 @@
+// Bounds on the work that a piece does for one record. A piece may run past a `break`, or from a
+// wrong guess, and so meet work that CPython never would. It leaves such a record to the driver.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <span>
+
+#include "program/ir.h"
+
+namespace chunkwise {
+
+// How an instruction's work can outgrow the size of its arguments.
+enum class Growth : uint8_t {
+  kNone,
+  kPower,  // This and the next two have two arguments.
+  kShift,
+  kProduct,
+  kByNumber,  // With the value of an int, as in math.factorial or str.zfill.
+  kByRange,   // With the length of a range.
+};
+
+Growth growth_of(const Instruction& instruction);
+
+bool is_too_much_work(Growth growth, std::span<PyObject* const> arguments);
+
+}  // namespace chunkwise
