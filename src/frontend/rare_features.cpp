@@ -46,13 +46,27 @@ bool mentions_partial(const JobSource& source) {
   });
 }
 
+// Whether it is `__import__("builtins")`, `sys.modules["builtins"]` or the like.
+bool fetches_builtins(const Node& node) {
+  static const Names fetchers = {"__import__", "import_module", "modules"};
+  const bool call = node.kind == Syntax::kCall;
+  if (!call && node.kind != Syntax::kSubscript) return false;
+  const Node* name = node.child(call ? "args" : "slice");
+  return name != nullptr && fetchers.contains(last_name(node.at(call ? "func" : "value"))) &&
+         text_in(*name) == "builtins";
+}
+
 // What to call the feature, if `node` is one.
 std::optional<RareFeature> feature_at(const Node& node, const JobSource& source) {
   static const Names identity = {"is_", "is_not", "builtins", "__builtins__"};
   static const Names observers = {"__del__", "weakref", "gc", "__globals__", "f_globals"};
   if (chains_identity(node)) return RareFeature{"a chained `is`", true};
   const std::string name = mention(node);
-  if (identity.contains(name) || node.is_name("eval") || node.is_name("exec")) {
+  // The client writes built-in functions this way, so only those that matter count.
+  static const Names unhooked = {"id", "eval", "exec", "globals", "vars", "locals"};
+  const bool fetched = node.kind == Syntax::kAttribute && unhooked.contains(name) &&
+                       fetches_builtins(node.at("value"));
+  if (fetched || identity.contains(name) || node.is_name("eval") || node.is_name("exec")) {
     return RareFeature{name, true};
   }
   const bool is_import = node.type == "alias" || node.kind == Syntax::kImportFrom;
@@ -69,16 +83,6 @@ std::optional<RareFeature> feature_at(const Node& node, const JobSource& source)
     return RareFeature{name + ", which may change a functools.partial"};
   }
   return std::nullopt;
-}
-
-// Whether it is `__import__("builtins")`, `sys.modules["builtins"]` or the like.
-bool fetches_builtins(const Node& node) {
-  static const Names fetchers = {"__import__", "import_module", "modules"};
-  const bool call = node.kind == Syntax::kCall;
-  if (!call && node.kind != Syntax::kSubscript) return false;
-  const Node* name = node.child(call ? "args" : "slice");
-  return name != nullptr && fetchers.contains(last_name(node.at(call ? "func" : "value"))) &&
-         text_in(*name) == "builtins";
 }
 
 }  // namespace
