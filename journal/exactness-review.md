@@ -57,3 +57,24 @@ bluntest fix that is sound. All 120 jobs in `tests/unseen` kept their modes and 
   count of registers, but what native code hands to CPython comes with values instead. It now counts the values.
 
 What is still different is listed under "Known differences" in `docs/frontend.md`.
+
+## A generator for aliasing
+
+The last batch of jobs still found faults in shallow copies, so `random_aliases.py` makes, nests, copies,
+stores and changes objects at random. Of its first 3,000 programs, 46 were wrong. With the first three
+fixes below, 3 of 8,000 were. With the next two, and more ways to store and carry, 2 of 15,608 were.
+With the last, none of 22,344 new ones were (6,919 of them parallel). The 120 unseen jobs kept their
+modes and engines.
+
+| job | what went wrong | fix |
+|---|---|---|
+| `a += (row,)` or `a = a + [row]`; a slice of a new tuple | the term froze `row`, so a later change or a second name was lost | what a result may share is sealed, and counts as stored once |
+| `a.extend(row)`, `first = row[0]` in one region | two terms for one object of the piece | the same |
+| `a += row`, then `row.append(x)` | the argument was frozen at the region's end, too late | the arguments of any change but `append` are sealed |
+| a sum into an object that logged code reads through another variable | the sum was right only at the end | a region that may change a logged variable is logged |
+| a slot that holds a set or an instance | a crash: the set's class was looked up | only instances have one |
+| `d.setdefault(k, default)`, then `d[k][0] += x` | a gate put one object under many keys, and the sum took them for different ones | no gate on state that shares an object which changes |
+
+The last kind came up twice in 15,608 programs, but in 10 of 132 written for it, so a clean run says little
+about faults that need three statements to agree. The generator has no helper functions, `try`, `del` of
+entries, early exits or second loop.
