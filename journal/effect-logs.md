@@ -60,6 +60,6 @@ the pass again keeping displaced entries if they are not all of one plain shape.
 The first design only refused NaN *keys*. The random jobs (3 seeds in 3,000) showed three more ways for a
 NaN's identity to matter: `d[t.x]` twice in one record finds its own entry, the same record's NaN is found
 again in a second loop, and a replayed call had a new NaN for each operand. Now each read of a field gives
-one object, a driver keeps one NaN for each record and column, and a pass that logs a NaN or is handed a
-container with one runs sequentially. That last rule costs parallelism on tables with NaNs; numbering NaNs
+one object, a driver keeps one NaN for each record and column, and a pass that logs a NaN, is handed a
+container with one, or ends with one in its carry (missed at first; one job in a million) runs sequentially. That last rule costs parallelism on tables with NaNs; numbering NaNs
 in their payload would win it back, and has not been tried.

@@ -70,6 +70,10 @@ class Pass {
   }
 
   void refuse_logged_nans(const Link& link) const {
+    const std::vector<VariableIndex> carried = plan_.program.carry();
+    for (size_t i = 0; i < carried.size(); ++i) {
+      if (holds_nan(link.carry_out[i])) throw nan_in(plan_.program.variables[carried[i]].name);
+    }
     for (size_t sink = 0; sink < link.calls.size(); ++sink) {
       for (const auto* columns : {&link.calls[sink].keys, &link.calls[sink].operands}) {
         for (const ValueColumn& column : *columns) {
