@@ -135,7 +135,7 @@ def score_batch(batch, options):
         with chunkwise.local(3) as db:
             stored = load(db, name, table, 1)
             scores = [check(stored, table, job) for job in group]
-        timed = [s for s in scores if s.split and s.job.splittable and not s.job.large_state]
+        timed = [s for s in scores if s.split and s.job.splittable]
         if options.copies and timed:
             time_on_cores(table, timed, options.copies)
         yield from scores

@@ -1,0 +1,42 @@
+# Journal
+
+One file for each key decision: the problem, the options and their numbers, what failed, and why one was chosen.
+
+## The store
+
+- [Cancelling by destroying the frame](tasks-and-cancellation.md)
+- [One port, one connection, three lanes](transport.md)
+- [Recovering the commit log from disks that go back](commit-log-recovery.md)
+- [Fast failover without false elections](commit-log-timing.md)
+- [Getting writes from intake chunks to replicas](delivery.md)
+- [When intake chunks may go](trimming.md)
+- [What a segment holds, and how](segment-format.md)
+- [Scanning while writes stream in](scanning-under-ingest.md)
+- [Balancing without shuffling](balancing.md)
+- [1,000 node processes on one machine](thousand-processes.md)
+
+## Running jobs
+
+- [Choosing a cover](cover-planner.md)
+- [When to give a node's work to another](retries.md)
+- [Whose piece runs next](piece-queue.md)
+- [Processes for job code](sandbox.md)
+- [Sending a function to the cluster](sending-a-function.md)
+
+## The splitter
+
+- [Sinks and handlers: what a pass sends back](effect-logs.md)
+- [Carried state: guess, check, repair](carried-state.md)
+- [Catching a loop at the table, not at the `for`](loop-entry.md)
+- [Finding folds: evaluate the code, do not match it](finding-folds.md)
+- [Native code: values, types and memory](native-types.md)
+- [Native code: the filter and the sums](native-filter.md)
+
+## Checking and measuring
+
+- [Processor time for each job](cpu-per-job.md)
+- [Looking for wrong answers that the generator cannot make](exactness-review.md)
+- [What a fault adds to a wait, on real processes](fault-waits.md)
+- [The history checker](history-checker.md)
+- [Simulating the whole store](simulating-the-store.md)
+- [First scores on unseen jobs](unseen-jobs.md)
