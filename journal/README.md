@@ -34,6 +34,7 @@ One file for each key decision: the problem, the options and their numbers, what
 
 ## Checking and measuring
 
+- [The baseline](baseline.md)
 - [Processor time for each job](cpu-per-job.md)
 - [Looking for wrong answers that the generator cannot make](exactness-review.md)
 - [What a fault adds to a wait, on real processes](fault-waits.md)
