@@ -6,7 +6,7 @@ It is the first commit with the whole path: a replicated cluster, all 11 benchma
 native, and `./dev bench`. It is not untuned. Piece sizes, the allocator and the scan had already had one pass
 ([processor time](cpu-per-job.md)), because one of its own targets asked for that.
 
-Its one known miss is `most_declined_merchants`, at 2.2 to 2.9 times CPython per core against a target of 5.
+Its one known miss is `most_declined_merchants`, at 2.2 to 3.2 times CPython per core against a target of 5.
 Two more conditions were tried after that entry, one run each on a busy machine, and neither reaches it:
 
 | condition | ns a record | times faster |
