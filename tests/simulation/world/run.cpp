@@ -30,7 +30,7 @@ std::vector<Machine*> members_of_cluster(World& world) {
 
 // Every range has three whole copies, on nodes that are up.
 bool fully_replicated(World& world) {
-  if (world.leader() == nullptr) return false;
+  if (!world.log_has_recovered()) return false;
   const StoreNode& leader = world.leader()->store;
   const Layout& layout = leader.leader_layout();
   for (const auto& [id, range] : layout.ranges()) {

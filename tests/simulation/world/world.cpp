@@ -70,13 +70,32 @@ Server* World::leader() {
   return newest;
 }
 
+bool World::is_sound(const LogSeatStatus& seat) {
+  SimNode& node = simulator.node(seat.address);
+  return seat.voter && seat.in_touch && seat.standing == Standing::kSound && node.running() &&
+         node.program<Server>().store.member().status().standing == Standing::kSound;
+}
+
 bool World::log_is_sound() {
   Server* server = leader();
+  return server != nullptr && std::ranges::all_of(server->store.member().status().seats,
+                                                  [&](const auto& seat) { return is_sound(seat); });
+}
+
+bool World::log_has_recovered() {
+  Server* server = leader();
   if (server == nullptr) return false;
-  return std::ranges::all_of(server->store.member().status().seats, [&](const LogSeatStatus& seat) {
-    SimNode& node = simulator.node(seat.address);
-    return seat.voter && seat.in_touch && seat.standing == Standing::kSound && node.running() &&
-           node.program<Server>().store.member().status().standing == Standing::kSound;
+  const auto seats = server->store.member().status().seats;
+  const bool has_spare = std::ranges::any_of(machines, [&](Machine& machine) {
+    return machine.in_service() && std::ranges::none_of(seats, [&](const LogSeatStatus& seat) {
+             return seat.address == machine.node.address();
+           });
+  });
+  return std::ranges::all_of(seats, [&](const LogSeatStatus& seat) {
+    const bool destroyed = std::ranges::any_of(machines, [&](Machine& machine) {
+      return machine.destroyed && machine.node.address() == seat.address;
+    });
+    return destroyed ? !has_spare : is_sound(seat);
   });
 }
 

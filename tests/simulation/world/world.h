@@ -56,6 +56,9 @@ class World {
   size_t in_service() const { return std::ranges::count_if(machines, &Machine::in_service); }
   // Whether the log has a leader, and all its members are running and trust their disks.
   bool log_is_sound();
+  bool is_sound(const LogSeatStatus& seat);
+  // As sound as it can be: a destroyed member may keep its seat only if no node is free to take it.
+  bool log_has_recovered();
   // Throws Violation, saying `what` did not happen.
   void await(std::string_view what, const std::function<bool()>& condition, Duration limit);
   std::string describe();
