@@ -2,9 +2,19 @@
 
 #include <pybind11/pybind11.h>
 
+#include <array>
+
 #include "base/error.h"
 
 namespace chunkwise {
+
+std::span<const char* const> preloaded_modules() {
+  static constexpr std::array kNames{"ast",      "bisect",    "collections", "copy",    "dataclasses", "datetime",   "decimal",
+        "enum",     "fractions", "functools",   "hashlib", "heapq",       "itertools",  "json",
+        "math",     "operator",  "pickle",      "random",  "re",          "statistics", "string",
+        "symtable", "traceback", "types",       "typing",  "_strptime", "__future__"};
+  return kNames;
+}
 
 void start_python() {
   if (Py_IsInitialized() != 0) return;
@@ -25,11 +35,7 @@ void start_python() {
   PyConfig_Clear(&config);
   if (PyStatus_Exception(status) != 0) Py_ExitStatusException(status);
 
-  for (const char* name :
-       {"ast",      "bisect",    "collections", "copy",    "dataclasses", "datetime",   "decimal",
-        "enum",     "fractions", "functools",   "hashlib", "heapq",       "itertools",  "json",
-        "math",     "operator",  "pickle",      "random",  "re",          "statistics", "string",
-        "symtable", "traceback", "types",       "typing",  "_strptime"}) {
+  for (const char* name : preloaded_modules()) {
     pybind11::module_::import(name);
   }
   // A collection in a forked child would otherwise copy every page that these objects are on.

@@ -1,6 +1,8 @@
 // The embedded CPython: one interpreter a process, used from one thread, never shut down.
 #pragma once
 
+#include <span>
+
 namespace chunkwise {
 
 // Starts CPython apart from the environment, with hash seed 0, and imports the standard modules
@@ -11,5 +13,8 @@ void start_python();
 void before_fork();
 void after_fork_in_parent();
 void after_fork_in_child();
+
+// The modules that start_python() imports, since jobs often do.
+std::span<const char* const> preloaded_modules();
 
 }  // namespace chunkwise

@@ -132,10 +132,11 @@ void guard_clock() {
 
 // A generator without a seed has instance attributes that hide the methods which draw from it.
 void mark_seeded(py::handle generator, bool seeded) {
+  static const py::handle refusal = guarded(py::cpp_function([] {}), kRandom).release();
   const py::object attributes = generator.attr("__dict__");
   for (const char* name : {"random", "getrandbits", "getstate"}) {
     attributes.attr("pop")(name, py::none());
-    if (!seeded) attributes[name] = guarded(py::cpp_function([] {}), kRandom);
+    if (!seeded) attributes[name] = refusal;
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "cpython/convert.h"
 #include "driver/guards.h"
+#include "driver/traces.h"
 #include "driver/results.h"
 #include "frontend/hooks.h"
 #include "frontend/interrupt.h"
@@ -22,7 +23,10 @@ py::object make_import(const py::dict& modules) {
   return py::cpp_function(
       [modules, real](const std::string& name, py::handle globals, py::handle locals,
                       py::handle names, int level) {
-        if (level == 0 && !modules.contains(name)) check_import(name);
+        if (level == 0 && !modules.contains(name)) {
+          check_import(name);
+          note_import(name);
+        }
         return real(name, globals, locals, names, level);
       },
       py::arg("name"), py::arg("globals") = py::none(), py::arg("locals") = py::none(),

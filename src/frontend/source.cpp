@@ -100,7 +100,14 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
 }
 
 const CompiledUnit& JobSource::add(const std::string& filename, const std::string& text) {
-  return *units_.emplace_back(compile_unit(filename, text, Models::get().last_names()));
+  // A process that runs one job after another often sees the same source again.
+  constexpr size_t kMostUnits = 64;
+  using Key = std::pair<std::string, std::string>;
+  static auto& compiled = *new std::map<Key, std::shared_ptr<const CompiledUnit>>;
+  if (compiled.size() >= kMostUnits) compiled.clear();
+  auto& unit = compiled[{filename, text}];
+  if (!unit) unit = compile_unit(filename, text, Models::get().last_names());
+  return *units_.emplace_back(unit);
 }
 
 const Node* JobSource::definition_of(py::handle code) const {

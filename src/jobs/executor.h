@@ -63,7 +63,7 @@ class Executor {
   virtual size_t slots() const = 0;
 
   // Runs a job's own code, and serves its requests from `link`.
-  virtual Task<JobOutcome> drive(const JobRequest& request, JobLink& link) = 0;
+  virtual Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) = 0;
 
   // Throws kCorrupt for a damaged replica, kUnreachable if the worker was lost through no fault of
   // the job, and otherwise an error that ends the job.

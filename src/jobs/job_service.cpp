@@ -29,7 +29,7 @@ struct JobService::Parts {
   Parts(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
       : context{env, store, executor, settings}, running(settings.running_jobs) {}
 
-  Task<JobOutcome> drive(const ReadPoint& point, const JobRequest& request, jobs::Reader& reader,
+  Task<JobOutcome> drive(const ReadPoint& point, std::string user, const JobRequest& request, jobs::Reader& reader,
                          JobReport& report) {
     if (running.available() == 0 && running.waiting() >= context.settings.waiting_jobs) {
       CW_PROBE("jobs.turned_away");
@@ -44,7 +44,7 @@ struct JobService::Parts {
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
     jobs::ReadAhead link(reader);
-    co_return co_await context.executor.drive(request, link);
+    co_return co_await context.executor.drive(std::move(user), request, link);
   }
 
   jobs::Context context;
@@ -90,10 +90,10 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
 }
 
 Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest request) {
-  jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, std::move(user));
+  jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, user);
   JobReport report;
   auto outcome =
-      co_await attempt(until(point.deadline, parts_->drive(point, request, reader, report)));
+      co_await attempt(until(point.deadline, parts_->drive(point, user, request, reader, report)));
   if (outcome.ok() && *outcome) {
     report.outcome = std::move(**outcome);
   } else {

@@ -5,7 +5,7 @@
 
 namespace chunkwise::worker {
 
-// Runs one job.
+// Runs jobs, until one leaves a trace or has used much memory.
 void serve_as_driver(Pipe& node);
 
 // Runs pieces until the node hangs up.

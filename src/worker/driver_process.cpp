@@ -1,10 +1,15 @@
+#include <sys/resource.h>
+
 #include "driver/driver.h"
+#include "driver/traces.h"
 #include "worker/children.h"
 #include "worker/messages.h"
 #include "worker/rehearsal.h"
 
 namespace chunkwise::worker {
 namespace {
+
+constexpr long kMostGrowthKibibytes = 48 << 10;
 
 class NodeLink final : public TableLink {
  public:
@@ -29,10 +34,13 @@ class NodeLink final : public TableLink {
   Schema schema_;
 };
 
-}  // namespace
+long peak_kibibytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_maxrss;
+}
 
-void serve_as_driver(Pipe& node) {
-  if (node.is_quiet()) rehearse();
+void serve_one_job(Pipe& node) {
   auto start = decode<StartJob>(node.receive_now());
   NodeLink link(node, std::move(start.schema));
   const Bytes outcome = encode(FromDriver(run_job(start.request, link)));
@@ -41,6 +49,19 @@ void serve_as_driver(Pipe& node) {
   } catch (const Error& error) {
     node.send_now(
         encode(FromDriver(JobOutcome{.failure = JobFailure{error.code(), error.what()}})));
+  }
+}
+
+}  // namespace
+
+void serve_as_driver(Pipe& node) {
+  if (node.is_quiet()) rehearse();
+  const size_t untouched = digest_shared_state();
+  const long most_kibibytes = peak_kibibytes() + kMostGrowthKibibytes;
+  while (true) {
+    serve_one_job(node);
+    if (peak_kibibytes() > most_kibibytes || digest_shared_state() != untouched) return;
+    node.send_now(kDriverReady);
   }
 }
 

@@ -52,6 +52,9 @@ struct StartJob {
 using FromDriver = std::variant<RoundRequest, PageRequest, JobOutcome>;
 using ToDriver = std::variant<RoundResult, Page, JobFailure>;
 
+// What a driver says after an outcome, if it can take another job. Otherwise it ends.
+inline constexpr std::string_view kDriverReady = "ready";
+
 // Comes with one descriptor for each added image.
 struct ChangeImages {
   std::vector<uint64_t> added;

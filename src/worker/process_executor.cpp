@@ -6,13 +6,13 @@
 #include "codegen/compile.h"
 #include "io/real/real_env.h"
 #include "runtime/partial.h"
+#include "worker/driver_pool.h"
 #include "worker/worker_pool.h"
 
 namespace chunkwise {
 namespace worker {
 namespace {
 
-constexpr size_t kSpareDrivers = 4;
 // Idle workers are kept beyond the slots so that a few users can take turns without forking.
 constexpr size_t kIdleWorkersPerSlot = 4;
 
@@ -44,16 +44,17 @@ class ProcessExecutor final : public Executor {
         libraries_(fmt::format("CPython {} with glibc {} ({})", CHUNKWISE_PYTHON_VERSION,
                                gnu_get_libc_version(), libm_variant(settings))),
         nursery_(env, settings_),
+        drivers_(env, nursery_, settings.worker_idle_time),
         workers_(env, nursery_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time) {}
 
   size_t slots() const override { return slots_; }
   const std::string& cpu_level() const override { return cpu_level_; }
   const std::string& libraries() const override { return libraries_; }
 
-  Task<JobOutcome> drive(const JobRequest& request, JobLink& link) override {
-    const std::unique_ptr<Nursery::Child> driver = take_driver();
+  Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) override {
+    DriverPool::Driver driver = drivers_.take(user);
     // Forking the next driver afterwards keeps it from competing with this job for a core.
-    const absl::Cleanup restock = [this] { add_spare_driver(); };
+    const absl::Cleanup restock = [this] { drivers_.restock(); };
     co_await driver->send(encode(StartJob{request, link.schema()}));
     while (true) {
       auto message = decode<FromDriver>(co_await driver->receive());
@@ -63,6 +64,7 @@ class ProcessExecutor final : public Executor {
       } else if (auto* page = std::get_if<PageRequest>(&message)) {
         reply = reply_of(co_await attempt(link.read_page(std::move(*page))));
       } else {
+        drivers_.give_back(std::move(driver), std::move(user));
         co_return std::get<JobOutcome>(std::move(message));
       }
       co_await driver->send(encode(std::exchange(reply, {})));
@@ -81,30 +83,12 @@ class ProcessExecutor final : public Executor {
   }
 
  private:
-  std::unique_ptr<Nursery::Child> take_driver() {
-    std::erase_if(spare_drivers_, [](const auto& driver) { return driver->ended(); });
-    if (spare_drivers_.empty()) return nursery_.fork(Role::kDriver);
-    auto driver = std::move(spare_drivers_.front());
-    spare_drivers_.pop_front();
-    return driver;
-  }
-
-  // Two are kept even for one client, whose next job may come before the newest is ready.
-  void add_spare_driver() {
-    const size_t wanted = std::clamp<size_t>(spare_drivers_.size() + 1, 2, kSpareDrivers);
-    while (spare_drivers_.size() < wanted) {
-      auto driver = capture([this] { return nursery_.fork(Role::kDriver); });
-      if (!driver.ok()) return;
-      spare_drivers_.push_back(driver.take());
-    }
-  }
-
   WorkerSettings settings_;
   size_t slots_;
   std::string cpu_level_ = host_cpu_level();
   std::string libraries_;
   Nursery nursery_;
-  std::deque<std::unique_ptr<Nursery::Child>> spare_drivers_;
+  DriverPool drivers_;
   WorkerPool workers_;
 };
 

@@ -64,6 +64,7 @@ void add_call_rules(scmp_filter_ctx filter) {
   for (const char* name : kFreeCalls) {
     allow(name);
   }
+  allow("getrusage");
   allow("pipe2");  // Harmless, and UndefinedBehaviorSanitizer tests addresses with it.
   allow("openat", {masked(2, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY)});
   // Shared anonymous memory and stacks would escape the memory limit.

@@ -14,6 +14,7 @@
 
 #include "cpython/embed.h"
 #include "driver/driver.h"
+#include "driver/traces.h"
 #include "worker/children.h"
 #include "worker/heap.h"
 #include "worker/messages.h"
@@ -142,6 +143,7 @@ void run_zygote_if_asked(int argc, char** argv) {
     start_python();
     prepare_driver();
     worker::rehearse();
+    watch_shared_objects();
     worker::Zygote().serve();
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnreachable) worker::die(1, error.what());

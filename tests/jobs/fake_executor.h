@@ -31,7 +31,7 @@ class FakeExecutor final : public Executor {
   const std::string& cpu_level() const override { return processor; }
   const std::string& libraries() const override { return library_names; }
 
-  Task<JobOutcome> drive(const JobRequest& request, JobLink& link) override {
+  Task<JobOutcome> drive(std::string /*user*/, const JobRequest& request, JobLink& link) override {
     if (before_rounds) co_await before_rounds(link);
     std::vector<RoundResult> results;
     for (RoundRequest& round : decode<std::vector<RoundRequest>>(request.parameters)) {

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/probe.h"
 #include "io/real/real_env.h"
 #include "worker/process_executor.h"
 
@@ -63,12 +64,12 @@ class ExecutorTest : public testing::Test {
   }
 
   // The repr of what `body` returns, or the failure.
-  Task<std::string> run(std::string body) {
+  Task<std::string> run(std::string body, std::string user = "ann") {
     const JobRequest request{.sources = {{"job", "job.py", "def job(table):\n " + body + "\n"}},
                              .function = "job",
                              .result_format = ResultFormat::kRepr};
     NoRecords link;
-    auto outcome = co_await attempt(executor->drive(request, link));
+    auto outcome = co_await attempt(executor->drive(std::move(user), request, link));
     const auto failure = outcome.ok() ? outcome->failure
                                       : JobFailure{outcome.error().code(), outcome.error().what()};
     if (failure) co_return fmt::format("{}: {}", name_of(failure->code), failure->message);
@@ -100,8 +101,45 @@ TEST_F(ExecutorTest, HashesWithSeedZeroAndImportsTheStandardLibrary) {
 
 TEST_F(ExecutorTest, AJobLeavesNoTraceForTheNext) {
   with_executor([&]() -> Task<> {
-    EXPECT_EQ(co_await run("import math; math.pi = 3; return math.pi"), "3");
-    EXPECT_EQ(co_await run("import math; return math.pi"), "3.141592653589793");
+    const std::vector<std::pair<std::string, std::string>> changes_and_looks = {
+        {"math.pi = 3", "math.pi"},
+        {"math.extra = 3", "hasattr(math, 'extra')"},
+        {"collections.Counter.total = len", "collections.Counter('aa').total()"},
+        {"collections.Counter.most_common.__defaults__ = (1,)",
+         "collections.Counter('ab').most_common()"},
+        {"decimal.DefaultContext.prec = 3", "decimal.Decimal(1) / 3"},
+        {"decimal.getcontext().prec = 3", "decimal.Decimal(1) / 3"},
+        {"collections.abc.Mapping.register(int)", "isinstance(1, collections.abc.Mapping)"},
+        {"json.decoder._CONSTANTS['NaN'] = 0", "json.loads('NaN')"},
+        {"json._default_encoder.item_separator = ';'", "json.dumps([1, 2])"},
+        {"statistics.sys.set_int_max_str_digits(640)", "len(str(10**700))"},
+        {"import csv; csv.field_size_limit(1)", "__import__('csv').field_size_limit()"},
+        {"random.seed(1)", "random.random()"}};
+    const std::string imports = "import collections, decimal, json, math, random, statistics; ";
+    for (const auto& [change, look] : changes_and_looks) {
+      const std::string before = co_await run(imports + "return " + look);
+      co_await env->sleep(50ms);
+      EXPECT_EQ(co_await run(imports + change), "None");
+      co_await env->sleep(50ms);
+      EXPECT_EQ(co_await run(imports + "return " + look), before) << change;
+    }
+  });
+}
+
+TEST_F(ExecutorTest, ADriverRunsFurtherJobsOfItsOwnUserOnly) {
+  with_executor([&]() -> Task<> {
+    const std::string job = "import re; return re.fullmatch('a+', 'aa') is not None";
+    const auto reuses = [] { return probe_counts()["worker.driver_reused"]; };
+    const uint64_t before = reuses();
+    for (int user = 0; user < 5; ++user) {
+      EXPECT_EQ(co_await run(job, std::to_string(user)), "True");
+      co_await env->sleep(100ms);
+    }
+    EXPECT_EQ(reuses(), before);
+    for (int user = 0; user < 5; ++user) {
+      EXPECT_EQ(co_await run(job, std::to_string(user)), "True");
+    }
+    EXPECT_GT(reuses(), before);
   });
 }
 

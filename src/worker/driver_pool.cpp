@@ -1,0 +1,65 @@
+#include "worker/driver_pool.h"
+
+#include "base/probe.h"
+
+namespace chunkwise::worker {
+namespace {
+
+// Two are kept even for one client, whose next job may come before the newest is ready.
+constexpr size_t kLeastFresh = 2;
+constexpr size_t kMostFresh = 4;
+constexpr size_t kMostIdle = 24;
+constexpr Duration kTidyingTime = 500ms;
+
+}  // namespace
+
+DriverPool::DriverPool(Env& env, Nursery& nursery, Duration idle_time)
+    : env_(env), nursery_(nursery), idle_time_(idle_time) {}
+
+DriverPool::Driver DriverPool::take(const std::string& user) {
+  idle_.remove_if([](const Idle& idle) { return idle.driver->ended(); });
+  if (const auto idle = std::ranges::find(idle_, user, &Idle::user); idle != idle_.end()) {
+    CW_PROBE("worker.driver_reused");
+    Driver driver = std::move(idle->driver);
+    idle_.erase(idle);
+    return driver;
+  }
+  std::erase_if(fresh_, [](const Driver& driver) { return driver->ended(); });
+  if (fresh_.empty()) {
+    fresh_wanted_ = std::clamp(fresh_wanted_ + 1, kLeastFresh, kMostFresh);
+    return nursery_.fork(Role::kDriver);
+  }
+  Driver driver = std::move(fresh_.front());
+  fresh_.pop_front();
+  return driver;
+}
+
+void DriverPool::give_back(Driver driver, std::string user) {
+  tasks_.spawn(keep_if_ready(std::move(driver), std::move(user)));
+}
+
+void DriverPool::restock() {
+  while (fresh_.size() < fresh_wanted_) {
+    auto driver = capture([this] { return nursery_.fork(Role::kDriver); });
+    if (!driver.ok()) return;
+    fresh_.push_back(driver.take());
+  }
+}
+
+Task<> DriverPool::keep_if_ready(Driver driver, std::string user) {
+  Result<Bytes> word = co_await attempt(with_timeout(kTidyingTime, driver->receive()));
+  if (!word.ok() || *word != kDriverReady) co_return;
+  idle_.push_front({std::move(driver), std::move(user), env_.now()});
+  if (idle_.size() > kMostIdle) idle_.pop_back();
+  if (!std::exchange(expiring_, true)) tasks_.spawn(expire());
+}
+
+Task<> DriverPool::expire() {
+  while (!idle_.empty()) {
+    co_await env_.sleep(idle_.back().since + idle_time_ - env_.now());
+    idle_.remove_if([&](const Idle& idle) { return env_.now() - idle.since >= idle_time_; });
+  }
+  expiring_ = false;
+}
+
+}  // namespace chunkwise::worker
