@@ -7,4 +7,6 @@ traffic.py    clients that run the mix of jobs
 reference.py  the right answers, from plain CPython and without the store
 alone.py      each job by itself, against CPython
 report.py     the printed tables
+scorecard.py  those that set us beside the peers and the targets
+small_table.py  first and later waits on a small table
 """

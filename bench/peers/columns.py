@@ -1,0 +1,47 @@
+"""The records that the cluster holds, as arrays of the columns that the jobs read."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from chunkwise.records import PackedColumn, unpack_columns
+from rig.dataset import Dataset
+from workload import data
+
+CORES = len(os.sched_getaffinity(0))
+PAGE_RECORDS = 1 << 20
+NUMBERS = ["account", "ts", "txn_id", "counterparty", "merchant", "mcc", "amount_usd"]
+USED = [*NUMBERS, "country", "channel", "device", "declined"]
+COUNTRIES = [market[0] for market in data.MARKETS]
+CHANNELS = ["pos", "web", "app", "atm"]
+CHOICES = {"country": COUNTRIES, "channel": CHANNELS}
+
+
+def _array(column: PackedColumn) -> pa.Array:
+    if column.type == "str":
+        buffers = pa.py_buffer(column.offsets), pa.py_buffer(column.text)
+        entries = pa.StringArray.from_buffers(len(column.offsets) // 4 - 1, *buffers)
+        return entries.take(np.frombuffer(column.values, np.uint32)) if column.values else entries
+    values = np.frombuffer(column.values, {"int": "i8", "float": "f8", "bool": "?"}[column.type])
+    return pa.array(values, mask=np.frombuffer(column.nulls, bool) if column.nulls else None)
+
+
+def arrow_table(dataset: Dataset) -> pa.Table:
+    """In key order."""
+
+    def page_at(begin: int) -> pa.RecordBatch:
+        (page,) = dataset.pages(
+            USED, begin=begin, end=begin + PAGE_RECORDS, page_records=PAGE_RECORDS
+        )
+        return pa.record_batch({column.name: _array(column) for column in unpack_columns(page)[1]})
+
+    with ThreadPoolExecutor(CORES) as pool:
+        return pa.Table.from_batches(pool.map(page_at, range(0, dataset.records, PAGE_RECORDS)))
+
+
+def codes(table: pa.Table, name: str) -> Any:
+    """Each record's place in CHOICES."""
+    return pc.index_in(table[name], pa.array(CHOICES[name])).to_numpy().astype(np.uint8)
