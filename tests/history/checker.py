@@ -79,7 +79,11 @@ def _count_setting(figures, ops):
         elif "error" in op:
             kind = "read" if op["kind"] in READ_KINDS else "batch"
             figures["errors"][f"{op['via']} {kind}: {op['error']}"] += 1
-    ranges = [op["ranges"] for op in ops if op["kind"] == "layout"]
+    layouts = [op for op in ops if op["kind"] == "layout"]
+    for before, after in zip(layouts, layouts[1:]):
+        figures["seen in status"]["changes of leader"] += before["leader"] != after["leader"]
+        figures["seen in status"]["nodes going down"] += len({*after["down"]} - {*before["down"]})
+    ranges = [op["ranges"] for op in layouts]
     steps = [after - before for before, after in zip(ranges, ranges[1:])]
     figures["ranges"]["most at once"] = max(ranges, default=0)
     figures["ranges"]["rises in their number"] = sum(step for step in steps if step > 0)

@@ -101,6 +101,26 @@ def one_account(txns, account):
     return hashed, total
 
 
+def heaviest_batches(txns, k):
+    spend = {}
+    for t in txns:
+        spend[t.batch] = spend.get(t.batch, 0.0) + t.amount
+    return len(spend), sorted(spend.items(), key=lambda item: item[1])[-k:]
+
+
+def walk(txns, account, steps):
+    links = {}
+    for t in txns:
+        if t.device is not None:
+            links.setdefault(t.account, []).append(t.account + t.device - 4)
+    path = []
+    for step in range(steps):
+        onward = links.get(account, [40])
+        account = onward[step % len(onward)]
+        path.append((account, len(onward)))
+    return path
+
+
 def chained(txns, state):
     for t in txns:
         if state % 3 == 0:
@@ -143,6 +163,8 @@ PARAMETERS = {
     "large_in_order": lambda rng, account: {"least": rng.uniform(6e5, 9e5)},
     "above_mean": lambda rng, account: {"times": rng.uniform(0.5, 5)},
     "one_account": lambda rng, account: {"account": account},
+    "heaviest_batches": lambda rng, account: {"k": rng.randrange(1, 9)},
+    "walk": lambda rng, account: {"account": account, "steps": rng.randrange(1, 6)},
     "chained": lambda rng, account: {"state": rng.randrange(1000)},
     "digest": lambda rng, account: {"device": rng.randrange(12)},
     "raise_at_first": lambda rng, account: {"least": rng.uniform(1e5, 1e6)},

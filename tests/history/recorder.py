@@ -63,18 +63,32 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
     Detective(client, random.Random(number)).step()
 
 
+def _note_layout(client, **fields):
+    """Returns how many ranges lack a copy, or None if the node that was asked cannot say."""
+    try:
+        status = client.http.fetch(client.node(random), "/v1/status")
+    except Failure:
+        return None
+    if status["ranges_short_of_copies"] is not None:
+        client.log.note(
+            "layout",
+            ranges=sum(table["ranges"] for table in status["tables"] if table["name"] == TABLE),
+            short=status["ranges_short_of_copies"],
+            leader=status["log"]["leader"],
+            down=[node["address"] for node in status["nodes"] if not node["up"]],
+            **fields,
+        )
+    return status["ranges_short_of_copies"]
+
+
 def _watch_layout(client, stop):
-    rng = random.Random()
     while not stop.wait(1):
-        try:
-            table = client.http.fetch(client.node(rng), f"/v1/tables/{TABLE}")
-        except Failure:
-            continue
-        client.log.note("layout", ranges=table["ranges"])
+        _note_layout(client)
 
 
 def _closing_round(client):
-    """Every node must take a write and run a job again. Then the whole table is read."""
+    """Every node must take a write and run a job again. Then the whole table is read, and every
+    range must get all its copies back."""
     deadline = time.monotonic() + client.options.recovery_seconds
     client.log.note("healed", nodes=client.addresses)
 
@@ -91,6 +105,8 @@ def _closing_round(client):
     insist(client.library, kind="job", job="hash_by_account", parameters={"factor": 31}, at=None)
     whole = {"from": None, "before": None}
     insist(client.http, kind="scan", at=None, node=client.addresses[0], **whole)
+    while _note_layout(client, closing=True) != 0 and time.monotonic() < deadline:
+        time.sleep(0.5)
 
 
 def _write_through(client, node):

@@ -124,6 +124,13 @@ def recovery(ops, options):
         yield healed, "after healing, the table could not be read"
 
 
+def copies(ops, options):
+    healed = next((op for op in ops if op["kind"] == "healed"), None)
+    short = [op["short"] for op in ops if op["kind"] == "layout" and op.get("closing")]
+    if healed and 0 not in short:
+        yield healed, f"after healing, these many ranges stayed short of copies: {short[-3:]}"
+
+
 def node_exits(ops, options):
     for op in ops:
         if op["kind"] == "exit":
@@ -140,5 +147,6 @@ RULES = (
     retention,
     timeouts,
     recovery,
+    copies,
     node_exits,
 )

@@ -63,6 +63,7 @@ def sound_record():
         "closing job": job("count", {}, node="n", closing=True, snapshot=50, answer="(5, 24, 5)"),
         "closing write": write(8, [row(A, 8)], nodes=["n"], closing=True, snapshot=60),
         "last": scan(60, [row(A, 8), b2, d4, e4, shared, other], closing=True),
+        "repaired": dict(kind="layout", ranges=2, short=0, leader="n", down=[], closing=True),
     }
     return {
         name: dict(id=100 + second, via="http", timeout=9, start=second, end=second + 0.5) | op
@@ -134,6 +135,7 @@ DOCTORED = {
     "a call hangs": ("lost", lambda op: op.pop("end"), "timeouts"),
     "a node does not recover": ("healed", change(nodes=["n", "m"]), "recovery"),
     "the last read is missing": ("last", change(closing=False), "recovery"),
+    "a copy is not replaced": ("repaired", change(short=1), "copies"),
     "a node stops": ("resend", change(kind="exit", node="n"), "node_exits"),
 }
 
