@@ -55,6 +55,7 @@ void tidy() {
     clear();
   }
   PyGC_Collect();
+  library_object("gc.freeze")();  // Or each collection would go through all that is left.
 }
 
 }  // namespace
@@ -72,7 +73,6 @@ void watch_shared_objects() {
     for_each_part(object, [&](PyObject* part) { waiting.push_back(part); });
   }
   std::ranges::sort(watched().objects);  // Reading them in the order of memory is quicker.
-  library_object("gc.freeze")();
 }
 
 void note_import(std::string_view module) {
