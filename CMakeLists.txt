@@ -8,7 +8,7 @@ enable_testing()
 
 # Each folder depends only on folders before it.
 set(CHUNKWISE_FOLDERS
-    base io log storage catalog cluster ingest balance
+    base rows io log storage catalog cluster ingest balance
     program runtime cpython analysis frontend codegen driver
     jobs worker server cli)
 foreach(folder IN LISTS CHUNKWISE_FOLDERS)

@@ -11,6 +11,7 @@
 #include "base/fields.h"
 #include "base/key.h"
 #include "base/record_batch.h"
+#include "base/scratch.h"
 
 namespace chunkwise {
 
@@ -43,8 +44,9 @@ struct RoundRequest {
   bool keep_cuts = false;
   // Merge neighbouring results on the way back. Otherwise each piece's result arrives by itself.
   bool merge = true;
+  Source source;
 
-  CW_FIELDS(code, keys, bounds, seeds, keep_cuts, merge)
+  CW_FIELDS(code, keys, bounds, seeds, keep_cuts, merge, source)
 };
 
 struct Piece {
@@ -87,8 +89,11 @@ struct PageRequest {
   KeySet keys;
   std::vector<ColumnIndex> columns;
   uint64_t max_records = 0;
+  // The keys are many lookups of a few records each, so all their holders are asked at once.
+  bool scattered = false;
+  Source source;
 
-  CW_FIELDS(keys, columns, max_records)
+  CW_FIELDS(keys, columns, max_records, scattered, source)
 };
 
 // Every record of the request's keys before `resume`. It may be empty and still not be the last.
@@ -107,6 +112,8 @@ class TableLink {
   virtual const Schema& schema() const = 0;
   virtual RoundResult run_round(const RoundRequest& request) = 0;
   virtual Page read_page(const PageRequest& request) = 0;
+  // Null if nothing can be kept in the cluster.
+  virtual ScratchSpace* scratch() { return nullptr; }
 };
 
 }  // namespace chunkwise

@@ -12,11 +12,13 @@
 namespace chunkwise {
 
 // In a job a timestamp is a datetime in UTC, and a decimal is a Decimal with its digits as written.
-enum class ColumnType : uint8_t { kInt, kFloat, kStr, kBool, kBytes, kTimestamp, kDecimal };
+// Only scratch tables have kValue, and never in a key: any plain value, encoded (program/value.h).
+enum class ColumnType : uint8_t { kInt, kFloat, kStr, kBool, kBytes, kTimestamp, kDecimal, kValue };
 
 // Whether the type's fields are bytes in a dictionary.
 constexpr bool is_text(ColumnType type) {
-  return type == ColumnType::kStr || type == ColumnType::kBytes || type == ColumnType::kDecimal;
+  return type == ColumnType::kStr || type == ColumnType::kBytes || type == ColumnType::kDecimal ||
+         type == ColumnType::kValue;
 }
 
 // The size of one element of a ColumnView's `values`.

@@ -23,6 +23,8 @@ class InterruptingLink : public TableLink {
 
   RoundResult run_round(const RoundRequest& request) override { return link_.run_round(request); }
 
+  ScratchSpace* scratch() override { return link_.scratch(); }
+
   Page read_page(const PageRequest& request) override {
     try {
       return link_.read_page(request);

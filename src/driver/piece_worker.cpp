@@ -40,8 +40,8 @@ class LoadedProgram {
 
   const Value& decimal_context() const { return arguments_.decimal_context; }
 
-  PartialResult run(const Piece& piece, RecordSource& source) {
-    return run_piece(program_, arguments_, {native_.get(), python_}, piece, source);
+  PartialResult run(const Piece& piece, RecordSource& source, RunWriter* writer) {
+    return run_piece(program_, arguments_, {native_.get(), python_}, piece, source, writer);
   }
 
  private:
@@ -89,9 +89,9 @@ PieceWorker::PieceWorker() : cache_(std::make_unique<Cache>()) {}
 PieceWorker::~PieceWorker() = default;
 
 PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
-                               RecordSource& source) {
+                               RecordSource& source, RunWriter* writer) {
   try {
-    return cache_->load(code, object).run(piece, source);
+    return cache_->load(code, object).run(piece, source, writer);
   } catch (const std::bad_alloc&) {
     cache_->clear();
     throw Error(ErrorCode::kLimitExceeded,

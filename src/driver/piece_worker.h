@@ -17,7 +17,7 @@ class PieceWorker {
   // `object` is the program's machine code, or empty if it has none. Throws what `source` throws,
   // and kLimitExceeded when memory runs out.
   PartialResult run(const PieceCode& code, std::string_view object, const Piece& piece,
-                    RecordSource& source);
+                    RecordSource& source, RunWriter* writer = nullptr);
 
  private:
   class Cache;

@@ -243,6 +243,110 @@ std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
   }
 }
 
+namespace {
+
+void append_tagged(Bytes& out, Kind kind, uint64_t number) {
+  const uint64_t big_endian = __builtin_bswap64(number);
+  out += static_cast<char>(kind);
+  out.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
+}
+
+// No text that is written here holds the byte that ends it.
+void append_tagged(Bytes& out, Kind kind, std::string_view text) {
+  out += static_cast<char>(kind);
+  out += text;
+  out += '\xff';
+}
+
+// A number is written as an int if it is one, else as a float if it is one, else as a fraction.
+bool append_number_identity(Bytes& out, const Value& number) {
+  double real = number.as_float();
+  if (number.kind() != Kind::kFloat) {
+    const auto value = exact(number);
+    if (!value) return false;
+    if (denominator(*value) == 1 && *value >= INT64_MIN && *value <= INT64_MAX) {
+      append_tagged(out, Kind::kInt, numerator(*value).convert_to<int64_t>());
+      return true;
+    }
+    real = value->convert_to<double>();
+    if (!std::isfinite(real) || cpp_rational(real) != *value) {
+      append_tagged(out, Kind::kDecimal, value->str());
+      return true;
+    }
+  }
+  if (real >= -0x1p63 && real < 0x1p63 && real == std::trunc(real)) {
+    append_tagged(out, Kind::kInt, static_cast<int64_t>(real));
+  } else {
+    append_tagged(out, Kind::kFloat, std::bit_cast<uint64_t>(real));
+  }
+  return !std::isnan(real);
+}
+
+bool append_items_identity(Bytes& out, const Value& key, Classes classes) {
+  std::vector<Bytes> items(key.items().size());
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (!append_identity(items[i], key.items()[i], classes)) return false;
+  }
+  if (key.kind() == Kind::kFrozenSet) std::ranges::sort(items);
+  out += static_cast<char>(key.kind());
+  for (const Bytes& item : items) {
+    out += item;
+  }
+  out += '\xff';
+  return true;
+}
+
+// Programs number their classes differently, so a class is known by its name.
+bool append_object_identity(Bytes& out, const Value& object, Classes classes) {
+  if (const auto plain = built_in_form(object, classes)) {
+    return append_identity(out, *plain, classes);
+  }
+  if (!hash_object(object, classes)) return false;
+  const Class& type = classes[object.number()];
+  if (std::ranges::count(classes, type.name, &Class::name) > 1) return false;
+  append_tagged(out, Kind::kObject, type.name);
+  return append_identity(
+      out, type.kind == ClassKind::kEnum ? attribute(object, "name") : fields_of(object, type),
+      classes);
+}
+
+}  // namespace
+
+bool append_identity(Bytes& out, const Value& key, Classes classes) {
+  switch (key.kind()) {
+    case Kind::kBool:
+    case Kind::kInt:
+      append_tagged(out, Kind::kInt, key.number());
+      return true;
+    case Kind::kBigInt:
+    case Kind::kFloat:
+    case Kind::kDecimal:
+      return append_number_identity(out, key);
+    case Kind::kStr:
+    case Kind::kLibrary:
+      append_tagged(out, key.kind(), key.text());
+      return true;
+    case Kind::kBytes:
+      append_tagged(out, Kind::kBytes, key.text().size());
+      out += key.text();
+      return true;
+    case Kind::kNone:
+    case Kind::kTimestamp:
+    case Kind::kDatetime:
+    case Kind::kDate:
+    case Kind::kTimedelta:
+      append_tagged(out, key.kind(), key.number());
+      return true;
+    case Kind::kTuple:
+    case Kind::kFrozenSet:
+      return append_items_identity(out, key, classes);
+    case Kind::kObject:
+      return append_object_identity(out, key, classes);
+    default:
+      return false;
+  }
+}
+
 bool same_key(const Value& left, const Value& right, Classes classes) {
   if (left == right) return true;
   if (is_number(left) && is_number(right)) return compare_numbers(left, right) == 0;

@@ -39,6 +39,10 @@ inline uint64_t hash_integer(int64_t value) {
   return mix_hash(0x2545f4914f6cdd1d, value);
 }
 
+// Appends bytes that are the same exactly when keys are equal (1, 1.0 and True are), and are the
+// start of no other key's. They are in no useful order. False where hash_key gives none.
+bool append_identity(Bytes& out, const Value& key, std::span<const Class> classes = {});
+
 // Python's `==` on two values that hash_key accepts.
 bool same_key(const Value& left, const Value& right, std::span<const Class> classes = {});
 

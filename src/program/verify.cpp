@@ -123,7 +123,7 @@ void verify_schema(const Program& program) {
               std::ranges::all_of(program.record_columns, is_column),
           "a column is out of range");
   for (const Column& column : columns) {
-    require(column.type <= ColumnType::kDecimal, "a column is of no known type");
+    require(column.type <= ColumnType::kValue, "a column is of no known type");
   }
 }
 

@@ -68,6 +68,11 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
       collectors[i].absorb(table, offset);
       if (table.size() > 0) ticks = std::max(ticks, offset + table.ticks.back() + 1);
     }
+    for (WrittenRun& written : link.runs) {
+      written.run.first_position += static_cast<int64_t>(offset);
+      ticks = std::max(ticks, written.run.first_position + written.ticks);
+      fused.runs.push_back(written);
+    }
   }
   for (Collector& collector : collectors) {
     fused.calls.push_back(collector.take());

@@ -12,6 +12,7 @@
 
 #include "base/key.h"
 #include "runtime/engine.h"
+#include "runtime/outputs.h"
 
 namespace chunkwise {
 
@@ -21,8 +22,9 @@ struct RoundArguments {
   uint64_t min_summarised = 0;
 
   Value decimal_context;  // The driver's, which the job may have changed.
+  std::vector<Output> outputs;
 
-  CW_FIELDS(inputs, min_summarised, decimal_context)
+  CW_FIELDS(inputs, min_summarised, decimal_context, outputs)
 };
 
 struct Checkpoint {
@@ -61,13 +63,15 @@ struct Link {
   std::vector<Value> carry_in;
   std::vector<Value> carry_out;
   std::vector<CallTable> calls;  // By sink.
+  std::vector<WrittenRun> runs;  // The calls that became rows.
 
   // An empty link hands on whatever carry it is given.
   bool empty() const { return records == 0 && end < LinkEnd::kStop; }
   // Whether it still waits for the second round of a float sum.
   bool rough() const;
 
-  CW_FIELDS(interval, end, stop, records, native_records, first_key, carry_in, carry_out, calls)
+  CW_FIELDS(interval, end, stop, records, native_records, first_key, carry_in, carry_out, calls,
+            runs)
 };
 
 struct FoldFailure {

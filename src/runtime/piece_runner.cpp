@@ -19,12 +19,13 @@ constexpr uint64_t kWorthwhileStretch = 2048;
 class PieceRunner {
  public:
   PieceRunner(const Program& program, const RoundArguments& arguments, Engines engines,
-              const Piece& piece, RecordSource& source)
+              const Piece& piece, RecordSource& source, RunWriter* writer)
       : program_(program),
         arguments_(arguments),
         engines_(engines),
         piece_(piece),
         source_(source),
+        writer_(writer),
         columns_(program.columns()),
         position_(piece.interval.begin),
         seed_(piece.seed ? decode<Seed>(*piece.seed) : guess()),
@@ -194,6 +195,10 @@ class PieceRunner {
   }
 
   std::vector<Link> finish() {
+    for (Link& link : links_) {
+      if (arguments_.outputs.empty()) break;
+      link.runs = write_outputs(program_, arguments_.outputs, link.calls, *writer_);
+    }
     for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
       if (program_.sinks[sink].fold != Fold::kSum) continue;
       for (Link& link : links_) {
@@ -225,6 +230,7 @@ class PieceRunner {
   Engines engines_;
   const Piece& piece_;
   RecordSource& source_;
+  RunWriter* writer_;
   const std::vector<ColumnIndex> columns_;
 
   std::optional<Key> position_;  // None: past every key.
@@ -240,8 +246,9 @@ class PieceRunner {
 }  // namespace
 
 PartialResult run_piece(const Program& program, const RoundArguments& arguments, Engines engines,
-                        const Piece& piece, RecordSource& source) {
-  PieceRunner runner(program, arguments, engines, piece, source);
+                        const Piece& piece, RecordSource& source, RunWriter* writer) {
+  CW_CHECK(writer != nullptr || arguments.outputs.empty());
+  PieceRunner runner(program, arguments, engines, piece, source, writer);
   Links body;
   try {
     body.links = runner.run();

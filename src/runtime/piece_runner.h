@@ -12,7 +12,8 @@ struct Engines {
   Engine& python;            // Takes what the native one cannot; what it cannot is a stop.
 };
 
+// `writer` may be null if the round has no outputs.
 PartialResult run_piece(const Program& program, const RoundArguments& arguments, Engines engines,
-                        const Piece& piece, RecordSource& source);
+                        const Piece& piece, RecordSource& source, RunWriter* writer = nullptr);
 
 }  // namespace chunkwise

@@ -1,0 +1,102 @@
+// Scratch tables: what a job keeps in the cluster between its passes. Plain values.
+//
+// Pieces write *runs* of rows, which stay where they were made. The driver names the runs that
+// count, so one from a retry or from a wrong guess is never seen, and has them *gathered* into a
+// scratch table: immutable, sorted by its key, and spread over the nodes. Rounds and pages read it
+// as they read the job's own table. Only the job that made a run or a table can name it, and all of
+// them go when the job ends. The driver never hears that one was lost.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/record_batch.h"
+
+namespace chunkwise {
+
+// Zero is the job's own table.
+using ScratchId = Id<struct ScratchTag>;
+
+struct RunId {
+  NodeId node;
+  uint64_t piece = 0;  // The node's number for the piece or upload that wrote it.
+  uint32_t index = 0;  // Among that piece's runs.
+
+  auto operator<=>(const RunId&) const = default;
+  CW_FIELDS(node, piece, index)
+};
+
+struct RowRun {
+  RunId id;
+  uint64_t rows = 0;
+  uint64_t bytes = 0;
+  int64_t first_position = 0;  // Added to the run's position column when it is gathered.
+
+  CW_FIELDS(id, rows, bytes, first_position)
+};
+
+// Where a piece's rows go.
+class RunWriter {
+ public:
+  virtual ~RunWriter() = default;
+
+  // `rows` have all of the schema's columns, and are in any order.
+  virtual RowRun write(const Schema& schema, RecordBatch rows) = 0;
+};
+
+struct GatherRequest {
+  // That of every run. No two rows may have the same key; a position at its end sees to that. As in
+  // any table, a cut falls inside one value of the leading key only if that value is hot.
+  Schema schema;
+  std::vector<RowRun> runs;                // They are used up.
+  std::optional<ColumnIndex> position;  // An int column.
+  // The new table's key starts like this one's, and its rows should lie where that one's do.
+  std::optional<ScratchId> beside;
+
+  CW_FIELDS(schema, runs, position, beside)
+};
+
+struct ScratchTable {
+  ScratchId id;
+  uint64_t rows = 0;
+  uint64_t bytes = 0;
+
+  CW_FIELDS(id, rows, bytes)
+};
+
+// A left join. The side's whole key has the types of the first columns of the source's key, so a
+// record has at most one row there. The record gains `columns` of that row, None where there is no
+// row, and then a bool that says whether there is one. The source's key is unchanged.
+struct Side {
+  ScratchId table;
+  std::vector<ColumnIndex> columns;
+
+  CW_FIELDS(table, columns)
+};
+
+// What a round or a page reads. The default is the job's own table.
+struct Source {
+  ScratchId table;
+  std::vector<Side> sides;
+
+  bool is_plain() const { return !table && sides.empty(); }
+
+  CW_FIELDS(table, sides)
+};
+
+// `source` with the columns that a side adds. Throws kInvalidInput if the keys do not fit.
+Schema joined_schema(Schema source, const Schema& side, std::span<const ColumnIndex> columns);
+
+// One job's scratch tables, as its driver sees them. Calls block, and throw Error.
+class ScratchSpace : public RunWriter {
+ public:
+  // `write` uploads the driver's own rows; a few megabytes at a time is best.
+
+  virtual ScratchTable gather(const GatherRequest& request) = 0;
+  virtual void drop(ScratchId table) = 0;
+  // Frees every run that has been written and not gathered.
+  virtual void drop_runs() = 0;
+};
+
+}  // namespace chunkwise

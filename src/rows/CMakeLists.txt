@@ -1,0 +1,1 @@
+chunkwise_library(rows cw_base)

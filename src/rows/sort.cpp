@@ -1,0 +1,215 @@
+// A key is read as a series of 64-bit words that compare as it does. A range of rows is sorted by
+// the highest bits in which its current words differ, and each run of ties is then sorted alone.
+#include "rows/sort.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include "base/error.h"
+#include "base/key.h"
+
+namespace chunkwise::rows {
+namespace {
+
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+// A word of text is seven bytes and then how many there were, or one more if the text goes on.
+constexpr size_t kTextBytesInWord = 7;
+constexpr int kDigitBits = 11;
+constexpr size_t kLeastForRadix = 256;
+constexpr size_t kMostForInsertion = 16;
+
+uint64_t word_of_float(double value) {
+  if (std::isnan(value)) throw Error(ErrorCode::kInvalidInput, "a NaN has no place in key order");
+  const auto bits = std::bit_cast<uint64_t>(value == 0 ? 0.0 : value);
+  return (bits & kSignBit) != 0 ? ~bits : bits | kSignBit;
+}
+
+uint64_t word_of_text(std::string_view text) {
+  uint64_t word = 0;
+  if (text.size() > kTextBytesInWord) {
+    std::memcpy(&word, text.data(), sizeof word);
+    return (__builtin_bswap64(word) & ~uint64_t{0xff}) | (kTextBytesInWord + 1);
+  }
+  text.copy(reinterpret_cast<char*>(&word), text.size());
+  return __builtin_bswap64(word) | text.size();
+}
+
+class Sorter {
+ public:
+  Sorter(const Schema& schema, const ColumnBatch& rows)
+      : order_(rows.size), words_(rows.size), items_(rows.size), spare_(rows.size) {
+    std::iota(order_.begin(), order_.end(), 0);
+    encoded_.reserve(schema.key.size());
+    for (const ColumnIndex index : schema.key) {
+      const Column& column = schema.columns[index];
+      const ColumnView& view = rows.columns[index];
+      columns_.push_back(
+          {column.type, column.type == ColumnType::kDecimal ? encoded(column, view) : view});
+    }
+  }
+
+  std::vector<uint32_t> sort() && {
+    if (order_.size() > 1) pending_.push_back({0, order_.size()});
+    while (!pending_.empty()) {
+      const Ties ties = pending_.back();
+      pending_.pop_back();
+      sort_range(ties);
+    }
+    return std::move(order_);
+  }
+
+ private:
+  struct KeyColumn {
+    ColumnType type;
+    ColumnView view;
+  };
+
+  // Rows that agree before this word of their keys.
+  struct Ties {
+    size_t begin = 0;
+    size_t end = 0;
+    size_t column = 0;
+    size_t offset = 0;  // In a text.
+  };
+
+  ColumnView encoded(const Column& column, const ColumnView& view) {
+    ColumnData& data = encoded_.emplace_back(ColumnData{.type = ColumnType::kBytes});
+    Bytes key;
+    for (size_t row = 0; row < order_.size(); ++row) {
+      key.clear();
+      append_key_field(key, column, view.field(column.type, row));
+      data.append(std::string_view(key));
+    }
+    return data.view();
+  }
+
+  template <class T, class Word>
+  void load(const Ties& ties, Word word_of) {
+    const T* values = static_cast<const T*>(columns_[ties.column].view.values);
+    for (size_t i = ties.begin; i < ties.end; ++i) {
+      words_[i] = word_of(values[order_[i]]);
+    }
+  }
+
+  void load_words(const Ties& ties) {
+    if (ties.column == columns_.size()) {
+      throw Error(ErrorCode::kInvalidInput, "two rows have the same key");
+    }
+    const auto& [type, view] = columns_[ties.column];
+    if (is_text(type)) {
+      load<uint32_t>(
+          ties, [&](uint32_t code) { return word_of_text(view.entry(code).substr(ties.offset)); });
+    } else if (type == ColumnType::kFloat) {
+      load<double>(ties, word_of_float);
+    } else if (type == ColumnType::kBool) {
+      load<uint8_t>(ties, [](uint8_t flag) { return flag; });
+    } else {
+      load<uint64_t>(ties, [](uint64_t bits) { return bits ^ kSignBit; });
+    }
+  }
+
+  // Rows [begin, end) of `ties` all have `word`.
+  void go_on(const Ties& ties, size_t begin, size_t end, uint64_t word) {
+    const bool longer = is_text(columns_[ties.column].type) && (word & 0xff) > kTextBytesInWord;
+    pending_.push_back(longer ? Ties{begin, end, ties.column, ties.offset + kTextBytesInWord}
+                              : Ties{begin, end, ties.column + 1});
+  }
+
+  void sort_range(const Ties& ties) {
+    load_words(ties);
+    const auto words = std::span(words_).subspan(ties.begin, ties.end - ties.begin);
+    if (words.size() <= kMostForInsertion) {
+      insert_each(ties);
+    } else if (!std::ranges::is_sorted(words)) {
+      return sort_by_high_bits(ties, words);
+    }
+    for (size_t begin = ties.begin, end = 0; begin < ties.end; begin = end) {
+      for (end = begin + 1; end < ties.end && words_[end] == words_[begin];) {
+        ++end;
+      }
+      if (end - begin > 1) go_on(ties, begin, end, words_[begin]);
+    }
+  }
+
+  void insert_each(const Ties& ties) {
+    for (size_t next = ties.begin + 1; next < ties.end; ++next) {
+      const uint64_t word = words_[next];
+      const uint32_t row = order_[next];
+      size_t place = next;
+      for (; place > ties.begin && words_[place - 1] > word; --place) {
+        words_[place] = words_[place - 1];
+        order_[place] = order_[place - 1];
+      }
+      words_[place] = word;
+      order_[place] = row;
+    }
+  }
+
+  // An item is those bits above a row's number.
+  void sort_by_high_bits(const Ties& ties, std::span<const uint64_t> words) {
+    const auto [least, greatest] = std::ranges::minmax(words);
+    const int differing = std::bit_width(greatest - least);
+    const int bits = std::min(differing, words.size() < kLeastForRadix ? 32 : 2 * kDigitBits);
+    const int shift = differing - bits;
+    std::span<uint64_t> items(items_.data(), words.size());
+    for (size_t i = 0; i < items.size(); ++i) {
+      items[i] = (words[i] - least) >> shift << 32 | order_[ties.begin + i];
+    }
+    if (items.size() < kLeastForRadix) {
+      std::ranges::sort(items);
+    } else {
+      items = radix_sort(items, bits);
+    }
+    for (size_t begin = 0, end = 0; begin < items.size(); begin = end) {
+      const uint64_t high = items[begin] >> 32;
+      for (end = begin; end < items.size() && items[end] >> 32 == high; ++end) {
+        order_[ties.begin + end] = static_cast<uint32_t>(items[end]);
+      }
+      if (end - begin == 1) continue;
+      if (shift == 0) {
+        go_on(ties, ties.begin + begin, ties.begin + end, least + high);
+      } else {
+        pending_.push_back({ties.begin + begin, ties.begin + end, ties.column, ties.offset});
+      }
+    }
+  }
+
+  std::span<uint64_t> radix_sort(std::span<uint64_t> items, int bits) {
+    std::span<uint64_t> other(spare_.data(), items.size());
+    const int width = bits <= kDigitBits ? bits : (bits + 1) / 2;
+    const uint64_t mask = (uint64_t{1} << width) - 1;
+    for (int low = 32; low < 32 + bits; low += width) {
+      const auto starts = std::span(starts_).first(mask + 1);
+      std::ranges::fill(starts, 0);
+      for (const uint64_t item : items) {
+        ++starts[item >> low & mask];
+      }
+      std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), uint32_t{0});
+      for (const uint64_t item : items) {
+        other[starts[item >> low & mask]++] = item;
+      }
+      std::swap(items, other);
+    }
+    return items;
+  }
+
+  std::vector<uint32_t> order_;
+  std::vector<uint64_t> words_;
+  std::vector<uint64_t> items_;
+  std::vector<uint64_t> spare_;
+  std::array<uint32_t, size_t{1} << kDigitBits> starts_{};
+  std::vector<ColumnData> encoded_;
+  std::vector<KeyColumn> columns_;
+  std::vector<Ties> pending_;
+};
+
+}  // namespace
+
+std::vector<uint32_t> key_order(const Schema& schema, const ColumnBatch& rows) {
+  return Sorter(schema, rows).sort();
+}
+
+}  // namespace chunkwise::rows

@@ -1,0 +1,54 @@
+#include "memory_scratch.h"
+
+#include "base/error.h"
+#include "base/probe.h"
+#include "rows/join.h"
+#include "rows/sort.h"
+
+namespace chunkwise {
+
+RowRun MemoryScratch::write(const Schema& schema, RecordBatch rows) {
+  CW_CHECK(rows.columns.size() == schema.columns.size());
+  rows.validate(schema);
+  const RowRun run{{{1}, ++last_id_}, rows.size, rows.byte_size()};
+  runs_[run.id] = std::move(rows);
+  return run;
+}
+
+ScratchTable MemoryScratch::gather(const GatherRequest& request) {
+  CW_PROBE("gathered a scratch table");
+  request.validate();
+  const Schema& schema = request.schema;
+  RecordBatch all = RecordBatch::with_all_columns(schema);
+  for (const RowRun& run : request.runs) {
+    auto entry = runs_.extract(run.id);
+    CW_CHECK(!entry.empty());
+    RecordBatch& rows = entry.mapped();
+    rows.validate(schema);
+    if (request.position) move_positions(rows, *request.position, run.first_position);
+    all.append(rows.view(schema), 0, rows.size);
+  }
+  const ScratchTable made{{++last_id_}, all.size, all.byte_size()};
+  RecordBatch sorted = all.select(rows::key_order(schema, all.view(schema)));
+  tables_.try_emplace(made.id, schema, std::move(sorted))
+      .first->second.random.seed(job_table_.random());
+  return made;
+}
+
+MemoryTable& MemoryScratch::table_of(ScratchId id) {
+  CW_CHECK(!id || tables_.contains(id));
+  return id ? tables_.at(id) : job_table_;
+}
+
+MemoryScratch::Opened MemoryScratch::open(const Source& source) {
+  Opened opened{table_of(source.table), table_of(source.table).schema()};
+  for (const Side& side : source.sides) {
+    MemoryTable& table = table_of(side.table);
+    opened.joins.push_back(
+        rows::join(opened.source(), opened.schema, table, table.schema(), side.columns));
+    opened.schema = joined_schema(opened.schema, table.schema(), side.columns);
+  }
+  return opened;
+}
+
+}  // namespace chunkwise
