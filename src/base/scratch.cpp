@@ -1,8 +1,32 @@
 #include "base/scratch.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace chunkwise {
+
+void GatherRequest::validate() const {
+  const auto& columns = schema.columns;
+  const auto is_known = [](const Column& column) { return column.type <= ColumnType::kValue; };
+  const auto can_be_key = [&](ColumnIndex index) {
+    return index < columns.size() && !columns[index].nullable &&
+           columns[index].type != ColumnType::kValue;
+  };
+  const bool sound =
+      columns.size() <= kMaxColumns && std::ranges::all_of(columns, is_known) &&
+      !schema.key.empty() && schema.key.size() <= 2 * kMaxKeyColumns &&
+      std::ranges::all_of(schema.key, can_be_key) &&
+      (!position || (*position < columns.size() && columns[*position].type == ColumnType::kInt));
+  if (!sound) throw Error(ErrorCode::kInvalidInput, "a scratch table's schema is malformed");
+}
+
+void move_positions(RecordBatch& rows, ColumnIndex position, int64_t distance) {
+  Bytes& values = std::ranges::find(rows.columns, position, &ColumnData::index)->values;
+  for (uint64_t& value : std::span(reinterpret_cast<uint64_t*>(values.data()), rows.size)) {
+    value += distance;
+  }
+}
 
 Schema joined_schema(Schema source, const Schema& side, std::span<const ColumnIndex> columns) {
   bool fits =

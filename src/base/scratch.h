@@ -49,13 +49,19 @@ struct GatherRequest {
   // That of every run. No two rows may have the same key; a position at its end sees to that. As in
   // any table, a cut falls inside one value of the leading key only if that value is hot.
   Schema schema;
-  std::vector<RowRun> runs;                // They are used up.
+  std::vector<RowRun> runs;             // They are used up.
   std::optional<ColumnIndex> position;  // An int column.
   // The new table's key starts like this one's, and its rows should lie where that one's do.
   std::optional<ScratchId> beside;
 
+  // Throws kInvalidInput unless the schema can be a table's, apart from its names and kValue.
+  void validate() const;
+
   CW_FIELDS(schema, runs, position, beside)
 };
+
+// Adds `distance` to the int column `position` of `rows`.
+void move_positions(RecordBatch& rows, ColumnIndex position, int64_t distance);
 
 struct ScratchTable {
   ScratchId id;

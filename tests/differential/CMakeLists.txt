@@ -1,4 +1,4 @@
 if(TARGET cw_driver)
-  add_executable(differential_runner runner.cpp memory_table.cpp random_link.cpp)
-  target_link_libraries(differential_runner PRIVATE cw_driver)
+  add_executable(differential_runner runner.cpp memory_scratch.cpp memory_table.cpp random_link.cpp)
+  target_link_libraries(differential_runner PRIVATE cw_driver cw_rows)
 endif()

@@ -20,23 +20,29 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
   code.arguments = encode(arguments);
 
   RoundResult result{.statistics = {.nodes = {1}, .not_native = machine_code.reason}};
-  const std::set<Key> cuts = choose_cuts(request);
-  table_.skip_outside(one_in(4) ? std::span<const ColumnBounds>() : request.bounds);
+  const MemoryScratch::Opened opened = scratch_.open(request.source);
+  const std::set<Key> cuts = choose_cuts(request, opened.table);
+  std::vector<ColumnBounds> bounds = request.bounds;
+  std::erase_if(bounds, [&](const ColumnBounds& each) {
+    return each.column >= opened.table.schema().columns.size();
+  });
+  opened.table.skip_outside(one_in(4) ? std::span<const ColumnBounds>() : bounds);
   for (auto cut = cuts.begin(); cut != cuts.end(); ++cut) {
     Piece piece{.interval = {*cut}};
     if (std::next(cut) != cuts.end()) piece.interval.end = *std::next(cut);
     piece.keys = request.keys.intersect(piece.interval);
     if (piece.keys.empty()) continue;
     if (request.seeds.contains(*cut)) piece.seed = request.seeds.at(*cut);
-    result.partials.push_back(worker_.run(code, machine_code.object, piece, table_));
+    result.partials.push_back(
+        worker_.run(code, machine_code.object, piece, opened.source(), &scratch_));
   }
-  table_.skip_outside({});
+  opened.table.skip_outside({});
   result.statistics.pieces = result.partials.size();
   if (request.merge) merge_at_random(code, result.partials);
   return result;
 }
 
-std::set<Key> RandomLink::choose_cuts(const RoundRequest& request) {
+std::set<Key> RandomLink::choose_cuts(const RoundRequest& request, const MemoryTable& table) {
   std::set<Key> cuts{Key{}};
   for (const auto& [key, seed] : request.seeds) {
     cuts.insert(key);
@@ -44,9 +50,9 @@ std::set<Key> RandomLink::choose_cuts(const RoundRequest& request) {
   // Now and then a range splits between two rounds.
   if (request.keep_cuts && !one_in(8)) return cuts;
   const size_t odds = options_.piece_records * (request.keep_cuts ? 4 : 1);
-  for (const size_t row : table_.rows_in(request.keys)) {
+  for (const size_t row : table.rows_in(request.keys)) {
     if (!one_in(odds)) continue;
-    cuts.insert(table_.key_at(row, odds > 1 && one_in(3) ? 1 : schema().key.size()));
+    cuts.insert(table.key_at(row, odds > 1 && one_in(3) ? 1 : table.schema().key.size()));
   }
   return cuts;
 }
@@ -81,10 +87,15 @@ const CompiledProgram& RandomLink::compiled(const Bytes& program) {
 }
 
 Page RandomLink::read_page(const PageRequest& request) {
-  const std::vector<size_t> rows = table_.rows_in(request.keys);
-  const size_t count = std::min({rows.size(), request.max_records, 1 + table_.random() % 700});
-  Page page{table_.copy(std::span(rows).first(count), request.columns)};
-  if (count < rows.size()) page.resume = table_.key_at(rows[count], schema().key.size());
+  const MemoryScratch::Opened opened = scratch_.open(request.source);
+  const size_t most = std::min(request.max_records, 1 + table_.random() % 700);
+  Page page{RecordBatch::with_columns(opened.schema, request.columns)};
+  const auto cursor = opened.source().scan(request.keys, request.columns);
+  while (const ColumnBatch* batch = page.resume ? nullptr : cursor->next()) {
+    const size_t count = std::min(batch->size, most - page.records.size);
+    page.records.append(*batch, 0, count);
+    if (count < batch->size) page.resume = cursor->key_at(count);
+  }
   return page;
 }
 

@@ -5,7 +5,7 @@
 
 #include "codegen/compile.h"
 #include "driver/piece_worker.h"
-#include "memory_table.h"
+#include "memory_scratch.h"
 
 namespace chunkwise {
 
@@ -22,17 +22,19 @@ class RandomLink : public TableLink {
   const Schema& schema() const override { return table_.schema(); }
   RoundResult run_round(const RoundRequest& request) override;
   Page read_page(const PageRequest& request) override;
+  ScratchSpace* scratch() override { return &scratch_; }
 
   // The text of each distinct program that ran.
   const std::vector<std::string>& programs() const { return programs_; }
 
  private:
   bool one_in(size_t odds) { return table_.random() % odds == 0; }
-  std::set<Key> choose_cuts(const RoundRequest& request);
+  std::set<Key> choose_cuts(const RoundRequest& request, const MemoryTable& table);
   void merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials);
   const CompiledProgram& compiled(const Bytes& program);
 
   MemoryTable& table_;
+  MemoryScratch scratch_{table_};
   PieceWorker& worker_;
   CutOptions options_;
   std::vector<std::string> programs_;
