@@ -45,8 +45,9 @@ struct CreateTable {
   Schema schema;
   std::vector<Key> cuts;
   std::vector<NodeId> avoid;  // They seem to be down.
+  std::string creator;        // A user, who gets every right on it.
 
-  CW_FIELDS(id, name, schema, cuts, avoid)
+  CW_FIELDS(id, name, schema, cuts, avoid, creator)
 };
 
 // Cuts and spreads a table anew, if it has never been written to. Otherwise it does nothing.
@@ -191,9 +192,17 @@ struct AdvanceRetention {
   CW_FIELDS(floor)
 };
 
-using Command = std::variant<JoinNode, DrainNode, RemoveNode, CreateTable, PresplitTable, DropTable,
-                             SplitRange, MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad,
-                             AbandonLoad, RehomeChunks, Trim, RenewLease, AdvanceRetention>;
+// Refused unless the users are still at `change.version`.
+struct ChangeUsers {
+  UsersChange change;
+
+  CW_FIELDS(change)
+};
+
+using Command =
+    std::variant<JoinNode, DrainNode, RemoveNode, CreateTable, PresplitTable, DropTable, SplitRange,
+                 MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
+                 RehomeChunks, Trim, RenewLease, AdvanceRetention, ChangeUsers>;
 
 inline Error table_dropped_error() {
   return {ErrorCode::kInvalidInput, "the table has been dropped"};

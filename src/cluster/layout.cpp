@@ -119,13 +119,15 @@ void Layout::apply(const LayoutChange& change) {
   for (NodeId id : change.removed_nodes) {
     remove_node(id);
   }
+  users_.apply(change.users);
 }
 
 LayoutChange Layout::as_change() const {
   return {.epoch = version_,
           .nodes = values_of(nodes_),
           .tables = values_of(tables_),
-          .ranges = values_of(ranges_)};
+          .ranges = values_of(ranges_),
+          .users = users_.as_change()};
 }
 
 void Layout::put_node(const NodeInfo& node) {

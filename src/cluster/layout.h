@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/key.h"
 #include "base/schema.h"
+#include "cluster/users.h"
 #include "io/network.h"
 
 namespace chunkwise {
@@ -79,8 +80,9 @@ struct LayoutChange {
   std::vector<Range> ranges;  // New. A moved range is removed and added.
   std::vector<TableId> removed_tables;
   std::vector<NodeId> removed_nodes;
+  UsersChange users;
 
-  CW_FIELDS(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes)
+  CW_FIELDS(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes, users)
 };
 
 class Layout {
@@ -113,6 +115,8 @@ class Layout {
   // For people: "range 7 of txns, from (17) to (52)".
   std::string describe(const Range& range) const;
 
+  const Users& users() const { return users_; }
+
   void apply(const LayoutChange& change);
   // The one change that builds this layout from an empty one.
   LayoutChange as_change() const;
@@ -127,6 +131,7 @@ class Layout {
   std::map<NodeId, NodeInfo> nodes_;
   std::map<TableId, TableInfo> tables_;
   std::map<RangeId, Range> ranges_;
+  Users users_;
   // Indexes of the above.
   std::map<Address, NodeId> addresses_;
   std::map<CellId, std::vector<NodeId>> cells_;

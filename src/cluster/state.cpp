@@ -86,7 +86,23 @@ void ClusterState::run(const LayoutCommand& command, CommandResult& /*result*/) 
 
 void ClusterState::run(const CreateTable& create, CommandResult& /*result*/) {
   // A late repeat must not bring a dropped table back.
-  if (!writes_.dropped_tables.contains(create.id)) change_layout(rules()(create));
+  if (writes_.dropped_tables.contains(create.id)) return;
+  LayoutChange change = rules()(create);
+  const UserInfo* creator = layout_.users().named(create.creator);
+  if (creator != nullptr && !change.tables.empty()) {
+    change.users = {epoch(), {*creator}};
+    auto& rights = change.users.users.front().rights;
+    std::erase_if(rights, [&](const auto& right) { return layout_.table(right.first) == nullptr; });
+    rights[create.id] = Right::kAdmin;
+  }
+  change_layout(std::move(change));
+}
+
+void ClusterState::run(const ChangeUsers& command, CommandResult& /*result*/) {
+  if (command.change.version != layout_.users().version()) {
+    throw Error(ErrorCode::kStale, "the users have changed since epoch {}", command.change.version);
+  }
+  change_layout({.users = {epoch(), command.change.users, command.change.removed}});
 }
 
 void ClusterState::run(const RemoveNode& remove, CommandResult& /*result*/) {
@@ -181,7 +197,7 @@ void ClusterState::run(const AdvanceRetention& advance, CommandResult& /*result*
 
 void ClusterState::change_layout(LayoutChange change) {
   if (change.nodes.empty() && change.tables.empty() && change.removed_ranges.empty() &&
-      change.removed_nodes.empty()) {
+      change.removed_nodes.empty() && !change.users.version) {
     return;
   }
   for (TableId table : change.removed_tables) {

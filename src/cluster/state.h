@@ -75,6 +75,7 @@ class ClusterState final : public StateMachine {
   template <class LayoutCommand>
   void run(const LayoutCommand& command, CommandResult& result);
   void run(const CreateTable& create, CommandResult& result);
+  void run(const ChangeUsers& command, CommandResult& result);
   void run(const RemoveNode& remove, CommandResult& result);
   void run(const CommitChunk& commit, CommandResult& result);
   void run(const StagePage& stage, CommandResult& result);

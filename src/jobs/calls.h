@@ -5,6 +5,7 @@
 #include "catalog/ledger.h"
 #include "io/rpc.h"
 #include "jobs/executor.h"
+#include "jobs/job_progress.h"
 
 namespace chunkwise::jobs {
 
@@ -23,9 +24,11 @@ struct Round {
   uint64_t page_records = 0;
   // It is queued as if it had come this much earlier.
   int64_t seniority_nanoseconds = 0;
+  JobId job;
+  uint64_t number = 0;  // Among the job's rounds, from 1.
 
   CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge,
-            page_records, seniority_nanoseconds)
+            page_records, seniority_nanoseconds, job, number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

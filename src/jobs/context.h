@@ -5,6 +5,7 @@
 #include "jobs/peers.h"
 #include "jobs/programs.h"
 #include "jobs/settings.h"
+#include "jobs/traces.h"
 
 namespace chunkwise::jobs {
 
@@ -16,6 +17,7 @@ struct Context {
   ClusterView& view = store.view();
   Peers peers{env, view, settings.silence_limit};
   Programs programs{env, executor};
+  Traces traces;
 
   // A peer that has just been told of a change, or a replica a little behind, gets this long.
   Duration lag_limit() const { return settings.silence_limit * 3 / 4; }

@@ -64,6 +64,7 @@ struct HolderRole::Work {
   Duration total{};
   Duration started{};
   uint64_t result_bytes = 0;
+  std::shared_ptr<ShareTrace> trace;
 };
 
 HolderRole::HolderRole(Context& context)
@@ -154,6 +155,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
   const Round& round = *order.round;
   Work work{round, answer, context_.env.now() - Duration(round.seniority_nanoseconds),
             co_await load_code(round)};
+  work.trace = context_.traces.begin(order, parts);
   const Time planning = context_.env.now();
   work.pieces =
       plan_pieces(round, order.share, parts, [&](double cost) { return piece_count(round, cost); });
@@ -161,6 +163,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
     return std::tie(a.cost, b.piece.interval.begin) < std::tie(b.cost, a.piece.interval.begin);
   });
   for (const PlannedPiece& planned : work.pieces) {
+    work.trace->cost += planned.cost;
     work.total += context_.programs.predict(round, planned.cost);
   }
   answer.plan_seconds = to_seconds(context_.env.now() - planning);
@@ -237,10 +240,13 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   const auto turn = co_await queue_.enter(
       {work.round.user, queue_.due(work.arrival, work.total, work.started), predicted});
   const Time began = context_.env.now();
+  KeyInterval keys = planned.piece.interval;
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views)});
   const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
   context_.programs.observe(work.round, planned.cost, Duration(std::min(result.nanoseconds, most)));
+  work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
+                  planned.cost);
   co_return std::move(result.partial);
 }
 

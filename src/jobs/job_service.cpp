@@ -29,8 +29,8 @@ struct JobService::Parts {
   Parts(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
       : context{env, store, executor, settings}, running(settings.running_jobs) {}
 
-  Task<JobOutcome> drive(const ReadPoint& point, std::string user, const JobRequest& request, jobs::Reader& reader,
-                         JobReport& report) {
+  Task<JobOutcome> drive(const ReadPoint& point, std::string user, const JobRequest& request,
+                         jobs::Reader& reader, JobReport& report) {
     if (running.available() == 0 && running.waiting() >= context.settings.waiting_jobs) {
       CW_PROBE("jobs.turned_away");
       throw Error(ErrorCode::kLimitExceeded,
@@ -39,6 +39,7 @@ struct JobService::Parts {
     }
     const Time queued = context.env.now();
     const Semaphore::Permit permit = co_await running.acquire();
+    point.progress->started = true;
     report.queue_seconds = to_seconds(context.env.now() - queued);
     // The catalog is brought up to date while the driver reads the job's source.
     TaskGroup warming;
@@ -58,6 +59,10 @@ JobService::JobService(Env& env, StoreNode& store, Executor& executor, JobSettin
     : parts_(std::make_unique<Parts>(env, store, executor, settings)) {}
 
 JobService::~JobService() = default;
+
+const jobs::Traces& JobService::traces() const {
+  return parts_->context.traces;
+}
 
 Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
   StoreNode& store = parts_->context.store;

@@ -9,6 +9,7 @@
 #include "ingest/store_node.h"
 #include "jobs/executor.h"
 #include "jobs/settings.h"
+#include "jobs/traces.h"
 
 namespace chunkwise {
 
@@ -26,6 +27,7 @@ struct ReadPoint {
   Snapshot snapshot;
   Time started;
   Time deadline;
+  std::shared_ptr<JobProgress> progress = std::make_shared<JobProgress>();
 };
 
 // A job's outcome, with the parts of its receipt that only the node knows.
@@ -55,6 +57,8 @@ class JobService {
 
   // The record with this whole key, in all columns; the batch is empty if there is none.
   Task<RecordBatch> get(ReadPoint point, Key key);
+
+  const jobs::Traces& traces() const;
 
  private:
   struct Parts;

@@ -73,6 +73,8 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
 
   const Duration seniority =
       ++rounds_ <= kSeniorRounds ? std::min(started - point_.started, kMostSeniority) : 0s;
+  point_.progress->rounds = rounds_;
+  point_.progress->paged_records = 0;
   Order order = order_for({.code = std::move(request.code),
                            .machine_code = std::move(machine_code),
                            .libraries = context_.executor.libraries(),
@@ -114,6 +116,7 @@ Task<Page> Reader::read_page(PageRequest request) {
   // There are several only if the range has just been split.
   const PartialResult read = std::move((co_await gather_all(order, route)).tiles.front().partial);
   Page page = decode<Page>(read.body);
+  point_.progress->paged_records += page.records.size;
   if (!page.resume && read.interval.end) {
     const KeyInterval rest = catalog::trim({*read.interval.end, std::nullopt}, request.keys);
     if (!rest.empty()) page.resume = rest.begin;
@@ -158,6 +161,8 @@ const Layout& Reader::layout_with_table() const {
 
 Order Reader::order_for(Round round, const KeySet& keys) const {
   round.user = user_;
+  round.job = point_.progress->job;
+  round.number = rounds_;
   round.table = point_.table.id;
   round.snapshot = point_.snapshot.epoch;
   return {std::make_shared<const Round>(std::move(round)),

@@ -1,0 +1,71 @@
+#include "cluster/users.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr std::array<std::string_view, 4> kRightNames = {"none", "read", "write", "admin"};
+
+}  // namespace
+
+std::string_view name_of(Right right) {
+  return kRightNames.at(static_cast<size_t>(right));
+}
+
+Right parse_right(std::string_view name) {
+  const auto* found = std::ranges::find(kRightNames, name);
+  if (found != kRightNames.end()) return static_cast<Right>(found - kRightNames.begin());
+  throw Error(ErrorCode::kInvalidInput, "a right is none, read, write or admin, not '{}'", name);
+}
+
+Right UserInfo::right_on(TableId table) const {
+  if (admin) return Right::kAdmin;
+  const auto found = rights.find(table);
+  return std::max(on_all_tables, found == rights.end() ? Right::kNone : found->second);
+}
+
+const UserInfo* Users::named(const std::string& name) const {
+  const auto found = users_.find(name);
+  return found == users_.end() ? nullptr : &found->second;
+}
+
+const UserInfo* Users::with_token(const std::string& digest) const {
+  const auto found = names_by_token_.find(digest);
+  return found == names_by_token_.end() ? nullptr : named(found->second);
+}
+
+void Users::apply(const UsersChange& change) {
+  version_ = std::max(version_, change.version);
+  for (const UserInfo& user : change.users) {
+    remove(user.name);
+    users_.emplace(user.name, user);
+    for (const auto& [digest, label] : user.tokens) {
+      names_by_token_[digest] = user.name;
+    }
+  }
+  for (const std::string& name : change.removed) {
+    remove(name);
+  }
+}
+
+UsersChange Users::as_change() const {
+  UsersChange change{version_};
+  for (const auto& [name, user] : users_) {
+    change.users.push_back(user);
+  }
+  return change;
+}
+
+void Users::remove(const std::string& name) {
+  const auto removed = users_.extract(name);
+  if (!removed) return;
+  for (const auto& [digest, label] : removed.mapped().tokens) {
+    names_by_token_.erase(digest);
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,66 @@
+// The cluster's users: their tokens, and what each may do with each table. They are part of the
+// layout, so every node has them. Plain values.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace chunkwise {
+
+inline constexpr size_t kMaxUsers = 10'000;
+inline constexpr size_t kMaxTokensPerUser = 32;
+
+// Each includes those before it.
+enum class Right : uint8_t { kNone, kRead, kWrite, kAdmin };
+
+std::string_view name_of(Right right);
+// Throws kInvalidInput.
+Right parse_right(std::string_view name);
+
+struct UserInfo {
+  std::string name;
+  bool admin = false;  // Of the cluster, and so of every table.
+  // Labels, by the token's digest. The token itself is kept nowhere.
+  std::map<std::string, std::string> tokens;
+  // By id, so that a right does not pass to a later table of the same name.
+  std::map<TableId, Right> rights;
+  Right on_all_tables = Right::kNone;
+
+  Right right_on(TableId table) const;
+
+  bool operator==(const UserInfo&) const = default;
+  CW_FIELDS(name, admin, tokens, rights, on_all_tables)
+};
+
+struct UsersChange {
+  Epoch version;  // None if nothing changes.
+  std::vector<UserInfo> users;
+  std::vector<std::string> removed;
+
+  CW_FIELDS(version, users, removed)
+};
+
+class Users {
+ public:
+  // The epoch of the last change.
+  Epoch version() const { return version_; }
+  const std::map<std::string, UserInfo>& all() const { return users_; }
+  const UserInfo* named(const std::string& name) const;
+  const UserInfo* with_token(const std::string& digest) const;
+
+  void apply(const UsersChange& change);
+  UsersChange as_change() const;
+
+ private:
+  void remove(const std::string& name);
+
+  Epoch version_;
+  std::map<std::string, UserInfo> users_;
+  std::map<std::string, std::string> names_by_token_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,17 @@
+// How far a job has got, as the node that drives it knows. Plain values.
+#pragma once
+
+#include "base/ids.h"
+
+namespace chunkwise {
+
+using JobId = Id<struct JobTag>;
+
+struct JobProgress {
+  JobId job;
+  bool started = false;        // It has left the queue.
+  uint64_t rounds = 0;         // Begun.
+  uint64_t paged_records = 0;  // That the driver has read in order, since the last round.
+};
+
+}  // namespace chunkwise
