@@ -32,6 +32,8 @@ ScratchTable MemoryScratch::gather(const GatherRequest& request) {
   RecordBatch sorted = all.select(rows::key_order(schema, all.view(schema)));
   tables_.try_emplace(made.id, schema, std::move(sorted))
       .first->second.random.seed(job_table_.random());
+  if (request.whole_keys) whole_keys_.insert(made.id);
+  if (request.one_part) one_part_.insert(made.id);
   return made;
 }
 
@@ -42,6 +44,8 @@ MemoryTable& MemoryScratch::table_of(ScratchId id) {
 
 MemoryScratch::Opened MemoryScratch::open(const Source& source) {
   Opened opened{table_of(source.table), table_of(source.table).schema()};
+  opened.whole_keys = whole_keys_.contains(source.table);
+  opened.one_part = one_part_.contains(source.table);
   for (const Side& side : source.sides) {
     MemoryTable& table = table_of(side.table);
     opened.joins.push_back(

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "memory_table.h"
 
@@ -14,6 +15,8 @@ class MemoryScratch : public ScratchSpace {
     MemoryTable& table;
     Schema schema;
     std::vector<std::unique_ptr<RecordSource>> joins;
+    bool whole_keys = false;
+    bool one_part = false;
 
     RecordSource& source() const { return joins.empty() ? table : *joins.back(); }
   };
@@ -33,6 +36,8 @@ class MemoryScratch : public ScratchSpace {
   MemoryTable& job_table_;
   std::map<RunId, RecordBatch> runs_;
   std::map<ScratchId, MemoryTable> tables_;
+  std::set<ScratchId> whole_keys_;
+  std::set<ScratchId> one_part_;
   uint64_t last_id_ = 0;
 };
 

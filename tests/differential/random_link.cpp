@@ -21,7 +21,7 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
 
   RoundResult result{.statistics = {.nodes = {1}, .not_native = machine_code.reason}};
   const MemoryScratch::Opened opened = scratch_.open(request.source);
-  const std::set<Key> cuts = choose_cuts(request, opened.table);
+  const std::set<Key> cuts = choose_cuts(request, opened);
   std::vector<ColumnBounds> bounds = request.bounds;
   std::erase_if(bounds, [&](const ColumnBounds& each) {
     return each.column >= opened.table.schema().columns.size();
@@ -42,17 +42,20 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
   return result;
 }
 
-std::set<Key> RandomLink::choose_cuts(const RoundRequest& request, const MemoryTable& table) {
+std::set<Key> RandomLink::choose_cuts(const RoundRequest& request,
+                                      const MemoryScratch::Opened& opened) {
+  const MemoryTable& table = opened.table;
   std::set<Key> cuts{Key{}};
   for (const auto& [key, seed] : request.seeds) {
     cuts.insert(key);
   }
   // Now and then a range splits between two rounds.
-  if (request.keep_cuts && !one_in(8)) return cuts;
+  if (opened.one_part || (request.keep_cuts && !one_in(8))) return cuts;
   const size_t odds = options_.piece_records * (request.keep_cuts ? 4 : 1);
   for (const size_t row : table.rows_in(request.keys)) {
     if (!one_in(odds)) continue;
-    cuts.insert(table.key_at(row, odds > 1 && one_in(3) ? 1 : table.schema().key.size()));
+    cuts.insert(table.key_at(
+        row, opened.whole_keys || (odds > 1 && one_in(3)) ? 1 : table.schema().key.size()));
   }
   return cuts;
 }

@@ -29,7 +29,7 @@ class RandomLink : public TableLink {
 
  private:
   bool one_in(size_t odds) { return table_.random() % odds == 0; }
-  std::set<Key> choose_cuts(const RoundRequest& request, const MemoryTable& table);
+  std::set<Key> choose_cuts(const RoundRequest& request, const MemoryScratch::Opened& opened);
   void merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials);
   const CompiledProgram& compiled(const Bytes& program);
 
