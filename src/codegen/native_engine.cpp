@@ -56,6 +56,11 @@ class NativeEngine : public Engine {
     return end;
   }
 
+  FloatAddends float_addends(SinkIndex sink) override {
+    return session_.sinks[sink].addends().floats();
+  }
+  void drop_addends(SinkIndex sink) override { session_.sinks[sink].addends().clear(); }
+
   std::optional<Stretch> take() override {
     if (entries_.finish != nullptr && call(entries_.finish, 0, 1) < 0) return std::nullopt;
     Stretch stretch;

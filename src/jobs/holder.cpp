@@ -16,6 +16,11 @@ constexpr size_t kStepsForHeads = 48;
 constexpr double kMostPieces = 4096;
 // A piece does at least this many times the work that it repeats of its neighbours'.
 constexpr double kWorkPerRepeat = 10;
+// Of that repeated work, one part in this many is the merge.
+constexpr double kRepeatedPerMerged = 3;
+// On an idle node each worker gets a few pieces of this length, so that all finish together.
+constexpr double kEvenPieceSeconds = 3e-3;
+constexpr double kMostEvenWaves = 4;
 // Pages of a few keys are read on the node's thread, which is quicker than a trip to another.
 constexpr uint64_t kReadInPlaceRecords = 16;
 
@@ -202,17 +207,20 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
 
 size_t HolderRole::piece_count(const Round& round, double cost) const {
   const JobSettings& settings = context_.settings;
-  if (round.keep_cuts || !settings.cut_ranges) return 1;
+  if (round.keep_cuts || !settings.cut_ranges || cost <= 0) return 1;
   const double seconds = cost * context_.programs.seconds_per_record(round);
+  const auto slots = static_cast<double>(context_.executor.slots());
+  const double longest = to_seconds(settings.longest_piece_time);
+  const double most = std::min(kMostPieces, seconds / to_seconds(settings.least_piece_time));
+  const double repeated = std::max(context_.programs.repeated_seconds(round), 1e-9);
   // While other rounds keep every worker busy, more pieces would only add their fixed costs.
-  const size_t slots = context_.executor.slots();
-  const auto width = static_cast<double>(queue_.waiting() > slots ? 1 : slots);
-  const double waves = std::ceil(seconds / width / to_seconds(settings.longest_piece_time));
-  const double repeated = kWorkPerRepeat * context_.programs.repeated_seconds(round);
-  const double least = std::max(to_seconds(settings.least_piece_time),
-                                std::min(repeated, to_seconds(settings.longest_piece_time)));
-  const double worthwhile = seconds / least;
-  return static_cast<size_t>(std::min({kMostPieces, waves * width, worthwhile}));
+  if (queue_.waiting() > 0) return static_cast<size_t>(std::min(most, std::ceil(seconds / longest)));
+  // Pieces share the work, but what they repeat is merged in one place.
+  const double width = std::min(slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
+  const double wanted = std::max(kEvenPieceSeconds, kWorkPerRepeat * repeated);
+  const double waves = std::max(std::ceil(seconds / width / longest),
+                                std::min(kMostEvenWaves, std::floor(seconds / width / wanted)));
+  return static_cast<size_t>(std::min(most, waves * std::ceil(width)));
 }
 
 Task<> HolderRole::run_lane(Work& work) {
@@ -244,7 +252,11 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views)});
   const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
-  context_.programs.observe(work.round, planned.cost, Duration(std::min(result.nanoseconds, most)));
+  // A repair stops as soon as it can, which says nothing of the program's pace.
+  if (!work.round.keep_cuts) {
+    context_.programs.observe(work.round, planned.cost,
+                              Duration(std::min(result.nanoseconds, most)));
+  }
   work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
                   planned.cost);
   co_return std::move(result.partial);

@@ -76,6 +76,13 @@ struct CallTable {
   CW_FIELDS(ticks, keys, operands, magnitude, has_bools, addend_rows, addends, rough, runs)
 };
 
+// Some of a kSum's addends, all floats, with the rows that their groups will have in its table.
+struct FloatAddends {
+  std::span<const uint32_t> rows;
+  std::span<const double> values;
+  size_t groups = 0;  // So far.
+};
+
 // Throws kCorrupt unless `table` has the shape that `sink` gives it.
 void verify(const CallTable& table, const Sink& sink);
 

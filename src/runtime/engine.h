@@ -41,6 +41,11 @@ class Engine {
   // exactly, for whatever reason; then only start() may follow. Throws FoldFailed.
   virtual size_t run(const ColumnBatch& batch, size_t begin, size_t end) = 0;
 
+  // The addends that a sink has listed and still holds, if this engine keeps them as floats. Once
+  // they are dropped, take() lists only later ones.
+  virtual FloatAddends float_addends(SinkIndex /*sink*/) { return {}; }
+  virtual void drop_addends(SinkIndex /*sink*/) {}
+
   // Runs the program's `finish` and hands over the calls made since the last start() or take().
   // run() may follow, and goes on from the same carry. None if it could not do so exactly.
   virtual std::optional<Stretch> take() = 0;

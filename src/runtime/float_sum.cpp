@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <cstring>
 #include <numeric>
 
 namespace chunkwise {
@@ -34,24 +35,6 @@ std::optional<double> as_addend(const Value& value) {
   return converted;
 }
 
-// Calls visit(position, row, addend, is_float) for each listed addend that is a small number.
-template <class Visitor>
-void for_each_addend(const CallTable& table, Visitor visit) {
-  const size_t count = table.addend_rows.size();
-  if (const auto* floats = table.addends.floats()) {
-    for (size_t i = 0; i < count; ++i) {
-      visit(i, table.addend_rows[i], (*floats)[i], true);
-    }
-    return;
-  }
-  for (size_t i = 0; i < count; ++i) {
-    const Value value = table.addends.at(i);
-    if (const auto addend = as_addend(value)) {
-      visit(i, table.addend_rows[i], *addend, value.kind() == Kind::kFloat);
-    }
-  }
-}
-
 // One group's sum as guessed, and the run that it is in.
 struct Track {
   double even = 0;
@@ -66,38 +49,149 @@ struct Track {
   bool listed_zero = false;
 };
 
-class Summariser {
+using Lanes = double __attribute__((vector_size(32)));
+using LaneBits = int64_t __attribute__((vector_size(32)));
+constexpr size_t kLanes = sizeof(Lanes) / sizeof(double);
+constexpr size_t kAddendsAtOnce = 256;
+
+// Takes a run through kAddendsAtOnce addends without adding them in order. Each moves the sum by
+// itself rounded to whole ulps, unless it lies halfway between two. False, with nothing changed, if
+// one does, or if the sum might leave the run in any order of them.
+bool leap(Track& track, const double* addends) {
+  if (track.span <= 1) return false;
+  const double power = std::bit_cast<double>(bits_of(std::abs(track.even)) & ~(kBinadeSize - 1));
+  const double half_ulp = std::ldexp(power, -kMantissaBits - 1);
+  const double middle = 1.5 * power;
+  Lanes moves{};
+  Lanes sizes{};
+  LaneBits ties{};
+  for (size_t i = 0; i < kAddendsAtOnce; i += kLanes) {
+    Lanes exact;
+    std::memcpy(&exact, addends + i, sizeof exact);
+    const Lanes rounded = (middle + exact) - middle;
+    ties |= __builtin_elementwise_abs(exact - rounded) == half_ulp;
+    moves += rounded;
+    sizes += __builtin_elementwise_abs(rounded);
+  }
+  const double move = moves[0] + moves[1] + moves[2] + moves[3];
+  const double size = sizes[0] + sizes[1] + sizes[2] + sizes[3];
+  if (__builtin_reduce_or(ties) != 0 || !(size < power / 4) || !std::isnormal(half_ulp)) {
+    return false;
+  }
+  const auto [low, high] = std::minmax(
+      {bits_of(track.even + (move - size) / 2), bits_of(track.even + (move + size) / 2)});
+  if (low - track.floor >= track.span || high - track.floor >= track.span) return false;
+  track.even += move;
+  track.odd += move;
+  track.low = std::min(track.low, low);
+  track.high = std::max(track.high, high);
+  track.any = track.has_float = true;
+  return true;
+}
+
+bool worth_summarising(size_t addends, size_t groups, size_t min_addends) {
+  constexpr size_t kAddendsPerRun = 8;
+  return addends >= min_addends && addends >= kAddendsPerRun * groups && addends > 0;
+}
+
+FloatAddends floats_of(const CallTable& table) {
+  const auto* floats = table.addends.floats();
+  return floats != nullptr ? FloatAddends{table.addend_rows, *floats, table.size()}
+                           : FloatAddends{.groups = table.size()};
+}
+
+// Calls visit(row, addend, value) for each listed addend that is a small number, unless all are
+// floats.
+template <class Visitor>
+void for_each_mixed_addend(const CallTable& table, Visitor visit) {
+  for (size_t i = 0; table.addends.floats() == nullptr && i < table.addend_rows.size(); ++i) {
+    const Value value = table.addends.at(i);
+    if (const auto addend = as_addend(value)) visit(table.addend_rows[i], *addend, value);
+  }
+}
+
+class RoughSums final : public AddendStream {
  public:
-  Summariser(const CallTable& input, std::span<const double> guesses)
-      : input_(input), tracks_(guesses.size()) {
+  void add(const FloatAddends& addends) override {
+    sums_.resize(addends.groups);
+    if (addends.groups == 1) {
+      sums_[0] += std::reduce(addends.values.begin(), addends.values.end());
+      return;
+    }
+    double* const sums = sums_.data();
+    for (size_t i = 0; i < addends.values.size(); ++i) {
+      sums[addends.rows[i]] += addends.values[i];
+    }
+  }
+
+  void finish(CallTable& table) override {
+    add(floats_of(table));
+    for_each_mixed_addend(table,
+                          [&](uint32_t row, double addend, const Value&) { sums_[row] += addend; });
+    table.rough = std::move(sums_);
+    table.addend_rows = {};
+    table.addends = {};
+  }
+
+ private:
+  std::vector<double> sums_;
+};
+
+class Summariser final : public AddendStream {
+ public:
+  explicit Summariser(std::span<const double> guesses) : tracks_(guesses.size()) {
     for (size_t row = 0; row < guesses.size(); ++row) {
       open(tracks_[row], guesses[row]);
     }
   }
 
-  void add(size_t position, uint32_t row, double addend, bool is_float) {
-    Track& track = tracks_[row];
+  void add(const FloatAddends& addends) override {
+    tracks_.resize(std::max(tracks_.size(), addends.groups));
+    const size_t count = addends.values.size();
+    for (size_t begin = 0; begin < count; begin += kAddendsAtOnce) {
+      const size_t end = std::min(begin + kAddendsAtOnce, count);
+      if (addends.groups == 1 && end - begin == kAddendsAtOnce &&
+          leap(tracks_[0], &addends.values[begin])) {
+        continue;
+      }
+      Track* const tracks = tracks_.data();
+      for (size_t i = begin; i < end; ++i) {
+        const double addend = addends.values[i];
+        if (!step(tracks[addends.rows[i]], addend, true)) [[unlikely]] {
+          list(addends.rows[i], addend, Value::real(addend));
+        }
+      }
+    }
+  }
+
+  void finish(CallTable& table) override {
+    add(floats_of(table));
+    for_each_mixed_addend(table, [&](uint32_t row, double addend, const Value& value) {
+      if (!step(tracks_[row], addend, value.kind() == Kind::kFloat)) list(row, addend, value);
+    });
+    for (uint32_t row = 0; row < tracks_.size(); ++row) {
+      close(row);
+    }
+    table.addend_rows = std::move(output_.addend_rows);
+    table.addends = std::move(output_.addends);
+    table.runs = std::move(output_.runs);
+  }
+
+ private:
+  // False, with nothing changed, if the addend takes the sum out of its run.
+  static bool step(Track& track, double addend, bool is_float) {
     const double next = track.even + addend;
     const uint64_t bits = bits_of(next);
-    if (bits - track.floor >= track.span) [[unlikely]] {
-      return list(position, row, next, addend);
-    }
+    if (bits - track.floor >= track.span) return false;
     track.even = next;
     track.odd += addend;
     track.low = std::min(track.low, bits);
     track.high = std::max(track.high, bits);
     track.any = true;
-    track.has_float |= is_float;
+    if (is_float) track.has_float = true;
+    return true;
   }
 
-  CallTable finish() {
-    for (uint32_t row = 0; row < tracks_.size(); ++row) {
-      close(row);
-    }
-    return std::move(output_);
-  }
-
- private:
   static void open(Track& track, double guess) {
     if (!std::isfinite(guess)) {
       track = {.even = guess, .floor = bits_of(guess), .span = 1, .start = bits_of(guess)};
@@ -136,60 +230,51 @@ class Summariser {
     output_.addends.push_back(track.has_float ? Value::real(0) : Value::integer(0));
   }
 
-  void list(size_t position, uint32_t row, double next, double addend) {
+  void list(uint32_t row, double addend, const Value& value) {
     Track& track = tracks_[row];
-    const Value value = input_.addends.at(position);
     // Once 0.0 has been added the sum is a float other than -0.0, which no further zero changes.
     if (addend == 0 && track.listed_zero) return;
     close(row);
     output_.addend_rows.push_back(row);
     output_.addends.push_back(value);
     const bool listed_zero = track.listed_zero || value == Value::real(0);
-    open(track, next);
+    open(track, track.even + addend);
     track.listed_zero = listed_zero;
   }
 
-  const CallTable& input_;
   std::vector<Track> tracks_;
   CallTable output_;
 };
 
 }  // namespace
 
+bool worth_summarising(const FloatAddends& addends, size_t min_addends) {
+  return worth_summarising(addends.values.size(), addends.groups, min_addends);
+}
+
 bool worth_summarising(const CallTable& table, size_t min_addends) {
-  constexpr size_t kAddendsPerRun = 8;
   const size_t count = table.addend_rows.size();
-  if (count < min_addends || count < kAddendsPerRun * table.size() || count == 0) return false;
-  if (table.addends.floats() != nullptr) return true;
-  size_t numbers = 0;
-  for_each_addend(table, [&](auto...) { ++numbers; });
+  if (!table.runs.empty() || !worth_summarising(count, table.size(), min_addends)) return false;
+  size_t numbers = floats_of(table).values.size();
+  for_each_mixed_addend(table, [&](auto&&...) { ++numbers; });
   return numbers == count;
 }
 
 void add_roughly(const CallTable& table, std::span<const uint32_t> groups, std::span<double> sums) {
-  for_each_addend(table,
-                  [&](size_t, uint32_t row, double addend, bool) { sums[groups[row]] += addend; });
-}
-
-void make_rough(CallTable& table) {
-  table.rough.assign(table.size(), 0);
-  if (const auto* floats = table.addends.floats(); floats != nullptr && table.size() == 1) {
-    table.rough[0] = std::reduce(floats->begin(), floats->end());
-  } else {
-    for_each_addend(table,
-                    [&](size_t, uint32_t row, double addend, bool) { table.rough[row] += addend; });
+  const FloatAddends floats = floats_of(table);
+  for (size_t i = 0; i < floats.values.size(); ++i) {
+    sums[groups[floats.rows[i]]] += floats.values[i];
   }
-  table.addend_rows = {};
-  table.addends = {};
+  for_each_mixed_addend(
+      table, [&](uint32_t row, double addend, const Value&) { sums[groups[row]] += addend; });
 }
 
-void summarise(CallTable& table, std::span<const double> guesses) {
-  Summariser summariser(table, guesses);
-  for_each_addend(table, [&](auto... addend) { summariser.add(addend...); });
-  CallTable summary = summariser.finish();
-  table.addend_rows = std::move(summary.addend_rows);
-  table.addends = std::move(summary.addends);
-  table.runs = std::move(summary.runs);
+std::unique_ptr<AddendStream> make_rough_sums() {
+  return std::make_unique<RoughSums>();
+}
+
+std::unique_ptr<AddendStream> make_summariser(std::span<const double> guesses) {
+  return std::make_unique<Summariser>(guesses);
 }
 
 std::optional<double> advance(double sum, const FloatRun& run) {

@@ -6,6 +6,7 @@
 // into FloatRuns. The driver walks the runs with the true sum, and checks that it stayed inside.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -16,15 +17,26 @@ namespace chunkwise {
 
 // Whether runs would be much smaller than `table`'s listed addends, and can stand for them.
 bool worth_summarising(const CallTable& table, size_t min_addends);
+bool worth_summarising(const FloatAddends& addends, size_t min_addends);
 
 // Adds each listed addend, roughly, to sums[groups[its row]].
 void add_roughly(const CallTable& table, std::span<const uint32_t> groups, std::span<double> sums);
 
-// Replaces the listed addends by their rough sums.
-void make_rough(CallTable& table);
+// Takes one sink's addends in order, a few at a time, so that they never leave the cache.
+class AddendStream {
+ public:
+  virtual ~AddendStream() = default;
 
-// Replaces most listed addends by runs. `guesses` are each row's sum before the first of them.
-void summarise(CallTable& table, std::span<const double> guesses);
+  virtual void add(const FloatAddends& addends) = 0;
+  // Adds those that `table` lists, and replaces them by what all the addends came to.
+  virtual void finish(CallTable& table) = 0;
+};
+
+// For the first round: each row's rough sum.
+std::unique_ptr<AddendStream> make_rough_sums();
+
+// For the second: runs, in place of most addends. `guesses` are each row's sum before the first.
+std::unique_ptr<AddendStream> make_summariser(std::span<const double> guesses);
 
 // The sum after `run`. None if `sum` is too far from the guess that the run was made from.
 std::optional<double> advance(double sum, const FloatRun& run);

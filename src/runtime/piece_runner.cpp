@@ -95,7 +95,7 @@ class PieceRunner {
   void run_section(const std::optional<Key>& until, uint64_t limit) {
     std::vector<Link> parts;
     do {
-      parts.push_back(run_stretch(until, limit));
+      parts.push_back(run_stretch(until, limit, parts.empty()));
       limit -= parts.back().records;
       position_ = parts.back().interval.end;
       carry_ = parts.back().carry_out;
@@ -104,7 +104,8 @@ class PieceRunner {
     links_.push_back(fuse(program_, arguments_.inputs.sinks, parts));
   }
 
-  Link run_stretch(const std::optional<Key>& until, uint64_t limit) {
+  Link run_stretch(const std::optional<Key>& until, uint64_t limit, bool begins_link) {
+    streaming_ = begins_link;
     if (engines_.native != nullptr && !python_next_ && engines_.native->start(carry_)) {
       if (auto link = try_engine(*engines_.native, until, limit)) {
         link->native_records = link->records;
@@ -140,7 +141,10 @@ class PieceRunner {
 
   // The engine has been started. The link ends in a stop where the engine was blocked.
   std::optional<Link> try_engine(Engine& engine, const std::optional<Key>& until, uint64_t limit) {
+    streams_.clear();
     const Progress progress = feed(&engine, until, limit);
+    if (progress.blocked) streams_.clear();
+    streaming_ = false;
     Link link = idle_link(progress.end, progress.blocked ? LinkEnd::kStop : LinkEnd::kOpen);
     link.first_key = progress.first_key;
     link.records = progress.records;
@@ -152,6 +156,9 @@ class PieceRunner {
     std::optional<Stretch> stretch = engine.take();
     if (!stretch) return std::nullopt;
     link.calls = std::move(stretch->calls);
+    for (const auto& [sink, stream] : streams_) {
+      stream->finish(link.calls[sink]);
+    }
     link.carry_out = std::move(stretch->carry);
     records_read_ += link.records;
     return link;
@@ -171,6 +178,7 @@ class PieceRunner {
       const size_t wanted = std::min<uint64_t>(batch->size, limit - progress.records);
       const size_t reached = wanted == 0 ? 0 : engine->run(*batch, 0, wanted);
       progress.records += reached;
+      if (streaming_ && reached == wanted && engine != nullptr) stream_addends(*engine);
       if (reached < batch->size) {
         progress.end = cursor->key_at(reached);
         progress.blocked = reached < wanted;
@@ -178,6 +186,26 @@ class PieceRunner {
       }
     }
     return progress;
+  }
+
+  // Only a stretch that is a whole link may do this: its groups then come in the order that the
+  // link's had in the first round, and it is never fused with another.
+  void stream_addends(Engine& engine) {
+    for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
+      const FloatAddends addends = engine.float_addends(sink);
+      if (addends.values.empty()) continue;
+      if (!streams_.contains(sink)) {
+        const bool unguessed = !seed_.starts.empty() && seed_.starts.at(sink).rough.empty();
+        if (unguessed || !worth_summarising(addends, arguments_.min_summarised) ||
+            std::ranges::count(arguments_.outputs, sink, &Output::sink) > 0) {
+          continue;
+        }
+        streams_[sink] = seed_.starts.empty() ? make_rough_sums()
+                                              : make_summariser(seed_.starts.at(sink).rough);
+      }
+      streams_[sink]->add(addends);
+      engine.drop_addends(sink);
+    }
   }
 
   // The body logs a key's state when the next key begins. The stretch before this one has logged
@@ -205,9 +233,9 @@ class PieceRunner {
         CallTable& table = link.calls[sink];
         if (!worth_summarising(table, arguments_.min_summarised)) continue;
         if (seed_.starts.empty()) {
-          make_rough(table);
+          make_rough_sums()->finish(table);
         } else {
-          summarise(table, guesses_for(table, seed_.starts.at(sink), sink));
+          make_summariser(guesses_for(table, seed_.starts.at(sink), sink))->finish(table);
         }
       }
     }
@@ -237,6 +265,8 @@ class PieceRunner {
   const Seed seed_;
   std::vector<Value> carry_;
   std::vector<Link> links_;
+  std::map<SinkIndex, std::unique_ptr<AddendStream>> streams_;  // Of the stretch being run.
+  bool streaming_ = false;
   bool stopped_ = false;
   bool python_next_ = false;
   uint64_t python_budget_ = 1;

@@ -22,8 +22,8 @@ SplitSum sum_in_pieces(const std::vector<double>& addends, size_t piece) {
     table.addends =
         ValueColumn(std::vector<double>(addends.begin() + first, addends.begin() + first + piece));
     CallTable rough = table;
-    make_rough(rough);
-    summarise(table, std::span(&guess, 1));
+    make_rough_sums()->finish(rough);
+    make_summariser(std::span(&guess, 1))->finish(table);
     guess += rough.rough.at(0);
 
     auto run = table.runs.begin();
@@ -62,6 +62,14 @@ TEST(FloatSum, AddendsThatTie) {
       [](auto& random) { return std::ldexp(static_cast<double>(random() >> 24), -30); });
 }
 
+TEST(FloatSum, RareTiesOfEitherSign) {
+  for (const double sign : {1.0, -1.0}) {
+    expect_exact_and_small([sign](auto& random) {
+      return sign * std::ldexp(static_cast<double>(random() >> 18) - 0x1p44, -30);
+    });
+  }
+}
+
 TEST(FloatSum, ZeroMean) {
   expect_exact_and_small([](auto& random) { return std::normal_distribution()(random); });
 }
@@ -84,7 +92,7 @@ TEST(FloatSum, RefusesAStartInAnotherPowerOfTwo) {
   CallTable table{.ticks = {0}, .addend_rows = {0, 0}};
   table.addends = ValueColumn(std::vector{0.1, 0.2});
   const double guess = 100;
-  summarise(table, std::span(&guess, 1));
+  make_summariser(std::span(&guess, 1))->finish(table);
   EXPECT_EQ(advance(101, table.runs.at(0)), 101 + 0.1 + 0.2);
   EXPECT_EQ(advance(127.9, table.runs.at(0)), std::nullopt);
   EXPECT_EQ(advance(-100, table.runs.at(0)), std::nullopt);

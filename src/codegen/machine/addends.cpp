@@ -150,10 +150,17 @@ bool Addends::total_cells(CallTable& table) {
   return true;
 }
 
+FloatAddends Addends::floats() const {
+  const size_t count = tags_ == Tag::kFloat ? state_.addend_count : 0;
+  return {{rows_.data(), count},
+          {reinterpret_cast<const double*>(words_.data()), count},
+          static_cast<size_t>(state_.groups)};
+}
+
 ValueColumn Addends::listed() const {
   if (tags_ == Tag::kFloat) {
-    const auto* floats = reinterpret_cast<const double*>(words_.data());
-    return ValueColumn(std::vector(floats, floats + state_.addend_count));
+    const std::span<const double> values = floats().values;
+    return ValueColumn(std::vector(values.begin(), values.end()));
   }
   ColumnBuilder column;
   for (size_t i = 0; i < state_.addend_count; ++i) {

@@ -23,6 +23,9 @@ class Addends {
     if (state_.addend_count > 0 && totals_words()) add_up_words();
   }
 
+  // None unless all are floats.
+  FloatAddends floats() const;
+
   // `table` has its ticks.
   void fill(CallTable& table);
   void clear();
