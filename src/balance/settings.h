@@ -11,7 +11,7 @@ namespace chunkwise {
 class Settings;
 
 struct BalanceSettings {
-  uint64_t range_bytes = uint64_t{64} << 20;
+  uint64_t range_bytes = uint64_t{256} << 20;
   uint64_t spread_bytes = uint64_t{4} << 20;
   Duration replace_after = 15s;
   Duration merge_after = 1min;

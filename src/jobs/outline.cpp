@@ -1,5 +1,7 @@
 #include "jobs/outline.h"
 
+#include <algorithm>
+
 namespace chunkwise::jobs {
 namespace {
 
@@ -10,41 +12,80 @@ constexpr double kSkipCost = 10;
 // One value of the leading key is cut only into parts of at least this much of the view.
 constexpr double kLeastPartOfOneKey = 1.0 / 64;
 
-double cost_of(const BlockSummary& block) {
-  return block.skippable ? kSkipCost : static_cast<double>(block.records);
+// A view's cost is judged from about this many blocks.
+constexpr size_t kBlocksForCost = 4;
+
+// A block, standing for itself and those up to the next sample of its layer.
+struct Sample {
+  const Key* begin = nullptr;
+  double cost = 0;
+};
+
+std::span<const Block> blocks_in(const Layer& layer, const KeyInterval& keys) {
+  const Segment& segment = *layer.segment;
+  const std::span<const Block> blocks = segment.blocks();
+  if (blocks.empty()) return blocks;
+  const size_t first = segment.find_block(std::max(layer.keys.begin, keys.begin).bytes);
+  size_t last = blocks.size() - 1;
+  for (const auto* end : {&keys.end, &layer.keys.end}) {
+    if (*end && !(blocks[last].first_key < **end)) last = segment.find_block((*end)->bytes);
+  }
+  return blocks.subspan(first, std::max(first, last) - first + 1);
+}
+
+// Every block, or evenly spaced ones if there are more than `most`. Unsorted.
+std::vector<Sample> sample(const View& view, std::span<const ColumnBounds> bounds, size_t most) {
+  std::vector<std::span<const Block>> layers;
+  size_t total = 0;
+  for (const Layer& layer : view.layers) {
+    total += layers.emplace_back(blocks_in(layer, view.keys)).size();
+  }
+  const size_t stride = total / most + 1;
+  std::vector<Sample> samples;
+  for (const std::span<const Block> blocks : layers) {
+    for (size_t i = 0; i < blocks.size(); i += stride) {
+      const Block& block = blocks[i];
+      const double each = block.may_match(bounds) ? block.records : kSkipCost;
+      const auto count = static_cast<double>(std::min(stride, blocks.size() - i));
+      samples.push_back({&std::max(block.first_key, view.keys.begin), each * count});
+    }
+  }
+  return samples;
+}
+
+double cost_of(std::span<const Sample> samples) {
+  double total = 0;
+  for (const Sample& each : samples) {
+    total += each.cost;
+  }
+  return total;
 }
 
 }  // namespace
 
 Outline outline_of(const View& view, std::span<const ColumnBounds> bounds, size_t most_steps) {
-  const std::vector<BlockSummary> blocks = view.summarize({}, bounds);
-  double total = 0;
-  for (const BlockSummary& block : blocks) {
-    total += cost_of(block);
-  }
+  std::vector<Sample> samples = sample(view, bounds, 2 * most_steps);
+  std::ranges::sort(samples, {}, [](const Sample& each) -> const Key& { return *each.begin; });
+  const double total = cost_of(samples);
   const double least_step = std::max(total / static_cast<double>(most_steps), kRangeCost + 1);
   Outline outline{{view.keys.begin, kRangeCost}};
-  for (const BlockSummary& block : blocks) {
+  for (const Sample& each : samples) {
     const auto& [begin, cost] = outline.back();
-    if (cost >= least_step && begin < block.begin && view.keys.contains(block.begin)) {
-      if (const auto prefix = leading_prefix(view.schema, block.begin.bytes);
+    if (cost >= least_step && begin < *each.begin && view.keys.contains(*each.begin)) {
+      if (const auto prefix = leading_prefix(view.schema, each.begin->bytes);
           begin.bytes < prefix) {
         outline.emplace_back(Key{Bytes(prefix)}, 0);
       } else if (cost >= kLeastPartOfOneKey * total) {
-        outline.emplace_back(block.begin, 0);
+        outline.emplace_back(*each.begin, 0);
       }
     }
-    outline.back().second += cost_of(block);
+    outline.back().second += each.cost;
   }
   return outline;
 }
 
 double cost_of(const View& view, std::span<const ColumnBounds> bounds) {
-  double total = kRangeCost;
-  view.for_each_block([&](const Segment&, const Block& block, const Key&) {
-    total += cost_of(BlockSummary{.records = block.records, .skippable = !block.may_match(bounds)});
-  });
-  return total;
+  return kRangeCost + cost_of(sample(view, bounds, kBlocksForCost));
 }
 
 double cost_of(const Outline& outline) {

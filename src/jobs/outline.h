@@ -12,7 +12,7 @@ namespace chunkwise::jobs {
 Outline outline_of(const View& view, std::span<const ColumnBounds> bounds, size_t most_steps);
 
 double cost_of(const Outline& outline);
-// The cost of the view's outline, found without making it.
+// About the cost of the view's outline, found from a few blocks.
 double cost_of(const View& view, std::span<const ColumnBounds> bounds);
 
 // Appends `whole`, with the outline's cost, and then its steps as blocks.
