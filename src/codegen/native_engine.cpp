@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "codegen/loader.h"
 #include "codegen/machine/session.h"
+#include "runtime/progress.h"
 
 namespace chunkwise {
 namespace codegen {
@@ -86,6 +87,7 @@ class NativeEngine : public Engine {
     if (session_.machine.heap().collection_due()) session_.collect_garbage();
     session_.frame.end = end;
     const int64_t reached = kernel(&session_.frame, begin);
+    note_progress();
     if (session_.fold_failure) std::rethrow_exception(session_.fold_failure);
     for (NativeSink& sink : session_.sinks)
       sink.addends().settle();

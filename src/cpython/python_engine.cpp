@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cpython/classes.h"
+#include "runtime/progress.h"
 
 namespace chunkwise {
 namespace {
@@ -80,6 +81,7 @@ size_t PythonEngine::run(const ColumnBatch& batch, size_t begin, size_t end) {
     for (; row < end; ++row) {
       interpreter_.set_record(batch, row);
       interpreter_.call(program_.body);
+      note_progress();
     }
   });
   return row;

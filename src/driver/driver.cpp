@@ -102,6 +102,7 @@ class Job {
     if (const std::exception_ptr reason = take_interruption()) failure = reason;
     outcome_.printed = world.printed();
     if (failure) std::rethrow_exception(failure);
+    world.check_builtins();
     if (!request_.explain) return;
     outcome_.value = explanation_.render(request_, outcome_);
     outcome_.exception.reset();

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "driver/tripwires.h"
 #include "frontend/interrupt.h"
 
 namespace chunkwise {
@@ -209,6 +210,7 @@ void install_guards() {
   guard_clock();
   guard_randomness();
   guard_system();
+  install_tripwires();
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);
 }
 

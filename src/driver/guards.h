@@ -21,6 +21,9 @@ void reset_guards();
 // completes "a job may not ...".
 void refuse_for_job(const std::string& what);
 
+// A job has only a copy of it.
+inline constexpr const char* kChangeBuiltins = "change the builtins module; use a global";
+
 // Refuses a module that is not in the standard library, or that exists to reach outside.
 void check_import(const std::string& module);
 

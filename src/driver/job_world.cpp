@@ -6,11 +6,12 @@
 
 #include "cpython/convert.h"
 #include "driver/guards.h"
-#include "driver/traces.h"
 #include "driver/results.h"
+#include "driver/traces.h"
 #include "frontend/hooks.h"
 #include "frontend/interrupt.h"
 #include "frontend/scopes.h"
+#include "frontend/table_object.h"
 #include "frontend/versioned_sum.h"
 
 namespace chunkwise {
@@ -41,11 +42,18 @@ py::object literal_or_text(py::handle word) {
   }
 }
 
+// Every change to the dict gives it another.
+uint64_t version_of_builtins() {
+  static const py::handle module = py::module_::import("builtins");
+  return reinterpret_cast<PyDictObject*>(PyModule_GetDict(module.ptr()))->ma_version_tag;
+}
+
 }  // namespace
 
 JobWorld::JobWorld(const JobRequest& request)
     : request_(request),
       builtins_(hooked_builtins()),
+      builtins_version_(version_of_builtins()),
       output_(library_object("io.StringIO")()),
       stdout_(sys_.attr("stdout")),
       stderr_(sys_.attr("stderr")) {
@@ -87,10 +95,16 @@ py::object JobWorld::module_named(const std::string& name) {
 }
 
 py::dict JobWorld::run_units(const JobSource& source) {
+  const std::optional<RareFeature>& feature = current_run().rare_feature;
   py::dict globals;
   for (size_t i = 0; i < request_.sources.size(); ++i) {
     globals = module_named(request_.sources[i].module).attr("__dict__");
-    owned(PyEval_EvalCode(source.units()[i]->code.ptr(), globals.ptr(), globals.ptr()));
+    const SourceUnit& unit = request_.sources[i];
+    const py::object code =
+        feature && feature->sees_identity
+            ? library_object("builtins.compile")(unit.text, unit.filename, "exec", 0, true)
+            : source.units()[i]->code;
+    owned(PyEval_EvalCode(code.ptr(), globals.ptr(), globals.ptr()));
   }
   return globals;
 }
@@ -132,6 +146,12 @@ py::dict JobWorld::parameters(const py::dict& globals) const {
     }
   }
   return parameters;
+}
+
+void JobWorld::check_builtins() const {
+  if (version_of_builtins() != builtins_version_) {
+    throw Error(ErrorCode::kRefused, "a job may not {}", kChangeBuiltins);
+  }
 }
 
 std::string JobWorld::printed() const {

@@ -26,6 +26,9 @@ class JobWorld {
   // Throws kInvalidInput unless they can be read.
   py::dict parameters(const py::dict& globals) const;
 
+  // Throws kRefused if the real builtins have been changed, however that was done.
+  void check_builtins() const;
+
   std::string printed() const;
 
  private:
@@ -34,6 +37,7 @@ class JobWorld {
   const JobRequest& request_;
   py::module_ sys_ = py::module_::import("sys");
   py::dict builtins_;
+  uint64_t builtins_version_;
   py::dict modules_;
   py::dict hidden_modules_;  // What sys.modules had under those names.
   py::object output_;

@@ -213,6 +213,10 @@ PassOutcome run_pass(const Plan& plan, Caution caution, const KeySet& keys, Tabl
   } catch (const py::error_already_set& error) {
     if (error.matches(PyExc_MemoryError)) throw;
     failure.reason = "merging it raised " + error.type().attr("__name__").cast<std::string>();
+  } catch (const Error& error) {
+    // Pieces may run records that CPython never would, so their failure proves nothing.
+    if (error.code() != ErrorCode::kLimitExceeded) throw;
+    failure.reason = error.what();
   } catch (const StopRequested&) {
     failure.reason = "whether it leaves the loop depends on merged state";
   } catch (const NotPlainData& what) {

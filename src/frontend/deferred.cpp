@@ -104,7 +104,8 @@ py::object with_own_cells(py::handle function) {
        closure != nullptr ? py::reinterpret_borrow<py::tuple>(closure) : py::tuple()) {
     cells.append(owned(PyCell_New(PyCell_GET(cell.ptr()))));
   }
-  return py::type::of(function)(function.attr("__code__"), function.attr("__globals__"), py::none(),
+  return py::type::of(function)(function.attr("__code__"),
+                                py::handle(PyFunction_GET_GLOBALS(function.ptr())), py::none(),
                                 py::none(), py::tuple(cells));
 }
 

@@ -10,6 +10,7 @@
 #include "frontend/classes.h"
 #include "frontend/deferred.h"
 #include "frontend/models.h"
+#include "frontend/shell.h"
 #include "frontend/table_object.h"
 
 namespace chunkwise {
@@ -21,7 +22,7 @@ PyObject* hook_loop(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t
   return for_python([&] {
     static uint64_t serial = 0;
     CW_CHECK(count == 2);
-    auto iterable = py::reinterpret_borrow<py::object>(arguments[1]);
+    auto iterable = py::reinterpret_borrow<py::object>(without_shell(arguments[1]));
     if (!draws_on_table(iterable)) return iterable;
     return NativeType<LoopLink>::make(
         {py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial});
@@ -112,7 +113,8 @@ class HookedCall {
  public:
   HookedCall(py::handle function, Stack arguments, PyObject* names) : function_(function) {
     name_ = model_name(function, receiver_);
-    const bool takes_iterator = PyGen_Check(arguments[0]) || NativeType<Stage>::is(arguments[0]);
+    const bool takes_iterator =
+        PyGen_Check(arguments[0]) || NativeType<Stage>::is(without_shell(arguments[0]));
     if ((name_ == "builtins.next" && !takes_iterator) ||
         (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
         (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
@@ -130,17 +132,15 @@ class HookedCall {
   py::object run(py::handle use) {
     if (py::object result = run_for_use(use)) return result;
     if (const Model* model = find(name_, receiver_ ? 1 : 0)) {
+      for (size_t i = 0; i < arguments_.size(); ++i) {
+        arguments_[i] = py::handle(without_shell(py::object(arguments_[i]).ptr()));
+      }
       if (receiver_) arguments_.insert(0, receiver_);
       if (model->takes_function) arguments_.insert(0, function_);
       return model->lazy ? start_stage(*model) : consume(*model);
     }
     for (size_t i = 0; i < arguments_.size(); ++i) {
-      const py::object argument = arguments_[i];
-      if (NativeType<Stage>::is(argument.ptr()) &&
-          (name_ == "builtins.type" || name_ == "builtins.isinstance")) {
-        give_up_model(NativeType<Stage>::of(argument.ptr()).model);
-      }
-      if (is_deferred(argument)) arguments_[i] = Table::as_list(arguments_[i]);
+      if (is_deferred(arguments_[i])) arguments_[i] = Table::as_list(arguments_[i]);
     }
     return function_(*arguments_, **keywords_);
   }
@@ -186,10 +186,11 @@ class HookedCall {
     for (py::handle argument : arguments_) {
       harmless.append(draws_on_table(argument) ? py::tuple() : argument);
     }
-    function_(*harmless, **keywords_);
+    const py::object real = function_(*harmless, **keywords_);
     // In the lazy models it is reading ahead that makes errors differ.
-    return NativeType<Stage>::make(
-        {model.function(*arguments_, **keywords_), name_, model.errors_differ});
+    return make_shell(py::type::handle_of(real),
+                      NativeType<Stage>::make(
+                          {model.function(*arguments_, **keywords_), name_, model.errors_differ}));
   }
 
   py::object consume(const Model& model) const {
@@ -213,12 +214,14 @@ class HookedCall {
 py::object zip_neighbours(py::handle zip, Stack arguments) {
   constexpr const char* kName = "<neighbours>";
   const py::handle items = arguments[0];
+  PyObject* const rest = without_shell(arguments.back());
   const bool skips_one =
-      arguments.size() == 1 || (NativeType<Stage>::is(arguments[1]) &&
-                                NativeType<Stage>::of(arguments[1]).model == "itertools.islice");
+      arguments.size() == 1 ||
+      (NativeType<Stage>::is(rest) && NativeType<Stage>::of(rest).model == "itertools.islice");
   if (skips_one && NativeType<Table>::is(items.ptr()) && draws_on_table(items) &&
       library_name(zip) == "builtins.zip" && !current_run().banned.contains(kName)) {
-    return NativeType<Stage>::make({Models::get().helper("pairwise")(items), kName});
+    return make_shell(zip,
+                      NativeType<Stage>::make({Models::get().helper("pairwise")(items), kName}));
   }
   if (arguments.size() > 1) return {};
   const py::object all =

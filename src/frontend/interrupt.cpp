@@ -47,7 +47,10 @@ std::exception_ptr take_interruption() {
 }
 
 bool is_job_frame(PyFrameObject* frame) {
-  const py::object builtins = owned(PyFrame_GetBuiltins(frame));
+  return is_job_builtins(owned(PyFrame_GetBuiltins(frame)));
+}
+
+bool is_job_builtins(py::handle builtins) {
   return PyDict_Check(builtins.ptr()) && PyDict_GetItemString(builtins.ptr(), "<loop>") != nullptr;
 }
 

@@ -29,6 +29,7 @@ std::exception_ptr take_interruption();
 
 // Whether a frame runs the job's code or a model.
 bool is_job_frame(PyFrameObject* frame);
+bool is_job_builtins(py::handle builtins);
 
 // Runs `body` for CPython, which takes null to mean an error or the end of an iterator.
 template <class Body>

@@ -38,6 +38,27 @@ void require_progress(const Function& body, bool falls_through) {
   throw Unsupported{reason.empty() ? "the loop ends at its first record" : reason};
 }
 
+// A pass frees what the loop lets go of at another time, if at all.
+void refuse_finalisers(const Nest& nest, const LiveLoop& loop) {
+  const auto check = [](const std::string& name, const py::object& value) {
+    if (value && holds_finaliser(value)) {
+      throw Unsupported{"`" + name + "` holds an object that runs code when it is freed"};
+    }
+  };
+  for (const NestedLoop& level : nest) {
+    for (const std::string& name : level.loop->enclosing_scope().scope->locals) {
+      const std::optional<Place> place = Place::in_frame(level.frame, name);
+      const py::object value = place ? place->get() : py::object();
+      if (value && PyObject_IS_GC(value.ptr()) != 0 && count_bindings(*level.loop, name) > 0)
+        check(name, value);
+    }
+  }
+  for (size_t i = 0; i < loop.places.size(); ++i) {
+    if (!loop.lowered.facts[i].opaque.empty())
+      check(loop.lowered.program.variables[i].name, loop.places[i].get());
+  }
+}
+
 }  // namespace
 
 Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
@@ -78,6 +99,7 @@ std::optional<LiveLoop> Lowerer::run() {
   if (!outdated_) check_receivers();
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
+  refuse_finalisers(nest_, result_);
 
   read_settings_directly();
   result_.settled.assign(settled_.begin(), settled_.end());

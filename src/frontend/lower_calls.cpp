@@ -293,6 +293,9 @@ Activation& Lowerer::activate(const Operand& function, const std::vector<Operand
 }
 
 Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
+  if (function.object.is(Models::get().helper("members"))) {
+    return call_helper("each", std::move(arguments.positional));
+  }
   if (function.object.is(Models::get().helper("unfaithful"))) {
     out_->stop("");
     return Operand::none();

@@ -40,8 +40,6 @@ Models::Models() : unit_(compile_unit("<chunkwise>", kSource, {})) {
   namespace_["__builtins__"] = hooked_builtins();
   py::module_::import("builtins").attr("exec")(unit_->code, namespace_);
 
-  // These have no model, but could tell one from what it stands for.
-  last_names_ = {"type", "isinstance"};
   for (py::handle entry : namespace_["MODELS"]) {
     const auto [name, function, lazy, errors_differ, only] =
         entry.cast<std::tuple<std::string, py::object, bool, bool, std::string>>();

@@ -1,27 +1,20 @@
 #include "frontend/rare_features.h"
 
-#include <algorithm>
+#include <unordered_set>
 
 #include "base/error.h"
+#include "frontend/classes.h"
+#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {
 
-std::string text_in(const Node& node) {
-  const bool is_word = node.kind == Syntax::kConstant && PyUnicode_Check(node.constant.ptr()) &&
-                       PyUnicode_IsIdentifier(node.constant.ptr()) == 1;
-  return is_word ? node.constant.cast<std::string>() : "";
-}
+// A banned name that begins with one of these goes on with the reason.
+constexpr std::string_view kPlain = "<plain>";
+constexpr std::string_view kPlainWithIdentity = "<plain with identity>";
 
-// The name that a node reads, imports, defines or gives to getattr.
-std::string mention(const Node& node) {
-  if (node.kind == Syntax::kImportFrom) return node.word("module");
-  if (node.type == "alias" || node.kind == Syntax::kFunctionDef) return node.word("name");
-  if (node.kind != Syntax::kConstant) return std::string(last_name(node));
-  const std::string text = text_in(node);
-  const bool looked_up = node.role == "args" && node.parent->kind == Syntax::kCall &&
-                         last_name(node.parent->at("func")) == "getattr";
-  return looked_up || text.starts_with("__") ? text : "";
+std::string reason_for(std::string_view name, uint32_t line) {
+  return fmt::format("line {} uses {}, which could tell a split run from a plain one", line, name);
 }
 
 // An `is` that rewrite.h does not hook. With None, True or False on one side, copies do not show.
@@ -39,86 +32,64 @@ bool chains_identity(const Node& node) {
   return false;
 }
 
-bool mentions_partial(const JobSource& source) {
-  return std::ranges::any_of(source.units(), [](const auto& unit) {
-    return std::ranges::any_of(unit->tree->nodes,
-                               [](const Node& node) { return mention(node) == "partial"; });
-  });
-}
-
-// Whether it is `__import__("builtins")`, `sys.modules["builtins"]` or the like.
-bool fetches_builtins(const Node& node) {
-  static const Names fetchers = {"__import__", "import_module", "modules"};
-  const bool call = node.kind == Syntax::kCall;
-  if (!call && node.kind != Syntax::kSubscript) return false;
-  const Node* name = node.child(call ? "args" : "slice");
-  return name != nullptr && fetchers.contains(last_name(node.at(call ? "func" : "value"))) &&
-         text_in(*name) == "builtins";
-}
-
-// What to call the feature, if `node` is one.
-std::optional<RareFeature> feature_at(const Node& node, const JobSource& source) {
-  static const Names identity = {"is_", "is_not", "builtins", "__builtins__"};
-  static const Names observers = {"__del__", "weakref", "gc", "__globals__", "f_globals"};
-  if (chains_identity(node)) return RareFeature{"a chained `is`", true};
-  const std::string name = mention(node);
-  // The client writes built-in functions this way, so only those that matter count.
-  static const Names unhooked = {"id", "eval", "exec", "globals", "vars", "locals"};
-  const bool fetched = node.kind == Syntax::kAttribute && unhooked.contains(name) &&
-                       fetches_builtins(node.at("value"));
-  if (fetched || identity.contains(name) || node.is_name("eval") || node.is_name("exec")) {
-    return RareFeature{name, true};
+// A generator that is freed in mid-run has its handlers and `finally` clauses run.
+bool has_finaliser(PyObject* object) {
+  if (!PyGen_Check(object)) {
+    return Py_TYPE(object)->tp_finalize != nullptr && is_job_class(py::type::handle_of(object));
   }
-  const bool is_import = node.type == "alias" || node.kind == Syntax::kImportFrom;
-  const bool sees_globals =
-      node.is_name("globals") ||
-      (name == "modules" && node.kind == Syntax::kAttribute && node.at("value").is_name("sys")) ||
-      ((node.is_name("vars") || node.is_name("locals")) && node.parent->list("args").empty() &&
-       node.enclosing_scope().kind == Syntax::kModule);
-  if (sees_globals || (observers.contains(name) && (is_import || name != "gc"))) {
-    return RareFeature{name};
-  }
-  if ((name == "keywords" || name == "__setstate__") && node.kind != Syntax::kName &&
-      mentions_partial(source)) {
-    return RareFeature{name + ", which may change a functools.partial"};
-  }
-  return std::nullopt;
+  const py::handle generator = object;
+  return generator.attr("gi_suspended").cast<bool>() &&
+         py::len(generator.attr("gi_code").attr("co_exceptiontable")) > 0;
 }
 
 }  // namespace
 
-std::optional<RareFeature> find_rare_feature(const JobSource& source) {
+std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned) {
   std::optional<RareFeature> found;
+  for (const std::string& name : banned) {
+    if (name.starts_with(kPlain)) found = {name.substr(kPlain.size())};
+    if (name.starts_with(kPlainWithIdentity)) {
+      return RareFeature{name.substr(kPlainWithIdentity.size()), true};
+    }
+  }
   for (const auto& unit : source.units()) {
     for (const Node& node : unit->tree->nodes) {
-      const std::optional<RareFeature> feature = feature_at(node, source);
-      if (!feature || (found && !feature->sees_identity)) continue;
-      found = {fmt::format("line {} uses {}, which could tell a split run from a plain one",
-                           node.line, feature->reason),
-               feature->sees_identity};
-      if (found->sees_identity) return found;
+      if (chains_identity(node)) return RareFeature{reason_for("a chained `is`", node.line), true};
+      if (node.kind == Syntax::kFunctionDef && node.word("name") == "__del__") {
+        found = {reason_for("__del__", node.line)};
+      }
     }
   }
   return found;
 }
 
-void refuse_changes_to_builtins(const SyntaxTree& tree) {
-  Names names;
-  for (const Node& node : tree.nodes) {
-    if (node.type != "alias" || node.word("name") != "builtins") continue;
-    names.insert(node.word("asname").empty() ? "builtins" : node.word("asname"));
-  }
-  for (const Node& node : tree.nodes) {
-    const bool named = node.kind == Syntax::kName && names.contains(node.word("id"));
-    if (!named && !fetches_builtins(node)) continue;
-    const Node& user = *node.parent;
-    if (user.kind != Syntax::kAttribute || user.word("ctx") != "Load" ||
-        user.word("attr") == "__dict__" || user.word("attr").ends_with("attr__")) {
-      throw Error(ErrorCode::kRefused,
-                  "{}, line {}: a job may not change or pass on the builtins module; use a global",
-                  tree.filename, node.line);
+void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity) {
+  const std::optional<RareFeature>& allowed = current_run().rare_feature;
+  if (allowed && (allowed->sees_identity || !sees_identity)) return;
+  give_up_model(std::string(sees_identity ? kPlainWithIdentity : kPlain) + reason_for(name, line));
+}
+
+bool holds_finaliser(py::handle object) {
+  struct Search {
+    std::vector<PyObject*> waiting;
+    std::unordered_set<PyObject*> seen;
+  } search{{object.ptr()}};
+  const auto add = [](PyObject* inner, void* state) {
+    auto& [waiting, seen] = *static_cast<Search*>(state);
+    if (PyObject_IS_GC(inner) != 0 && seen.insert(inner).second) waiting.push_back(inner);
+    return 0;
+  };
+  while (!search.waiting.empty()) {
+    PyObject* const next = search.waiting.back();
+    search.waiting.pop_back();
+    if (has_finaliser(next)) return true;
+    if (PyFunction_Check(next)) {
+      if (PyObject* cells = PyFunction_GET_CLOSURE(next)) add(cells, &search);
+    } else if (PyObject_IS_GC(next) != 0 && !PyType_Check(next) && !PyModule_Check(next)) {
+      Py_TYPE(next)->tp_traverse(next, add, &search);
     }
   }
+  return false;
 }
 
 }  // namespace chunkwise

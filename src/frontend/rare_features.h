@@ -1,5 +1,6 @@
-// Features with which a job could tell a pass, a model or a deferred list from the real thing.
-// They are looked for by name, so a job that only seems to use one also runs as plain Python.
+// Features with which a job could tell a pass, a model or a stand-in from the real thing. A job
+// that uses one runs as plain Python. Syntax is looked for in the source; all else is noticed as it
+// is used (driver/tripwires.h), and the job starts again.
 #pragma once
 
 #include <optional>
@@ -11,12 +12,21 @@ namespace chunkwise {
 
 struct RareFeature {
   std::string reason;
-  bool sees_identity = false;  // Each record must then be one object, however often it is read.
+  // Each record must then be one object, however often it is read, and the source has no hooks.
+  bool sees_identity = false;
 };
 
-std::optional<RareFeature> find_rare_feature(const JobSource& source);
+// `banned` is what earlier runs of the job gave up.
+std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned);
 
-// Throws if the unit might change the `builtins` module, of which a job has only a copy.
-void refuse_changes_to_builtins(const SyntaxTree& tree);
+// The running job has used `name` at `line`. Unless this run allows for that, throws
+// ModelUnfaithful.
+void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity);
+
+// Set while the splitter itself looks into the job's objects.
+inline bool splitter_is_looking = false;
+
+// Whether the job's code runs when `object`, or one that it holds, is freed.
+bool holds_finaliser(py::handle object);
 
 }  // namespace chunkwise

@@ -9,7 +9,9 @@ namespace {
 
 class SequenceUses {
  public:
-  explicit SequenceUses(const Names& modelled) : modelled_(modelled) {}
+  // An iterator over the stand-in is no list_iterator, so it may only be advanced.
+  explicit SequenceUses(const Names& modelled, bool is_iterator = false)
+      : modelled_(modelled), is_iterator_(is_iterator) {}
 
   bool harmless(const Node& value) {
     const Node& user = *value.parent;
@@ -20,11 +22,11 @@ class SequenceUses {
       case Syntax::kBoolOp:
         return harmless(user);
       case Syntax::kSubscript:
-        return value.role == "value" && user.word("ctx") == "Load";
+        return value.role == "value" && user.word("ctx") == "Load" && !is_iterator_;
       case Syntax::kCall:
         return value.role == "args" && harmless_argument(user, value);
       case Syntax::kReturn:
-        return harmless_result(user.enclosing_scope());
+        return !is_iterator_ && harmless_result(user.enclosing_scope());
       case Syntax::kAssign:
       case Syntax::kAnnAssign: {
         const Nodes targets = user.list(user.kind == Syntax::kAssign ? "targets" : "target");
@@ -87,12 +89,15 @@ class SequenceUses {
         static_cast<size_t>(std::ranges::find(arguments, &argument) - arguments.begin());
     const Node& callee = call.at("func");
     if (is_hooked_call(call, modelled_)) {
+      if (is_iterator_ && !callee.is_name("next")) return false;
       return position == 0 || (position == 1 && takes_second.contains(last_name(callee)));
     }
     if (callee.kind != Syntax::kName) return false;
     const std::string& name = callee.word("id");
     const std::vector<const Node*> bindings = bindings_of(name, callee);
-    if (bindings.empty()) return name == "len" || name == "bool" || name == "iter";
+    if (bindings.empty() && name == "iter" && !is_iterator_)
+      return SequenceUses(modelled_, true).harmless(call);
+    if (bindings.empty()) return (name == "len" && !is_iterator_) || name == "bool";
     const Node& function = *bindings.front();
     if (bindings.size() > 1 || function.kind != Syntax::kFunctionDef ||
         !function.list("decorator_list").empty()) {
@@ -118,6 +123,7 @@ class SequenceUses {
   }
 
   const Names& modelled_;
+  const bool is_iterator_;
   std::set<std::pair<const Node*, std::string>> visited_;
   bool returned_ = false;
 };

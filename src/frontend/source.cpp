@@ -5,7 +5,6 @@
 
 #include "base/schema.h"
 #include "frontend/models.h"
-#include "frontend/rare_features.h"
 #include "frontend/rewrite.h"
 
 namespace chunkwise {
@@ -80,7 +79,6 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
   auto unit = std::make_shared<CompiledUnit>();
   std::unordered_map<PyObject*, const Node*> origins;
   unit->tree = convert_syntax(module, filename, origins);
-  refuse_changes_to_builtins(*unit->tree);
   rewrite(module, *unit->tree, origins, modelled);
   unit->code = compile(module, filename, "exec", 0, true);
 

@@ -7,6 +7,8 @@
 #include "cpython/convert.h"
 #include "frontend/models.h"
 #include "frontend/place.h"
+#include "frontend/scoped.h"
+#include "frontend/shell.h"
 
 namespace chunkwise {
 namespace {
@@ -20,6 +22,7 @@ std::unique_ptr<TableRun>& the_run() {
 
 PyObject* next_record(PyObject* self) {
   return for_python([&] {
+    const Scoped looking(splitter_is_looking, true);
     const auto& stream = NativeType<TableIterator>::of(self).stream;
     py::object record = stream ? stream->next(Asker(self)) : py::object();
     if (!record) return record;
@@ -136,7 +139,7 @@ bool holds_table(py::handle object) {
 
 bool reads_table(PyObject* object, int& budget) {
   if (is_table(object) || NativeType<TableIterator>::is(object) ||
-      NativeType<LoopLink>::is(object) || NativeType<Stage>::is(object)) {
+      NativeType<LoopLink>::is(object) || NativeType<Stage>::is(without_shell(object))) {
     return true;
   }
   if (!PyGen_CheckExact(object) || --budget < 0) return false;
@@ -228,7 +231,7 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
                                                             .release();
   CW_CHECK(!the_run());
   the_run() = std::make_unique<TableRun>(
-      TableRun{std::move(open), schema, source, banned, find_rare_feature(source)});
+      TableRun{std::move(open), schema, source, banned, find_rare_feature(source, banned)});
 }
 
 JobTable::~JobTable() {

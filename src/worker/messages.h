@@ -14,6 +14,7 @@ inline constexpr std::string_view kZygoteArgument = "--zygote";
 inline constexpr int kPipeDescriptor = 3;
 inline constexpr int kExitNoSandbox = 97;
 inline constexpr int kExitNoMemory = 98;
+inline constexpr int kExitStuck = 99;
 
 enum class Role : uint8_t { kDriver, kWorker };
 

@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/probe.h"
+#include "worker/watchdog.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -95,6 +96,11 @@ Error Nursery::Child::cause_of(int status) const {
     return {ErrorCode::kLimitExceeded,
             "the job needs more than job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
             nursery_.settings_.job_memory_bytes >> 20, node};
+  }
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kExitStuck) {
+    CW_PROBE("worker.stuck");
+    return {ErrorCode::kLimitExceeded, "a piece spent more than {} s on one record",
+            kMostSecondsPerRecord};
   }
   CW_PROBE("worker.crashed");
   return {ErrorCode::kInternal,

@@ -2,6 +2,7 @@
 #include <unordered_map>
 
 #include "driver/piece_worker.h"
+#include "runtime/progress.h"
 #include "worker/children.h"
 #include "worker/messages.h"
 #include "worker/view_source.h"
@@ -74,6 +75,7 @@ void serve_as_worker(Pipe& node) {
   WorkerProcess process(node);
   while (true) {
     std::visit(process, decode<ToWorker>(node.receive_now()));
+    note_progress();
   }
 }
 

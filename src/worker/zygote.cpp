@@ -20,6 +20,7 @@
 #include "worker/messages.h"
 #include "worker/rehearsal.h"
 #include "worker/sandbox.h"
+#include "worker/watchdog.h"
 
 namespace chunkwise {
 namespace worker {
@@ -115,6 +116,7 @@ class Zygote {
     const bool is_worker = order.role == Role::kWorker;
     prctl(PR_SET_NAME, is_worker ? "cw-worker" : "cw-driver");
     if (is_worker) std::ignore = nice(kWorkerExtraNiceness);
+    if (is_worker) start_watchdog();
     check_call(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the process to its parent");
     if (getppid() != pid_) _exit(1);
     // The sandbox's own descriptor goes last; the others may be other jobs' pipes.

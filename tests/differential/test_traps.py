@@ -51,11 +51,19 @@ def test_a_piece_leaves_huge_work_past_a_break(work):
         "import builtins; builtins.len = abs",
         "import builtins as b; setattr(b, 'len', abs)",
         "__import__('builtins').len = abs",
+        "b = __import__('buil' + 'tins'); del b.len",
     ],
 )
 def test_changing_builtins_is_refused(statement):
     error, message = split(f"def job(txns):\n    {statement}\n").failure
     assert error == "Refused" and "line 2" in message and "builtins" in message
+
+
+def test_changing_builtins_through_their_dict_is_refused():
+    run = split(
+        "def job(txns):\n    names = vars(len.__self__)\n    names['x'] = 1; del names['x']"
+    )
+    assert run.failure[0] == "Refused" and "builtins" in run.failure[1]
 
 
 def test_the_receipt_names_a_rare_feature():

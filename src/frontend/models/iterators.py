@@ -169,6 +169,11 @@ def each(items: list[Any]) -> Iterator[Any]:
         yield item
 
 
+def members(items: list[Any]) -> Any:
+    """An iterator of the type that groupby gives. The lowering calls `each` instead."""
+    return getattr(itertools, "_grouper")(itertools.groupby(items, lambda _: None), None)
+
+
 @model("itertools.groupby", lazy=True, errors_differ=True)
 def grouped(iterable: Items, key: Any = None) -> Iterator[Any]:
     """Reads each group to its end before it gives it."""
@@ -179,11 +184,11 @@ def grouped(iterable: Items, key: Any = None) -> Iterator[Any]:
         if not group:
             current = label
         elif current != label:
-            yield current, each(group)
+            yield current, members(group)
             group.clear()
             group = []
             current = label
         group.append(item)
     if group:
-        yield current, each(group)
+        yield current, members(group)
         group.clear()
