@@ -56,7 +56,24 @@ bluntest fix that is sound. All 120 jobs in `tests/unseen` kept their modes and 
 - The bound on powers first missed in native code, and `3 ** 10**13` past a `break` still hung. It went by the instruction's
   count of registers, but what native code hands to CPython comes with values instead. It now counts the values.
 
-What is still different is listed under "Known differences" in `docs/frontend.md`.
+## Closing the last three
+
+Three kinds were left, each because a list can always be got round. Of 14 new jobs written against them, 11 got a
+wrong answer.
+
+- **Names** gave way to wires on the interpreter's objects and audit events. The first use starts the job again as plain
+  Python. The splitter reads the same attributes, so it sets a flag while it looks; a deferred list's copied function
+  tripped a wire until it did. A list of harmless imports was dropped, since `statistics.sys` gets round it (reasoned).
+- **A lazy model's type.** A class disguised as `map` would still fail `issubclass`, and patching `map`'s slots would
+  slow every `map` (both reasoned). The job now holds a real `map` over a decoy. Hooks take the model out, and anything
+  else that touches the decoy restarts the job. The new jobs also found that a group of `groupby` was a generator.
+- **Work past a `break`.** Ending a round at its first exit is not enough: a piece under a wrong guess, or behind a
+  gate, is stuck with no exit before it. A limit on a piece's wall time would fire on a paused node or an honest slow
+  job (both reasoned). So a worker counts processor time since its last finished record, and any piece that is stuck or
+  out of memory hands the loop to the driver.
+
+The test of a doubling string then crashed its worker. Debian's mimalloc aborts in `operator new` where it should throw, so
+no C++ allocation in a job had ever ended in `LimitExceeded`. `worker/heap.cpp` now has its own operators.
 
 ## A generator for aliasing
 

@@ -98,14 +98,14 @@ std::shared_ptr<Inputs>*& waiting_inputs() {
 
 // The same function with cells of its own, which later assignments do not reach.
 py::object with_own_cells(py::handle function) {
+  const Scoped looking(splitter_is_looking, true);
   py::list cells;
   PyObject* closure = PyFunction_GET_CLOSURE(function.ptr());
   for (py::handle cell :
        closure != nullptr ? py::reinterpret_borrow<py::tuple>(closure) : py::tuple()) {
     cells.append(owned(PyCell_New(PyCell_GET(cell.ptr()))));
   }
-  return py::type::of(function)(function.attr("__code__"),
-                                py::handle(PyFunction_GET_GLOBALS(function.ptr())), py::none(),
+  return py::type::of(function)(function.attr("__code__"), function.attr("__globals__"), py::none(),
                                 py::none(), py::tuple(cells));
 }
 

@@ -2,6 +2,8 @@
 
 #include <mimalloc.h>
 
+#include <new>
+
 namespace chunkwise::worker {
 
 void keep_freed_memory() {
@@ -13,3 +15,24 @@ void keep_freed_memory() {
 }
 
 }  // namespace chunkwise::worker
+
+#if !__has_feature(address_sanitizer)
+// Debian's mimalloc is built as C, so its own operators abort where these throw.
+// NOLINTBEGIN(misc-new-delete-overloads,cert-dcl54-cpp)
+void* operator new(size_t bytes) {
+  return mi_malloc(bytes) ?: throw std::bad_alloc();
+}
+
+void* operator new(size_t bytes, std::align_val_t alignment) {
+  return mi_malloc_aligned(bytes, static_cast<size_t>(alignment)) ?: throw std::bad_alloc();
+}
+
+void* operator new[](size_t bytes) {
+  return operator new(bytes);
+}
+
+void* operator new[](size_t bytes, std::align_val_t alignment) {
+  return operator new(bytes, alignment);
+}
+// NOLINTEND(misc-new-delete-overloads,cert-dcl54-cpp)
+#endif
