@@ -16,7 +16,7 @@ constexpr size_t kMostSteps = 1024;
 // A piece that has this many parts is even enough without cutting any.
 constexpr double kUncutPartsPerPiece = 4;
 // A larger one is outlined in steps of this fraction of such a part.
-constexpr double kStepsPerSmall = 4;
+constexpr size_t kStepsPerSmall = 4;
 
 ChunkSize size_of(const LocalPart& part) {
   if (!part.whole_range) return ChunkSize::kBlock;
@@ -42,7 +42,7 @@ catalog::Catalog catalog_of(const Round& round, const KeySet& needed,
     const View& view = parts[i].view;
     const size_t steps =
         all_whole ? static_cast<size_t>(std::min<double>(kMostSteps, kStepsPerSmall * costs[i] / small)) + 1
-                  : kMostSteps;
+                  : kMostSteps / kStepsPerSmall / parts.size() + kStepsPerSmall;
     add_outlined(chunks, {size_of(parts[i]), view.keys},
                  all_whole && costs[i] <= small ? Outline{{view.keys.begin, costs[i]}}
                                                 : outline_of(view, round.bounds, steps));

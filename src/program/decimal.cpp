@@ -1,5 +1,7 @@
 #include "program/decimal.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
 #include <cstdlib>
 
@@ -30,6 +32,18 @@ std::optional<DecimalParts> split_decimal(std::string_view text) {
     if (in_fraction) --parts.exponent;
   }
   return parts;
+}
+
+std::string decimal_text(std::string text, int exponent) {
+  const size_t sign = text.front() == '-' ? 1 : 0;
+  const int digits = static_cast<int>(text.size() - sign);
+  const int before_point = digits + exponent;
+  if (exponent > 0 || before_point <= -6) {
+    if (digits > 1) text.insert(sign + 1, ".");
+    return fmt::format("{}E{:+}", text, before_point - 1);
+  }
+  if (before_point <= 0) return text.insert(sign, "0." + std::string(-before_point, '0'));
+  return exponent == 0 ? text : text.insert(sign + before_point, ".");
 }
 
 }  // namespace chunkwise

@@ -17,4 +17,7 @@ struct DecimalParts {
 // None for NaN, the infinities, and exponents too large to work with.
 std::optional<DecimalParts> split_decimal(std::string_view text);
 
+// As str() writes the Decimal with this signed coefficient.
+std::string decimal_text(std::string text, int exponent);
+
 }  // namespace chunkwise

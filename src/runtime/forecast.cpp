@@ -5,6 +5,8 @@
 #include <cmath>
 
 #include "program/compare.h"
+#include "runtime/group_index.h"
+#include "runtime/totals.h"
 
 namespace chunkwise {
 namespace {
@@ -51,17 +53,50 @@ const CarrySample& nearest(Samples samples, const Value& in) {
                            [&](const auto& a, const auto& b) { return likeness(a) < likeness(b); });
 }
 
-// Unbound if the rule does not apply to such values.
-Value apply(Rule rule, Samples samples, const Value& in) {
+// `in`, moved as far as the sample moved. Unbound unless they are of a kind that adds exactly.
+Value moved_exactly(const Value& in, const CarrySample& sample) {
+  Value back;
+  if (in.kind() == Kind::kDecimal) {
+    const std::string text(sample.in.text());
+    const std::string negated = text.starts_with('-') ? text.substr(1) : "-" + text;
+    back = magnitude_of(sample.in) == 0 ? sample.in : Value::of_text(Kind::kDecimal, negated);
+  } else if (in.kind() == Kind::kTimedelta && sample.in.number() != INT64_MIN) {
+    back = Value::of_number(Kind::kTimedelta, -sample.in.number());
+  }
+  if (!back.bound() || !magnitude_of(in) || !magnitude_of(back) || !magnitude_of(sample.out)) {
+    return {};
+  }
+  try {
+    return add_exactly(add_exactly(sample.out, back), in);
+  } catch (const CannotFold&) {
+    return {};
+  }
+}
+
+// A sum that is kept as a remainder moves equally far from any start, give or take its modulus.
+int64_t modulus_shown(Samples samples) {
+  const auto is_small = [](const Value& value) {
+    return value.kind() == Kind::kInt && value.number() >= 0 && value.number() < INT64_MAX / 2;
+  };
+  const auto distance = [](const CarrySample& s) { return s.out.number() - s.in.number(); };
+  if (!std::ranges::all_of(samples, [&](auto& s) { return is_small(s.in) && is_small(s.out); })) {
+    return 0;
+  }
+  return std::abs(distance(samples.front()) - distance(samples.back()));
+}
+
+// Unbound if the rule does not apply to such values. A `modulus` of 0 is none.
+Value apply(Rule rule, Samples samples, const Value& in, int64_t modulus) {
   const CarrySample& last = samples.back();
   if (rule == Rule::kForgets) return last.out;
   if (rule == Rule::kKeeps) return in;
   if (in.kind() != last.out.kind()) return {};
   if (rule == Rule::kAdds) {
     if (in.kind() == Kind::kInt) {
-      return Value::wide_integer(__int128{in.number()} + last.out.number() - last.in.number());
+      const __int128 sum = __int128{in.number()} + last.out.number() - last.in.number();
+      return Value::wide_integer(modulus == 0 ? sum : (sum % modulus + modulus) % modulus);
     }
-    if (in.kind() != Kind::kFloat) return {};
+    if (in.kind() != Kind::kFloat) return moved_exactly(in, last);
     const CarrySample& like = nearest(samples, in);
     return Value::real(like.out.as_float() + (in.as_float() - like.in.as_float()));
   }
@@ -72,14 +107,14 @@ Value apply(Rule rule, Samples samples, const Value& in) {
   return own != samples.end() && beats(own->out, in) ? own->out : in;
 }
 
-bool fits(Rule rule, Samples samples) {
+bool fits(Rule rule, Samples samples, int64_t modulus = 0) {
   constexpr double kRounding = 1e-9;
   return std::ranges::all_of(samples, [&](const CarrySample& sample) {
     if (rule != Rule::kAdds || sample.out.kind() != Kind::kFloat) {
-      return apply(rule, samples, sample.in) == sample.out;
+      return apply(rule, samples, sample.in, modulus) == sample.out;
     }
     const double out = sample.out.as_float();
-    const double error = apply(rule, samples.last(1), sample.in).as_float() - out;
+    const double error = apply(rule, samples.last(1), sample.in, 0).as_float() - out;
     return std::abs(error) <= kRounding * (std::abs(out) + std::abs(samples.back().out.as_float()));
   });
 }
@@ -100,6 +135,9 @@ void Forecaster::learn(Samples samples, uint64_t place) {
   }
   const std::vector<CarrySample> usable = started(samples);
   if (usable.empty() || fits(Rule::kForgets, usable)) return;
+  if (const int64_t modulus = modulus_shown(usable); modulus > 1) {
+    if (fits(Rule::kAdds, usable, modulus)) moduli_[place].insert(modulus);
+  }
   for (size_t rule = 0; rule < kRules; ++rule) {
     if (fits(static_cast<Rule>(rule), usable)) ++votes_[place][rule];
   }
@@ -127,12 +165,14 @@ Value Forecaster::forecast(Samples samples, const Value& in, uint64_t place,
   const auto found = votes_.find(place);
   const std::array<uint32_t, kRules> votes =
       found == votes_.end() ? std::array<uint32_t, kRules>{} : found->second;
+  const auto shown = moduli_.find(place);
+  const int64_t modulus = shown != moduli_.end() && shown->second.size() == 1 ? *shown->second.begin() : 0;
   std::optional<size_t> best;
   for (size_t rule = 0; rule < kRules; ++rule) {
-    if ((!best || votes[rule] > votes[*best]) && fits(static_cast<Rule>(rule), usable)) best = rule;
+    if ((!best || votes[rule] > votes[*best]) && fits(static_cast<Rule>(rule), usable, modulus)) best = rule;
   }
   explained = explained && best;
-  const Value guess = best ? apply(static_cast<Rule>(*best), usable, in) : out;
+  const Value guess = best ? apply(static_cast<Rule>(*best), usable, in, modulus) : out;
   return guess.kind() == out.kind() ? guess : out;
 }
 

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -43,6 +44,7 @@ class Forecaster {
                  bool& explained) const;
 
   std::map<uint64_t, std::array<uint32_t, kRules>> votes_;
+  std::map<uint64_t, std::set<int64_t>> moduli_;  // Believed only if all links show the same.
 };
 
 }  // namespace chunkwise

@@ -58,7 +58,7 @@ Value add_exactly(const Value& left, const Value& right) {
   const int exponent = std::min(a->exponent, b->exponent);
   const cpp_int sum = a->at_exponent(exponent) + b->at_exponent(exponent);
   if (left.kind() == Kind::kDecimal || right.kind() == Kind::kDecimal) {
-    return Value::of_text(Kind::kDecimal, fmt::format("{}E{}", sum.str(), exponent));
+    return Value::of_text(Kind::kDecimal, decimal_text(sum.str(), exponent));
   }
   if (sum >= INT64_MIN && sum <= INT64_MAX) return Value::integer(sum.convert_to<int64_t>());
   return Value::of_text(Kind::kBigInt, sum.str());

@@ -56,6 +56,14 @@ SPLITTABLE = {
         if t.k not in state:
             state[t.k] = t.ts
         n += t.ts - state[t.k] > 50""",
+    "running Decimal balance": """
+        state[t.k] = state.get(t.k, Decimal("0.00")) + Decimal(t.cents) / 100
+        n += state[t.k] > 5""",
+    "running duration": """
+        state[t.k] = state.get(t.k, timedelta()) + timedelta(seconds=t.cents)
+        n += state[t.k].days > 0""",
+    "checksum": """
+        run = (run + t.ts * 7919 + t.cents) % 1_000_003""",
     "maximum so far": """
         if t.x > state.get(t.k, 0):
             n += 1
@@ -66,6 +74,8 @@ SPLITTABLE = {
 def run_body(body):
     source = f"""
 from collections import deque
+from datetime import timedelta
+from decimal import Decimal
 def job(txns):
     state, previous, run, n = {{}}, None, 0, 0
     for t in txns:{textwrap.indent(textwrap.dedent(body), " " * 8)}

@@ -66,16 +66,7 @@ std::optional<std::strong_ordering> compare_decimals(Cell left, Cell right) {
 }
 
 std::string to_string(SmallDecimal number) {
-  std::string text = fmt::format_int(number.coefficient).str();
-  const size_t sign = number.coefficient < 0 ? 1 : 0;
-  const int digits = static_cast<int>(text.size() - sign);
-  const int before_point = digits + number.exponent;
-  if (number.exponent > 0 || before_point <= -6) {
-    if (digits > 1) text.insert(sign + 1, ".");
-    return fmt::format("{}E{:+}", text, before_point - 1);
-  }
-  if (before_point <= 0) return text.insert(sign, "0." + std::string(-before_point, '0'));
-  return number.exponent == 0 ? text : text.insert(sign + before_point, ".");
+  return decimal_text(fmt::format_int(number.coefficient).str(), number.exponent);
 }
 
 }  // namespace chunkwise::codegen
