@@ -57,6 +57,16 @@ struct PassReceipt {
   CW_FIELDS(filename, line, mode, engine, reason, records, rounds, seconds, statistics)
 };
 
+// What became of one large dict, set or list.
+struct CollectionNote {
+  std::string filename;
+  uint32_t line = 0;
+  std::string name;
+  std::string text;  // Follows the name: "stays in the cluster, with 5,000,000 entries".
+
+  CW_FIELDS(filename, line, name, text)
+};
+
 // The job's own exception.
 struct JobException {
   std::string type;  // "module.qualified_name".
@@ -81,8 +91,9 @@ struct JobOutcome {
   std::string printed;
   std::string python_version;
   std::vector<PassReceipt> passes;
+  std::vector<CollectionNote> collections;
 
-  CW_FIELDS(value, exception, failure, printed, python_version, passes)
+  CW_FIELDS(value, exception, failure, printed, python_version, passes, collections)
 };
 
 }  // namespace chunkwise

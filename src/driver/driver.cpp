@@ -10,6 +10,8 @@
 #include "driver/versions.h"
 #include "frontend/interrupt.h"
 #include "frontend/models.h"
+#include "frontend/remote/stand_in.h"
+#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {
@@ -122,6 +124,7 @@ class Job {
       context.emplace(table_, source_, *records, setbacks_, outcome_.passes,
                       request_.explain ? &explanation_ : nullptr);
       py::object value = function(table.object(), **parameters);
+      value = real_object(value, "the job's result");
       // A lazy result would need the table after the job has ended.
       if (PyIter_Check(value.ptr()) != 0 || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
         value = Models::get().helper("to_list")(value);
@@ -133,6 +136,7 @@ class Job {
       if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
       outcome_.exception = describe_exception(error, request_, table_.schema());
     }
+    outcome_.collections = std::move(current_run().notes);
   }
 
   std::vector<ColumnIndex> eager_columns(const py::dict& parameters) const {

@@ -7,6 +7,7 @@
 #include "frontend/deferred.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower.h"
+#include "frontend/remote/stand_in.h"
 #include "frontend/table_object.h"
 
 namespace chunkwise {
@@ -116,6 +117,13 @@ class TableStream : public RecordStream {
     auto lowered = lower_nest(nest, context_.source, context_.records);
     if (const auto* failure = std::get_if<NotLowered>(&lowered)) return unlowered(failure->reason);
     auto& loop = std::get<LiveLoop>(lowered);
+    if (!loop.stand_ins.empty()) {
+      for (const auto& [index, stand_in] : std::exchange(loop.stand_ins, {})) {
+        real_object(stand_in, "a loop over the table");
+      }
+      --passes_;
+      return try_pass(nest, line);
+    }
     const Plan plan = plan_loop(loop.lowered);
     if (review_nest(nest, &loop, &plan)) return try_pass(nest, line);
     if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);

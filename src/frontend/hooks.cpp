@@ -10,6 +10,9 @@
 #include "frontend/classes.h"
 #include "frontend/deferred.h"
 #include "frontend/models.h"
+#include "frontend/remote/algebra.h"
+#include "frontend/remote/hooks.h"
+#include "frontend/scoped.h"
 #include "frontend/shell.h"
 #include "frontend/table_object.h"
 
@@ -41,9 +44,19 @@ PyObject* hook_take(PyObject* /*module*/, PyObject* /*nothing*/) {
   return for_python([] { return std::move(current_run().offered); });
 }
 
+// Lets the model's result be left in the cluster under `name`, unless that is None.
+HoldingCall holding(py::handle model, py::handle name) {
+  if (name.is_none()) return {};
+  return {model.attr("__code__"),
+          py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame())),
+          name.cast<std::string>()};
+}
+
 PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   return for_python([&] {
-    CW_CHECK(count == 4);
+    CW_CHECK(count == 5);
+    const Scoped held(current_run().holding,
+                      holding(Models::get().helper("to_list"), arguments[4]));
     const bool may_escape = arguments[3] == Py_True && current_run().source.is_spread();
     return defer_list(arguments[0], arguments[1], {arguments[2] == Py_True, may_escape});
   });
@@ -111,7 +124,8 @@ bool takes_a_glimpse(Stack arguments) {
 // One call of a function that may have a model, with an argument that draws on the table.
 class HookedCall {
  public:
-  HookedCall(py::handle function, Stack arguments, PyObject* names) : function_(function) {
+  HookedCall(py::handle function, Stack arguments, PyObject* names, py::handle held_as)
+      : function_(function), held_as_(held_as) {
     name_ = model_name(function, receiver_);
     const bool takes_iterator =
         PyGen_Check(arguments[0]) || NativeType<Stage>::is(without_shell(arguments[0]));
@@ -130,6 +144,7 @@ class HookedCall {
 
   // `use` is what the source does with the result; see rewrite.h.
   py::object run(py::handle use) {
+    if (use.ptr() != Py_True) fill_what_no_model_reads();
     if (py::object result = run_for_use(use)) return result;
     if (const Model* model = find(name_, receiver_ ? 1 : 0)) {
       for (size_t i = 0; i < arguments_.size(); ++i) {
@@ -153,6 +168,19 @@ class HookedCall {
       names.push_back(entry.first.cast<std::string>());
     }
     return Models::get().find(name, arguments_.size() + extra, names, Where::kDriver);
+  }
+
+  void fill_what_no_model_reads() {
+    const bool modelled = find(name_, receiver_ ? 1 : 0) != nullptr;
+    bool draws = false;
+    for (size_t i = 0; i < arguments_.size(); ++i) {
+      const py::object argument = arguments_[i];
+      if (is_stand_in(argument) && !(modelled && model_reads(name_, i, argument))) {
+        arguments_[i] = real_object(argument, "a call");
+      }
+      draws |= draws_on_table(py::object(arguments_[i])) || NativeType<Table>::is(argument.ptr());
+    }
+    if (!draws) name_.clear();
   }
 
   // Null unless knowing the use helps.
@@ -194,6 +222,9 @@ class HookedCall {
   }
 
   py::object consume(const Model& model) const {
+    const Scoped held(
+        current_run().holding,
+        holding(model.function, returns_what_it_gathers(model) ? held_as_ : py::none()));
     try {
       return model.function(*arguments_, **keywords_);
     } catch (const py::error_already_set& error) {
@@ -203,7 +234,13 @@ class HookedCall {
     }
   }
 
+  static bool returns_what_it_gathers(const Model& model) {
+    static const Names gatherers = {"to_list", "to_set", "to_dict", "to_counter", "from_keys"};
+    return gatherers.contains(model.function.attr("__name__").cast<std::string>());
+  }
+
   py::handle function_;
+  py::handle held_as_;
   py::object receiver_;
   std::string name_;
   py::list arguments_;
@@ -218,27 +255,27 @@ py::object zip_neighbours(py::handle zip, Stack arguments) {
   const bool skips_one =
       arguments.size() == 1 ||
       (NativeType<Stage>::is(rest) && NativeType<Stage>::of(rest).model == "itertools.islice");
-  if (skips_one && NativeType<Table>::is(items.ptr()) && draws_on_table(items) &&
-      library_name(zip) == "builtins.zip" && !current_run().banned.contains(kName)) {
+  if (skips_one && (NativeType<Table>::is(items.ptr()) || is_held_list(items)) &&
+      draws_on_table(items) && library_name(zip) == "builtins.zip" &&
+      !current_run().banned.contains(kName)) {
     return make_shell(zip,
                       NativeType<Stage>::make({Models::get().helper("pairwise")(items), kName}));
   }
   if (arguments.size() > 1) return {};
-  const py::object all =
-      is_deferred(items) ? Table::as_list(items) : py::reinterpret_borrow<py::object>(items);
+  const py::object all = is_deferred(items) ? Table::as_list(items) : real_object(items, "zip()");
   return zip(all, all[owned(PySlice_New(py::int_(1).ptr(), nullptr, nullptr))]);
 }
 
-PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count, PyObject* names) {
   const Stack arguments(all + 2, count - 2);
   const auto involves_table = [](PyObject* argument) {
-    return draws_on_table(argument) || NativeType<Table>::is(argument);
+    return draws_on_table(argument) || NativeType<Table>::is(argument) || is_stand_in(argument);
   };
   return for_python([&] {
     if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object())
       return pairs;
     if (std::ranges::any_of(arguments, involves_table) && !current_run().rare_feature) {
-      return HookedCall(all[1], arguments, names).run(all[0]);
+      return HookedCall(all[1], arguments, names, held_as).run(all[0]);
     }
     // Null with the error set: the job's own exceptions are too common to unwind C++ for.
     return py::reinterpret_steal<py::object>(
@@ -246,9 +283,12 @@ PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count
   });
 }
 
-template <class Function>
-PyMethodDef method(const char* name, Function* function, int flags) {
-  return {name, reinterpret_cast<PyCFunction>(reinterpret_cast<void*>(function)), flags, nullptr};
+PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+  return call_hooked(Py_None, all, count, names);
+}
+
+PyObject* hook_hold(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+  return call_hooked(all[0], all + 1, count - 1, names);
 }
 
 }  // namespace
@@ -256,6 +296,7 @@ PyMethodDef method(const char* name, Function* function, int flags) {
 py::dict hooked_builtins() {
   static std::array hooks = {method("<loop>", hook_loop, METH_FASTCALL),
                              method("<call>", hook_call, METH_FASTCALL | METH_KEYWORDS),
+                             method("<hold>", hook_hold, METH_FASTCALL | METH_KEYWORDS),
                              method("<is>", hook_is, METH_FASTCALL),
                              method("id", hook_id, METH_O),
                              method("<offer>", hook_offer, METH_O),
@@ -265,6 +306,7 @@ py::dict hooked_builtins() {
   for (PyMethodDef& hook : hooks) {
     builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));
   }
+  add_stand_in_hooks(builtins);
   for (const char* collector : {"<list>", "<set>", "<dict>"}) {
     builtins[collector] = collector;
   }

@@ -11,6 +11,7 @@
 #include "cpython/convert.h"
 #include "frontend/hooks.h"
 #include "frontend/place.h"
+#include "frontend/remote/spot.h"
 
 namespace chunkwise {
 
@@ -28,6 +29,9 @@ struct LiveLoop {
   std::map<Place, py::object> shortlists;
   // A level of the nest that is out of step, where the loops around it could tell.
   std::optional<size_t> must_keep_step;
+
+  std::map<VariableIndex, StandInSpot> spots;     // Of the collections that a stand-in may replace.
+  std::map<VariableIndex, py::object> stand_ins;  // The variables that hold one, or a view of one.
 };
 
 // Why the loop must run in the driver.

@@ -6,6 +6,7 @@
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
 #include "frontend/order_uses.h"
+#include "frontend/remote/stand_in.h"
 #include "frontend/scopes.h"
 #include "frontend/sharing.h"
 
@@ -84,7 +85,12 @@ void Lowerer::describe_variables() {
 }
 
 void Lowerer::describe_value(VariableIndex index) {
-  const py::object object = result_.places[index].get();
+  const Place place = result_.places[index];
+  if (auto spot = StandInSpot::find(place, program_.variables[index].name)) {
+    result_.spots.emplace(index, std::move(*spot));
+  }
+  const py::object object = place.get();
+  if (object && is_stand_in(object)) return describe_stand_in(index, object);
   Value value;
   std::string opaque;
   std::vector<const void*> mutables;
@@ -104,6 +110,13 @@ void Lowerer::describe_value(VariableIndex index) {
   facts.elements_escape = !facts.opaque.empty() || result_.places[index].is_fixed() ||
                           has_other_holders(object.ptr(), 2, mutables);
   mutables_.push_back(std::move(mutables));
+}
+
+void Lowerer::describe_stand_in(VariableIndex index, py::object object) {
+  result_.lowered.facts.resize(origins_.size());
+  result_.lowered.facts[index].opaque = "a collection that is not in the driver";
+  mutables_.push_back({object.ptr()});
+  result_.stand_ins[index] = std::move(object);
 }
 
 // Pieces have no constructors, so a class that fills a defaultdict becomes a function.

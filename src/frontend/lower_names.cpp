@@ -5,6 +5,7 @@
 #include "frontend/liveness.h"
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
+#include "frontend/remote/stand_in.h"
 #include "frontend/scopes.h"
 
 namespace chunkwise {
@@ -174,6 +175,10 @@ VariableIndex Lowerer::variable(const Place& place, const std::string& name,
 }
 
 Operand Lowerer::read_place(const Place& place, const std::string& name, const Activation* frame) {
+  // Once filled, a stand-in is only in the way.
+  if (const py::object held = place.get(); held && is_stand_in(held) && !stand_in_behind(held)) {
+    place.set(real_object(held, ""));
+  }
   const py::object object = assumptions_.assigned.contains(place) ? py::object() : place.get();
   py::object type;
   if (object) {
@@ -214,6 +219,9 @@ void Lowerer::write_place(const Place& place, const std::string& name, const Ope
 
 Operand Lowerer::read_object(const py::object& object, const std::string& name) {
   if (object.is_none()) return Operand::none();
+  if (is_stand_in(object) && stand_in_behind(object) == nullptr) {
+    return read_object(real_object(object, ""), name);
+  }
   return read_place(Place::fixed(object), name);
 }
 

@@ -64,6 +64,7 @@ class Lowerer {
   // lower_facts.cpp: the variables' values and uses.
   void describe_variables();
   void describe_value(VariableIndex index);
+  void describe_stand_in(VariableIndex index, py::object object);
   Value with_factories(const Value& value);
 
   void describe_uses(VariableIndex index, ClassFlow& flow);

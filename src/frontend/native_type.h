@@ -49,6 +49,11 @@ class NativeType {
 };
 
 template <class Function>
+PyMethodDef method(const char* name, Function* function, int flags) {
+  return {name, reinterpret_cast<PyCFunction>(reinterpret_cast<void*>(function)), flags, nullptr};
+}
+
+template <class Function>
 PyType_Slot slot(int number, Function* function) {
   return {number, reinterpret_cast<void*>(function)};
 }

@@ -35,15 +35,30 @@ bool holds_cell(_PyInterpreterFrame* frame, int index) {
 
 }  // namespace
 
-std::optional<Place> Place::in_frame(py::handle frame, const std::string& name) {
+Place Place::of_slot(py::handle frame, int index) {
   _PyInterpreterFrame* data = data_of_frame(frame);
-  PyCodeObject* code = code_of(data);
+  if (holds_cell(data, index)) return in_cell(data->localsplus[index]);
+  Place place(Form::kSlot, frame, "");
+  place.slot_ = &data->localsplus[index];
+  return place;
+}
+
+std::vector<std::pair<std::string, Place>> Place::all_in(py::handle frame) {
+  PyCodeObject* code = code_of(data_of_frame(frame));
+  std::vector<std::pair<std::string, Place>> places;
   for (int i = 0; i < code->co_nlocalsplus; ++i) {
-    if (name != PyUnicode_AsUTF8(PyTuple_GET_ITEM(code->co_localsplusnames, i))) continue;
-    if (holds_cell(data, i)) return in_cell(data->localsplus[i]);
-    Place place(Form::kSlot, frame, "");
-    place.slot_ = &data->localsplus[i];
-    return place;
+    places.emplace_back(PyUnicode_AsUTF8(PyTuple_GET_ITEM(code->co_localsplusnames, i)),
+                        of_slot(frame, i));
+  }
+  return places;
+}
+
+std::optional<Place> Place::in_frame(py::handle frame, const std::string& name) {
+  PyCodeObject* code = code_of(data_of_frame(frame));
+  for (int i = 0; i < code->co_nlocalsplus; ++i) {
+    if (name == PyUnicode_AsUTF8(PyTuple_GET_ITEM(code->co_localsplusnames, i))) {
+      return of_slot(frame, i);
+    }
   }
   return std::nullopt;
 }

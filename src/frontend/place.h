@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <tuple>
+#include <vector>
 
 namespace chunkwise {
 
@@ -17,6 +18,7 @@ class Place {
  public:
   // A local, cell or free variable of a frame that outlives the place. None if it has no such name.
   static std::optional<Place> in_frame(py::handle frame, const std::string& name);
+  static std::vector<std::pair<std::string, Place>> all_in(py::handle frame);
   static Place in_cell(py::handle cell) { return {Form::kCell, cell, ""}; }
   static Place in_dict(py::handle dict, std::string name) {
     return {Form::kEntry, dict, std::move(name)};
@@ -33,7 +35,12 @@ class Place {
   // Whether it is a local that no closure shares, of any frame or of this one.
   bool is_slot() const { return form_ == Form::kSlot; }
   bool is_in(py::handle frame) const { return is_slot() && holder_.is(frame); }
+  bool is_cell() const { return form_ == Form::kCell; }
   bool is_fixed() const { return form_ == Form::kFixed; }
+
+  // Of an attribute; else null.
+  py::handle owner() const { return form_ == Form::kAttribute ? holder_.ptr() : nullptr; }
+  const std::string& name() const { return name_; }
 
   bool operator<(const Place& other) const { return identity() < other.identity(); }
   bool operator==(const Place& other) const { return identity() == other.identity(); }
@@ -43,6 +50,8 @@ class Place {
 
   Place(Form form, py::handle holder, std::string name)
       : form_(form), holder_(py::reinterpret_borrow<py::object>(holder)), name_(std::move(name)) {}
+
+  static Place of_slot(py::handle frame, int index);
 
   std::tuple<Form, PyObject*, PyObject**, const std::string&> identity() const {
     return {form_, holder_.ptr(), slot_, name_};

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "frontend/liveness.h"
+#include "frontend/remote/operators.h"
 #include "frontend/scopes.h"
 #include "frontend/sequence_uses.h"
 
@@ -67,9 +68,9 @@ bool asks_identity(const Node& node) {
 
 class Rewriter {
  public:
-  Rewriter(const SyntaxTree& tree, const std::unordered_map<PyObject*, const Node*>& origins,
-           Names modelled)
-      : origins_(origins), modelled_(std::move(modelled)) {
+  Rewriter(const SyntaxTree& tree, const CollectionFlow& flow,
+           const std::unordered_map<PyObject*, const Node*>& origins, Names modelled)
+      : flow_(flow), origins_(origins), modelled_(std::move(modelled)) {
     for (const Node& node : tree.nodes) {
       if (node.kind == Syntax::kLambda) ++lambdas_[node.line];
       if (node.type == "alias" && modelled_.contains(node.word("name"))) {
@@ -80,20 +81,75 @@ class Rewriter {
   }
 
   py::object visit(py::handle object) {
-    auto result = py::reinterpret_borrow<py::object>(object);
     const auto origin = origins_.find(object.ptr());
-    if (origin == origins_.end()) return result;
-    const Node& node = *origin->second;
+    if (origin == origins_.end()) return py::reinterpret_borrow<py::object>(object);
+    return guarded(hooked(object, *origin->second), *origin->second);
+  }
+
+ private:
+  py::object hooked(py::handle object, const Node& node) {
+    auto result = py::reinterpret_borrow<py::object>(object);
     if (node.kind == Syntax::kName || node.kind == Syntax::kConstant) return result;
     visit_children(object);
     if (node.kind == Syntax::kFor) hook_loop(object, node);
     if (node.kind == Syntax::kCall) hook_call(object, node);
+    if (node.kind != Syntax::kCall && flow_.takes_stand_in(node)) return operation(object, node);
     if (asks_identity(node)) return hook_identity(object, node);
     if (node.kind == Syntax::kLambda && lambdas_[node.line] > 1) set_apart(object, node);
     return node.is_comprehension() ? hook_comprehension(result, node) : result;
   }
 
- private:
+  py::object guarded(const py::object& object, const Node& node) {
+    switch (flow_.hook_of(node)) {
+      case FlowHook::kNone:
+        return object;
+      case FlowHook::kReal:
+        return call("<real>", object, object);
+      case FlowHook::kGive:
+        return call("<give>", object, object);
+      case FlowHook::kGroups:
+        return call("<groups>", object, object);
+      case FlowHook::kCallee:
+        return call("<callee>", object, object, make("Constant", object, last_name(node)));
+    }
+    return object;
+  }
+
+  py::object operation(py::handle object, const Node& node) {
+    const bool compares = node.kind == Syntax::kCompare;
+    return call("<operate>", object,
+                make("Constant", object, *operator_named(node.word(compares ? "ops" : "op"))),
+                py::object(object.attr("left")),
+                compares ? py::object(object.attr("comparators")[py::int_(0)])
+                         : py::object(object.attr("right")));
+  }
+
+  bool may_be_source(const Node& iterable) const {
+    return may_be_table(iterable) || flow_.may_be_stand_in(iterable);
+  }
+
+  // What messages call the collection that the node makes; None if it must be a real one.
+  py::object held_name(py::handle object, const Node& node) {
+    if (!flow_.may_be_stand_in(node) || flow_.hook_of(node) == FlowHook::kReal) {
+      return make("Constant", object, py::none());
+    }
+    const Node* target = node.parent->child("targets");
+    const std::string_view name = target != nullptr ? last_name(*target) : "";
+    return make("Constant", object,
+                name.empty() ? "the result of line " + std::to_string(node.line) : name.data());
+  }
+
+  // Puts <call> or <hold> before a call's function.
+  void send_through_hook(py::handle call, const py::object& use, const Node& node) {
+    const py::object insert = call.attr("args").attr("insert");
+    insert(0, call.attr("func"));
+    insert(0, use);
+    const py::object name = held_name(call, node);
+    const bool holds = !name.attr("value").is_none();
+    if (holds) insert(0, name);
+    call.attr("func") = hook(holds ? "<hold>" : "<call>", call);
+  }
+
   void visit_children(py::handle object) {
     const py::dict fields = object.attr(dict_);
     for (auto [name, value] : fields) {
@@ -133,7 +189,7 @@ class Rewriter {
 
   // A comprehension's clauses are left to hook_comprehension.
   void hook_loop(py::handle object, const Node& loop) {
-    if (!may_be_table(loop.at("iter"))) return;
+    if (!may_be_source(loop.at("iter"))) return;
     if (py::isinstance(object, ast_.attr("For"))) {
       object.attr("iter") = linked(object.attr("iter"), loop);
     } else if (py::isinstance(object, ast_.attr("YieldFrom"))) {
@@ -142,11 +198,13 @@ class Rewriter {
   }
 
   // `...` for a list that is only read as a sequence; n for one that is cut to [:n]; bytes for
-  // a zip of neighbours, where x[1:] is left to the hook; else None.
+  // a zip of neighbours, where x[1:] is left to the hook; True if the function has passed
+  // <callee>; else None.
   py::object use_of(py::handle object, const Node& call) {
     const std::string_view name = last_name(call.at("func"));
     if (neighbours_zipped(call) != Neighbours::kNo)
       return make("Constant", object, py::bytes("neighbours"));
+    if (flow_.hook_of(call.at("func")) == FlowHook::kCallee) return make("Constant", object, true);
     if (name != "sorted" && name != "list") return make("Constant", object, py::none());
     const Node& result = only_use_of(call);
     const Node* slice = result.role == "value" && result.parent->word("ctx") == "Load"
@@ -165,12 +223,9 @@ class Rewriter {
   }
 
   void hook_call(py::handle object, const Node& node) {
-    if (!is_hooked_call(node, modelled_)) return;
+    if (!is_hooked_call(node, modelled_) && !flow_.takes_stand_in(node)) return;
     if (neighbours_zipped(node) == Neighbours::kBySlice) object.attr("args").attr("pop")();
-    const py::object insert = object.attr("args").attr("insert");
-    insert(0, object.attr("func"));
-    insert(0, use_of(object, node));
-    object.attr("func") = hook("<call>", object);
+    send_through_hook(object, use_of(object, node), node);
   }
 
   py::object hook_identity(py::handle object, const Node& node) {
@@ -186,7 +241,7 @@ class Rewriter {
       const Node& loop = *origins_.at(clause.ptr());
       const Node& source = loop.parent == &node ? node.at("iter") : loop.at("iter");
       py::object iterable = clause.attr("iter");
-      if (loop.kind == Syntax::kFor && may_be_table(source)) iterable = linked(iterable, loop);
+      if (loop.kind == Syntax::kFor && may_be_source(source)) iterable = linked(iterable, loop);
       clauses.append(ast_.attr("comprehension")(clause.attr("target"), iterable, clause.attr("ifs"),
                                                 clause.attr("is_async")));
     }
@@ -204,7 +259,7 @@ class Rewriter {
       plain = plain && inner.type != "Await" && !async_clause;
       return plain;
     });
-    if (!plain || !may_be_table(node.at("iter"))) return object;
+    if (!plain || !may_be_source(node.at("iter"))) return object;
 
     const py::object first = object.attr("generators")[py::int_(0)];
     const py::object offer = call("<offer>", object, py::object(first.attr("iter")));
@@ -222,8 +277,10 @@ class Rewriter {
     const char* collect = node.kind == Syntax::kListComp  ? "<list>"
                           : node.kind == Syntax::kSetComp ? "<set>"
                                                           : "<dict>";
-    return call("<call>", object, make("Constant", object, py::none()), hook(collect, object),
-                make("GeneratorExp", object, element, linked_clauses(object, node)));
+    py::object gather =
+        call(collect, object, make("GeneratorExp", object, element, linked_clauses(object, node)));
+    send_through_hook(gather, make("Constant", object, py::none()), node);
+    return gather;
   }
 
   py::object deferred(py::handle object, const Node& node) {
@@ -239,7 +296,8 @@ class Rewriter {
     return call(
         "<defer>", object, function, call("<take>", object),
         make("Constant", object, only_filters(node)),
-        make("Constant", object, use_as_sequence(node, modelled_) == SequenceUse::kOnlyReadInUnit));
+        make("Constant", object, use_as_sequence(node, modelled_) == SequenceUse::kOnlyReadInUnit),
+        held_name(object, node));
   }
 
   static void set_apart(py::handle lambda, const Node& node) {
@@ -252,6 +310,7 @@ class Rewriter {
                 ast_.attr("Load")());
   }
 
+  const CollectionFlow& flow_;
   const std::unordered_map<PyObject*, const Node*>& origins_;
   Names modelled_;
   std::map<uint32_t, uint32_t> lambdas_;  // By line.
@@ -261,9 +320,9 @@ class Rewriter {
 
 }  // namespace
 
-void rewrite(py::handle module, const SyntaxTree& tree,
+void rewrite(py::handle module, const SyntaxTree& tree, const CollectionFlow& flow,
              const std::unordered_map<PyObject*, const Node*>& origins, Names modelled) {
-  Rewriter(tree, origins, std::move(modelled)).visit(module);
+  Rewriter(tree, flow, origins, std::move(modelled)).visit(module);
 }
 
 }  // namespace chunkwise

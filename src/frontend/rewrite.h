@@ -8,10 +8,13 @@
 //                     else [F for x in <take>()]
 //
 // A list that is only read as a sequence goes to <defer> in place of <list>; see deferred.h.
+// Where the result may stay in the cluster, <call> is <hold>, which takes its variable's name
+// first. remote/hooks.h lists the hooks around such a result's uses.
 #pragma once
 
 #include <unordered_map>
 
+#include "frontend/remote/flow.h"
 #include "frontend/syntax.h"
 
 namespace chunkwise {
@@ -21,7 +24,7 @@ namespace chunkwise {
 inline constexpr uint32_t kLambdaLineBase = 100'000'000;
 
 // Changes `module`, an ast.Module. `modelled` holds the last names of the functions to hook.
-void rewrite(py::handle module, const SyntaxTree& tree,
+void rewrite(py::handle module, const SyntaxTree& tree, const CollectionFlow& flow,
              const std::unordered_map<PyObject*, const Node*>& origins, Names modelled);
 
 }  // namespace chunkwise

@@ -80,9 +80,6 @@ class SequenceUses {
   }
 
   bool harmless_argument(const Node& call, const Node& argument) {
-    static const Names takes_second = {"filter",    "filterfalse", "map",      "starmap",
-                                       "takewhile", "dropwhile",   "nlargest", "nsmallest",
-                                       "reduce",    "zip",         "chain"};
     const Nodes arguments = call.list("args");
     if (std::ranges::count(arguments, Syntax::kStarred, &Node::kind) > 0) return false;
     const auto position =
@@ -90,7 +87,7 @@ class SequenceUses {
     const Node& callee = call.at("func");
     if (is_hooked_call(call, modelled_)) {
       if (is_iterator_ && !callee.is_name("next")) return false;
-      return position == 0 || (position == 1 && takes_second.contains(last_name(callee)));
+      return position == 0 || (position == 1 && reads_second_argument(last_name(callee)));
     }
     if (callee.kind != Syntax::kName) return false;
     const std::string& name = callee.word("id");
@@ -142,6 +139,13 @@ bool is_hooked_call(const Node& call, const Names& modelled) {
   const bool compares_arguments = (name == "min" || name == "max") && arguments.size() > 1;
   return modelled.contains(name) && !compares_arguments &&
          std::ranges::any_of(arguments, [](const Node* each) { return may_be_table(*each); });
+}
+
+bool reads_second_argument(std::string_view name) {
+  static const Names takes_second = {"filter",    "filterfalse", "map",      "starmap",
+                                     "takewhile", "dropwhile",   "nlargest", "nsmallest",
+                                     "reduce",    "zip",         "chain"};
+  return takes_second.contains(name);
 }
 
 Neighbours neighbours_zipped(const Node& call) {

@@ -18,6 +18,9 @@ SequenceUse use_as_sequence(const Node& expression, const Names& modelled);
 // Whether rewrite() sends this call through <call>.
 bool is_hooked_call(const Node& call, const Names& modelled);
 
+// Whether the modelled function of this last name may loop over its second argument.
+bool reads_second_argument(std::string_view name);
+
 // Whether the call is zip(x, x[1:]) or zip(x, islice(x, 1, None)).
 enum class Neighbours : uint8_t { kNo, kBySlice, kByIslice };
 Neighbours neighbours_zipped(const Node& call);

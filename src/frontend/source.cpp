@@ -79,7 +79,9 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
   auto unit = std::make_shared<CompiledUnit>();
   std::unordered_map<PyObject*, const Node*> origins;
   unit->tree = convert_syntax(module, filename, origins);
-  rewrite(module, *unit->tree, origins, modelled);
+  // The models name no others, and take care of stand-ins themselves.
+  if (!modelled.empty()) unit->flow = CollectionFlow(*unit->tree, modelled);
+  rewrite(module, *unit->tree, unit->flow, origins, modelled);
   unit->code = compile(module, filename, "exec", 0, true);
 
   std::map<Header, const Node*> functions;

@@ -9,12 +9,14 @@
 #include <vector>
 
 #include "base/schema.h"
+#include "frontend/remote/flow.h"
 #include "frontend/syntax.h"
 
 namespace chunkwise {
 
 struct CompiledUnit {
   std::unique_ptr<SyntaxTree> tree;
+  CollectionFlow flow;
   py::object code;
   // Each function and lambda, by its code object. A generator expression has the module.
   std::unordered_map<PyObject*, const Node*> definitions;

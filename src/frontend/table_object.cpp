@@ -7,6 +7,7 @@
 #include "cpython/convert.h"
 #include "frontend/models.h"
 #include "frontend/place.h"
+#include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "frontend/shell.h"
 
@@ -37,11 +38,7 @@ PyObject* iterate_table(PyObject* self) {
   return for_python([&]() -> py::object {
     const Table& table = NativeType<Table>::of(self);
     if (table.iterate) return table.items ? py::iter(table.items) : table.iterate();
-    py::object iterator = NativeType<TableIterator>::make({});
-    auto& stream = NativeType<TableIterator>::of(iterator.ptr()).stream;
-    stream = current_run().open();
-    current_run().streams.insert(&stream);
-    return iterator;
+    return iterator_over(current_run().open());
   });
 }
 
@@ -144,7 +141,12 @@ bool reads_table(PyObject* object, int& budget) {
   }
   if (!PyGen_CheckExact(object) || --budget < 0) return false;
   return any_variable_of(object, [&](py::handle value) {
-    return reads_table(value.ptr(), budget) || holds_table(value);
+    // A generator expression has an iterator for what it loops over, and looks into the rest.
+    const auto loops_over = [&] {
+      return !py::str("<genexpr>").equal(py::handle(object).attr("__name__"));
+    };
+    return reads_table(value.ptr(), budget) || holds_table(value) ||
+           (streams_entries(value) && loops_over());
   });
 }
 
@@ -153,6 +155,18 @@ bool reads_table(PyObject* object, int& budget) {
 TableRun& current_run() {
   if (!the_run()) throw Error(ErrorCode::kRefused, "the table was used after its job ended");
   return *the_run();
+}
+
+TableRun* running() {
+  return the_run().get();
+}
+
+py::object iterator_over(std::unique_ptr<RecordStream> stream) {
+  py::object iterator = NativeType<TableIterator>::make({});
+  auto& own = NativeType<TableIterator>::of(iterator.ptr()).stream;
+  own = std::move(stream);
+  current_run().streams.insert(&own);
+  return iterator;
 }
 
 std::vector<PyType_Slot> Table::slots() {
@@ -235,16 +249,21 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
 }
 
 JobTable::~JobTable() {
-  const std::unique_ptr<TableRun> ended = std::move(the_run());
-  for (std::unique_ptr<RecordStream>* stream : ended->streams) {
-    stream->reset();
+  // Ending one may free others, which then take themselves off these lists.
+  while (!the_run()->streams.empty()) {
+    the_run()->streams.extract(the_run()->streams.begin()).value()->reset();
   }
+  while (!the_run()->stand_ins.empty()) {
+    the_run()->stand_ins.extract(the_run()->stand_ins.begin()).value()->replace(nullptr);
+  }
+  const std::unique_ptr<TableRun> ended = std::move(the_run());
   NativeType<Table>::of(object_.ptr()) = {};
 }
 
 bool draws_on_table(py::handle object) {
   int budget = kMaxPipelineDepth;
-  return reads_table(object.ptr(), budget) && !(the_run() && the_run()->rare_feature);
+  return (reads_table(object.ptr(), budget) || streams_entries(object)) &&
+         !(the_run() && the_run()->rare_feature);
 }
 
 }  // namespace chunkwise

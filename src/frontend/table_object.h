@@ -4,11 +4,21 @@
 #include <memory>
 #include <unordered_set>
 
+#include "base/job.h"
 #include "frontend/hooks.h"
 #include "frontend/native_type.h"
 #include "frontend/rare_features.h"
 
 namespace chunkwise {
+
+class StandIn;
+
+// The call of a model whose result may be left in the cluster.
+struct HoldingCall {
+  py::object code;    // The model's.
+  py::object caller;  // The job's frame.
+  std::string name;   // Of the result, for messages.
+};
 
 // What lasts for one run of a job.
 struct TableRun {
@@ -23,9 +33,17 @@ struct TableRun {
   py::dict identified;  // The records that id() was given, kept so that no other gets their ids.
   bool may_hold_copies = false;      // Of immutable values, made by a pass.
   uint64_t early_keys_approved = 0;  // How often a sort's keys proved safe to take early.
+
+  std::unordered_set<StandIn*> stand_ins;  // The living ones.
+  HoldingCall holding;
+  std::vector<CollectionNote> notes;
 };
 
 TableRun& current_run();
+TableRun* running();  // Null between runs.
+
+// An iterator that takes its items from `stream`.
+py::object iterator_over(std::unique_ptr<RecordStream> stream);
 
 // The name under which the models of all three kinds of comprehension are banned.
 inline constexpr const char* kComprehensions = "<comprehensions>";

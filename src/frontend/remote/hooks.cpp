@@ -1,0 +1,104 @@
+#include "frontend/remote/hooks.h"
+
+#include <array>
+
+#include "base/error.h"
+#include "cpython/convert.h"
+#include "cpython/objects.h"
+#include "frontend/remote/algebra.h"
+#include "frontend/remote/operators.h"
+#include "frontend/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+PyObject* hook_real(PyObject* /*module*/, PyObject* object) {
+  if (!is_stand_in(object)) return Py_NewRef(object);
+  return for_python([&] { return real_object(object, "a use that needs all of it"); });
+}
+
+PyObject* hook_give(PyObject* /*module*/, PyObject* object) {
+  if (!is_stand_in(object)) return Py_NewRef(object);
+  return for_python([&] {
+    if (current_run().source.is_spread()) return real_object(object, "code in another file");
+    return py::reinterpret_borrow<py::object>(object);
+  });
+}
+
+bool was_followed(py::handle callee, py::handle name) {
+  static const py::handle length = for_ever(library_object("builtins.len"));
+  if (callee.is(length) || callee.ptr() == reinterpret_cast<PyObject*>(&PyBool_Type)) return true;
+  const bool bound = PyMethod_Check(callee.ptr());
+  PyObject* const function = bound ? PyMethod_GET_FUNCTION(callee.ptr()) : callee.ptr();
+  if (!PyFunction_Check(function)) return false;
+  const JobSource& source = current_run().source;
+  const Node* definition = source.definition_of(PyFunction_GET_CODE(function));
+  if (definition == nullptr || definition->word("name") != PyUnicode_AsUTF8(name.ptr()) ||
+      bound != (definition->enclosing_scope().kind == Syntax::kClassDef)) {
+    return false;
+  }
+  if (!source.is_spread()) return true;
+  const Node* caller =
+      source.definition_of(owned(reinterpret_cast<PyObject*>(PyFrame_GetCode(PyEval_GetFrame()))));
+  return caller != nullptr && caller->tree == definition->tree;
+}
+
+PyObject* call_on_real(PyObject* callee, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+  return for_python([&] {
+    std::vector<py::object> reals;
+    std::vector<PyObject*> arguments;
+    for (Py_ssize_t i = 0; i < count + (names != nullptr ? PyTuple_GET_SIZE(names) : 0); ++i) {
+      arguments.push_back(reals.emplace_back(real_object(all[i], "a call")).ptr());
+    }
+    return py::reinterpret_steal<py::object>(
+        PyObject_Vectorcall(callee, arguments.data(), count, names));
+  });
+}
+
+PyObject* hook_callee(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  static PyMethodDef wrapper = method("<real call>", call_on_real, METH_FASTCALL | METH_KEYWORDS);
+  return for_python([&] {
+    CW_CHECK(count == 2);
+    // The arguments that follow may be the first stand-ins, so it is checked even without any.
+    if (running() == nullptr || was_followed(arguments[0], arguments[1])) {
+      return py::reinterpret_borrow<py::object>(arguments[0]);
+    }
+    return owned(PyCFunction_New(&wrapper, arguments[0]));
+  });
+}
+
+PyObject* hook_groups(PyObject* /*module*/, PyObject* view) {
+  const StandIn* owner = NativeType<StandInView>::is(view) ? stand_in_behind(view) : nullptr;
+  if (owner == nullptr || !owner->has_groups()) return Py_NewRef(view);
+  const bool with_keys = NativeType<StandInView>::of(view).part == EntryPart::kItems;
+  return PyObject_CallMethod(owner->original().ptr(), with_keys ? "items" : "values", nullptr);
+}
+
+PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&] {
+    CW_CHECK(count == 3);
+    const Operator& operation = operators().at(PyLong_AsSize_t(arguments[0]));
+    if (!is_stand_in(arguments[1]) && !is_stand_in(arguments[2])) {
+      return py::reinterpret_steal<py::object>(operation.apply(arguments[1], arguments[2]));
+    }
+    if (py::object result = operation_in_cluster(operation.name, arguments[1], arguments[2])) {
+      return result;
+    }
+    return owned(operation.apply(real_object(arguments[1], "an operator").ptr(),
+                                 real_object(arguments[2], "an operator").ptr()));
+  });
+}
+
+}  // namespace
+
+void add_stand_in_hooks(const py::dict& builtins) {
+  static std::array hooks = {
+      method("<real>", hook_real, METH_O), method("<give>", hook_give, METH_O),
+      method("<callee>", hook_callee, METH_FASTCALL), method("<groups>", hook_groups, METH_O),
+      method("<operate>", hook_operate, METH_FASTCALL)};
+  for (PyMethodDef& hook : hooks) {
+    builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));
+  }
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,17 @@
+// The hooks that keep stand-ins from code which could tell them from the real thing. Each costs one
+// C call, and hands back anything that is no stand-in. flow.h says where they go.
+//
+//   <real>(x)             what x stands for, filled
+//   <give>(x)             the same if another unit might get it; else x
+//   <callee>(f, name)     f if the flow followed its arguments; else f behind <real>
+//   <groups>(d.items())   for a dict of groups, its view with the stand-ins left in
+//   <operate>(op, a, b)   a op b
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+namespace chunkwise {
+
+void add_stand_in_hooks(const pybind11::dict& builtins);
+
+}  // namespace chunkwise

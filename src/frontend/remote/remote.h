@@ -1,0 +1,46 @@
+// The entries of a dict, set or list that are not in the driver: held in the cluster, or not yet
+// computed. They never change; what the job does to them is kept by its stand-in (stand_in.h).
+// For the driver's thread only. What a call throws, Python's errors aside, interrupts the job.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "frontend/hooks.h"
+
+namespace chunkwise {
+
+// What a loop takes from each entry. A set's members and a list's items are its keys.
+enum class EntryPart : uint8_t { kKeys, kValues, kItems };
+
+class Remote {
+ public:
+  // What one fetch costs, in entries that could be filled in that time.
+  static constexpr uint64_t kTripCost = 2000;
+
+  virtual ~Remote() = default;
+
+  // For each key a new object with its value, or null if it is absent. A set gives any object, and
+  // a list takes indexes in its range. The keys are distinct scalars or tuples of them; the first
+  // is needed and the others are guesses. None if the collection must be filled instead.
+  virtual std::optional<std::vector<py::object>> fetch(std::span<const py::object> keys) = 0;
+
+  // Makes the empty original what it would be in CPython.
+  virtual void fill(py::handle collection) = 0;
+
+  // In entries. The collection is filled once its fetches have cost as much.
+  virtual uint64_t fill_cost() const = 0;
+
+  // None if only filling can tell.
+  virtual std::optional<uint64_t> size() { return std::nullopt; }
+
+  // Whether loops over it can be passes, and the stream for one. `owner` is its stand-in.
+  virtual bool can_stream() const { return false; }
+  virtual std::unique_ptr<RecordStream> open(py::handle /*owner*/, EntryPart /*part*/) {
+    return nullptr;
+  }
+};
+
+}  // namespace chunkwise

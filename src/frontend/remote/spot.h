@@ -1,0 +1,40 @@
+// The variables that hold one collection, where it is safe to put a stand-in in them all.
+// Reference counts show that there are no others. Valid until the job's code runs again.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "frontend/place.h"
+#include "frontend/remote/flow.h"
+#include "frontend/remote/remote.h"
+
+namespace chunkwise {
+
+class StandInSpot {
+ public:
+  // For the dict, Counter, defaultdict, set, list or stand-in at `place`. None if it has a holder
+  // whose uses are not accounted for. The caller must have no reference to it of its own. What is
+  // inside it may still have other holders.
+  static std::optional<StandInSpot> find(const Place& place, const std::string& name);
+
+  const CollectionUses& uses() const { return uses_; }
+  // Whether its values may be stand-ins too.
+  bool may_nest() const { return may_nest_; }
+
+  // Empties the collection, whose entries are `remote` from now on, and returns its stand-in.
+  py::object install(std::shared_ptr<Remote> remote) const;
+  // The same for a dict that stays in the driver, and has stand-ins among its values.
+  py::object install_groups() const;
+
+ private:
+  py::object put(py::object stand_in) const;
+
+  std::vector<Place> holders_;
+  std::string name_;
+  CollectionUses uses_;
+  bool may_nest_ = true;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,196 @@
+#include "frontend/remote/stand_in.h"
+
+#include <array>
+
+#include "base/error.h"
+#include "base/probe.h"
+#include "cpython/objects.h"
+#include "frontend/lower.h"
+#include "frontend/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+// So that a few lookups never bring a whole collection over.
+constexpr uint64_t kFreeTrips = 8;
+
+py::handle absent() {
+  static const py::handle mark = for_ever(py::list());
+  return mark;
+}
+
+py::object borrowed(py::handle object) {
+  return py::reinterpret_borrow<py::object>(object);
+}
+
+}  // namespace
+
+py::object StandIn::make(py::object original, std::shared_ptr<Remote> remote, std::string name) {
+  py::object object = NativeType<StandIn>::make({std::move(original), std::move(name)});
+  StandIn& self = NativeType<StandIn>::of(object.ptr());
+  self.remote_ = std::move(remote);
+  current_run().stand_ins.insert(&self);
+  return object;
+}
+
+py::object StandIn::of_groups(py::object groups, std::string name) {
+  py::object object = make(std::move(groups), nullptr, std::move(name));
+  NativeType<StandIn>::of(object.ptr()).has_groups_ = true;
+  return object;
+}
+
+StandIn* StandIn::of(py::handle object) {
+  if (!object || !NativeType<StandIn>::is(object.ptr())) return nullptr;
+  StandIn& self = NativeType<StandIn>::of(object.ptr());
+  return self.is_filled() ? nullptr : &self;
+}
+
+StandIn::~StandIn() {
+  if (TableRun* run = running()) run->stand_ins.erase(this);
+}
+
+py::handle StandIn::fill(std::string_view why) {
+  if (std::exchange(has_groups_, false)) {
+    for (auto [key, group] : py::reinterpret_borrow<py::dict>(original_)) {
+      checked(PyDict_SetItem(original_.ptr(), key.ptr(), real_object(group, why).ptr()));
+    }
+  }
+  if (!remote_) return original_;
+  CW_PROBE("frontend.stand_in_filled");
+  const auto too_large = [&] {
+    original_.attr("clear")();
+    return Error(ErrorCode::kLimitExceeded,
+                 "line {}: `{}` must be brought to one node for {}, and is larger than "
+                 "job_memory_bytes allows; loop over it or look keys up instead, or raise that "
+                 "setting",
+                 position_of({}, current_run().source).line, name_, why);
+  };
+  try {
+    std::shared_ptr(remote_)->fill(original_);
+    apply_overlay();
+  } catch (const std::bad_alloc&) {
+    throw too_large();
+  } catch (const py::error_already_set& error) {
+    if (error.matches(PyExc_MemoryError)) throw too_large();
+    if (job_interrupted()) throw;
+    // Half of it is there, and the job would not have raised here.
+    give_up_model(kStandIns);
+  }
+  note_collection(name_, fmt::format("is brought to the driver for {}", why));
+  replace(nullptr);
+  return original_;
+}
+
+void StandIn::apply_overlay() {
+  PyObject* const raw = original_.ptr();
+  for (const auto& [key, came] : arrivals_) {
+    if (PySet_Check(raw)) {
+      checked(came ? PySet_Add(raw, key.ptr()) : PySet_Discard(raw, key.ptr()));
+    } else {
+      checked(came ? PyDict_SetItem(raw, key.ptr(), Py_None) : PyDict_DelItem(raw, key.ptr()));
+    }
+  }
+  if (PySet_Check(raw)) return;
+  for (auto [key, value] : known_) {
+    if (!value.is(absent())) original_[key] = value;
+  }
+}
+
+void StandIn::replace(std::shared_ptr<Remote> remote) {
+  remote_ = std::move(remote);
+  known_.clear();
+  arrivals_.clear();
+  growth_ = 0;
+  written_ = false;
+  ahead_ = {};
+  trips_ = spent_ = 0;
+}
+
+std::optional<py::object> StandIn::find(py::handle key) {
+  if (!remote_) return std::nullopt;
+  // Another key could equal anything, and could count how often it is hashed.
+  if (!PyLong_CheckExact(key.ptr()) && !PyUnicode_CheckExact(key.ptr()) && !is_plain_key(key)) {
+    fill(fmt::format("a lookup of a {}", Py_TYPE(key.ptr())->tp_name));
+    return std::nullopt;
+  }
+  ahead_.count_lookup();
+  PyObject* value = PyDict_GetItemWithError(known_.ptr(), key.ptr());
+  if (value == nullptr) {
+    if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+    if (!fetch(key)) return std::nullopt;
+    value = PyDict_GetItem(known_.ptr(), key.ptr());
+  }
+  return value == absent().ptr() ? py::object() : borrowed(value);
+}
+
+// Fetches are paid for until they have cost what filling would have: at most twice the best.
+bool StandIn::fetch(py::handle key) {
+  const std::vector<py::object> keys = PyList_Check(original_.ptr())
+                                           ? ahead_.indexes_near(key, *remote_->size(), known_)
+                                           : ahead_.keys_like(key, known_);
+  spent_ += Remote::kTripCost + 2 * keys.size();
+  const bool worthwhile = ++trips_ <= kFreeTrips || spent_ < remote_->fill_cost();
+  const auto values = worthwhile ? std::shared_ptr(remote_)->fetch(keys) : std::nullopt;
+  if (!values) {
+    fill("the lookups that the driver makes");
+    return false;
+  }
+  CW_PROBE("frontend.stand_in_fetch");
+  for (size_t i = 0; i < keys.size(); ++i) {
+    known_[keys[i]] = (*values)[i] ? py::handle((*values)[i]) : absent();
+  }
+  return true;
+}
+
+std::optional<uint64_t> StandIn::size() {
+  if (!remote_) return std::nullopt;
+  if (const auto size = std::shared_ptr(remote_)->size()) return *size + growth_;
+  fill("its length");
+  return std::nullopt;
+}
+
+void StandIn::put(py::handle key, py::handle value) {
+  if (absent().is(known_[key])) {
+    arrivals_.emplace_back(borrowed(key), true);
+    ++growth_;
+  }
+  known_[key] = value;
+  written_ = true;
+}
+
+void StandIn::erase(py::handle key) {
+  arrivals_.emplace_back(borrowed(key), false);
+  --growth_;
+  known_[key] = absent();
+  written_ = true;
+}
+
+StandIn* stand_in_behind(py::handle object) {
+  const bool is_view = NativeType<StandInView>::is(object.ptr());
+  return StandIn::of(is_view ? NativeType<StandInView>::of(object.ptr()).owner : object);
+}
+
+py::object real_object(py::handle object, std::string_view why) {
+  if (NativeType<StandIn>::is(object.ptr())) {
+    return borrowed(NativeType<StandIn>::of(object.ptr()).fill(why));
+  }
+  if (!NativeType<StandInView>::is(object.ptr())) return borrowed(object);
+  static constexpr std::array kMethods = {"keys", "values", "items"};
+  const StandInView& view = NativeType<StandInView>::of(object.ptr());
+  return real_object(view.owner, why).attr(kMethods.at(static_cast<size_t>(view.part)))();
+}
+
+void note_collection(const std::string& name, std::string text) {
+  constexpr size_t kMaxNotes = 200;
+  TableRun& run = current_run();
+  if (run.notes.size() == kMaxNotes) return;
+  SourcePosition position = position_of({}, run.source);
+  run.notes.push_back({std::move(position.filename), position.line, name, std::move(text)});
+}
+
+bool streams_entries(py::handle object) {
+  const StandIn* stand_in = stand_in_behind(object);
+  return stand_in != nullptr && stand_in->remote() && stand_in->remote()->can_stream();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,109 @@
+// What a job's variables hold in place of a dict, set or list whose entries are remote.
+//
+// It serves lookups from batches that it fetches, and keeps the job's writes as an overlay. For
+// anything else it fills the original object, which is the truth from then on. CPython's C code is
+// never given one: flow.h says where it may go. For the driver's thread only.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "frontend/native_type.h"
+#include "frontend/remote/look_ahead.h"
+#include "frontend/remote/remote.h"
+
+namespace chunkwise {
+
+// The name under which stand-ins are banned, like a model.
+inline constexpr const char* kStandIns = "<stand-ins>";
+
+class StandIn {
+ public:
+  static constexpr const char* kName = "chunkwise.collection";
+  static std::vector<PyType_Slot> slots();
+
+  // `original` is empty, and nothing else holds it. `name` is the analyst's, for messages.
+  static py::object make(py::object original, std::shared_ptr<Remote> remote, std::string name);
+  // For a dict that is complete, but for values that are stand-ins.
+  static py::object of_groups(py::object groups, std::string name);
+  // Null unless the object is one that has not been filled.
+  static StandIn* of(py::handle object);
+
+  StandIn(StandIn&&) = default;
+  ~StandIn();
+
+  const std::string& name() const { return name_; }
+  // Shows its type and its factory, but not its entries.
+  py::handle original() const { return original_; }
+  // Null once it is filled, and for a dict of groups.
+  const std::shared_ptr<Remote>& remote() const { return remote_; }
+  bool has_groups() const { return has_groups_; }
+  bool is_filled() const { return !remote_ && !has_groups_; }
+
+  // `why` completes "it was brought to the driver for ...". Throws kLimitExceeded.
+  py::handle fill(std::string_view why);
+
+  // Whether the job has set or deleted an entry. It may also have changed a value that it got.
+  bool is_written() const { return written_; }
+  // Forgets the overlay and all that was fetched. Null only at the end of the job.
+  void replace(std::shared_ptr<Remote> remote);
+
+  // The value at a key or index, or null. None, here and below, if it has had to be filled.
+  std::optional<py::object> find(py::handle key);
+  std::optional<uint64_t> size();
+  // These follow a `find` of the same key.
+  void put(py::handle key, py::handle value);
+  void erase(py::handle key);
+
+ private:
+  StandIn(py::object original, std::string name)
+      : original_(std::move(original)), name_(std::move(name)) {}
+
+  bool fetch(py::handle key);
+  void apply_overlay();
+
+  py::object original_;
+  std::string name_;
+  std::shared_ptr<Remote> remote_;
+  bool has_groups_ = false;
+
+  py::dict known_;  // Each key that was fetched, with its value now or a mark of its absence.
+  std::vector<std::pair<py::object, bool>> arrivals_;  // Keys that came (true) and went, in order.
+  int64_t growth_ = 0;
+  bool written_ = false;
+
+  LookAhead ahead_;
+  uint64_t trips_ = 0;
+  uint64_t spent_ = 0;
+};
+
+// The keys, values or items of a dict's stand-in.
+struct StandInView {
+  static constexpr const char* kName = "chunkwise.collection_view";
+  static std::vector<PyType_Slot> slots();
+
+  py::object owner;
+  EntryPart part = EntryPart::kKeys;
+};
+
+inline bool is_stand_in(py::handle object) {
+  return NativeType<StandIn>::is(object.ptr()) || NativeType<StandInView>::is(object.ptr());
+}
+
+inline bool is_held_list(py::handle object) {
+  return StandIn::of(object) != nullptr && PyList_Check(StandIn::of(object)->original().ptr());
+}
+
+// The stand-in of the object or of the view; null if there is none, or it is filled.
+StandIn* stand_in_behind(py::handle object);
+
+// The object itself, or what it stands for. `why` is as for StandIn::fill.
+py::object real_object(py::handle object, std::string_view why);
+
+// For the receipt, at the line that is running.
+void note_collection(const std::string& name, std::string text);
+
+// Whether a loop over the object can be a pass.
+bool streams_entries(py::handle object);
+
+}  // namespace chunkwise

@@ -1,0 +1,274 @@
+// What CPython calls on a stand-in and on its views. Whatever is unusual goes to the real object,
+// so that results and messages are CPython's own.
+#include <array>
+
+#include "cpython/convert.h"
+#include "cpython/objects.h"
+#include "frontend/remote/algebra.h"
+#include "frontend/remote/stand_in.h"
+#include "frontend/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+using Stack = std::span<PyObject* const>;
+
+py::object borrowed(py::handle object) {
+  return py::reinterpret_borrow<py::object>(object);
+}
+
+StandIn& state(PyObject* self) {
+  return NativeType<StandIn>::of(self);
+}
+
+// For an operation that a dict of groups serves as well as a real one.
+py::handle whole(PyObject* self, std::string_view why) {
+  return state(self).has_groups() ? state(self).original() : state(self).fill(why);
+}
+
+template <class Body>
+Py_ssize_t number_for_python(Body&& body) {
+  Py_ssize_t result = -1;
+  Py_XDECREF(for_python([&] {
+    result = body();
+    return py::none();
+  }));
+  return result;
+}
+
+// The key under which `find` knows an item; null if only the real object can tell.
+py::object key_of_item(StandIn& self, py::handle index) {
+  PyObject* const original = self.original().ptr();
+  if (!self.remote() || PySet_Check(original)) return {};
+  if (PyDict_Check(original)) return borrowed(index);
+  if (!PyLong_CheckExact(index.ptr())) return {};
+  const auto size = static_cast<Py_ssize_t>(*self.size());
+  const Py_ssize_t at = PyNumber_AsSsize_t(index.ptr(), nullptr);
+  return at >= -size && at < size ? py::int_(at < 0 ? at + size : at) : py::object();
+}
+
+py::object missing(PyObject* self, py::handle key) {
+  const py::handle original = state(self).original();
+  const py::object factory = py::getattr(original, "default_factory", py::none());
+  // The original is empty, so it gives a Counter's zero or raises.
+  if (factory.is_none()) return original[key];
+  py::object value = factory();
+  checked(PyObject_SetItem(self, key.ptr(), value.ptr()));
+  return value;
+}
+
+PyObject* get_item(PyObject* self, PyObject* index) {
+  return for_python([&]() -> py::object {
+    if (const py::object key = key_of_item(state(self), index)) {
+      if (auto value = state(self).find(key)) return *value ? *value : missing(self, key);
+    }
+    if (py::object result = item_in_cluster(self, index)) return result;
+    return owned(PyObject_GetItem(whole(self, "a subscript").ptr(), index));
+  });
+}
+
+int set_item(PyObject* self, PyObject* index, PyObject* value) {
+  return static_cast<int>(number_for_python([&] {
+    StandIn& stand_in = state(self);
+    const py::object key = key_of_item(stand_in, index);
+    const auto before = key ? stand_in.find(key) : std::nullopt;
+    if (before && value != nullptr) {
+      stand_in.put(key, value);
+    } else if (before && *before && PyDict_Check(stand_in.original().ptr())) {
+      stand_in.erase(key);
+    } else {
+      PyObject* const real = whole(self, "a change to it").ptr();
+      return value != nullptr ? PyObject_SetItem(real, index, value)
+                              : PyObject_DelItem(real, index);
+    }
+    return 0;
+  }));
+}
+
+int contains(PyObject* self, PyObject* key) {
+  return static_cast<int>(number_for_python([&] {
+    const bool keyed = !PyList_Check(state(self).original().ptr());
+    if (const auto value = keyed ? state(self).find(key) : std::nullopt) return *value ? 1 : 0;
+    return PySequence_Contains(whole(self, "a search").ptr(), key);
+  }));
+}
+
+Py_ssize_t length(PyObject* self) {
+  return number_for_python([&] {
+    const auto size = state(self).size();
+    return static_cast<Py_ssize_t>(size ? *size : py::len(whole(self, "its length")));
+  });
+}
+
+py::object iterate_part(PyObject* self, py::handle iterable, EntryPart part) {
+  if (state(self).has_groups() && part == EntryPart::kKeys) return py::iter(state(self).original());
+  if (streams_entries(self)) {
+    if (auto stream = std::shared_ptr(state(self).remote())->open(self, part)) {
+      return iterator_over(std::move(stream));
+    }
+  }
+  return py::iter(real_object(iterable, "a loop over it"));
+}
+
+PyObject* iterate(PyObject* self) {
+  return for_python([&] { return iterate_part(self, self, EntryPart::kKeys); });
+}
+
+// Null unless the stand-in can serve this call of a dict's method.
+py::object call_on_dict(PyObject* self, std::string_view name, Stack arguments) {
+  StandIn& stand_in = state(self);
+  if (name == "keys" || name == "values" || name == "items") {
+    const EntryPart part = name == "keys"     ? EntryPart::kKeys
+                           : name == "values" ? EntryPart::kValues
+                                              : EntryPart::kItems;
+    return arguments.empty() ? NativeType<StandInView>::make({borrowed(self), part}) : py::object();
+  }
+  const bool looks_up = name == "get" || name == "setdefault" || name == "pop";
+  if (!looks_up || arguments.empty() || arguments.size() > 2) return {};
+  const auto value = stand_in.find(arguments[0]);
+  if (!value || (name == "pop" && !*value && arguments.size() == 1)) return {};
+  if (*value && name == "pop") stand_in.erase(arguments[0]);
+  if (*value) return *value;
+  py::object otherwise = arguments.size() == 2 ? borrowed(arguments[1]) : py::none();
+  if (name == "setdefault") stand_in.put(arguments[0], otherwise);
+  return otherwise;
+}
+
+py::object call_on_set(PyObject* self, std::string_view name, Stack arguments) {
+  if ((name != "add" && name != "discard") || arguments.size() != 1) return {};
+  const auto member = state(self).find(arguments[0]);
+  if (!member) return {};
+  if (!*member && name == "add") state(self).put(arguments[0], Py_True);
+  if (*member && name == "discard") state(self).erase(arguments[0]);
+  return py::none();
+}
+
+constexpr std::array kMethods = {"get",   "setdefault", "pop",         "keys",       "values",
+                                 "items", "add",        "discard",     "copy",       "sort",
+                                 "total", "count",      "most_common", "__getitem__"};
+
+py::object call_method(PyObject* self, std::string_view name, Stack arguments, PyObject* names) {
+  PyObject* const original = state(self).original().ptr();
+  if (names == nullptr && !state(self).is_filled()) {
+    if (name == "__getitem__" && arguments.size() == 1) return owned(get_item(self, arguments[0]));
+    const auto call = PyDict_Check(original) ? call_on_dict : call_on_set;
+    if (py::object result = call(self, name, arguments)) return result;
+  }
+  if (py::object result = method_in_cluster(self, name, arguments, names)) return result;
+  const std::string why = fmt::format("{}()", name);
+  const bool looks_up = name == "get" || name == "setdefault" || name == "pop";
+  const py::object method = (looks_up ? whole(self, why) : state(self).fill(why)).attr(name.data());
+  return owned(PyObject_Vectorcall(method.ptr(), arguments.data(), arguments.size(), names));
+}
+
+template <size_t... kIndexes>
+auto method_table(std::index_sequence<kIndexes...> /*indexes*/) {
+  using Method = PyObject* (*)(PyObject*, PyObject* const*, Py_ssize_t, PyObject*);
+  const auto define = [](const char* name, Method function) {
+    return method(name, function, METH_FASTCALL | METH_KEYWORDS);
+  };
+  return std::array{define(kMethods[kIndexes], [](PyObject* self, PyObject* const* all,
+                                                  Py_ssize_t count, PyObject* names) {
+    return for_python(
+        [&] { return call_method(self, kMethods[kIndexes], Stack(all, count), names); });
+  })...};
+}
+
+PyObject* attribute(PyObject* self, PyObject* name) {
+  static auto methods = method_table(std::make_index_sequence<kMethods.size()>());
+  return for_python([&] {
+    if (state(self).is_filled()) return py::getattr(state(self).original(), name);
+    if (PyUnicode_CompareWithASCIIString(name, "__len__") == 0) {
+      return owned(PyObject_GenericGetAttr(self, name));
+    }
+    // Raises if there is no such attribute.
+    py::object real = py::getattr(state(self).original(), name);
+    for (PyMethodDef& own : methods) {
+      if (PyUnicode_CompareWithASCIIString(name, own.ml_name) != 0) continue;
+      return owned(PyCFunction_New(&own, self));
+    }
+    state(self).fill(fmt::format("{}()", py::handle(name).cast<std::string>()));
+    return real;
+  });
+}
+
+template <binaryfunc kOperation>
+PyObject* on_real_objects(PyObject* left, PyObject* right) {
+  return for_python([&] {
+    return owned(kOperation(real_object(left, "an operator").ptr(),
+                            real_object(right, "an operator").ptr()));
+  });
+}
+
+PyObject* compare(PyObject* left, PyObject* right, int relation) {
+  return for_python([&] {
+    return owned(PyObject_RichCompare(real_object(left, "a comparison").ptr(),
+                                      real_object(right, "a comparison").ptr(), relation));
+  });
+}
+
+PyObject* represent(PyObject* self) {
+  return for_python([&] { return py::repr(real_object(self, "its text")); });
+}
+
+Py_hash_t hash(PyObject* self) {
+  return number_for_python([&] { return PyObject_Hash(real_object(self, "its hash").ptr()); });
+}
+
+// An instance with a stand-in for an attribute may be compared, printed or copied by library code,
+// and an augmented assignment has no room for a hook.
+std::vector<PyType_Slot> with_common_slots(std::vector<PyType_Slot> slots) {
+  slots.insert(
+      slots.end(),
+      {slot(Py_tp_richcompare, compare), slot(Py_tp_repr, represent), slot(Py_tp_hash, hash),
+       slot(Py_nb_inplace_add, on_real_objects<PyNumber_InPlaceAdd>),
+       slot(Py_nb_inplace_subtract, on_real_objects<PyNumber_InPlaceSubtract>),
+       slot(Py_nb_inplace_multiply, on_real_objects<PyNumber_InPlaceMultiply>),
+       slot(Py_nb_inplace_true_divide, on_real_objects<PyNumber_InPlaceTrueDivide>),
+       slot(Py_nb_inplace_or, on_real_objects<PyNumber_InPlaceOr>),
+       slot(Py_nb_inplace_and, on_real_objects<PyNumber_InPlaceAnd>),
+       slot(Py_nb_inplace_xor, on_real_objects<PyNumber_InPlaceXor>)});
+  return slots;
+}
+
+const StandInView& view(PyObject* self) {
+  return NativeType<StandInView>::of(self);
+}
+
+PyObject* iterate_view(PyObject* self) {
+  return for_python([&] { return iterate_part(view(self).owner.ptr(), self, view(self).part); });
+}
+
+Py_ssize_t length_of_view(PyObject* self) {
+  return length(view(self).owner.ptr());
+}
+
+int view_contains(PyObject* self, PyObject* item) {
+  if (view(self).part == EntryPart::kKeys) return contains(view(self).owner.ptr(), item);
+  return static_cast<int>(number_for_python(
+      [&] { return PySequence_Contains(real_object(self, "a search").ptr(), item); }));
+}
+
+PyObject* attribute_of_view(PyObject* self, PyObject* name) {
+  if (PyUnicode_CompareWithASCIIString(name, "__len__") == 0) {
+    return PyObject_GenericGetAttr(self, name);
+  }
+  return for_python([&] { return py::getattr(real_object(self, "a method of its view"), name); });
+}
+
+}  // namespace
+
+std::vector<PyType_Slot> StandIn::slots() {
+  return with_common_slots({slot(Py_mp_subscript, get_item), slot(Py_mp_ass_subscript, set_item),
+                            slot(Py_sq_contains, contains), slot(Py_mp_length, length),
+                            slot(Py_tp_iter, iterate), slot(Py_tp_getattro, attribute)});
+}
+
+std::vector<PyType_Slot> StandInView::slots() {
+  return with_common_slots({slot(Py_mp_subscript, on_real_objects<PyObject_GetItem>),
+                            slot(Py_sq_contains, view_contains), slot(Py_mp_length, length_of_view),
+                            slot(Py_tp_iter, iterate_view),
+                            slot(Py_tp_getattro, attribute_of_view)});
+}
+
+}  // namespace chunkwise
