@@ -27,6 +27,8 @@ std::string_view name_of(ErrorCode code) {
     case ErrorCode::kDiskFailure:
     case ErrorCode::kOverloaded:
       return "Unavailable";
+    case ErrorCode::kCancelled:
+      return "Cancelled";
     case ErrorCode::kInternal:
       break;
   }

@@ -20,6 +20,7 @@ enum class ErrorCode : uint8_t {
   kLimitExceeded = 6,
   kDenied = 7,
   kInternal = 8,
+  kCancelled = 9,
   // These stay between nodes, where the caller tries again or elsewhere.
   kTimeout = 32,      // No reply came; the request may have run.
   kUnreachable = 33,  // The connection failed; the request may have run.

@@ -1,6 +1,7 @@
 #include "jobs/job_service.h"
 
 #include "base/probe.h"
+#include "jobs/admission.h"
 #include "jobs/read_ahead.h"
 #include "jobs/reader.h"
 
@@ -27,18 +28,13 @@ JobFailure failure_of(const Error& error) {
 
 struct JobService::Parts {
   Parts(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
-      : context{env, store, executor, settings}, running(settings.running_jobs) {}
+      : context{env, store, executor, settings},
+        admission(settings.running_jobs, settings.waiting_jobs) {}
 
   Task<JobOutcome> drive(const ReadPoint& point, std::string user, const JobRequest& request,
                          jobs::Reader& reader, JobReport& report) {
-    if (running.available() == 0 && running.waiting() >= context.settings.waiting_jobs) {
-      CW_PROBE("jobs.turned_away");
-      throw Error(ErrorCode::kLimitExceeded,
-                  "node {} already has {} jobs running and {} waiting; submit this one later",
-                  context.env.address(), context.settings.running_jobs, running.waiting());
-    }
     const Time queued = context.env.now();
-    const Semaphore::Permit permit = co_await running.acquire();
+    const jobs::Admission::Place place = co_await admission.enter(user);
     point.progress->started = true;
     report.queue_seconds = to_seconds(context.env.now() - queued);
     // The catalog is brought up to date while the driver reads the job's source.
@@ -49,7 +45,7 @@ struct JobService::Parts {
   }
 
   jobs::Context context;
-  Semaphore running;
+  jobs::Admission admission;
   jobs::Spans spans;
   jobs::HolderRole holder{context};
   jobs::HeadRole head{context, holder};

@@ -10,6 +10,7 @@ constexpr std::pair<ErrorCode, unsigned> kStatusOfCode[] = {
     {ErrorCode::kSnapshotExpired, 410}, {ErrorCode::kRefused, 422},
     {ErrorCode::kLimitExceeded, 429},   {ErrorCode::kInternal, 500},
     {ErrorCode::kUnavailable, 503},     {ErrorCode::kOutcomeUnknown, 504},
+    {ErrorCode::kCancelled, 409},
 };
 
 std::pair<ErrorCode, unsigned> as_clients_see(ErrorCode code) {
