@@ -277,6 +277,20 @@ std::unique_ptr<AddendStream> make_summariser(std::span<const double> guesses) {
   return std::make_unique<Summariser>(guesses);
 }
 
+bool extend(FloatRun& run, const FloatRun& next) {
+  const auto is_near = [](int64_t ulps) {
+    return ulps > -int64_t{kBinadeSize} && ulps < int64_t{kBinadeSize};
+  };
+  const std::array distances{run.delta[0], run.delta[1], next.delta[0], next.delta[1], next.low, next.high};
+  if (run.binade != next.binade || !std::ranges::all_of(distances, is_near)) return false;
+  run.low = std::min(run.low, std::ranges::min(run.delta) + next.low);
+  run.high = std::max(run.high, std::ranges::max(run.delta) + next.high);
+  for (const int64_t last_bit : {0, 1}) {
+    run.delta[last_bit] += next.delta[(last_bit + run.delta[last_bit]) & 1];
+  }
+  return true;
+}
+
 std::optional<double> advance(double sum, const FloatRun& run) {
   if (std::isnan(sum)) return sum;
   // A run made from a finite guess has only finite addends, and those do not change an infinity.

@@ -38,6 +38,10 @@ std::unique_ptr<AddendStream> make_rough_sums();
 // For the second: runs, in place of most addends. `guesses` are each row's sum before the first.
 std::unique_ptr<AddendStream> make_summariser(std::span<const double> guesses);
 
+// Makes `run` also stand for `next`, which follows it at once. False if they are in different
+// powers of two.
+bool extend(FloatRun& run, const FloatRun& next);
+
 // The sum after `run`. None if `sum` is too far from the guess that the run was made from.
 std::optional<double> advance(double sum, const FloatRun& run);
 

@@ -1,6 +1,7 @@
 // kSum: totals where the order of the addends cannot matter, and otherwise the addends in order.
 #include <algorithm>
 
+#include "runtime/float_sum.h"
 #include "runtime/folder.h"
 #include "runtime/totals.h"
 
@@ -20,6 +21,7 @@ class SumFolder : public SinkFolder {
     table_.addend_rows.push_back(group);
     table_.addends.push_back(arguments[sink_.keys]);
     emitted_ = true;
+    last_runs_.clear();
   }
 
   void absorb(const CallTable& table, uint64_t tick_offset) override {
@@ -52,6 +54,7 @@ class SumFolder : public SinkFolder {
   CallTable take() override {
     if (emitted_ && !options_.ordered) try_totals();
     emitted_ = false;
+    last_runs_.clear();
     return take_groups();
   }
 
@@ -97,6 +100,7 @@ class SumFolder : public SinkFolder {
     if (totals.magnitude != 0 || totals.has_bools || totals.operands[0].integers() == nullptr) {
       throw CannotFold("its addends are of several types");
     }
+    last_runs_.clear();
     for (const uint32_t group : groups) {
       table_.addend_rows.push_back(group);
       table_.addends.push_back(Value::integer(0));
@@ -104,14 +108,35 @@ class SumFolder : public SinkFolder {
   }
 
   void append_addends(const CallTable& table, std::span<const uint32_t> groups) {
-    for (FloatRun run : table.runs) {
-      run.position += table_.addend_rows.size();
-      table_.runs.push_back(run);
-    }
+    if (!table.runs.empty()) return append_with_runs(table, groups);
+    last_runs_.clear();
     for (const uint32_t row : table.addend_rows) {
       table_.addend_rows.push_back(groups[row]);
     }
     table_.addends.append(table.addends);
+  }
+
+  // A group's runs that follow each other become one, so merged results stay small.
+  void append_with_runs(const CallTable& table, std::span<const uint32_t> groups) {
+    last_runs_.resize(table_.size(), kNoRun);
+    auto run = table.runs.begin();
+    for (size_t position = 0; position < table.addend_rows.size(); ++position) {
+      const uint32_t group = groups[table.addend_rows[position]];
+      const Value addend = table.addends.at(position);
+      size_t& last = last_runs_[group];
+      if (run == table.runs.end() || run->position != position) {
+        last = kNoRun;
+      } else if (last != kNoRun && extend(table_.runs[last], *run)) {
+        if (addend.kind() == Kind::kFloat) table_.addends.set(table_.runs[last].position, addend);
+        ++run;
+        continue;
+      } else {
+        last = table_.runs.size();
+        table_.runs.emplace_back(*run++).position = table_.addend_rows.size();
+      }
+      table_.addend_rows.push_back(group);
+      table_.addends.push_back(addend);
+    }
   }
 
   void try_totals() {
@@ -142,6 +167,8 @@ class SumFolder : public SinkFolder {
     table_.addends = {};
   }
 
+  static constexpr size_t kNoRun = SIZE_MAX;
+  std::vector<size_t> last_runs_;  // By group: the run that its addends end with.
   bool emitted_ = false;
 };
 

@@ -6,6 +6,8 @@
 #include <functional>
 #include <random>
 
+#include "runtime/collector.h"
+
 namespace chunkwise {
 namespace {
 
@@ -15,26 +17,29 @@ struct SplitSum {
 };
 
 SplitSum sum_in_pieces(const std::vector<double>& addends, size_t piece) {
-  SplitSum result;
+  Collector merged({.fold = Fold::kSum, .operands = 1}, 0, {});
   double guess = 0;
   for (size_t first = 0; first < addends.size(); first += piece) {
-    CallTable table{.ticks = {0}, .addend_rows = std::vector<uint32_t>(piece)};
+    CallTable table{.ticks = {0},
+                    .operands = {ValueColumn(std::vector<int64_t>{0})},
+                    .addend_rows = std::vector<uint32_t>(piece)};
     table.addends =
         ValueColumn(std::vector<double>(addends.begin() + first, addends.begin() + first + piece));
     CallTable rough = table;
     make_rough_sums()->finish(rough);
     make_summariser(std::span(&guess, 1))->finish(table);
     guess += rough.rough.at(0);
-
-    auto run = table.runs.begin();
-    for (size_t i = 0; i < table.addends.size(); ++i) {
-      if (run != table.runs.end() && run->position == i) {
-        result.sum = advance(result.sum, *run++).value();
-      } else {
-        result.sum += table.addends.at(i).as_float();
-      }
+    merged.absorb(table, first);
+  }
+  const CallTable table = merged.take();
+  SplitSum result{.listed = table.addends.size()};
+  auto run = table.runs.begin();
+  for (size_t i = 0; i < table.addends.size(); ++i) {
+    if (run != table.runs.end() && run->position == i) {
+      result.sum = advance(result.sum, *run++).value();
+    } else {
+      result.sum += table.addends.at(i).as_float();
     }
-    result.listed += table.addends.size();
   }
   return result;
 }
@@ -55,6 +60,10 @@ void expect_exact_and_small(const std::function<double(std::mt19937_64&)>& draw)
 TEST(FloatSum, Amounts) {
   expect_exact_and_small(
       [](auto& random) { return std::floor(std::lognormal_distribution(7.8, 1.3)(random)) / 100; });
+}
+
+TEST(FloatSum, RunsOfNeighbouringPiecesBecomeOne) {
+  EXPECT_LT(sum_in_pieces(std::vector(400'000, 0.1), 400).listed, 60);
 }
 
 TEST(FloatSum, AddendsThatTie) {
