@@ -49,7 +49,8 @@ class Reign {
   }
 
   void look_over(const Layout& layout) {
-    const balance::Survey survey = observer_.survey(layout, store_.census(), env_.now());
+    const balance::Survey survey =
+        observer_.survey(layout, store_.census(), env_.now(), store_.trimming_is_urgent());
     if (member_change_.empty()) plan_members(layout, survey);
     earn_commands(layout);
     const std::vector<Action> running(running_.begin(), running_.end());
@@ -88,6 +89,12 @@ class Reign {
       member_change_.spawn(change_voters(std::move(voters)));
       return;
     }
+    DedicateNodes dedicate{balance::choose_dedicated(layout, survey, current, settings_)};
+    if (std::ranges::any_of(layout.nodes(), [&](const auto& each) {
+          return each.second.dedicated != dedicate.nodes.contains(each.first);
+        })) {
+      member_change_.spawn(dedicate_nodes(std::move(dedicate)));
+    }
     for (NodeId node : balance::nodes_to_remove(layout, survey, current)) {
       if (!store_.holds_chunks(node)) member_change_.spawn(remove(*layout.node(node)));
     }
@@ -99,6 +106,10 @@ class Reign {
     CW_PROBE("balance.voters_changed");
     spdlog::info("the commit log's members are now {}", fmt::join(voters, ", "));
     finished_.notify();
+  }
+
+  Task<> dedicate_nodes(DedicateNodes command) {
+    if (co_await attempt(executor_.commit(std::move(command)))) CW_PROBE("balance.dedicated");
   }
 
   Task<> remove(NodeInfo node) {

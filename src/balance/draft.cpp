@@ -12,6 +12,40 @@ constexpr size_t kMaxActions = 256;
 // Write load counts as the bytes that it will bring in this long.
 constexpr double kGrowthSeconds = 10;
 
+// Reading counts where it is this many times the table's usual for each byte, and where the excess
+// comes to this many cores and to this share of what a range's holders do on average.
+constexpr double kUnusualReading = 2;
+constexpr double kLeastExcessCores = 0.25;
+constexpr double kLeastExcessShare = 0.25;
+
+// Scans load every range by its size, which is weighed already. So only the excess counts: a range
+// with a tenth of the table's reading to excess weighs a tenth of the table more.
+void weigh_reading(DraftTable& table, size_t nodes) {
+  std::vector<double> densities;
+  double load = 0;
+  for (const DraftRange& range : table.ranges) {
+    const auto bytes = static_cast<double>(range.condition->bytes.value_or(0));
+    if (bytes > 0) densities.push_back(range.condition->read_load / bytes);
+    load += range.condition->read_load;
+  }
+  if (load < kLeastExcessCores || densities.empty()) return;
+  const auto median = densities.begin() + (std::ssize(densities) - 1) / 2;
+  std::ranges::nth_element(densities, median);
+  const auto excess = [&](const DraftRange& range) {
+    const auto bytes = static_cast<double>(range.condition->bytes.value_or(0));
+    return std::max(0.0, range.condition->read_load - kUnusualReading * *median * bytes);
+  };
+  double total = 0;
+  for (const DraftRange& range : table.ranges) {
+    total += excess(range);
+  }
+  const double holders_load = load * kCopies / static_cast<double>(std::max(nodes, kCopies));
+  if (total < std::max(kLeastExcessCores, kLeastExcessShare * holders_load)) return;
+  for (DraftRange& range : table.ranges) {
+    range.reading = table.bytes * excess(range) / load;
+  }
+}
+
 Nodes sorted(Nodes nodes) {
   std::ranges::sort(nodes);
   return nodes;
@@ -110,10 +144,11 @@ void Draft::add_table(const TableInfo& info, const std::map<RangeId, const Actio
   // A range that is too new to have been reported is taken for an average one.
   const double average = known > 0 ? table.bytes / known : 0;
   table.bytes = average * static_cast<double>(table.ranges.size());
+  weigh_reading(table, usable_.size());
   for (DraftRange& range : table.ranges) {
     const std::optional<uint64_t> bytes = range.condition->bytes;
     const double coming = std::min(range.condition->growth * kGrowthSeconds, average);
-    range.weight = (bytes ? static_cast<double>(*bytes) : average) + coming;
+    range.weight = (bytes ? static_cast<double>(*bytes) : average) + coming + range.reading;
     table.loads.add(range.holders, range.weight);
     loads_.add(range.holders, range.weight);
   }
@@ -121,7 +156,7 @@ void Draft::add_table(const TableInfo& info, const std::map<RangeId, const Actio
 
 bool Draft::is_usable(NodeId node) const {
   return condition(node).health == Health::kUp && !condition(node).disk_failing &&
-         !layout_.node(node)->draining;
+         layout_.node(node)->takes_data();
 }
 
 size_t Draft::domains_of(const Nodes& nodes) const {

@@ -32,8 +32,9 @@ struct DraftCell;
 struct DraftRange {
   const Range* range;
   const RangeCondition* condition;
-  Nodes holders;      // By rising id.
-  double weight = 0;  // Its size, plus what it will soon be given.
+  Nodes holders;       // By rising id.
+  double weight = 0;   // Its size, plus what it will soon be given, plus `reading`.
+  double reading = 0;  // In bytes, how much more it is read than its size would suggest.
   bool busy = false;
 };
 
@@ -62,11 +63,12 @@ class Draft {
   const Layout& layout() const { return layout_; }
   const BalanceSettings& settings() const { return settings_; }
   const NodeCondition& condition(NodeId node) const { return survey_.nodes.at(node); }
+  bool is_pressed() const { return survey_.pressed; }
   std::vector<DraftTable>& tables() { return tables_; }
   std::vector<DraftCell>& cells() { return cells_; }
   const Loads& loads() const { return loads_; }
 
-  // Up, staying and with room.
+  // Up, staying, with room, and not kept for the log.
   bool is_usable(NodeId node) const;
   const Nodes& usable() const { return usable_; }
   size_t domains_of(const Nodes& nodes) const;

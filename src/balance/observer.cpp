@@ -8,6 +8,8 @@ namespace chunkwise::balance {
 namespace {
 
 constexpr double kGrowthMemorySeconds = 10;
+// Long, so that one heavy job moves nothing.
+constexpr double kReadMemorySeconds = 60;
 
 }  // namespace
 
@@ -22,10 +24,10 @@ Health Observer::health(const NodeInfo& node, const Census& census, Time now) co
   return heard ? Health::kUp : Health::kSilent;
 }
 
-Survey Observer::survey(const Layout& layout, const Census& census, Time now) {
+Survey Observer::survey(const Layout& layout, const Census& census, Time now, bool pressed) {
   std::erase_if(ranges_, [&](const auto& each) { return layout.range(each.first) == nullptr; });
   std::erase_if(shunned_until_, [&](const auto& each) { return each.second <= now; });
-  Survey survey;
+  Survey survey{.pressed = pressed};
   for (const auto& [id, node] : layout.nodes()) {
     const NodeReport* report = census.report(node);
     survey.nodes[id] = {health(node, census, now), report != nullptr && report->disk_failing,
@@ -48,16 +50,37 @@ void Observer::measure(RangeHistory& history, std::optional<uint64_t> bytes, Tim
   history.measured = now;
 }
 
+void Observer::measure_reads(RangeHistory& history, const Range& range, const Layout& layout,
+                             const Census& census, Time now) {
+  if (!history.read_totals.empty()) {
+    const double elapsed = to_seconds(now - history.measured);
+    const double fading = std::exp(-elapsed / kReadMemorySeconds);
+    history.read_seconds *= fading;
+    history.watched_seconds = history.watched_seconds * fading + elapsed;
+  }
+  for (const Holder& holder : range.holders) {
+    const ReplicaReport* report = census.find(*layout.node(holder.node), range.id);
+    if (report == nullptr) continue;
+    double& total =
+        history.read_totals.try_emplace(holder.node, report->read_seconds).first->second;
+    history.read_seconds += std::max(0.0, report->read_seconds - total);
+    total = report->read_seconds;
+  }
+}
+
 RangeCondition Observer::examine(const Range& range, const Layout& layout, const Census& census,
                                  const Survey& survey, Time now) {
   RangeHistory& history = ranges_[range.id];
   if (std::exchange(history.version, range.version) != range.version) history.changed = now;
+  measure_reads(history, range, layout, census, now);
   measure(history, census.bytes(layout, range), now);
-  RangeCondition condition{.bytes = history.bytes,
-                           .growth = history.growth,
-                           .settled = now - history.changed >= settings_.merge_after,
-                           .uncuttable = now < history.uncuttable_until,
-                           .resting = now < history.rest_until};
+  RangeCondition condition{
+      .bytes = history.bytes,
+      .growth = history.growth,
+      .read_load = history.read_seconds / std::max(history.watched_seconds, kReadMemorySeconds / 2),
+      .settled = now - history.changed >= settings_.merge_after,
+      .uncuttable = now < history.uncuttable_until,
+      .resting = now < history.rest_until};
   std::map<NodeId, Time> lacking_since;
   for (const Holder& holder : range.holders) {
     if (survey.nodes.at(holder.node).health != Health::kUp) continue;
@@ -67,7 +90,8 @@ RangeCondition Observer::examine(const Range& range, const Layout& layout, const
     }
     const Time since = history.lacking_since.try_emplace(holder.node, now).first->second;
     lacking_since[holder.node] = since;
-    if (now - since >= settings_.give_up_after()) condition.broken.push_back(holder.node);
+    const Duration patience = survey.pressed ? settings_.replace_after : settings_.give_up_after();
+    if (now - since >= patience) condition.broken.push_back(holder.node);
   }
   history.lacking_since = std::move(lacking_since);
   return condition;

@@ -14,7 +14,7 @@ class Observer {
   Observer(const ClusterView& view, const BalanceSettings& settings)
       : view_(view), settings_(settings) {}
 
-  Survey survey(const Layout& layout, const Census& census, Time now);
+  Survey survey(const Layout& layout, const Census& census, Time now, bool pressed);
   Health health(const NodeInfo& node, const Census& census, Time now) const;
 
   void note_failure(RangeId range, Time now);
@@ -28,12 +28,18 @@ class Observer {
     std::optional<uint64_t> bytes;
     Time measured;
     double growth = 0;
+    std::map<NodeId, double> read_totals;  // As last reported.
+    // Both fade with age.
+    double read_seconds = 0;
+    double watched_seconds = 0;
     std::map<NodeId, Time> lacking_since;
     Time rest_until;
     Time uncuttable_until;
   };
 
   static void measure(RangeHistory& history, std::optional<uint64_t> bytes, Time now);
+  static void measure_reads(RangeHistory& history, const Range& range, const Layout& layout,
+                            const Census& census, Time now);
   RangeCondition examine(const Range& range, const Layout& layout, const Census& census,
                          const Survey& survey, Time now);
 

@@ -21,6 +21,10 @@ std::vector<Action> plan(const Layout& layout, const Survey& survey,
 std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
                                    std::vector<Address> current);
 
+// The voters, if the cluster has so many other nodes that it can keep them for the log alone.
+std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,
+                                  std::span<const Address> voters, const BalanceSettings& settings);
+
 // Nodes that are drained or long gone, and hold neither a range nor a vote.
 std::vector<NodeId> nodes_to_remove(const Layout& layout, const Survey& survey,
                                     std::span<const Address> voters);

@@ -94,6 +94,26 @@ std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
   return Electorate(layout, survey, std::move(current)).choose();
 }
 
+std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,
+                                  std::span<const Address> voters,
+                                  const BalanceSettings& settings) {
+  std::set<NodeId> members;
+  size_t others = 0;
+  bool already = false;
+  for (const auto& [id, node] : layout.nodes()) {
+    const NodeCondition& condition = survey.nodes.at(id);
+    already = already || node.dedicated;
+    if (std::ranges::count(voters, node.address) > 0) {
+      members.insert(id);
+    } else if (!node.draining && condition.health < Health::kLost && !condition.disk_failing) {
+      ++others;
+    }
+  }
+  // The gap keeps a few failures from moving the members' share of the data back and forth.
+  const size_t enough = already ? settings.dedicate_log_at * 3 / 4 : settings.dedicate_log_at;
+  return others >= std::max(enough, kCopies) ? members : std::set<NodeId>();
+}
+
 std::vector<NodeId> nodes_to_remove(const Layout& layout, const Survey& survey,
                                     std::span<const Address> voters) {
   std::vector<NodeId> leaving;

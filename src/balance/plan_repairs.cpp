@@ -40,7 +40,7 @@ class Repairs {
     for (NodeId node : range.holders) {
       const NodeCondition& condition = draft_.condition(node);
       if (condition.health >= Health::kLost || condition.disk_failing ||
-          draft_.layout().node(node)->draining || has(range.condition->broken, node)) {
+          !draft_.layout().node(node)->takes_data() || has(range.condition->broken, node)) {
         leaving.push_back(node);
       }
     }
@@ -98,11 +98,13 @@ class Repairs {
     DraftRange& range = *patient.range;
     const bool short_of_holders = range.holders.size() < draft_.layout().copies();
     const NodeId removed = short_of_holders ? NodeId{} : patient.leaving.front();
+    // Copying all of a node's ranges can take longer than writes can wait for the trim epoch.
+    if (draft_.is_pressed() && !short_of_holders && give_up_holder(patient, Health::kLost)) return;
     const CellId cell = draft_.layout().node(range.condition->whole.back())->cell;
     NodeId added = choose_holder(patient, draft_.layout().cells().at(cell));
     if (!added) added = choose_holder(patient, draft_.usable());
     if (!added) {
-      give_up_holder(patient);
+      give_up_holder(patient, Health::kLongLost);
     } else if (draft_.add(*patient.table, range, {.swaps = {{removed, added}}})) {
       CW_PROBE("balance.repair");
       note_set(range.holders);
@@ -112,15 +114,15 @@ class Repairs {
   }
 
   // A holder that cannot sync stops trimming, and in the end all writes.
-  void give_up_holder(const Patient& patient) {
-    if (patient.leaving.empty()) return;
+  bool give_up_holder(const Patient& patient, Health beyond_hope) {
+    if (patient.leaving.empty()) return false;
     DraftRange& range = *patient.range;
     const NodeId node = patient.leaving.front();
     const bool hopeless =
-        draft_.condition(node).health >= Health::kLongLost || has(range.condition->broken, node);
-    if (!hopeless || range.condition->whole.size() < majority_of(kCopies)) return;
+        draft_.condition(node).health >= beyond_hope || has(range.condition->broken, node);
+    if (!hopeless || range.condition->whole.size() < majority_of(kCopies)) return false;
     CW_PROBE("balance.holder_given_up");
-    draft_.add(*patient.table, range, {.swaps = {{.removed = node}}});
+    return draft_.add(*patient.table, range, {.swaps = {{.removed = node}}});
   }
 
   Draft& draft_;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr double kRangesPerNode = 3;
 constexpr double kMaxParts = 64;
+constexpr double kMostReadingPerByte = 8;  // So no range gets very small, however much it is read.
 // As shares of the size limit. The gap between them keeps a range from swinging back and forth.
 constexpr double kSizeAfterSplit = 0.7;
 constexpr double kSizeAfterMerge = 0.4;
@@ -43,7 +44,10 @@ std::vector<Swap> move_tail(Draft& draft, const DraftTable& table, const DraftRa
 
 void plan_split(Draft& draft, DraftTable& table, DraftRange& range, double limit) {
   const RangeCondition& condition = *range.condition;
-  const auto bytes = static_cast<double>(condition.bytes.value_or(0));
+  const auto stored = static_cast<double>(condition.bytes.value_or(0));
+  // Parts of a range that is much read can go to different nodes, if it has more than its holders.
+  const double reading = draft.usable().size() > kCopies ? range.reading : 0;
+  const double bytes = stored + std::min(reading, stored * kMostReadingPerByte);
   if (range.busy || condition.uncuttable || condition.whole.empty() || bytes <= limit) return;
   const double parts = std::clamp(std::ceil(bytes / (kSizeAfterSplit * limit)), 2.0, kMaxParts);
   const Split split{condition.whole[range.range->id.value % condition.whole.size()],

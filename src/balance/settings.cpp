@@ -16,6 +16,8 @@ void BalanceSettings::declare(Settings& settings) {
                "How long a node that holds nothing is silent before it leaves the cluster.");
   settings.add("balance_interval", interval, "How often the placement is looked over.");
   settings.add("copies_per_node", copies_per_node, "How many ranges a node copies in at once.", 1);
+  settings.add("dedicate_log_at", dedicate_log_at,
+               "With this many other nodes, the log's members hold no ranges and run no jobs.", 3);
 }
 
 }  // namespace chunkwise

@@ -18,6 +18,7 @@ struct BalanceSettings {
   Duration forget_after = 1h;
   Duration interval = 250ms;
   uint32_t copies_per_node = 2;
+  uint32_t dedicate_log_at = 64;
 
   // A smaller difference between two nodes is not worth a move.
   double least_gap() const { return static_cast<double>(std::min(range_bytes, spread_bytes)) / 4; }

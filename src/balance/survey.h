@@ -27,6 +27,7 @@ struct NodeCondition {
 struct RangeCondition {
   std::optional<uint64_t> bytes;
   double growth = 0;           // Bytes a second, lately.
+  double read_load = 0;        // Cores that jobs have kept busy on it, lately.
   std::vector<NodeId> whole;   // Holders that are up and have all of it.
   std::vector<NodeId> broken;  // Holders that are up and have long failed to mend their copy.
   bool settled = false;        // Unchanged for long enough to merge.
@@ -38,6 +39,7 @@ struct RangeCondition {
 struct Survey {
   std::map<NodeId, NodeCondition> nodes;
   std::map<RangeId, RangeCondition> ranges;
+  bool pressed = false;  // Writes will soon have to wait, unless the trim epoch moves.
 };
 
 }  // namespace chunkwise::balance

@@ -14,8 +14,9 @@ namespace chunkwise {
 struct ReplicaReport {
   RangeId range;
   uint64_t bytes = 0;
+  double read_seconds = 0;  // That jobs have spent on it, since the node started or was given it.
 
-  CW_FIELDS(range, bytes)
+  CW_FIELDS(range, bytes, read_seconds)
 };
 
 struct NodeReport {
@@ -44,6 +45,8 @@ class Census {
   Duration silence(NodeId node, Time now) const;
   // Null unless this incarnation of the node has reported.
   const NodeReport* report(const NodeInfo& node) const;
+  // Null unless the node has reported a whole copy of the range.
+  const ReplicaReport* find(const NodeInfo& node, RangeId range) const;
   // Whether the node has reported a whole copy of the range.
   bool holds(const NodeInfo& node, RangeId range) const;
   // The largest size that a holder has reported since the table's last load. None if none has.
@@ -54,8 +57,6 @@ class Census {
     Time heard;
     std::optional<NodeReport> report;
   };
-
-  const ReplicaReport* find(const NodeInfo& node, RangeId range) const;
 
   Time started_;
   std::map<NodeId, Entry> entries_;

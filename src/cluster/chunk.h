@@ -43,6 +43,12 @@ struct ChunkInfo {
   std::map<TableId, KeyInterval> bounds;  // Of its keys.
 
   bool held_by(NodeId node) const { return std::ranges::count(holders, node) > 0; }
+  // Whether `to` took the place of `from` as a holder.
+  bool rehome(NodeId from, NodeId to) {
+    if (held_by(to) || !held_by(from)) return false;
+    std::ranges::replace(holders, from, to);
+    return true;
+  }
   CW_FIELDS(id, kind, checksum, bytes, expiry, holders, bounds)
 };
 

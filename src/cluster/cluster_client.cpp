@@ -19,7 +19,7 @@ std::vector<Key> checked_cuts(std::vector<Key> cuts) {
 }  // namespace
 
 Task<CommandResult> ClusterClient::submit(Command command, Time deadline) {
-  LogReply reply = co_await log_.propose(encode(command), deadline);
+  LogReply reply = co_await log_.propose(encode_command(command), deadline);
   auto result = decode<CommandResult>(reply.bytes);
   result.throw_if_refused();
   co_return result;
@@ -48,6 +48,17 @@ Task<> ClusterClient::drop_table(TableId table, Time deadline) {
 
 Task<> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline) {
   co_await change(PresplitTable{table, checked_cuts(std::move(cuts)), suspects()}, deadline);
+}
+
+Task<> ClusterClient::add_column(TableId table, Column column, Time deadline) {
+  return change(AddColumn{table, std::move(column)}, deadline);
+}
+
+Task<> ClusterClient::set_retention(TableId table, std::optional<RetentionRule> rule,
+                                    Time deadline) {
+  co_await refresh(deadline);
+  const TableInfo known = co_await find_table(table, deadline);
+  co_await change(SetRetention{table, rule, known.retention_set}, deadline);
 }
 
 Task<TableInfo> ClusterClient::find_table(std::string name, Time deadline) {

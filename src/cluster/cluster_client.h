@@ -25,6 +25,10 @@ class ClusterClient {
   Task<> drop_table(TableId table, Time deadline);
   // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
   Task<> presplit(TableId table, std::vector<Key> cuts, Time deadline);
+  // The records that the table has read None in it.
+  Task<> add_column(TableId table, Column column, Time deadline);
+  // With no rule, records stop expiring. Those that have expired stay deleted.
+  Task<> set_retention(TableId table, std::optional<RetentionRule> rule, Time deadline);
   // From the view if it is there, otherwise after a refresh. Throws kInvalidInput if there is none.
   Task<TableInfo> find_table(std::string name, Time deadline);
   Task<TableInfo> find_table(TableId id, Time deadline);

@@ -1,12 +1,16 @@
 // Everything that the log can be asked to do. Each command is conditional or idempotent, so that
 // one which commits twice, or long after it was sent, does no harm. A command carries the settings
 // that it depends on, since members must agree whatever their own settings are.
+//
+// The log stores a command under its name, and later releases must read it. So a released command
+// never changes: add one with a new name, and see base/protocol.h for when it may be sent.
 #pragma once
 
 #include <optional>
 #include <variant>
 
 #include "base/error.h"
+#include "base/protocol.h"
 #include "cluster/chunk.h"
 #include "cluster/layout.h"
 
@@ -14,24 +18,36 @@ namespace chunkwise {
 
 // A known address keeps its id, cell and ranges, whatever became of its disk.
 struct JoinNode {
+  static constexpr std::string_view kName = "JoinNode";
   Address address;
   std::string domain;
   Incarnation incarnation;
   Incarnation replaces;  // What the layout has for this address, if anything.
   uint32_t cell_size = 0;
+  uint32_t protocol = kProtocol;
 
-  CW_FIELDS(address, domain, incarnation, replaces, cell_size)
+  CW_FIELDS(address, domain, incarnation, replaces, cell_size, protocol)
 };
 
 struct DrainNode {
+  static constexpr std::string_view kName = "DrainNode";
   NodeId node;
   bool draining = true;
 
   CW_FIELDS(node, draining)
 };
 
+// From now on these nodes, and no others, are kept for the log alone.
+struct DedicateNodes {
+  static constexpr std::string_view kName = "DedicateNodes";
+  std::set<NodeId> nodes;
+
+  CW_FIELDS(nodes)
+};
+
 // Refused while the node holds a range or an intake chunk.
 struct RemoveNode {
+  static constexpr std::string_view kName = "RemoveNode";
   NodeId node;
   Incarnation incarnation;
 
@@ -40,6 +56,7 @@ struct RemoveNode {
 
 // The new table has one range for each interval between `cuts`, spread over the cluster.
 struct CreateTable {
+  static constexpr std::string_view kName = "CreateTable";
   TableId id;  // Drawn at random, so that a repeat is known for one.
   std::string name;
   Schema schema;
@@ -52,6 +69,7 @@ struct CreateTable {
 
 // Cuts and spreads a table anew, if it has never been written to. Otherwise it does nothing.
 struct PresplitTable {
+  static constexpr std::string_view kName = "PresplitTable";
   TableId table;
   std::vector<Key> cuts;
   std::vector<NodeId> avoid;
@@ -60,13 +78,46 @@ struct PresplitTable {
 };
 
 struct DropTable {
+  static constexpr std::string_view kName = "DropTable";
   TableId table;
 
   CW_FIELDS(table)
 };
 
+// Does nothing if the table has this very column.
+struct AddColumn {
+  static constexpr std::string_view kName = "AddColumn";
+  TableId table;
+  Column column;
+
+  CW_FIELDS(table, column)
+};
+
+// Refused unless the table's rule was set in the epoch `replaces`, or is `rule` already.
+struct SetRetention {
+  static constexpr std::string_view kName = "SetRetention";
+  TableId table;
+  std::optional<RetentionRule> rule;
+  Epoch replaces;
+
+  CW_FIELDS(table, rule, replaces)
+};
+
+// Deletes the records whose time is below `before`, if the table still has this rule and its last
+// expiry is still that of the epoch `after`.
+struct ExpireRecords {
+  static constexpr std::string_view kName = "ExpireRecords";
+  TableId table;
+  RetentionRule rule;
+  int64_t before = 0;
+  Epoch after;
+
+  CW_FIELDS(table, rule, before, after)
+};
+
 // The children keep the holders.
 struct SplitRange {
+  static constexpr std::string_view kName = "SplitRange";
   RangeId range;
   Epoch version;
   std::vector<Key> cuts;  // Rising, and strictly inside the range.
@@ -76,6 +127,7 @@ struct SplitRange {
 
 // For neighbours with the same holders.
 struct MergeRanges {
+  static constexpr std::string_view kName = "MergeRanges";
   RangeId left;
   Epoch left_version;
   RangeId right;
@@ -97,6 +149,7 @@ struct ReplicaTicket {
 // or its copy is below the trim epoch. A dead holder stops trimming, so when there is no spare node
 // it may be removed without a replacement, as long as a majority of the usual copies is left.
 struct MoveRange {
+  static constexpr std::string_view kName = "MoveRange";
   RangeId range;
   Epoch version;
   std::vector<NodeId> removed;
@@ -116,6 +169,7 @@ struct BatchInfo {
 using Witnesses = std::map<NodeId, Incarnation>;
 
 struct CommitChunk {
+  static constexpr std::string_view kName = "CommitChunk";
   ChunkInfo chunk;
   Witnesses witnesses;
   std::vector<BatchInfo> batches;  // In the chunk's order.
@@ -126,6 +180,7 @@ struct CommitChunk {
 
 // The parts of one page of a bulk load are synced on their holders. A page's first staging counts.
 struct StagePage {
+  static constexpr std::string_view kName = "StagePage";
   LoadId load;
   TableId table;
   uint64_t page = 0;
@@ -137,6 +192,7 @@ struct StagePage {
 
 // Commits the load's pages in the order of their numbers, if it has exactly `pages` of them.
 struct CommitLoad {
+  static constexpr std::string_view kName = "CommitLoad";
   LoadId load;
   uint64_t pages = 0;
 
@@ -145,6 +201,7 @@ struct CommitLoad {
 
 // Does nothing to a load that has committed.
 struct AbandonLoad {
+  static constexpr std::string_view kName = "AbandonLoad";
   LoadId load;
 
   CW_FIELDS(load)
@@ -152,6 +209,7 @@ struct AbandonLoad {
 
 // `to` has synced these chunks, and takes the place of `from` as their holder.
 struct RehomeChunks {
+  static constexpr std::string_view kName = "RehomeChunks";
   std::vector<ChunkRef> chunks;
   NodeId from;
   NodeId to;
@@ -160,12 +218,23 @@ struct RehomeChunks {
   CW_FIELDS(chunks, from, to, incarnation)
 };
 
+// These chunks, which expire by `expiry`, may no longer commit or be staged. So a holder may drop
+// any of them that the log does not have.
+struct DisownChunks {
+  static constexpr std::string_view kName = "DisownChunks";
+  std::set<ChunkId> chunks;
+  Epoch expiry;
+
+  CW_FIELDS(chunks, expiry)
+};
+
 // Every holder in the layout of `layout_version` has synced `through`, but for those of the `stuck`
 // ranges. The trim epoch stops short of what any later holder brought along.
 //
 // Stuck ranges are parked, and other ranges no longer are. `kept` then takes the place of the
 // trimmed chunks: it is everything for the stuck ranges in (after, through], in order.
 struct Trim {
+  static constexpr std::string_view kName = "Trim";
   Epoch after;  // The trim epoch that it replaces.
   Epoch through;
   Epoch layout_version;
@@ -178,6 +247,7 @@ struct Trim {
 
 // Keeps `snapshot` readable. A node has one lease, for the oldest snapshot that it uses.
 struct RenewLease {
+  static constexpr std::string_view kName = "RenewLease";
   Incarnation owner;
   Epoch snapshot;
 
@@ -187,6 +257,7 @@ struct RenewLease {
 // Ends the leases last renewed by `floor`, and moves the retention epoch as near to it as the
 // others allow.
 struct AdvanceRetention {
+  static constexpr std::string_view kName = "AdvanceRetention";
   Epoch floor;
 
   CW_FIELDS(floor)
@@ -194,15 +265,21 @@ struct AdvanceRetention {
 
 // Refused unless the users are still at `change.version`.
 struct ChangeUsers {
+  static constexpr std::string_view kName = "ChangeUsers";
   UsersChange change;
 
   CW_FIELDS(change)
 };
 
 using Command =
-    std::variant<JoinNode, DrainNode, RemoveNode, CreateTable, PresplitTable, DropTable, SplitRange,
+    std::variant<JoinNode, DrainNode, DedicateNodes, ChangeUsers, RemoveNode, CreateTable,
+                 PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
                  MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
-                 RehomeChunks, Trim, RenewLease, AdvanceRetention, ChangeUsers>;
+                 RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention>;
+
+Bytes encode_command(const Command& command);
+// Throws kInvalidInput, naming the command, if this build does not know it.
+Command decode_command(std::string_view bytes);
 
 inline Error table_dropped_error() {
   return {ErrorCode::kInvalidInput, "the table has been dropped"};

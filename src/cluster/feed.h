@@ -18,8 +18,9 @@ struct Horizon {
   uint64_t untrimmed_bytes = 0;
   uint64_t parked_bytes = 0;
   uint64_t batches = 0;  // Ever committed.
+  Epoch last_new_column;
 
-  CW_FIELDS(epoch, trim, retention, untrimmed_bytes, parked_bytes, batches)
+  CW_FIELDS(epoch, trim, retention, untrimmed_bytes, parked_bytes, batches, last_new_column)
 };
 
 // All that happened after some epoch, through horizon.epoch, in order.

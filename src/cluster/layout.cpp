@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/protocol.h"
 
 namespace chunkwise {
 namespace {
@@ -43,6 +44,14 @@ const NodeInfo* Layout::node(NodeId id) const {
 const NodeInfo* Layout::node_at(const Address& address) const {
   const NodeId* id = find_in(addresses_, address);
   return id == nullptr ? nullptr : node(*id);
+}
+
+uint32_t Layout::protocol() const {
+  uint32_t oldest = kProtocol;
+  for (const auto& [id, node] : nodes_) {
+    oldest = std::min(oldest, node.protocol);
+  }
+  return oldest;
 }
 
 const TableInfo* Layout::table(TableId id) const {

@@ -14,6 +14,7 @@
 #include "base/schema.h"
 #include "cluster/users.h"
 #include "io/network.h"
+#include "storage/expiry.h"
 
 namespace chunkwise {
 
@@ -31,9 +32,13 @@ struct NodeInfo {
   std::string domain;  // Its failure domain. A node that names none is its own.
   // New at every start, since a node cannot tell an old disk from a current one.
   Incarnation incarnation;
-  bool draining = false;  // It gets no new data.
+  bool draining = false;   // It is leaving.
+  bool dedicated = false;  // To the log, of which it is a member.
+  uint32_t protocol = 0;   // Of its build.
 
-  CW_FIELDS(id, address, cell, domain, incarnation, draining)
+  bool takes_data() const { return !draining && !dedicated; }
+
+  CW_FIELDS(id, address, cell, domain, incarnation, draining, dedicated, protocol)
 };
 
 struct Holder {
@@ -61,14 +66,29 @@ struct Range {
   CW_FIELDS(id, table, keys, version, holders, parked_after)
 };
 
+// Records expire once the time in `column` is `keep_seconds` in the past.
+struct RetentionRule {
+  ColumnIndex column = 0;
+  uint64_t keep_seconds = 0;
+  uint64_t units_per_second = 1;  // The column counts them from 1970.
+
+  bool operator==(const RetentionRule&) const = default;
+  CW_FIELDS(column, keep_seconds, units_per_second)
+};
+
 struct TableInfo {
   TableId id;
   std::string name;
   Schema schema;
   Epoch first_write;  // None while it has never been written to.
   Epoch last_load;    // Of its newest bulk load, if any.
+  std::optional<RetentionRule> retention;
+  Epoch retention_set;
+  Expiries expiries;  // All that some readable snapshot needs.
 
-  CW_FIELDS(id, name, schema, first_write, last_load)
+  Epoch last_expiry() const { return expiries.empty() ? Epoch{} : expiries.back().epoch; }
+
+  CW_FIELDS(id, name, schema, first_write, last_load, retention, retention_set, expiries)
 };
 
 // What one epoch did to the layout. Its parts apply in this order.
@@ -81,6 +101,11 @@ struct LayoutChange {
   std::vector<TableId> removed_tables;
   std::vector<NodeId> removed_nodes;
   UsersChange users;
+
+  bool empty() const {
+    return nodes.empty() && tables.empty() && removed_ranges.empty() && removed_nodes.empty() &&
+           !users.version;
+  }
 
   CW_FIELDS(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes, users)
 };
@@ -97,6 +122,8 @@ class Layout {
   const std::map<CellId, std::vector<NodeId>>& cells() const { return cells_; }
   // How many copies new data gets.
   size_t copies() const { return std::min(kCopies, nodes_.size()); }
+  // The newest that every node speaks; see base/protocol.h.
+  uint32_t protocol() const;
 
   const std::map<TableId, TableInfo>& tables() const { return tables_; }
   const TableInfo* table(TableId id) const;

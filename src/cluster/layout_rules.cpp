@@ -8,6 +8,14 @@
 namespace chunkwise {
 namespace {
 
+constexpr size_t kMaxExpiries = 256;
+
+const TableInfo& require_table(const Layout& layout, TableId id) {
+  const TableInfo* table = layout.table(id);
+  if (table == nullptr) throw table_dropped_error();
+  return *table;
+}
+
 const Range& require_version(const Layout& layout, RangeId id, Epoch version) {
   const Range* range = layout.range(id);
   if (range == nullptr || range->version != version) {
@@ -92,6 +100,7 @@ LayoutChange LayoutRules::operator()(const JoinNode& join) const {
   NodeInfo node = known != nullptr ? *known : NodeInfo{.address = join.address};
   node.domain = join.domain.empty() ? join.address : join.domain;
   node.incarnation = join.incarnation;
+  node.protocol = join.protocol;
   if (known == nullptr) {
     node.id = ids.node = ids.node.next();
     node.cell = choose_cell(layout, node.domain, join.cell_size);
@@ -105,6 +114,15 @@ LayoutChange LayoutRules::operator()(const DrainNode& drain) const {
   NodeInfo node = *known;
   node.draining = drain.draining;
   return {.nodes = {node}};
+}
+
+LayoutChange LayoutRules::operator()(const DedicateNodes& dedicate) const {
+  LayoutChange change;
+  for (const auto& [id, node] : layout.nodes()) {
+    if (node.dedicated == dedicate.nodes.contains(id)) continue;
+    change.nodes.emplace_back(node).dedicated = !node.dedicated;
+  }
+  return change;
 }
 
 LayoutChange LayoutRules::operator()(const RemoveNode& remove) const {
@@ -129,16 +147,70 @@ LayoutChange LayoutRules::operator()(const CreateTable& create) const {
 }
 
 LayoutChange LayoutRules::operator()(const PresplitTable& presplit) const {
-  const TableInfo* table = layout.table(presplit.table);
-  if (table == nullptr) throw table_dropped_error();
-  if (table->first_write) return {};
-  return {.removed_ranges = range_ids(layout, table->id),
-          .ranges = empty_ranges(*this, table->id, presplit.cuts, presplit.avoid)};
+  const TableInfo& table = require_table(layout, presplit.table);
+  if (table.first_write) return {};
+  return {.removed_ranges = range_ids(layout, table.id),
+          .ranges = empty_ranges(*this, table.id, presplit.cuts, presplit.avoid)};
 }
 
 LayoutChange LayoutRules::operator()(const DropTable& drop) const {
   if (layout.table(drop.table) == nullptr) return {};
   return {.removed_ranges = range_ids(layout, drop.table), .removed_tables = {drop.table}};
+}
+
+LayoutChange LayoutRules::operator()(const AddColumn& add) const {
+  TableInfo table = require_table(layout, add.table);
+  if (const auto index = table.schema.find(add.column.name)) {
+    const Column& known = table.schema.columns[*index];
+    if (known == add.column) return {};
+    throw Error(ErrorCode::kInvalidInput, "{} already has a column '{}', of type {}", table.name,
+                known.name, known.type_name());
+  }
+  if (!add.column.nullable) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the new column '{}' must allow None, for the records that {} has: give it the "
+                "type {}?",
+                add.column.name, table.name, add.column.type_name());
+  }
+  table.schema.columns.push_back(add.column);
+  ++table.schema.version;
+  table.schema.validate();
+  return {.tables = {std::move(table)}};
+}
+
+LayoutChange LayoutRules::operator()(const SetRetention& set) const {
+  TableInfo table = require_table(layout, set.table);
+  if (table.retention == set.rule) return {};
+  if (table.retention_set != set.replaces) {
+    throw Error(ErrorCode::kStale, "the retention of {} was changed meanwhile", table.name);
+  }
+  if (set.rule) {
+    const std::vector<Column>& columns = table.schema.columns;
+    if (set.rule->column >= columns.size() ||
+        (columns[set.rule->column].type != ColumnType::kInt &&
+         columns[set.rule->column].type != ColumnType::kTimestamp)) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "retention needs a column of {} that holds a time: a timestamp or an int",
+                  table.name);
+    }
+  }
+  table.retention = set.rule;
+  table.retention_set = epoch;
+  return {.tables = {std::move(table)}};
+}
+
+LayoutChange LayoutRules::operator()(const ExpireRecords& expire) const {
+  TableInfo table = require_table(layout, expire.table);
+  if (table.retention != expire.rule || table.last_expiry() != expire.after ||
+      expire.after == epoch) {
+    throw Error(ErrorCode::kStale, "the retention of {} has changed", table.name);
+  }
+  table.expiries = without_outdone(table.expiries, retention);
+  if (table.expiries.size() >= kMaxExpiries) {
+    throw Error(ErrorCode::kStale, "old snapshots of {} are still being read", table.name);
+  }
+  table.expiries.push_back({epoch, expire.rule.column, expire.before});
+  return {.tables = {std::move(table)}};
 }
 
 LayoutChange LayoutRules::operator()(const SplitRange& split) const {

@@ -21,13 +21,18 @@ struct LayoutRules {
   IdCounters& ids;
   Epoch epoch;
   Epoch trim;
+  Epoch retention;
 
   LayoutChange operator()(const JoinNode& join) const;
   LayoutChange operator()(const DrainNode& drain) const;
+  LayoutChange operator()(const DedicateNodes& dedicate) const;
   LayoutChange operator()(const RemoveNode& remove) const;
   LayoutChange operator()(const CreateTable& create) const;
   LayoutChange operator()(const PresplitTable& presplit) const;
   LayoutChange operator()(const DropTable& drop) const;
+  LayoutChange operator()(const AddColumn& add) const;
+  LayoutChange operator()(const SetRetention& set) const;
+  LayoutChange operator()(const ExpireRecords& expire) const;
   LayoutChange operator()(const SplitRange& split) const;
   LayoutChange operator()(const MergeRanges& merge) const;
   LayoutChange operator()(const MoveRange& move) const;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/probe.h"
+
 namespace chunkwise {
 namespace {
 
@@ -14,7 +16,7 @@ Error abandoned_error() {
 
 }  // namespace
 
-void Loads::stage(const StagePage& stage, Epoch epoch) {
+void Loads::stage(const StagePage& stage, Epoch epoch, bool late) {
   if (!loads_.contains(stage.load) && std::ranges::count_if(loads_, [](const auto& entry) {
                                         return !entry.second.closed;
                                       }) >= std::ptrdiff_t{kMaxOpenLoads}) {
@@ -29,11 +31,23 @@ void Loads::stage(const StagePage& stage, Epoch epoch) {
   }
   load.touched = epoch;
   if (load.pages.contains(stage.page)) return;
+  if (late) throw Error(ErrorCode::kStale, "the page took too long to store");
+  std::vector<CommittedChunk>& parts = load.pages[stage.page];
   for (const ChunkInfo& part : stage.parts) {
-    if (part.expiry < epoch) throw Error(ErrorCode::kStale, "the page took too long to store");
     load.expiry = std::max(load.expiry, part.expiry);
+    parts.push_back({part, epoch});
   }
-  load.pages.emplace(stage.page, stage.parts);
+}
+
+void Loads::rehome(const RehomeChunks& rehome) {
+  const std::set<ChunkRef> named(rehome.chunks.begin(), rehome.chunks.end());
+  for (auto& [id, load] : loads_) {
+    for (CommittedChunk& part : load.pages | std::views::values | std::views::join) {
+      if (named.contains(part.ref()) && part.info.rehome(rehome.from, rehome.to)) {
+        CW_PROBE("cluster.staged_part_rehomed");
+      }
+    }
+  }
 }
 
 std::vector<ChunkInfo> Loads::commit(const CommitLoad& commit, Epoch epoch) {
@@ -51,7 +65,7 @@ std::vector<ChunkInfo> Loads::commit(const CommitLoad& commit, Epoch epoch) {
   }
   std::vector<ChunkInfo> parts;
   for (auto& [number, page] : std::exchange(load.pages, {})) {
-    std::ranges::move(page, std::back_inserter(parts));
+    std::ranges::transform(page, std::back_inserter(parts), &CommittedChunk::info);
   }
   load.closed = true;
   load.committed = load.touched = epoch;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 
 #include "cluster/commands.h"
 
@@ -14,22 +15,29 @@ struct Load {
   Epoch expiry;  // Of its last part.
   bool closed = false;
   Epoch committed;  // None if it was abandoned.
-  std::map<uint64_t, std::vector<ChunkInfo>> pages;
+  std::map<uint64_t, std::vector<CommittedChunk>>
+      pages;  // Each part with the epoch of its staging.
 
   CW_FIELDS(table, touched, expiry, closed, committed, pages)
 };
 
 class Loads {
  public:
-  // These throw their refusal.
-  void stage(const StagePage& stage, Epoch epoch);
+  // These throw their refusal. A `late` page counts only as a repeat.
+  void stage(const StagePage& stage, Epoch epoch, bool late);
   // Returns the parts in order; none if it had committed already.
   std::vector<ChunkInfo> commit(const CommitLoad& commit, Epoch epoch);
   void abandon(LoadId id, Epoch epoch);
+  void rehome(const RehomeChunks& rehome);
   // Forgets the closed loads whose parts could no longer be staged.
   void forget(Epoch epoch);
 
   const std::map<LoadId, Load>& all() const { return loads_; }
+  // The parts of the loads that are open.
+  auto staged() const {
+    return loads_ | std::views::values | std::views::transform(&Load::pages) | std::views::join |
+           std::views::values | std::views::join;
+  }
 
   CW_FIELDS(loads_)
 

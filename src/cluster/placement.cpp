@@ -16,7 +16,7 @@ std::vector<Nodes> usable_cells(const Layout& layout, std::span<const NodeId> av
   for (const auto& [cell, members] : layout.cells()) {
     Nodes nodes;
     for (NodeId id : members) {
-      bool shunned = layout.node(id)->draining || std::ranges::count(avoid, id) > 0;
+      bool shunned = !layout.node(id)->takes_data() || std::ranges::count(avoid, id) > 0;
       (shunned ? unusable : nodes).push_back(id);
     }
     usable.insert(usable.end(), nodes.begin(), nodes.end());

@@ -74,7 +74,8 @@ NodeId Pulse::choose_monitor() {
   // From the newest node, because the oldest ones tend to be the log's members.
   const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
   auto usable = std::find_if(cell.rbegin(), cell.rend(), [&](NodeId node) {
-    return !shunned_until_.contains(node) && !view_.is_suspect(node);
+    return !shunned_until_.contains(node) && !view_.is_suspect(node) &&
+           !view_.layout().node(node)->dedicated;
   });
   return usable == cell.rend() ? view_.self() : *usable;
 }

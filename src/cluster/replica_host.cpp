@@ -24,8 +24,9 @@ ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
 }
 
 void ReplicaHost::follow_view() {
-  store_.set_retention(view_.retention());
   if (expire_reservations() || unsettled_ || reconciled_trim_ != view_.trim()) reconcile();
+  // Merges must know of every expiry through this epoch.
+  store_.set_retention(std::min(view_.retention(), view_.epoch()));
   changed_.wake_all();
 }
 
@@ -34,6 +35,7 @@ void ReplicaHost::reconcile() {
   unsettled_ = false;
   reconciled_trim_ = view_.trim();
   expire_reservations();
+  follow_tables();
   split_at_ranges();
 
   std::map<RangeId, std::vector<ReplicaPtr>> by_range;
@@ -54,12 +56,28 @@ void ReplicaHost::reconcile() {
     }
   }
 
+  std::erase_if(read_seconds_, [&](const auto& entry) { return !by_range.contains(entry.first); });
   in_use_.clear();
   incomplete_.clear();
   for (auto& [range, candidates] : by_range) {
     settle(*layout.range(range), std::move(candidates));
   }
   changed_.wake_all();
+}
+
+void ReplicaHost::follow_tables() {
+  std::map<TableId, Expiries> expiries;
+  for (const auto& [id, table] : view_.layout().tables()) {
+    if (!table.expiries.empty()) expiries.emplace(id, table.expiries);
+    if (table.schema.version > 1) widen(table);
+  }
+  store_.set_expiries(std::move(expiries));
+}
+
+void ReplicaHost::widen(const TableInfo& table) {
+  for (const ReplicaPtr& replica : store_.replicas()) {
+    if (replica->label().table == table.id) replica->set_schema(table.schema);
+  }
 }
 
 bool ReplicaHost::expire_reservations() {
@@ -229,6 +247,19 @@ Epoch ReplicaHost::synced(const Range& range, Epoch if_missing) const {
   return synced;
 }
 
+void ReplicaHost::note_read(TableId table, const KeyInterval& keys, Duration time) {
+  const std::vector<ReplicaPtr> replicas = replicas_in(table, keys);
+  double bytes = 1;
+  for (const ReplicaPtr& replica : replicas) {
+    bytes += static_cast<double>(replica->bytes());
+  }
+  for (const ReplicaPtr& replica : replicas) {
+    if (view_.layout().table(table) == nullptr) return;
+    const RangeId range = view_.layout().range_at(table, replica->keys().begin).id;
+    read_seconds_[range] += to_seconds(time) * static_cast<double>(replica->bytes()) / bytes;
+  }
+}
+
 NodeReport ReplicaHost::report() const {
   NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), disk_failing_};
   for (const Range* range : view_.layout().ranges_on(view_.self())) {
@@ -245,7 +276,10 @@ NodeReport ReplicaHost::report() const {
       bytes += replica->bytes();
       following = following && replica->complete() >= view_.epoch();
     }
-    if (following) report.replicas.push_back({range->id, bytes});
+    const auto read = read_seconds_.find(range->id);
+    if (following) {
+      report.replicas.push_back({range->id, bytes, read == read_seconds_.end() ? 0 : read->second});
+    }
   }
   for (const auto& [id, reservation] : reservations_) {
     const Range* range = view_.layout().range(id);

@@ -48,6 +48,10 @@ class ReplicaHost {
   void apply(const TableKeys& keys, Epoch after, Epoch through,
              const std::map<TableId, std::vector<Change>>& changes, const TableKeys& except);
 
+  // Gives the table's replicas any columns that they lack. Call it before applying records with
+  // them.
+  void widen(const TableInfo& table);
+
   // Keeps replicas of a range that is not yet this node's, until the range changes, or until
   // `holds_until` has passed and the trim epoch is above `promised`. Till `holds_until` they also
   // hold the trim epoch back.
@@ -56,6 +60,8 @@ class ReplicaHost {
   // Scrubs the replicas of these keys soon.
   void suspect_damage(TableId table, const KeyInterval& keys);
 
+  // Counts time that a job spent on these keys, for the balancer.
+  void note_read(TableId table, const KeyInterval& keys, Duration time);
   NodeReport report() const;
 
  private:
@@ -72,6 +78,7 @@ class ReplicaHost {
 
   bool expire_reservations();
   bool wants(const Range& range) const;
+  void follow_tables();
   void split_at_ranges();
   void settle(const Range& range, std::vector<ReplicaPtr> candidates);
   void merge_neighbours(const Range& range);
@@ -89,6 +96,7 @@ class ReplicaHost {
   std::map<std::pair<TableId, Key>, Held> in_use_;
   std::map<RangeId, Reservation> reservations_;
   std::vector<RangeId> incomplete_;
+  std::map<RangeId, double> read_seconds_;
   bool unsettled_ = true;  // There are replicas to merge, or the layout has changed.
   bool disk_failing_ = false;
   Epoch reconciled_trim_;

@@ -21,9 +21,11 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
   writes_.horizon.epoch = stamp.epoch;
   std::vector<Bytes> replies;
   for (const Bytes& bytes : commands) {
+    // Refusing one that this build cannot read would set this member apart from the others.
+    const Command command = decode_command(bytes);
     CommandResult result{epoch()};
     try {
-      std::visit([&](const auto& command) { run(command, result); }, decode<Command>(bytes));
+      std::visit([&](const auto& each) { run(each, result); }, command);
     } catch (const Error& error) {
       result = {epoch(), error.code(), error.what()};
     }
@@ -49,7 +51,8 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   uint32_t format = 0;
   decoder(format);
   if (format != kStateFormat) {
-    throw Error(ErrorCode::kInternal, "the log's state has format {}, and this version reads {}",
+    throw Error(ErrorCode::kInternal,
+                "the commit log's state has format {}, and this build reads format {}; upgrade it",
                 format, kStateFormat);
   }
   LayoutChange whole;
@@ -61,13 +64,9 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
 }
 
 bool ClusterState::holds_chunks(NodeId node) const {
-  auto held = [&](const ChunkInfo& chunk) { return chunk.held_by(node); };
-  for (const auto& [id, load] : writes_.loads.all()) {
-    for (const auto& [number, parts] : load.pages) {
-      if (std::ranges::any_of(parts, held)) return true;
-    }
-  }
-  return std::ranges::any_of(writes_.chunks, held, &CommittedChunk::info);
+  auto held = [&](const CommittedChunk& chunk) { return chunk.info.held_by(node); };
+  return std::ranges::any_of(writes_.chunks, held) ||
+         std::ranges::any_of(writes_.loads.staged(), held);
 }
 
 bool ClusterState::could_expire(Epoch floor) const {
@@ -112,6 +111,29 @@ void ClusterState::run(const RemoveNode& remove, CommandResult& /*result*/) {
   change_layout(rules()(remove));
 }
 
+void ClusterState::run(const AddColumn& add, CommandResult& /*result*/) {
+  change_layout(rules()(add));
+  writes_.horizon.last_new_column = epoch();
+}
+
+void ClusterState::run(const ExpireRecords& expire, CommandResult& /*result*/) {
+  change_layout(rules()(expire));
+  writes_.last_write = epoch();
+}
+
+void ClusterState::run(const DisownChunks& disown, CommandResult& /*result*/) {
+  std::erase_if(writes_.disowned, [&](const auto& entry) { return entry.second < epoch(); });
+  for (const ChunkId id : disown.chunks) {
+    writes_.disowned[id] = std::max(writes_.disowned[id], disown.expiry);
+  }
+}
+
+bool ClusterState::is_too_late(const ChunkInfo& chunk) const {
+  if (!writes_.disowned.contains(chunk.id)) return chunk.expiry < epoch();
+  CW_PROBE("cluster.chunk_disowned");
+  return true;
+}
+
 void ClusterState::run(const CommitChunk& commit, CommandResult& result) {
   CommittedChunk chunk{commit.chunk, epoch()};
   for (uint32_t index = 0; index < commit.batches.size(); ++index) {
@@ -128,7 +150,7 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
                                         bool& is_new) {
   if (auto outcome = writes_.writers.recall(batch.id)) return *outcome;
   if (layout_.table(batch.table) == nullptr) return {BatchFate::kNoTable};
-  if (commit.chunk.expiry < epoch()) {
+  if (is_too_late(commit.chunk)) {
     CW_PROBE("cluster.chunk_expired");
     return {BatchFate::kExpired};
   }
@@ -148,7 +170,9 @@ void ClusterState::run(const StagePage& stage, CommandResult& /*result*/) {
     if (still_vouch(layout_, witnesses)) continue;
     throw Error(ErrorCode::kStale, "a node restarted while it was storing the page");
   }
-  writes_.loads.stage(stage, epoch());
+  const bool late =
+      std::ranges::any_of(stage.parts, [&](const ChunkInfo& part) { return is_too_late(part); });
+  writes_.loads.stage(stage, epoch(), late);
 }
 
 void ClusterState::run(const CommitLoad& commit, CommandResult& result) {
@@ -171,11 +195,12 @@ void ClusterState::run(const RehomeChunks& rehome, CommandResult& /*result*/) {
   for (const ChunkRef& ref : rehome.chunks) {
     for (CommittedChunk& chunk :
          std::ranges::equal_range(writes_.chunks, ref.epoch, {}, &CommittedChunk::epoch)) {
-      if (chunk.info.id != ref.id || chunk.info.held_by(rehome.to)) continue;
-      CW_PROBE("cluster.chunk_rehomed");
-      std::ranges::replace(chunk.info.holders, rehome.from, rehome.to);
+      if (chunk.info.id == ref.id && chunk.info.rehome(rehome.from, rehome.to)) {
+        CW_PROBE("cluster.chunk_rehomed");
+      }
     }
   }
+  writes_.loads.rehome(rehome);
 }
 
 void ClusterState::run(const RenewLease& renew, CommandResult& /*result*/) {
@@ -196,10 +221,7 @@ void ClusterState::run(const AdvanceRetention& advance, CommandResult& /*result*
 }
 
 void ClusterState::change_layout(LayoutChange change) {
-  if (change.nodes.empty() && change.tables.empty() && change.removed_ranges.empty() &&
-      change.removed_nodes.empty() && !change.users.version) {
-    return;
-  }
+  if (change.empty()) return;
   for (TableId table : change.removed_tables) {
     writes_.dropped_tables.insert(table);
     for (const auto& [id, load] : writes_.loads.all()) {
@@ -228,15 +250,11 @@ Incarnation ClusterState::answer(const AskIncarnation& ask) const {
 
 std::set<ChunkId> ClusterState::answer(const AskNeededParts& ask) const {
   std::set<ChunkId> needed;
-  auto note = [&](const ChunkInfo& part) {
-    if (ask.parts.contains(part.id)) needed.insert(part.id);
+  auto note = [&](const CommittedChunk& chunk) {
+    if (ask.parts.contains(chunk.info.id)) needed.insert(chunk.info.id);
   };
-  std::ranges::for_each(writes_.chunks, note, &CommittedChunk::info);
-  for (const auto& [id, load] : writes_.loads.all()) {
-    for (const auto& [number, parts] : load.pages) {
-      std::ranges::for_each(parts, note);
-    }
-  }
+  std::ranges::for_each(writes_.chunks, note);
+  std::ranges::for_each(writes_.loads.staged(), note);
   return needed;
 }
 

@@ -24,7 +24,7 @@ struct AskIncarnation {
   CW_FIELDS(address)
 };
 
-// Which of these load parts and parked chunks are staged or live.
+// Which of these chunks and parts of loads are staged or live.
 struct AskNeededParts {
   using Answer = std::set<ChunkId>;
   std::set<ChunkId> parts;
@@ -36,6 +36,7 @@ using Question = std::variant<AskIncarnation, AskNeededParts>;
 class ClusterState final : public StateMachine {
  public:
   std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) override;
+  void check(std::string_view command) const override { decode_command(command); }
   Bytes query(std::string_view question) const override;
   Bytes save() const override;
   void restore(Stamp stamp, std::string_view saved) override;
@@ -69,7 +70,10 @@ class ClusterState final : public StateMachine {
     Writers writers;
     Loads loads;
     std::map<Incarnation, Lease> leases;
-    CW_FIELDS(horizon, last_write, ids, dropped_tables, chunks, changes, writers, loads, leases)
+    std::map<ChunkId, Epoch> disowned;  // Each until its expiry.
+
+    CW_FIELDS(horizon, last_write, ids, dropped_tables, chunks, changes, writers, loads, leases,
+              disowned)
   };
 
   template <class LayoutCommand>
@@ -77,6 +81,9 @@ class ClusterState final : public StateMachine {
   void run(const CreateTable& create, CommandResult& result);
   void run(const ChangeUsers& command, CommandResult& result);
   void run(const RemoveNode& remove, CommandResult& result);
+  void run(const AddColumn& add, CommandResult& result);
+  void run(const ExpireRecords& expire, CommandResult& result);
+  void run(const DisownChunks& disown, CommandResult& result);
   void run(const CommitChunk& commit, CommandResult& result);
   void run(const StagePage& stage, CommandResult& result);
   void run(const CommitLoad& commit, CommandResult& result);
@@ -87,8 +94,11 @@ class ClusterState final : public StateMachine {
   void run(const AdvanceRetention& advance, CommandResult& result);
 
   Epoch epoch() const { return writes_.horizon.epoch; }
-  LayoutRules rules() { return {layout_, writes_.ids, epoch(), writes_.horizon.trim}; }
+  LayoutRules rules() {
+    return {layout_, writes_.ids, epoch(), horizon().trim, horizon().retention};
+  }
   void change_layout(LayoutChange change);
+  bool is_too_late(const ChunkInfo& chunk) const;
   BatchOutcome commit_batch(const BatchInfo& batch, const CommitChunk& commit, bool& is_new);
   bool is_parked(const TableKeys& keys, Epoch after) const;
   void check_trim(const Trim& trim) const;

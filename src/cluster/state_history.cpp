@@ -81,7 +81,7 @@ void ClusterState::check_trim(const Trim& trim) const {
   };
   const auto is_stored = [&](const Witnesses& nodes) { return still_vouch(layout_, nodes); };
   const auto is_in_time = [&](const CommittedChunk& chunk) {
-    return chunk.info.kind != ChunkKind::kParked || epoch() <= chunk.info.expiry;
+    return chunk.info.kind != ChunkKind::kParked || !is_too_late(chunk.info);
   };
   if (trim.after != horizon().trim || !std::ranges::all_of(trim.stuck, is_unchanged) ||
       !std::ranges::all_of(layout_.parked(), is_unchanged) ||

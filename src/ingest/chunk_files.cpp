@@ -60,7 +60,8 @@ Task<> ChunkFiles::recover(uint64_t file, uint64_t size) {
     }
     offset += sizeof(Header);
     if (offset + header.size > size) break;
-    places_[header.id] = {file, offset, header.size, header.chunk_checksum, header.expiry};
+    places_[header.id] = {file,          offset, header.size, header.chunk_checksum,
+                          header.expiry, false,  env_.now()};
     offset += header.size;
   }
 }
@@ -74,7 +75,7 @@ Task<> ChunkFiles::append(const ChunkInfo& info, std::string_view bytes) {
   header.own_checksum = header.compute_checksum();
   next_.bytes += encode(header);
   next_.chunks.emplace_back(
-      info.id, Place{0, next_.bytes.size(), bytes.size(), info.checksum, expiry, true});
+      info.id, Place{0, next_.bytes.size(), bytes.size(), info.checksum, expiry, true, env_.now()});
   next_.bytes += bytes;
   queued_.notify();
   return as_task(next_.synced.future());
@@ -152,6 +153,16 @@ std::vector<ChunkId> ChunkFiles::parked() const {
     if (place.expiry == kLastEpoch) ids.push_back(id);
   }
   return ids;
+}
+
+std::map<ChunkId, Epoch> ChunkFiles::unclaimed(Time time) const {
+  std::map<ChunkId, Epoch> found;
+  for (const auto& [id, place] : places_) {
+    if (place.stored < time && place.expiry != kLastEpoch && !commits_.contains(id)) {
+      found.emplace_hint(found.end(), id, place.expiry);
+    }
+  }
+  return found;
 }
 
 Task<> ChunkFiles::drop_through(Epoch trim) {

@@ -30,6 +30,8 @@ class ChunkFiles {
   void note_commit(const ChunkRef& chunk);
   // Parked chunks stay, whatever the trim epoch, until they are released.
   std::vector<ChunkId> parked() const;
+  // The chunks that were here before `time` and whose commit it has not heard of, with expiries.
+  std::map<ChunkId, Epoch> unclaimed(Time time) const;
   void release(ChunkId id) { places_.erase(id); }
   Task<> drop_through(Epoch trim);
 
@@ -43,6 +45,7 @@ class ChunkFiles {
     uint64_t checksum = 0;
     Epoch expiry;
     bool checked = false;
+    Time stored;
   };
   // Chunks that will share one sync.
   struct Group {

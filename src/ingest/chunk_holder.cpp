@@ -8,6 +8,8 @@
 namespace chunkwise {
 namespace {
 
+constexpr size_t kMostDisownedAtOnce = 4096;
+
 ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>& skipped,
                         const TableKeys& keys) {
   ChunkBatches slices;
@@ -30,7 +32,7 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
       settings_(settings),
       service_(env.rpc()) {
   // They were stored before this node joined, which bounds their expiry.
-  const Part recovered{Epoch{view_.epoch().value + settings_.chunk_expiry_epochs}};
+  const Part recovered{Epoch{view_.epoch().value + settings_.chunk_expiry_epochs}, env.now()};
   for (const auto& [id, segment] : store_.staged()) {
     parts_[ChunkId{id}] = recovered;
   }
@@ -74,13 +76,13 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
   if (info.kind == ChunkKind::kLoadPart) {
     Result<SegmentPtr> staged = co_await attempt(store_.stage(info.id.value, std::move(bytes)));
     // Even a failure may leave it staged.
-    parts_.try_emplace(info.id, Part{info.expiry});
+    parts_.try_emplace(info.id, Part{info.expiry, env_.now()});
     staged.take();
   } else {
     Task<> synced = files_.append(info, bytes);
     cache(info.id, {info.bytes, std::make_shared<const Bytes>(std::move(bytes))});
     co_await synced;
-    if (info.kind == ChunkKind::kParked) parts_.try_emplace(info.id, Part{info.expiry});
+    if (info.kind == ChunkKind::kParked) parts_.try_emplace(info.id, Part{info.expiry, env_.now()});
   }
 }
 
@@ -173,6 +175,7 @@ Task<> ChunkHolder::clean_up_forever() {
     co_await env_.sleep(1s);
     co_await attempt(files_.drop_through(view_.trim()));
     if (!parts_.empty()) co_await attempt(drop_parts());
+    co_await attempt(drop_orphans());
   }
 }
 
@@ -193,22 +196,53 @@ Task<> ChunkHolder::check_parts_forever(Signal& damage_found) {
 // the log is asked about them.
 Task<> ChunkHolder::drop_parts() {
   const std::map<ChunkId, Part> before = parts_;
-  AskNeededParts ask;
-  for (const auto& [id, part] : before) {
-    ask.parts.insert(id);
-  }
-  const LogReply reply = co_await log_.query(encode(Question(std::move(ask))), env_.now() + 5s);
+  const auto ids = std::views::keys(before);
+  const LogReply reply = co_await ask_which_are_needed({ids.begin(), ids.end()});
   const auto needed = decode<AskNeededParts::Answer>(reply.bytes);
   for (const auto& [id, part] : before) {
     if (needed.contains(id)) {
       parts_.at(id).seen_in_log = true;
     } else if (part.seen_in_log || part.expiry < reply.stamp.epoch) {
       CW_PROBE("ingest.load_part_dropped");
-      store_.unstage(id.value);
-      files_.release(id);
-      parts_.erase(id);
+      drop(id);
     }
   }
+}
+
+// An idle log never reaches a chunk's expiry, so it is asked to refuse the chunk from now on.
+Task<> ChunkHolder::drop_orphans() {
+  const Time old = env_.now() - settings_.orphan_after;
+  std::map<ChunkId, Epoch> doubtful = files_.unclaimed(old);
+  for (const auto& [id, part] : parts_) {
+    if (part.stored < old && !part.seen_in_log) doubtful.emplace(id, part.expiry);
+  }
+  std::erase_if(disowned_, [&](ChunkId id) { return !doubtful.contains(id); });
+  if (doubtful.empty()) co_return;
+  DisownChunks disown;
+  for (const auto& [id, expiry] : doubtful) {
+    if (disowned_.contains(id) || disown.chunks.size() == kMostDisownedAtOnce) continue;
+    disown.chunks.insert(id);
+    disown.expiry = std::max(disown.expiry, expiry);
+  }
+  if (!disown.chunks.empty()) co_await log_.propose(encode_command(disown), env_.now() + 5s);
+  disowned_.merge(disown.chunks);
+  const LogReply reply = co_await ask_which_are_needed(disowned_);
+  const auto needed = decode<AskNeededParts::Answer>(reply.bytes);
+  for (const ChunkId id : disowned_) {
+    if (needed.contains(id)) continue;
+    CW_PROBE("ingest.orphan_dropped");
+    drop(id);
+  }
+}
+
+Task<LogReply> ChunkHolder::ask_which_are_needed(std::set<ChunkId> chunks) {
+  return log_.query(encode(Question(AskNeededParts{std::move(chunks)})), env_.now() + 5s);
+}
+
+void ChunkHolder::drop(ChunkId id) {
+  store_.unstage(id.value);
+  files_.release(id);
+  parts_.erase(id);
 }
 
 }  // namespace chunkwise

@@ -28,6 +28,7 @@ class ChunkHolder {
   // A part of a load, or a parked chunk.
   struct Part {
     Epoch expiry;
+    Time stored;
     bool seen_in_log = false;
   };
   // Decoded only when it is first read, which on most holders is never.
@@ -48,6 +49,9 @@ class ChunkHolder {
 
   Task<> clean_up_forever();
   Task<> drop_parts();
+  Task<> drop_orphans();
+  Task<LogReply> ask_which_are_needed(std::set<ChunkId> chunks);
+  void drop(ChunkId id);
   Task<> check_parts_forever(Signal& damage_found);
 
   Env& env_;
@@ -58,6 +62,7 @@ class ChunkHolder {
   const IngestSettings& settings_;
 
   std::map<ChunkId, Part> parts_;
+  std::set<ChunkId> disowned_;
   // Until its file has gone, a damaged part cannot be staged again.
   std::map<ChunkId, std::weak_ptr<const Segment>> damaged_parts_;
   std::map<ChunkId, Cached> cache_;

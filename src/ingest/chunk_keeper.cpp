@@ -41,9 +41,18 @@ Task<> ChunkKeeper::keep_forever() {
 }
 
 std::map<NodeId, ChunkKeeper::Chunks> ChunkKeeper::doubtful_chunks(Epoch through) const {
+  std::vector<const CommittedChunk*> live;
+  const auto note = [&](const CommittedChunk& chunk) {
+    if (chunk.epoch <= through) live.push_back(&chunk);
+  };
+  std::ranges::for_each(state_.chunks(), note);
+  std::ranges::for_each(state_.loads().staged(), note);
+  std::ranges::sort(live, {}, [](const CommittedChunk* chunk) {
+    return std::pair(chunk->epoch, chunk->info.id);
+  });
   std::map<NodeId, Chunks> doubtful;
-  for (const CommittedChunk& chunk : state_.chunks()) {
-    if (chunk.epoch > through) break;
+  for (const CommittedChunk* each : live) {
+    const CommittedChunk& chunk = *each;
     for (const NodeId holder : chunk.info.holders) {
       if (is_confirmed(holder, chunk.epoch) && !is_leaving(holder)) continue;
       Chunks& chunks = doubtful[holder];
@@ -102,7 +111,7 @@ Task<> ChunkKeeper::send(const NodeInfo& node, Chunks chunks) {
 const NodeInfo* ChunkKeeper::new_holder(const ChunkInfo& chunk, NodeId old) const {
   const Layout& layout = state_.layout();
   const NodeInfo* best = nullptr;
-  std::tuple<bool, bool, uint64_t> best_cost;
+  std::tuple<bool, bool, bool, uint64_t> best_cost;
   for (const auto& [id, node] : layout.nodes()) {
     if (chunk.held_by(id) || is_leaving(id) ||
         census_.silence(id, env_.now()) > settings_.suspect_after()) {
@@ -115,7 +124,7 @@ const NodeInfo* ChunkKeeper::new_holder(const ChunkInfo& chunk, NodeId old) cons
       shares_domain = shares_domain || (other != nullptr && other->domain == node.domain);
       other_cell = other_cell || (other != nullptr && other->cell != node.cell);
     }
-    const std::tuple cost(shares_domain, other_cell, env_.random().next());
+    const std::tuple cost(shares_domain, node.dedicated, other_cell, env_.random().next());
     if (best != nullptr && cost >= best_cost) continue;
     best = &node;
     best_cost = cost;

@@ -1,6 +1,7 @@
-// On the log's leader: sees to it that every live chunk has all its copies. A commit vouches for
-// only two, and a restarted holder for none, so each holder is asked to make sure of its own. The
-// chunks of a silent or draining holder get a new one. For the node's thread only.
+// On the log's leader: sees to it that every live chunk, and every staged part of a load, has all
+// its copies. A commit vouches for only two, and a restarted holder for none, so each holder is
+// asked to make sure of its own. The chunks of a silent or draining holder get a new one. For the
+// node's thread only.
 #pragma once
 
 #include "cluster/census.h"

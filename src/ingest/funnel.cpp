@@ -8,7 +8,8 @@ NodeId Funnel::choose(uint64_t bytes) {
   // The ends of a cell tend to be its log member and its relay.
   const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
   const NodeId middle = cell[cell.size() / 2];
-  return middle != view_.self() && slow_.rank(middle) == 0 ? middle : NodeId{};
+  const bool fit = slow_.rank(middle) == 0 && view_.layout().node(middle)->takes_data();
+  return middle != view_.self() && fit ? middle : NodeId{};
 }
 
 bool Funnel::is_busy() {

@@ -6,12 +6,13 @@
 #include "ingest/chunk_calls.h"
 #include "ingest/settings.h"
 #include "ingest/slow_nodes.h"
+#include "log/state_machine.h"
 
 namespace chunkwise {
 
 struct ForwardWrite {
   static constexpr std::string_view kMethod = "ingest.forward_write";
-  using Reply = Epoch;
+  using Reply = std::pair<Epoch, Stamp>;  // The batch's epoch, and a stamp at or after it.
 
   BatchId id;
   TableBatch batch;

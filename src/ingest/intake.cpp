@@ -28,8 +28,10 @@ Intake::Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& clien
       chunk_slots_(kMaxChunksInFlight),
       funnel_(env, view, slow, settings),
       service_(env.rpc()) {
-  service_.serve<ForwardWrite>([this](ForwardWrite write) {
-    return write_here(write.id, std::move(write.batch), env_.now() + kForwardTimeout, false);
+  service_.serve<ForwardWrite>([this](ForwardWrite write) -> Task<ForwardWrite::Reply> {
+    const Epoch epoch =
+        co_await write_here(write.id, std::move(write.batch), env_.now() + kForwardTimeout, false);
+    co_return std::pair(epoch, log_.seen());
   });
   tasks_.spawn(seal_forever());
 }
@@ -40,9 +42,12 @@ Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
   const bool forward = packer && !log_in_doubt_ && !obstacle(batch);
   if (forward) {
     CW_PROBE("ingest.write_forwarded");
-    auto epoch = co_await attempt(
+    auto reply = co_await attempt(
         env_.rpc().call(view_.address_of(packer), ForwardWrite{id, batch}, kForwardTimeout));
-    if (epoch) co_return *epoch;
+    if (reply) {
+      log_.note(reply->second);
+      co_return reply->first;
+    }
     slow_.add(packer);
   }
   // Even a refusal does not rule out a commit, as the message may arrive again.

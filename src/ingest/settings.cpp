@@ -25,6 +25,9 @@ void IngestSettings::declare(Settings& settings) {
                "Memory in which a relay keeps its newest rounds.");
   settings.add("chunk_expiry_epochs", chunk_expiry_epochs,
                "For how many epochs a stored intake chunk may still commit.", 2);
+  settings.add(
+      "orphan_after", orphan_after,
+      "How long a holder waits for an intake chunk to commit, before it has the log refuse it.");
   settings.add("max_writers", max_writers,
                "How many writers the log remembers, so that their retries apply once.", 1);
 }

@@ -20,6 +20,7 @@ struct IngestSettings {
   uint64_t relayed_bytes = uint64_t{32} << 10;
   uint64_t relay_cache_bytes = uint64_t{64} << 20;
   uint64_t chunk_expiry_epochs = 10'000;
+  Duration orphan_after = 1min;
   uint32_t max_writers = 20'000;
 
   void declare(Settings& settings);

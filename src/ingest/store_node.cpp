@@ -159,6 +159,10 @@ void StoreNode::report_corrupt(TableId table, const KeyInterval& keys) {
   if (parts_->joined) parts_->joined->host.suspect_damage(table, keys);
 }
 
+void StoreNode::note_read(TableId table, const KeyInterval& keys, Duration time) {
+  if (parts_->joined) parts_->joined->host.note_read(table, keys, time);
+}
+
 ClusterView& StoreNode::view() {
   return parts_->view;
 }
@@ -189,6 +193,12 @@ const Layout& StoreNode::leader_layout() const {
 
 const Census& StoreNode::census() const {
   return parts_->overseer.census();
+}
+
+bool StoreNode::trimming_is_urgent() const {
+  const Horizon& horizon = parts_->state.horizon();
+  return std::max(horizon.untrimmed_bytes, horizon.parked_bytes) >
+         parts_->settings.cluster.max_untrimmed_bytes / 4 * 3;
 }
 
 bool StoreNode::holds_chunks(NodeId node) const {

@@ -40,7 +40,8 @@ class StoreNode {
   Task<> ready();
 
   // One atomic batch; returns its epoch. Throws kInvalidInput, kLimitExceeded, kUnavailable (this
-  // attempt wrote nothing) or kOutcomeUnknown. Retry with the same id, on any node.
+  // attempt wrote nothing) or kOutcomeUnknown. Retry with the same id, on any node. Afterwards
+  // log().seen() is at or after that epoch, and is what the client should show next time.
   Task<Epoch> write(WriteRequest request, Time deadline);
 
   // Bulk load: draw an id, stage numbered pages on any nodes, in parallel, then commit them all in
@@ -57,6 +58,8 @@ class StoreNode {
   Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline);
   // A cursor over such a view threw kCorrupt: check the replica, and repair it from a peer.
   void report_corrupt(TableId table, const KeyInterval& keys);
+  // Tells the balancer of time that a job spent on these keys.
+  void note_read(TableId table, const KeyInterval& keys, Duration time);
 
   ClusterView& view();
   ClusterClient& client();
@@ -68,6 +71,8 @@ class StoreNode {
   // For the balancer. These are current only while member().is_leader().
   const Layout& leader_layout() const;
   const Census& census() const;
+  // Whether writes will soon have to wait, unless the trim epoch moves.
+  bool trimming_is_urgent() const;
   // Whether the node holds an intake chunk. Those of draining and silent nodes are moved by itself.
   bool holds_chunks(NodeId node) const;
   // Whether every intake chunk through `epoch` is known to have all its copies.

@@ -132,6 +132,10 @@ Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_pa
     const auto* part = std::get_if<CommittedChunk>(&write.content);
     if (part != nullptr && fetch_parts) co_await node_.holder.obtain(*part);
   }
+  // These epochs come without the layout's changes, and their records may have new columns.
+  const Epoch columns_known = std::min(delivery.horizon.last_new_column, delivery.horizon.epoch);
+  co_await node_.view.reach(columns_known);
+  node_.host.follow_view();
   CW_PROBE("ingest.caught_up_from_intake");
   ++direct_deliveries_;
   apply(position, delivery);
@@ -154,6 +158,11 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
     } else {
       CW_PROBE("ingest.load_part_elsewhere");
       lacking[table].push_back(bounds);
+    }
+  }
+  for (const LayoutChange& change : delivery.changes) {
+    for (const TableInfo& table : change.tables) {
+      node_.host.widen(table);
     }
   }
   node_.host.apply(position.keys, position.complete, delivery.horizon.epoch, changes,
@@ -184,11 +193,10 @@ Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot
 // Or until it is clear that this node does not have the keys.
 Task<> Subscriber::wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot) {
   while (true) {
-    const bool has_keys = node_.host.missing(table, keys).empty();
-    if (has_keys
-            ? std::ranges::all_of(node_.host.replicas_in(table, keys),
-                                  [&](const auto& part) { return part->complete() >= snapshot; })
-            : node_.view.epoch() >= snapshot) {
+    const auto is_complete = [&](const ReplicaPtr& part) { return part->complete() >= snapshot; };
+    if (node_.view.epoch() >= snapshot &&
+        (!node_.host.missing(table, keys).empty() ||
+         std::ranges::all_of(node_.host.replicas_in(table, keys), is_complete))) {
       co_return;
     }
     node_.view.want(snapshot);
@@ -200,14 +208,14 @@ View Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch snapshot)
   if (snapshot < node_.view.retention()) {
     throw snapshot_expired_error(snapshot, node_.view.retention());
   }
-  if (keys.empty() || !node_.host.missing(table, keys).empty()) {
+  const TableInfo* info = node_.view.layout().table(table);
+  if (info == nullptr || keys.empty() || !node_.host.missing(table, keys).empty()) {
     CW_PROBE("ingest.read_refused");
     throw Error(ErrorCode::kStale, "{} has no replica of those keys", env_.address());
   }
-  View whole{table, {}, keys, snapshot};
+  View whole{table, info->schema, keys, snapshot, {}, expiries_at(info->expiries, snapshot)};
   for (const ReplicaPtr& replica : node_.host.replicas_in(table, keys)) {
     View part = replica->view(keys.intersect(replica->keys()), snapshot);
-    whole.schema = std::move(part.schema);
     std::ranges::move(part.layers, std::back_inserter(whole.layers));
   }
   return whole;

@@ -99,8 +99,11 @@ Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answe
   const Round& round = *order.round;
   const Time deadline = context_.env.now() + context_.lag_limit();
   co_await context_.catch_up(order.layout);
-  if (context_.view.layout().table(round.table) == nullptr) {
-    throw Error(ErrorCode::kStale, "{} does not know the table", context_.env.address());
+  const TableInfo* table = context_.view.layout().table(round.table);
+  const auto is_new = [&](ColumnIndex column) { return column >= table->schema.columns.size(); };
+  if (table == nullptr || std::ranges::any_of(round.code.columns, is_new)) {
+    throw Error(ErrorCode::kStale, "{} does not know the table or its columns",
+                context_.env.address());
   }
   std::vector<LocalPart> parts;
   bool after_hole = false;
@@ -214,7 +217,8 @@ size_t HolderRole::piece_count(const Round& round, double cost) const {
   const double most = std::min(kMostPieces, seconds / to_seconds(settings.least_piece_time));
   const double repeated = std::max(context_.programs.repeated_seconds(round), 1e-9);
   // While other rounds keep every worker busy, more pieces would only add their fixed costs.
-  if (queue_.waiting() > 0) return static_cast<size_t>(std::min(most, std::ceil(seconds / longest)));
+  if (queue_.waiting() > 0)
+    return static_cast<size_t>(std::min(most, std::ceil(seconds / longest)));
   // Pieces share the work, but what they repeat is merged in one place.
   const double width = std::min(slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
   const double wanted = std::max(kEvenPieceSeconds, kWorkPerRepeat * repeated);
@@ -252,10 +256,11 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views)});
   const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
+  const Duration took(std::min(result.nanoseconds, most));
+  context_.store.note_read(work.round.table, keys, took);
   // A repair stops as soon as it can, which says nothing of the program's pace.
   if (!work.round.keep_cuts) {
-    context_.programs.observe(work.round, planned.cost,
-                              Duration(std::min(result.nanoseconds, most)));
+    context_.programs.observe(work.round, planned.cost, took);
   }
   work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
                   planned.cost);

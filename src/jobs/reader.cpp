@@ -199,15 +199,22 @@ Assignments Reader::plan(const KeySet& keys, const std::vector<KeyInterval>& gap
 
 NodeId Reader::choose_head(CellId cell, const std::set<NodeId>& avoid) const {
   const ClusterView& view = context_.view;
-  if (cell == view.cell() && !avoid.contains(view.self())) return view.self();
+  const auto is_fit = [&](NodeId node) {
+    const NodeInfo* info = view.layout().node(node);
+    return !avoid.contains(node) && (info == nullptr || !info->dedicated);
+  };
+  if (cell == view.cell() && is_fit(view.self())) return view.self();
   const auto found = view.layout().cells().find(cell);
   if (found == view.layout().cells().end()) return {};
   const std::vector<NodeId>& nodes = found->second;
+  NodeId last_resort;
   for (size_t i = 0; i < nodes.size(); ++i) {
     const NodeId node = nodes[(lot_ + i) % nodes.size()];
-    if (!avoid.contains(node) && !context_.peers.is_down(node)) return node;
+    if (avoid.contains(node) || context_.peers.is_down(node)) continue;
+    if (is_fit(node)) return node;
+    last_resort = node;
   }
-  return {};
+  return last_resort;
 }
 
 }  // namespace chunkwise::jobs

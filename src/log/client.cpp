@@ -1,6 +1,7 @@
 #include "log/client.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/probe.h"
 #include "log/leader_finder.h"
@@ -10,6 +11,8 @@ namespace chunkwise {
 using raft::Answer;
 
 namespace {
+
+constexpr size_t kRecentStamps = 256;
 
 Error lost_history(const Answer& answer) {
   return {ErrorCode::kInternal,
@@ -31,6 +34,14 @@ class LogClient::Impl {
   }
 
   raft::LeaderFinder& finder() { return finder_; }
+  Stamp seen() const { return seen_; }
+
+  void note(Stamp stamp) {
+    if (stamp.epoch <= seen_.epoch) return;
+    seen_ = stamp;
+    recent_.push_back(stamp);
+    if (recent_.size() > kRecentStamps) recent_.pop_front();
+  }
 
   Task<LogReply> propose(Bytes command, Time deadline) {
     if (command.size() > kMaxCommandBytes) {
@@ -64,12 +75,11 @@ class LogClient::Impl {
   Task<LogReply> query(Bytes question, Time deadline) {
     auto answer = co_await until(deadline, ask(raft::Read{seen_, std::move(question)}));
     if (!answer) throw unavailable();
-    if (answer->refusal) throw Error(*answer->refusal, "{}", answer->reply.bytes);
     co_return accept(std::move(*answer));
   }
 
   Task<> verify(Stamp seen, Time deadline) {
-    if (!seen.epoch || seen == seen_) co_return;
+    if (!seen.epoch || std::ranges::count(recent_, seen) > 0) co_return;
     auto answer = co_await until(deadline, ask(raft::Read{seen}));
     if (!answer) throw unavailable();
     if (answer->missing) throw lost_history(*answer);
@@ -118,7 +128,8 @@ class LogClient::Impl {
 
   LogReply accept(Answer answer) {
     if (answer.missing) env_.halt(lost_history(answer).what());
-    if (answer.reply.stamp.epoch > seen_.epoch) seen_ = answer.reply.stamp;
+    if (answer.refusal) throw Error(*answer.refusal, "{}", answer.reply.bytes);
+    note(answer.reply.stamp);
     answered_ = env_.now();
     finder_.confirm(std::move(answer.members));
     return std::move(answer.reply);
@@ -177,6 +188,7 @@ class LogClient::Impl {
   LogSettings settings_;
   raft::LeaderFinder finder_;
   Stamp seen_;
+  std::deque<Stamp> recent_;  // A client that stays with this node shows one of these.
   std::optional<Time> answered_;
 
   Signal read_wanted_;
@@ -204,6 +216,12 @@ Task<Stamp> LogClient::read_index(Time deadline) {
 }
 Task<> LogClient::verify(Stamp seen, Time deadline) {
   return impl_->verify(seen, deadline);
+}
+Stamp LogClient::seen() const {
+  return impl_->seen();
+}
+void LogClient::note(Stamp stamp) {
+  impl_->note(stamp);
 }
 const Address& LogClient::leader() const {
   return impl_->finder().leader();

@@ -43,6 +43,10 @@ class LogClient {
   // in the same way, and halt the node if it fails.
   Task<> verify(Stamp seen, Time deadline);
 
+  // The newest stamp that this client has seen, and a way to tell it of one that another node has.
+  Stamp seen() const;
+  void note(Stamp stamp);
+
   // Hints, as of the last answer from the log. The leader is empty when none is known, and the
   // members are the seeds until one has answered.
   const Address& leader() const;

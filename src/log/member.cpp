@@ -112,7 +112,9 @@ class LogMember::Impl {
 
   Task<> run() {
     while (true) {
-      apply_committed();
+      if (const Result<> applied = capture([&] { apply_committed(); }); !applied) {
+        env_.halt(applied.error().what());
+      }
       note_leader();
       if (is_leader()) proposals_.seal(*raft_, settings_.message_bytes);
       for (const raft::Envelope& envelope : raft_->take_messages()) {
@@ -218,6 +220,11 @@ class LogMember::Impl {
       if (!has_applied(call.seen)) co_return Answer{.reply = {applied_}, .missing = call.seen};
     }
     require_leader(term);
+    if (const Result<> read = capture([&] { machine_.check(call.command); }); !read) {
+      const Bytes reason =
+          fmt::format("{} leads the log, and {}", env_.address(), read.error().what());
+      co_return Answer{.reply = {applied_, reason}, .refusal = ErrorCode::kInvalidInput};
+    }
     const Future<LogReply> reply = proposals_.add(std::move(call.command));
     work_.notify();
     co_return Answer{co_await reply.take(), voters()};

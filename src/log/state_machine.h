@@ -25,8 +25,12 @@ class StateMachine {
   virtual ~StateMachine() = default;
 
   // Called once for each epoch, in order; the log's own entries have no commands. Returns one
-  // reply for each command. It must not throw: a command that is refused gets a reply saying so.
+  // reply for each command. A command that is refused gets a reply saying so. It throws only
+  // for one that this build cannot read, which stops the node.
   virtual std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) = 0;
+
+  // Throws if this build cannot read the command. A leader then keeps it out of the log.
+  virtual void check(std::string_view /*command*/) const {}
 
   // Changes nothing. An Error that it throws reaches the caller of LogClient::query.
   virtual Bytes query(std::string_view question) const = 0;

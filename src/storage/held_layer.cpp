@@ -130,6 +130,27 @@ std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uin
   return LayerRange{layers.size() - count, layers.size()};
 }
 
+bool has_much_expired(std::span<const HeldLayer> layers, const Expiries& expiries) {
+  constexpr uint64_t kSampledBlocks = 8;
+  const uint64_t records = total(layers).records;
+  uint64_t passed = 0;
+  uint64_t samples = 0;
+  double expired_samples = 0;
+  for (const HeldLayer& held : layers) {
+    const auto later = expiries_after(expiries, held.layer.after);
+    for_each_block(held.layer, [&](const BlockIndex& index, uint32_t begin, uint32_t end) {
+      passed += end - begin;
+      const uint64_t due = passed * kSampledBlocks / records - samples;
+      if (due == 0) return;
+      samples += due;
+      const auto expired = expired_rows(index.segment(), index.number(), later);
+      const auto count = std::count(expired.begin() + begin, expired.begin() + end, 1);
+      expired_samples += static_cast<double>(due * count) / (end - begin);
+    });
+  }
+  return expired_samples * kWastefulShare > kSampledBlocks;
+}
+
 std::optional<Key> choose_cut(const Schema& schema, std::span<const HeldLayer> layers) {
   struct Choice {
     std::optional<Key> cut;

@@ -48,6 +48,10 @@ size_t layers_to_absorb(std::span<const HeldLayer> layers, uint64_t records);
 std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uint32_t percent,
                                           Epoch horizon);
 
+// Whether `expiries` seem to have deleted enough of the layers to be worth a rewrite. Throws
+// kCorrupt.
+bool has_much_expired(std::span<const HeldLayer> layers, const Expiries& expiries);
+
 // A cut near the middle; see Replica::choose_cut. Throws kCorrupt.
 std::optional<Key> choose_cut(const Schema& schema, std::span<const HeldLayer> layers);
 

@@ -93,14 +93,14 @@ void Replica::push_layer(Layer layer, FileId file) {
   if (held->extent.records > 0) layers_.push_back(held.take());
 }
 
-void Replica::set_schema(Schema schema) {
+void Replica::set_schema(const Schema& schema) {
   if (schema.version <= label_.schema.version) return;
   const std::vector<Column>& columns = label_.schema.columns;
   CW_CHECK(schema.key == label_.schema.key && schema.columns.size() >= columns.size());
   for (size_t i = 0; i < schema.columns.size(); ++i) {
     CW_CHECK(i < columns.size() ? schema.columns[i] == columns[i] : schema.columns[i].nullable);
   }
-  label_.schema = std::move(schema);
+  label_.schema = schema;
 }
 
 View Replica::view(const KeyInterval& keys, Epoch snapshot) {
@@ -158,6 +158,8 @@ MergeRules Replica::merge_rules(size_t first) const {
   if (store_ != nullptr) {
     rules.options.block_records = store_->settings_.block_records;
     rules.horizon = std::min(store_->retention_, complete_);
+    const auto expiries = store_->expiries_.find(label_.table);
+    if (expiries != store_->expiries_.end()) rules.expiries = expiries->second;
   }
   return rules;
 }

@@ -60,7 +60,7 @@ class Replica {
   void apply(Epoch after, Epoch through, std::span<const Change> changes);
 
   // For a newer version of the schema, which may only add columns that allow None.
-  void set_schema(Schema schema);
+  void set_schema(const Schema& schema);
 
   // Throws kStale if `keys` reach outside it or `snapshot` is above `complete()`, kSnapshotExpired
   // below `oldest_snapshot()`, and kCorrupt if it is damaged.
@@ -113,6 +113,7 @@ class Replica {
   // The newest layer that the last merge in memory took, which `seal` must leave alone.
   std::weak_ptr<const Segment> frozen_;
   bool compacting_ = false;
+  Epoch weighed_expiry_;  // The last one that was found to free too little for a compaction.
 };
 
 using ReplicaPtr = std::shared_ptr<Replica>;

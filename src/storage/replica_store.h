@@ -64,7 +64,9 @@ class ReplicaStore {
   const std::map<FileId, SegmentPtr>& staged() const { return staged_; }
 
   // Compaction may drop what only snapshots below `epoch` would see.
+  // Give it every table's expiries through that epoch first.
   void set_retention(Epoch epoch);
+  void set_expiries(std::map<TableId, Expiries> expiries) { expiries_ = std::move(expiries); }
 
   // Writes the manifest: one small write for all replicas. A replica with nothing in memory is then
   // synced through the epoch that it was complete through. Throws kDiskFailure.
@@ -101,6 +103,7 @@ class ReplicaStore {
   std::vector<ReplicaPtr> replicas_;
   std::map<FileId, SegmentPtr> staged_;
   Epoch retention_;
+  std::map<TableId, Expiries> expiries_;
 
   Semaphore save_turn_{1};
   uint64_t saves_asked_ = 0;

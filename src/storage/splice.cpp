@@ -18,10 +18,12 @@ void append_run(std::vector<Run>& runs, Run run) {
   }
 }
 
-void append_live_rows(std::vector<Run>& runs, const StackedBlock& block, Run rows) {
+void append_live_rows(std::vector<Run>& runs, const StackedBlock& block,
+                      std::span<const uint8_t> expired, Run rows) {
   BlockIndex& index = *block.index;
-  if (index.is_plain(block.snapshot)) return append_run(runs, rows);
+  if (expired.empty() && index.is_plain(block.snapshot)) return append_run(runs, rows);
   for (uint32_t row = rows.begin; row < rows.end; ++row) {
+    if (!expired.empty() && expired[row] != 0) continue;
     if (index.is_current(row, block.snapshot) && !index.is_delete(row)) {
       append_run(runs, {rows.depth, row, row + 1});
     }
@@ -61,6 +63,8 @@ std::optional<std::vector<Run>> overlay(BlockStack stack, std::span<const Run> b
   const bool cuts_end = span.end != span_below.end;
   if (row == last && !cuts_begin && !cuts_end) return std::nullopt;
 
+  std::vector<uint8_t> expired;
+  if (!top.expiries.empty()) expired = expired_rows(upper.segment(), upper.number(), top.expiries);
   std::vector<Run> runs;
   runs.reserve(below.size() + 2);
   RunCursor lower(stack, below);
@@ -81,10 +85,10 @@ std::optional<std::vector<Run>> overlay(BlockStack stack, std::span<const Run> b
       lower.block().read_key(lower.row(), key);
       stop = upper.gallop(stop, last, key);
     }
-    append_live_rows(runs, top, {depth, row, stop});
+    append_live_rows(runs, top, expired, {depth, row, stop});
     row = stop;
   }
-  append_live_rows(runs, top, {depth, row, last});
+  append_live_rows(runs, top, expired, {depth, row, last});
   lower.advance(cuts_end ? span.end : std::nullopt, &runs);
   return runs;
 }
@@ -102,8 +106,10 @@ void SpliceCache::splice(BlockStack stack, std::vector<Run>& runs) {
       if (std::exchange(node->upper_image, image) != image) node->upper_blocks.clear();
       node = &node->upper_blocks[block.index->number()];
     }
-    if (node->snapshot != block.snapshot) {
-      *node = {.snapshot = block.snapshot, .runs = overlay(stack.first(depth + 1), below)};
+    if (node->snapshot != block.snapshot || node->last_expiry != block.last_expiry()) {
+      *node = {.snapshot = block.snapshot,
+               .runs = overlay(stack.first(depth + 1), below),
+               .last_expiry = block.last_expiry()};
     }
     if (node->runs) below = *node->runs;
   }

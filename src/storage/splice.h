@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "storage/block_index.h"
+#include "storage/expiry.h"
 
 namespace chunkwise {
 
@@ -23,6 +24,9 @@ struct Run {
 struct StackedBlock {
   BlockIndex* index = nullptr;
   Epoch snapshot;  // No higher than the block's newest epoch, so that later snapshots look alike.
+  std::span<const Expiry> expiries;  // None unless some may delete a record of this block.
+
+  Epoch last_expiry() const { return expiries.empty() ? Epoch{} : expiries.back().epoch; }
 };
 
 using BlockStack = std::span<const StackedBlock>;
@@ -41,6 +45,7 @@ class SpliceCache {
   struct Node {
     std::optional<Epoch> snapshot;         // None until `runs` are known.
     std::optional<std::vector<Run>> runs;  // None: the same as without this block.
+    Epoch last_expiry;
     uint64_t upper_image = 0;
     std::map<size_t, Node> upper_blocks;
   };

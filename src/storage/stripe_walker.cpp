@@ -58,7 +58,10 @@ void StripeWalker::stack_block(const Layer& layer, BlockIndex& index, std::strin
   if (number > 0) blocks_begin_ = std::max<std::string_view>(blocks_begin_, block.first_key.bytes);
   if (number + 1 < blocks.size()) lower_to(blocks_end_, blocks[number + 1].first_key.bytes);
   index.open(*layer.segment, number);
-  stack_.push_back({&index, std::min({view_.snapshot, layer.through, block.newest})});
+  std::span<const Expiry> expiries = expiries_after(view_.expiries, layer.after);
+  const auto may_match = [&](const Expiry& each) { return each.may_match(*layer.segment, number); };
+  if (std::ranges::none_of(expiries, may_match)) expiries = {};
+  stack_.push_back({&index, std::min({view_.snapshot, layer.through, block.newest}), expiries});
   may_match_.push_back(block.may_match(bounds_) ? 1 : 0);
 }
 

@@ -77,8 +77,9 @@ Task<> Upkeep::tend_memory() {
 Task<> Upkeep::tend_files() {
   for (const ReplicaPtr& replica : std::vector(store_.replicas_)) {
     if (!is_active(*replica) || replica->compacting_) continue;
-    const auto range = plan_compaction(replica->layers_, store_.settings_.compaction_percent,
-                                       std::min(store_.retention_, replica->complete_));
+    auto range = plan_compaction(replica->layers_, store_.settings_.compaction_percent,
+                                 std::min(store_.retention_, replica->complete_));
+    if (!range) range = plan_expiry(*replica);
     if (!range) continue;
     notice_files();  // Another thread may take the next replica, and this one may need more.
     replica->compacting_ = true;
@@ -94,6 +95,20 @@ Task<> Upkeep::tend_files() {
       co_await store_.save();
     }
   }
+}
+
+std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
+  if (!replica.store_->expiries_.contains(replica.label_.table)) return std::nullopt;
+  const MergeRules rules = replica.merge_rules(0);
+  const Expiries settled = expiries_at(rules.expiries, rules.horizon);
+  if (settled.empty() || settled.back().epoch == replica.weighed_expiry_) return std::nullopt;
+  const std::span files(replica.layers_.begin(),
+                        std::ranges::find_if(replica.layers_, &HeldLayer::in_memory));
+  auto worthwhile = capture([&] { return has_much_expired(files, settled); });
+  if (!worthwhile) replica.mark_damaged(worthwhile.error());
+  if (worthwhile.ok() && *worthwhile) return LayerRange{0, files.size()};
+  replica.weighed_expiry_ = settled.back().epoch;
+  return std::nullopt;
 }
 
 Task<> Upkeep::tidy(ReplicaPtr replica) {

@@ -30,6 +30,7 @@ class Upkeep {
   Task<> repeat(Signal& wanted, Task<> (Upkeep::*pass)());
   Task<> tend_memory();
   Task<> tend_files();
+  static std::optional<LayerRange> plan_expiry(Replica& replica);
   Task<> tidy(ReplicaPtr replica);
 
   Task<> seal(Replica& replica);

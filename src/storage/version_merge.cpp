@@ -110,11 +110,18 @@ class VersionFilter {
       key_ = version.key;
     }
     newer_ = version.epoch;
+    bool is_delete = version.is_delete;
+    bool may_expire = false;
+    for (const Expiry& expiry : rules_.expiries) {
+      if (!expiry.matches(version.batch.columns[expiry.column], version.row)) continue;
+      may_expire = true;
+      is_delete |= version.epoch <= expiry.epoch && expiry.epoch <= rules_.horizon;
+    }
     const bool settled = rules_.bottom && version.epoch <= rules_.horizon;
-    if (settled && version.is_delete) return;
-    // Settled versions all get epoch 0, which takes no space.
-    writer_.add(version.batch, version.row, version.key, settled ? Epoch{} : version.epoch,
-                version.is_delete);
+    if (settled && is_delete) return;
+    // Settled versions get epoch 0, which takes no space, unless an expiry could then mistake them.
+    writer_.add(version.batch, version.row, version.key,
+                settled && !may_expire ? Epoch{} : version.epoch, is_delete);
   }
 
  private:

@@ -15,6 +15,7 @@ struct MergeRules {
   Epoch horizon;
   // No older layer lies under the inputs, so a delete at or below the horizon hides nothing.
   bool bottom = false;
+  Expiries expiries;  // At least those through the horizon.
 };
 
 // An encoded segment, and the layer to put it in.

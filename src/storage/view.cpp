@@ -22,7 +22,7 @@ void View::require(const KeyInterval& part) const {
 
 View View::narrow(const KeyInterval& part) const {
   require(part);
-  View narrowed{table, schema, part, snapshot};
+  View narrowed{table, schema, part, snapshot, {}, expiries};
   for (const Layer& layer : layers) {
     if (layer.keys.overlaps(part)) narrowed.layers.push_back(layer);
   }

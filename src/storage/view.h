@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "base/write_batch.h"
+#include "storage/expiry.h"
 #include "storage/segment.h"
 
 namespace chunkwise {
@@ -46,6 +47,7 @@ struct View {
   KeyInterval keys;
   Epoch snapshot;
   std::vector<Layer> layers;  // Where two have a version of one key, the later layer's is newer.
+  Expiries expiries;          // Those that count at the snapshot.
 
   // Throws kStale if `part` reaches outside the view.
   void require(const KeyInterval& part) const;
@@ -65,7 +67,7 @@ struct View {
   using BlockVisitor = std::function<void(const Segment&, const Block&, const Key& begin)>;
   void for_each_block(const BlockVisitor& visit) const;
 
-  CW_FIELDS(table, schema, keys, snapshot, layers)
+  CW_FIELDS(table, schema, keys, snapshot, layers, expiries)
 };
 
 }  // namespace chunkwise

@@ -20,7 +20,7 @@ class State : public testing::Test {
   }
 
   CommandResult run(const Command& command) {
-    const Bytes bytes = encode(command);
+    const Bytes bytes = encode_command(command);
     return decode<CommandResult>(state.apply({epoch().next()}, {&bytes, 1}).front());
   }
   Epoch epoch() const { return state.horizon().epoch; }
@@ -109,7 +109,8 @@ TEST_F(State, ASavedStateGoesOnAsTheOriginalDoes) {
   commit(chunk(1));
   ClusterState copy;
   copy.restore({epoch()}, state.save());
-  const Bytes command = encode(Command(SplitRange{range().id, range().version, {Key{"m"}}}));
+  const Bytes command =
+      encode_command(Command(SplitRange{range().id, range().version, {Key{"m"}}}));
   const Stamp next{epoch().next()};
   EXPECT_EQ(copy.apply(next, {&command, 1}), state.apply(next, {&command, 1}));
   EXPECT_EQ(copy.save(), state.save());
@@ -118,11 +119,11 @@ TEST_F(State, ASavedStateGoesOnAsTheOriginalDoes) {
 TEST(Cells, EachSpansThreeDomainsEvenWhenNodesJoinRackByRack) {
   ClusterState state;
   for (uint64_t node = 0; node < 18; ++node) {
-    const Bytes join = encode(Command(JoinNode{
+    const Bytes join = encode_command(Command(JoinNode{
         fmt::format("n{}", node), fmt::format("rack{}", node / 6), Incarnation{1}, {}, 6}));
     state.apply({Epoch{node + 1}}, {&join, 1});
   }
-  const Bytes create = encode(Command(CreateTable{
+  const Bytes create = encode_command(Command(CreateTable{
       TableId{1}, "t", Schema::make({{"key"}}, {"key"}), {{"a"}, {"b"}, {"c"}, {"d"}}}));
   state.apply({Epoch{19}}, {&create, 1});
   const Layout& layout = state.layout();

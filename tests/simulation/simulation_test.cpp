@@ -19,13 +19,17 @@ TEST(Simulation, EveryPromiseIsKept) {
     ASSERT_EQ(result.failure, "") << "seed " << seed << "\n" << result.state;
   }
   if (kSanitized) return;
-  for (const char* probe : {"balance.merge",
+  for (const char* probe : {"balance.dedicated",
+                            "balance.holder_given_up",
+                            "balance.merge",
                             "balance.moved_between_cells",
                             "balance.node_removed",
                             "balance.repair",
                             "balance.split",
                             "client.outcome_unknown",
+                            "client.records_expired",
                             "client.write_refused",
+                            "cluster.chunk_disowned",
                             "cluster.chunk_expired",
                             "cluster.chunk_rehomed",
                             "cluster.duplicate_batch",
@@ -34,8 +38,8 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "cluster.move_below_trim",
                             "cluster.no_majority",
                             "cluster.replica_replaced",
+                            "cluster.staged_part_rehomed",
                             "cluster.stale_incarnation",
-
                             "cluster.witness_restarted",
                             "cluster.range_parked",
                             "ingest.write_forwarded",
@@ -43,6 +47,7 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "ingest.corrupt_chunk",
                             "ingest.extra_holder",
                             "ingest.load_part_elsewhere",
+                            "ingest.orphan_dropped",
                             "ingest.relay_bypassed",
                             "ingest.view_behind_trim",
                             "jobs.retried",

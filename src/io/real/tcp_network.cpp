@@ -3,22 +3,24 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "base/protocol.h"
 #include "io/combine.h"
 
 namespace chunkwise {
 namespace {
 
-constexpr uint32_t kWireVersion = 1;
 constexpr Duration kOpenTimeout = 5s;
 constexpr size_t kNonceBytes = 16;
 
+// Every release must be able to read this, so it never changes.
 struct Greeting {
-  uint32_t version = kWireVersion;
+  uint32_t protocol = 0;
+  uint32_t oldest_protocol = 0;
   ClusterId cluster;
   Address address;
   Bytes nonce;
 
-  CW_FIELDS(version, cluster, address, nonce)
+  CW_FIELDS(protocol, oldest_protocol, cluster, address, nonce)
 };
 
 // The messages of the handshake are short, and come before any frame.
@@ -94,15 +96,17 @@ Task<Address> TcpNetwork::shake_hands(Stream& stream, bool dialled) {
   if (credentials_.tls() && !stream.peer_is_certified()) {
     throw Error(ErrorCode::kDenied, "it showed no certificate");
   }
-  const Bytes ours =
-      encode(Greeting{kWireVersion, cluster_, address_, secure_random_bytes(kNonceBytes)});
+  const Bytes ours = encode(
+      Greeting{kProtocol, kOldestProtocol, cluster_, address_, secure_random_bytes(kNonceBytes)});
   co_await write_short(stream, ours);
   const Bytes theirs = co_await read_short(stream);
   auto greeting = decode<Greeting>(theirs);
-  if (greeting.version != kWireVersion) {
+  if (greeting.protocol < kOldestProtocol || greeting.oldest_protocol > kProtocol) {
     throw Error(ErrorCode::kDenied,
-                "it speaks version {} of the protocol, and this node version {}", greeting.version,
-                kWireVersion);
+                "{} speaks versions {} to {} of the protocol, and this node {} to {}; run releases "
+                "that share one, or stop all nodes to upgrade them",
+                greeting.address, greeting.oldest_protocol, greeting.protocol, kOldestProtocol,
+                kProtocol);
   }
   if (greeting.cluster != cluster_) throw Error(ErrorCode::kDenied, "it is in another cluster");
 

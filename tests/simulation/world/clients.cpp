@@ -38,6 +38,16 @@ void append_rows(Rows& rows, const ColumnBatch& batch) {
   }
 }
 
+void check_twins(const ColumnBatch& batch, const std::set<int64_t>& values_with_twins) {
+  for (size_t row = 0; row < batch.size; ++row) {
+    const Field value = batch.columns[2].field(ColumnType::kInt, row);
+    const Field twin =
+        batch.columns.size() > 4 ? batch.columns[4].field(ColumnType::kInt, row) : Field();
+    if (twin == (values_with_twins.contains(std::get<int64_t>(value)) ? value : Field())) continue;
+    throw Violation("the added column is wrong beside the value {}", std::get<int64_t>(value));
+  }
+}
+
 Rows parse_rows(std::string_view text) {
   Rows rows;
   for (const char* at = text.begin(); at < text.end();) {
@@ -81,6 +91,8 @@ void Clients::start() {
   tasks_.spawn(analyse());
   tasks_.spawn(inspect());
   if (random_.chance(0.3)) tasks_.spawn(churn_tables());
+  if (random_.chance(0.3)) tasks_.spawn(add_column());
+  if (random_.chance(0.3)) tasks_.spawn(expire());
 }
 
 Task<> Clients::pause() {
@@ -110,6 +122,10 @@ Batch& Clients::draw_batch(size_t most, bool fresh_only) {
     } else {
       batch.operations[shared_key()] = std::nullopt;
     }
+  }
+  batch.has_twins = has_twins_ && random_.chance(0.8);
+  for (const auto& [key, value] : batch.operations) {
+    if (batch.has_twins && value) values_with_twins_.insert(*value);
   }
   return batch;
 }
@@ -216,6 +232,39 @@ Task<> Clients::churn_tables() {
   }
 }
 
+Task<> Clients::add_column() {
+  co_await rest_for(random_.between(0s, 6s));
+  auto add = [table = world_.table](Server& server, Time deadline) {
+    return server.store.client().add_column(table, World::kTwin, deadline);
+  };
+  for (Result<> added; !(added = co_await attempt(world_.call(any_machine(), 1s, add)));) {
+    expect_failure(added.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown});
+    co_await pause();
+  }
+  has_twins_ = true;
+}
+
+// Values serve as times. Some expiries reach past the newest, and must spare what comes later.
+Task<> Clients::expire() {
+  for (Epoch last; !stopping_; co_await rest_for(random_.between(0s, 4s))) {
+    const int64_t before = random_.below(world_.model.fresh_value() * 5 / 4 + 1);
+    const ExpireRecords command{world_.table, {.column = 2}, before, last};
+    auto commit = [command](Server& server, Time deadline) -> Task<Epoch> {
+      ClusterClient& client = server.store.client();
+      co_await client.set_retention(command.table, command.rule, deadline);
+      co_await attempt(client.submit(command, deadline));
+      co_await client.refresh(deadline);
+      co_return (co_await client.find_table(command.table, deadline)).last_expiry();
+    };
+    while (last == command.after) {
+      if (auto epoch = co_await attempt(world_.call(any_machine(), 1s, commit))) last = *epoch;
+      co_await pause();
+    }
+    CW_PROBE("client.records_expired");
+    world_.model.add_purge({last, before});
+  }
+}
+
 Task<> Clients::load() {
   while (true) {
     co_await rest_for(random_.between(0s, 6s));
@@ -308,13 +357,15 @@ Task<> Clients::analyse() {
 
 Task<> Clients::read_replica(Machine& machine, Reading reading, KeyInterval keys) {
   reading.source = fmt::format("the replica on {}", machine.node.address());
-  auto read = [table = world_.table, snapshot = reading.snapshot, keys](
-                  Server& server, Time deadline) -> Task<Rows> {
-    Scanner scanner((co_await server.store.read(table, keys, snapshot, deadline)).view);
-    const auto cursor = scanner.scan(KeySet(keys), kColumnsRead);
+  auto read = [this, snapshot = reading.snapshot, keys](Server& server,
+                                                        Time deadline) -> Task<Rows> {
+    const View view = (co_await server.store.read(world_.table, keys, snapshot, deadline)).view;
+    Scanner scanner(view);
+    const auto cursor = scanner.scan(KeySet(keys), view.schema.all_columns());
     Rows rows;
     while (const ColumnBatch* batch = cursor->next()) {
       append_rows(rows, *batch);
+      check_twins(*batch, values_with_twins_);
     }
     co_return rows;
   };

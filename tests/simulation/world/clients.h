@@ -38,6 +38,8 @@ class Clients {
   Task<> load();
   Task<> load_once();
   Task<> churn_tables();
+  Task<> add_column();
+  Task<> expire();
   Task<> rest_for(Duration duration);
   Task<> analyse();
   Task<> inspect();
@@ -48,6 +50,8 @@ class Clients {
   uint64_t writers_ = 0;
   uint64_t loads_begun_ = 0;
   uint64_t loads_ended_ = 0;
+  bool has_twins_ = false;
+  std::set<int64_t> values_with_twins_;
   std::set<int64_t> used_fresh_keys_;
   TaskGroup tasks_;
 };

@@ -15,7 +15,7 @@ std::string show(const Value& value) {
 
 class Checker {
  public:
-  explicit Checker(const std::deque<Batch>& batches) {
+  Checker(const std::deque<Batch>& batches, const std::vector<Purge>& purges) : purges_(purges) {
     for (const Batch& batch : batches) {
       for (const auto& [key, value] : batch.operations) {
         KeyHistory& history = keys_[key];
@@ -55,6 +55,7 @@ class Checker {
         if (value) note_sighting(reading, batch, true);
         return;
       }
+      if (!found && is_purged(value, {}, reading.snapshot)) return;
     }
     if (history.acknowledged.empty() && history.unknown.size() == 1 && !found) {
       note_sighting(reading, history.unknown[0].first, false);
@@ -63,11 +64,21 @@ class Checker {
     auto later = history.acknowledged.upper_bound(reading.snapshot);
     std::vector<Value>& allowed =
         later == history.acknowledged.begin() ? nothing : std::prev(later)->second;
-    if (std::ranges::count(allowed, found) == 0) {
+    const auto purged = [&](const Value& value) {
+      return value && is_purged(value, std::prev(later)->first, reading.snapshot);
+    };
+    if (!found && std::ranges::any_of(allowed, purged)) return;
+    if (std::ranges::count(allowed, found) == 0 || purged(found)) {
       throw Violation("{} at snapshot {} gave {} for key {}, which holds {}", reading.source,
                       reading.snapshot, show(found), key, show(allowed.back()));
     }
     allowed = {found};
+  }
+
+  bool is_purged(const Value& value, Epoch written, Epoch snapshot) const {
+    return value && std::ranges::any_of(purges_, [&](const Purge& purge) {
+             return written <= purge.epoch && purge.epoch <= snapshot && *value < purge.before;
+           });
   }
 
   void note_sighting(const Reading& reading, const Batch* batch, bool present) {
@@ -79,6 +90,7 @@ class Checker {
                     seen.first_present, seen.last_absent, reading.source);
   }
 
+  const std::vector<Purge>& purges_;
   std::map<int64_t, KeyHistory> keys_;
   std::map<const Batch*, Sightings> sightings_;
 };
@@ -105,7 +117,7 @@ void Model::note_snapshot(Epoch snapshot, Epoch floor) {
 }
 
 void Model::check() const {
-  Checker checker(batches_);
+  Checker checker(batches_, purges_);
   for (const Reading& reading : readings_) {
     checker.check(reading);
   }

@@ -27,6 +27,13 @@ struct Batch {
   // With neither of these, its outcome is unknown.
   Epoch acknowledged;
   bool refused = false;
+  bool has_twins = false;
+};
+
+// It deleted the values below `before` that were written through `epoch`.
+struct Purge {
+  Epoch epoch;
+  int64_t before = 0;
 };
 
 // All the records with keys in [begin, end), as somebody was given them.
@@ -46,6 +53,7 @@ class Model {
   void acknowledge(Batch& batch, Epoch epoch, Epoch floor);
   // A latest snapshot, which was asked for when newest() was `floor`.
   void note_snapshot(Epoch snapshot, Epoch floor);
+  void add_purge(Purge purge) { purges_.push_back(purge); }
   void add_reading(Reading reading) { readings_.push_back(std::move(reading)); }
 
   // Of every acknowledgement and snapshot so far.
@@ -59,6 +67,7 @@ class Model {
   int64_t last_value_ = 0;
   Epoch newest_;
   std::deque<Batch> batches_;
+  std::vector<Purge> purges_;
   std::vector<Reading> readings_;
 };
 

@@ -8,6 +8,7 @@ namespace chunkwise::simulation {
 namespace {
 
 constexpr Duration kRecoveryLimit = 60s;
+constexpr Duration kCleanUpLimit = 20s;
 
 void set_flakiness(World& world, const NetworkFaults& network, const DiskFaults& disk) {
   world.simulator.network_faults() = network;
@@ -98,40 +99,18 @@ std::string litter(Machine& machine) {
   return other_files > layers + 8 ? "segment files that no replica uses" : "";
 }
 
-// An orphan may stay until the log passes its expiry, and the trim epoch follows writes.
-void pass_every_expiry(World& world, Clients& clients) {
-  Machine& machine = healthy_machine(world);
-  const auto tick = [&] {
-    return world.simulator
-        .run(world.call(machine, 10s,
-                        [](Server& server, Time deadline) {
-                          return server.store.client().submit(AbandonLoad{}, deadline);
-                        }))
-        .epoch.value;
-  };
-  for (const uint64_t first = tick();
-       tick() <= first + world.scenario.store.ingest.chunk_expiry_epochs;) {
+// The cluster is idle: nothing moves the log but its own clean-up.
+void check_disks_are_bounded(World& world) {
+  const Time deadline = world.simulator.now() + kCleanUpLimit;
+  while (true) {
+    world.simulator.run_for(500ms);
+    const std::vector<Machine*> members = members_of_cluster(world);
+    auto untidy =
+        std::ranges::find_if(members, [](Machine* each) { return !litter(*each).empty(); });
+    if (untidy == members.end()) return;
+    if (world.simulator.now() < deadline) continue;
+    throw Violation("{} keeps {} for ever", (*untidy)->node.address(), litter(**untidy));
   }
-  world.simulator.run(clients.write_one(machine));
-}
-
-// The cluster may still be making orphans when this begins, so it gets a few turns.
-void check_disks_are_bounded(World& world, Clients& clients) {
-  constexpr int kTurns = 3;
-  std::string found;
-  for (int turn = 0; turn < kTurns; ++turn) {
-    pass_every_expiry(world, clients);
-    const Time deadline = world.simulator.now() + kRecoveryLimit / kTurns;
-    do {
-      world.simulator.run_for(500ms);
-      const std::vector<Machine*> members = members_of_cluster(world);
-      auto untidy =
-          std::ranges::find_if(members, [](Machine* each) { return !litter(*each).empty(); });
-      if (untidy == members.end()) return;
-      found = fmt::format("{} keeps {}", (*untidy)->node.address(), litter(**untidy));
-    } while (world.simulator.now() < deadline);
-  }
-  throw Violation("{} for ever", found);
 }
 
 // A storm would otherwise make the run seem to hang.
@@ -187,7 +166,7 @@ void run(World& world) {
   read_every_replica(world, clients);
   world.model.check();
   begin_phase(world, "clean-up");
-  check_disks_are_bounded(world, clients);
+  check_disks_are_bounded(world);
   begin_phase(world, "done");
   nemesis.relent();  // To hear of any node that has halted.
 }

@@ -39,6 +39,7 @@ StoreSettings draw_store(Dice& dice) {
   store.ingest.relayed_bytes = dice.one_of({64, 1 << 20});
   store.ingest.relay_cache_bytes = dice.one_of({0, 8192, 1 << 20});
   store.ingest.chunk_expiry_epochs = dice.one_of({12, 40});
+  store.ingest.orphan_after = dice.one_of<Duration>({100ms, 3s});
   store.ingest.max_writers = dice.one_of({4, 1000, 1000});
   return store;
 }
@@ -57,6 +58,7 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.balance.replace_after = 2s;
   scenario.balance.merge_after = dice.one_of<Duration>({500ms, 5s});
   scenario.balance.forget_after = dice.one_of<Duration>({8s, 1h});
+  scenario.balance.dedicate_log_at = dice.one_of({3, 64});
   scenario.jobs.least_piece_time = dice.one_of<Duration>({1us, 500us});
 
   scenario.network = {.max_delay = dice.one_of<Duration>({300us, 2ms, 15ms}),

@@ -86,16 +86,21 @@ bool World::log_has_recovered() {
   Server* server = leader();
   if (server == nullptr) return false;
   const auto seats = server->store.member().status().seats;
-  const bool has_spare = std::ranges::any_of(machines, [&](Machine& machine) {
-    return machine.in_service() && std::ranges::none_of(seats, [&](const LogSeatStatus& seat) {
-             return seat.address == machine.node.address();
-           });
-  });
+  size_t staying = 0;
+  bool has_spare = false;
+  for (const auto& [id, node] : server->store.leader_layout().nodes()) {
+    if (node.draining) continue;
+    ++staying;
+    has_spare =
+        has_spare || (simulator.node(node.address).running() &&
+                      std::ranges::count(seats, node.address, &LogSeatStatus::address) == 0);
+  }
+  if (seats.size() != (staying >= 5 ? 5 : 3)) return false;
   return std::ranges::all_of(seats, [&](const LogSeatStatus& seat) {
     const bool destroyed = std::ranges::any_of(machines, [&](Machine& machine) {
       return machine.destroyed && machine.node.address() == seat.address;
     });
-    return destroyed ? !has_spare : is_sound(seat);
+    return destroyed ? seat.voter && !has_spare : is_sound(seat);
   });
 }
 
@@ -142,17 +147,20 @@ Key World::key(int64_t number) const {
 }
 
 WriteBatch World::write_batch(const Batch& batch) const {
-  RecordBatch records = RecordBatch::with_all_columns(schema);
+  Schema written = schema;
+  if (batch.has_twins) written.columns.push_back(kTwin);
+  RecordBatch records = RecordBatch::with_all_columns(written);
   Bytes deletes;
   for (const auto& [number, value] : batch.operations) {
     records.columns[0].append(number / kSerials);
     records.columns[1].append(number % kSerials);
     records.columns[2].append(value.value_or(0));
     records.columns[3].append(number % 3 == 0 ? Field() : Field(std::string_view("a note")));
+    if (batch.has_twins) records.columns[4].append(value.value_or(0));
     deletes += value ? '\0' : '\1';
     ++records.size;
   }
-  return WriteBatch::make(schema, std::move(records), deletes);
+  return WriteBatch::make(written, std::move(records), deletes);
 }
 
 }  // namespace chunkwise::simulation

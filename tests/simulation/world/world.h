@@ -57,7 +57,8 @@ class World {
   // Whether the log has a leader, and all its members are running and trust their disks.
   bool log_is_sound();
   bool is_sound(const LogSeatStatus& seat);
-  // As sound as it can be: a destroyed member may keep its seat only if no node is free to take it.
+  // It has all its seats and is as sound as it can be: a destroyed member may keep its seat only if
+  // no node is free to take it.
   bool log_has_recovered();
   // Throws Violation, saying `what` did not happen.
   void await(std::string_view what, const std::function<bool()>& condition, Duration limit);
@@ -81,6 +82,8 @@ class World {
   // The table is (account, serial, value, note), and a model key is account * kSerials + serial.
   static constexpr int64_t kSerials = 1000;
   static constexpr int64_t kKeys = 16 * kSerials;
+  // A column that may be added during the run. It repeats the value.
+  static inline const Column kTwin{"twin", ColumnType::kInt, true};
   Key key(int64_t number) const;
   KeyInterval interval(int64_t begin, int64_t end) const { return {key(begin), key(end)}; }
   WriteBatch write_batch(const Batch& batch) const;

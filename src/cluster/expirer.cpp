@@ -1,0 +1,88 @@
+#include "cluster/expirer.h"
+
+#include "base/probe.h"
+#include "io/combine.h"
+
+namespace chunkwise {
+namespace {
+
+// Each expiry makes scans find their live records anew, so there are few in a record's life.
+constexpr int64_t kExpiriesPerLifetime = 64;
+constexpr int64_t kLongestStepSeconds = 3600;
+constexpr Duration kCallTimeout = 2s;
+
+}  // namespace
+
+struct Expirer::AskTime : Empty {
+  static constexpr std::string_view kMethod = "cluster.ask_time";
+  using Reply = int64_t;
+};
+
+Expirer::Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,
+                 const ClusterSettings& settings, Calendar calendar)
+    : env_(env),
+      member_(member),
+      view_(view),
+      client_(client),
+      settings_(settings),
+      calendar_(std::move(calendar)),
+      service_(env.rpc()) {
+  service_.serve<AskTime>([this](AskTime) { return calendar_(); });
+  tasks_.spawn(expire_forever());
+}
+
+Task<> Expirer::expire_forever() {
+  while (true) {
+    co_await env_.sleep(2 * settings_.heartbeat_interval);
+    if (member_.is_leader()) co_await attempt(expire());
+  }
+}
+
+Task<> Expirer::expire() {
+  std::vector<TableInfo> tables;
+  for (const auto& [id, table] : view_.layout().tables()) {
+    if (due(table, calendar_())) tables.push_back(table);
+  }
+  if (tables.empty()) co_return;
+  const int64_t now = co_await agreed_time();
+  for (const TableInfo& table : tables) {
+    const std::optional<ExpireRecords> command = due(table, now);
+    if (command && co_await attempt(client_.submit(*command, env_.now() + kCallTimeout))) {
+      CW_PROBE("cluster.records_expired");
+    }
+  }
+}
+
+Task<int64_t> Expirer::agreed_time() {
+  const std::vector<Address> voters = member_.voters();
+  Completions<int64_t> calls;
+  for (const Address& voter : voters) {
+    calls.add(env_.rpc().call(voter, AskTime{}, kCallTimeout));
+  }
+  std::vector<int64_t> times;
+  while (calls.pending() > 0) {
+    if (auto call = co_await calls.next(); call.result) times.push_back(*call.result);
+  }
+  const size_t majority = majority_of(voters.size());
+  if (times.size() < majority) throw Error(ErrorCode::kUnavailable, "too few members answered");
+  std::ranges::sort(times, std::greater());
+  co_return times[majority - 1];
+}
+
+std::optional<ExpireRecords> Expirer::due(const TableInfo& table, int64_t now) const {
+  if (!table.retention) return std::nullopt;
+  const RetentionRule& rule = *table.retention;
+  const auto keep = static_cast<int64_t>(rule.keep_seconds);
+  const auto units = static_cast<int64_t>(rule.units_per_second);
+  int64_t before = 0;
+  if (__builtin_mul_overflow(now - keep, units, &before)) return std::nullopt;
+  const int64_t step = std::max({std::min(keep / kExpiriesPerLifetime, kLongestStepSeconds),
+                                 settings_.snapshot_retention / 4s, int64_t{1}});
+  if (table.last_expiry() > table.retention_set &&
+      now - keep < table.expiries.back().before / units + step) {
+    return std::nullopt;
+  }
+  return ExpireRecords{table.id, rule, before, table.last_expiry()};
+}
+
+}  // namespace chunkwise

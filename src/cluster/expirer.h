@@ -1,0 +1,37 @@
+// Carries out the tables' retention rules: the log's leader commits an expiry for each now and
+// then. This is the one place where the time of day decides anything, and it deletes data, so it
+// takes a time that most of the log's members have reached. For the node's thread only.
+#pragma once
+
+#include "cluster/cluster_client.h"
+#include "cluster/settings.h"
+#include "log/member.h"
+
+namespace chunkwise {
+
+class Expirer {
+ public:
+  using Calendar = std::function<int64_t()>;  // Seconds since 1970.
+
+  Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,
+          const ClusterSettings& settings, Calendar calendar);
+
+ private:
+  struct AskTime;
+
+  Task<> expire_forever();
+  Task<> expire();
+  Task<int64_t> agreed_time();
+  std::optional<ExpireRecords> due(const TableInfo& table, int64_t now) const;
+
+  Env& env_;
+  const LogMember& member_;
+  const ClusterView& view_;
+  ClusterClient& client_;
+  const ClusterSettings& settings_;
+  Calendar calendar_;
+  Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,43 @@
+// Retention: one delete, committed at an epoch, of every record with too old a value in a column.
+// Nothing is written for it. Scans pass over such records, and merges drop them once no snapshot
+// from before it is left. Plain values, and a reader of them that is not thread-safe.
+#pragma once
+
+#include "storage/column_reader.h"
+
+namespace chunkwise {
+
+// It deletes the records written through `epoch` whose `column`, an int or a timestamp, is below
+// `before`. None is below nothing.
+struct Expiry {
+  Epoch epoch;
+  ColumnIndex column = 0;
+  int64_t before = 0;
+
+  bool matches(const ColumnView& values, size_t row) const {
+    return values.values != nullptr && (values.nulls == nullptr || values.nulls[row] == 0) &&
+           static_cast<const int64_t*>(values.values)[row] < before;
+  }
+  // False if the block's statistics show that none of its records matches.
+  bool may_match(const Segment& segment, size_t block) const;
+
+  CW_FIELDS(epoch, column, before)
+};
+
+// By rising epoch.
+using Expiries = std::vector<Expiry>;
+
+// Leaves out each one that another, committed through `epoch`, does the work of.
+Expiries without_outdone(const Expiries& expiries, Epoch epoch);
+
+// Those that count at `snapshot`.
+Expiries expiries_at(Expiries expiries, Epoch snapshot);
+
+// Those that can reach a layer of the epochs after `epoch`.
+std::span<const Expiry> expiries_after(const Expiries& expiries, Epoch epoch);
+
+// A byte for each row of the block: 1 if one of `expiries` deletes it. Throws kCorrupt.
+std::vector<uint8_t> expired_rows(const Segment& segment, size_t block,
+                                  std::span<const Expiry> expiries);
+
+}  // namespace chunkwise
