@@ -64,7 +64,11 @@ class Rpc::Impl final : public Network::Receiver {
     const uint64_t id = next_call_++;
     Outgoing call{to, {scheduler_, scheduler_.now() + timeout}};
     outgoing_.emplace(id, &call);
+    MethodStatistics& counts = count_message(to, method, request);
+    const uint64_t remote = to != network_.address() ? 1 : 0;
+    counts.calling += remote;
     const absl::Cleanup forget = [&] {
+      counts.calling -= remote;
       outgoing_.erase(id);
       if (cancellable && !call.result) send(to, {Kind::kCancel, id}, {});
     };
@@ -82,13 +86,13 @@ class Rpc::Impl final : public Network::Receiver {
 
   void notify(const Address& to, std::string_view method, Bytes request) {
     require_fit(request, method);
+    count_message(to, method, request);
     send(to, {Kind::kNotice, next_call_++, std::string(method)}, std::move(request));
   }
 
   void add_method(std::string_view name, Handler handler, bool cancellable, Priority priority) {
-    CW_CHECK(
-        methods_.emplace(name, std::make_shared<Method>(std::move(handler), cancellable, priority))
-            .second);
+    auto method = std::make_shared<Method>(name, std::move(handler), cancellable, priority);
+    CW_CHECK(methods_.emplace(name, std::move(method)).second);
   }
 
   void remove_method(std::string_view name) {
@@ -127,6 +131,7 @@ class Rpc::Impl final : public Network::Receiver {
 
  private:
   struct Method {
+    std::string_view name;
     Handler handler;
     bool cancellable;
     Priority priority;
@@ -153,6 +158,15 @@ class Rpc::Impl final : public Network::Receiver {
     std::shared_ptr<Method> method;
     TaskGroup handler;
   };
+
+  MethodStatistics& count_message(const Address& to, std::string_view method, const Bytes& body) {
+    MethodStatistics& counts = statistics.methods[method];
+    if (to != network_.address()) {
+      ++counts.messages_sent;
+      counts.bytes_sent += body.size();
+    }
+    return counts;
+  }
 
   bool send(const Address& to, const Trailer& trailer, Bytes body) {
     if (to == network_.address()) {
@@ -201,10 +215,17 @@ class Rpc::Impl final : public Network::Receiver {
 
   Task<> answer(std::shared_ptr<Method> method, Address from, Trailer trailer, Bytes request) {
     const bool wants_reply = trailer.kind == Kind::kCall;
+    uint64_t& serving = statistics.methods[method->name].serving;
+    const uint64_t remote = from != network_.address() ? 1 : 0;
     try {
+      serving += remote;
+      const absl::Cleanup served = [&] { serving -= remote; };
       Bytes reply = co_await method->handler(std::move(request), from);
       require_fit(reply, trailer.method);
-      if (wants_reply) send(from, {Kind::kReply, trailer.call}, std::move(reply));
+      if (wants_reply) {
+        count_message(from, method->name, reply);
+        send(from, {Kind::kReply, trailer.call}, std::move(reply));
+      }
     } catch (const Error& error) {
       if (wants_reply) fail(from, trailer.call, error);
     }

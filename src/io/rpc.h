@@ -14,6 +14,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -30,11 +31,20 @@ struct Empty {
   void serialize(Archive& /*archive*/) {}
 };
 
+// What one method has cost this node on the network. Calls to itself are not counted.
+struct MethodStatistics {
+  uint64_t messages_sent = 0;  // Requests and replies.
+  uint64_t bytes_sent = 0;
+  uint64_t calling = 0;  // Now.
+  uint64_t serving = 0;
+};
+
 struct RpcStatistics {
   uint64_t messages_sent = 0;
   uint64_t bytes_sent = 0;
   uint64_t messages_received = 0;
   uint64_t bytes_received = 0;
+  std::map<std::string_view, MethodStatistics> methods;
 };
 
 class Rpc {

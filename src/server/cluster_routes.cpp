@@ -60,6 +60,17 @@ Json describe_ranges_without_majority(const ClusterView& view) {
   return ranges;
 }
 
+Json describe_methods(const RpcStatistics& rpc) {
+  Json methods = Json::object();
+  for (const auto& [name, counts] : rpc.methods) {
+    methods[std::string(name)] = {{"messages_sent", counts.messages_sent},
+                                  {"bytes_sent", counts.bytes_sent},
+                                  {"calling", counts.calling},
+                                  {"serving", counts.serving}};
+  }
+  return methods;
+}
+
 // Null if the leader does not answer.
 Task<Json> count_short_ranges(Env& env, Address leader) {
   auto count = co_await attempt(env.rpc().call(leader, CountShortRanges{}, kRefreshTimeout));
@@ -110,11 +121,14 @@ Task<HttpResponse> node_counters(ApiCall& call) {
   co_return json_response({{"address", env.address()},
                            {"id", call.context.store.view().self().value},
                            {"epoch", call.context.store.view().epoch().value},
+                           {"cell", call.context.store.view().cell().value},
+                           {"leads_log", call.context.store.member().is_leader()},
                            {"peer_connections", env.peer_connections()},
                            {"messages_sent", rpc.messages_sent},
                            {"messages_received", rpc.messages_received},
                            {"bytes_sent", rpc.bytes_sent},
                            {"bytes_received", rpc.bytes_received},
+                           {"methods", describe_methods(rpc)},
                            {"probes", probe_counts()}});
 }
 
