@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
 
 add_library(txns STATIC generator/txns.cpp)
 target_include_directories(txns PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
@@ -6,6 +7,9 @@ target_link_libraries(txns PUBLIC cw_base)
 
 add_executable(generate_txns generator/main.cpp)
 target_link_libraries(generate_txns PRIVATE txns cw_api CLI11::CLI11)
+
+add_executable(exact_answers answers/main.cpp answers/jobs.cpp answers/snapshots.cpp)
+target_link_libraries(exact_answers PRIVATE txns nlohmann_json::nlohmann_json)
 
 add_executable(storage_bench storage_bench.cpp)
 target_link_libraries(storage_bench PRIVATE txns cw_storage cw_sim)

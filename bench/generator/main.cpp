@@ -20,6 +20,8 @@ struct Options {
   uint64_t stride = 1;
   uint64_t writer = 0;
   uint64_t writers = 0;
+  bool hot_account = true;
+  bool one_account = false;
 };
 
 void write_page(const RecordBatch& records) {
@@ -32,7 +34,7 @@ void write_page(const RecordBatch& records) {
 }
 
 void generate(const Options& options) {
-  const Txns table(options.records, options.seed);
+  const Txns table(options.records, options.seed, options.hot_account);
   std::vector<ColumnIndex> columns;
   columns.reserve(options.columns.size());
   for (const std::string& name : options.columns) {
@@ -41,9 +43,9 @@ void generate(const Options& options) {
   if (columns.empty()) columns = Txns::schema().all_columns();
 
   if (options.writers > 0) {
+    const Txns::Traffic traffic{options.writers, options.page_records, options.one_account};
     for (uint64_t number = options.begin; number < options.end; ++number) {
-      write_page(
-          table.batch({options.writers, options.page_records}, options.writer, number, columns));
+      write_page(table.batch(traffic, options.writer, number, columns));
     }
     return;
   }
@@ -68,6 +70,8 @@ int run(int argc, char** argv) {
   app.add_option("--stride", options.stride, "Take every Nth record")->check(CLI::PositiveNumber);
   app.add_option("--writers", options.writers, "Make live traffic, shared by this many writers");
   app.add_option("--writer", options.writer, "Whose batches to make, from 0");
+  app.add_option("--hot-account", options.hot_account, "0 leaves out the account with 2% of all");
+  app.add_option("--one-account", options.one_account, "1 sends live traffic to one account");
   CLI11_PARSE(app, argc, argv);
   generate(options);
   return 0;

@@ -97,16 +97,20 @@ class Draws {
   uint64_t state_;
 };
 
-std::vector<double> account_shares(uint64_t accounts) {
+uint64_t hot_account_of(uint64_t accounts) {
+  return accounts / 3;
+}
+
+std::vector<double> account_shares(uint64_t accounts, double hot_share) {
   std::vector<double> shares(accounts);
   const auto share_below = [&](uint64_t rank) {
     return std::sqrt(static_cast<double>(rank) / static_cast<double>(accounts));
   };
   for (uint64_t rank = 0; rank < accounts; ++rank) {
     shares[rank * kAccountStep % accounts] +=
-        (1 - kHotShare) * (share_below(rank + 1) - share_below(rank));
+        (1 - hot_share) * (share_below(rank + 1) - share_below(rank));
   }
-  shares[accounts / 3] += kHotShare;
+  shares[hot_account_of(accounts)] += hot_share;
   return shares;
 }
 
@@ -233,7 +237,7 @@ const Schema& Txns::schema() {
   return kSchema;
 }
 
-Txns::Txns(uint64_t records, uint64_t seed)
+Txns::Txns(uint64_t records, uint64_t seed, bool hot_account)
     : records_(records), seed_(seed), id_step_(records * 618 / 1000 + 1), first_records_{0} {
   CW_CHECK(records > 0);
   while (std::gcd(id_step_, records) != 1) {
@@ -242,7 +246,8 @@ Txns::Txns(uint64_t records, uint64_t seed)
   // Each account takes its share of the records that are left, which is one multinomial draw.
   std::mt19937_64 engine(Draws(seed, Draws::kCounts, 0).next());
   double share_left = 1;
-  for (const double share : account_shares(std::max<uint64_t>(10, records / kRecordsPerAccount))) {
+  const uint64_t accounts = std::max<uint64_t>(10, records / kRecordsPerAccount);
+  for (const double share : account_shares(accounts, hot_account ? kHotShare : 0)) {
     const uint64_t taken = first_records_.back();
     std::binomial_distribution count(records - taken, share < share_left ? share / share_left : 1);
     first_records_.push_back(taken + count(engine));
@@ -305,6 +310,7 @@ RecordBatch Txns::batch(const Traffic& traffic, uint64_t writer, uint64_t number
       key = {next_account - first_records_.begin() - 1,
              kStart + kSpan + static_cast<int64_t>(fresh * kSpan / records_),
              static_cast<int64_t>(records_ + fresh)};
+      if (traffic.one_account) key.account = static_cast<int64_t>(hot_account_of(accounts()));
     }
     builder.add(key, draws);
   }

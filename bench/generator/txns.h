@@ -13,7 +13,7 @@ namespace chunkwise {
 
 class Txns {
  public:
-  Txns(uint64_t records, uint64_t seed);
+  Txns(uint64_t records, uint64_t seed, bool hot_account = true);
 
   static const Schema& schema();
   uint64_t accounts() const { return first_records_.size() - 1; }
@@ -27,6 +27,7 @@ class Txns {
   struct Traffic {
     uint64_t writers = 1;
     uint64_t batch_records = 1;
+    bool one_account = false;  // Puts all new records in the account that is usually the hot one.
   };
   RecordBatch batch(const Traffic& traffic, uint64_t writer, uint64_t number,
                     std::span<const ColumnIndex> columns) const;

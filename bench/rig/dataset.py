@@ -17,12 +17,14 @@ RECORD_BYTES = 625
 LOAD_PAGE_RECORDS = 65_536
 PAGES_AHEAD = 4
 SAMPLE_RECORDS = 20_000
+MOST_SAMPLE_STRIDE = 5_000  # About a tenth of a range.
 
 
 @dataclass(frozen=True)
 class Dataset:
     records: int
     seed: int
+    hot_account: bool = True
 
     @property
     def accounts(self) -> int:
@@ -31,6 +33,7 @@ class Dataset:
     def pages(self, columns: Sequence[str] = (), **options: int) -> Generator[bytes, None, None]:
         """Packed pages. `options` are those of generate_txns."""
         options = {"records": self.records, "seed": self.seed, **options}
+        options["hot_account"] = int(self.hot_account)
         line = [str(BUILD / "bin" / "generate_txns")]
         line += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
         line += [f"--columns={','.join(columns)}"] if columns else []
@@ -45,12 +48,18 @@ class Dataset:
         self, db: chunkwise.Database, name: str = "txns"
     ) -> tuple[chunkwise.Table, chunkwise.Ack]:
         """Creates the table, and fills it by the bulk path."""
+        table = self.create(db, name)
+        return table, table.load_pages(self._all_pages())
+
+    def create(self, db: chunkwise.Database, name: str) -> chunkwise.Table:
+        """An empty table, cut into the ranges that it will need."""
         table = db.create_table(name, data.COLUMNS, data.KEY)
-        sample = self.pages(data.KEY, stride=max(1, self.records // SAMPLE_RECORDS))
+        stride = min(max(1, self.records // SAMPLE_RECORDS), MOST_SAMPLE_STRIDE)
+        sample = self.pages(data.KEY, stride=stride)
         table.presplit(
             [key for page in sample for key in unpack(page)], self.records * RECORD_BYTES
         )
-        return table, table.load_pages(self._all_pages())
+        return table
 
     def _all_pages(self) -> Iterator[bytes]:
         def make(begin: int) -> bytes:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import chunkwise
+from chunkwise.transport import Transport
 
 
 @dataclass(frozen=True)
@@ -16,9 +17,17 @@ class Target:
     def connect(self) -> chunkwise.Database:
         if not self.addresses:
             return chunkwise.connect(self.folder)
-        authority = self.folder / "ca.pem"
-        return chunkwise.connect(
-            self.addresses,
-            token=(self.folder / "token").read_text(),
-            ca_file=authority if authority.exists() else None,
-        )
+        return chunkwise.connect(self.addresses, token=self._token, ca_file=self._authority)
+
+    def transport(self) -> Transport:
+        """For bare requests, to `addresses` and no other nodes."""
+        return Transport(lambda: self.addresses, self._token, self._authority)
+
+    @property
+    def _token(self) -> str:
+        return (self.folder / "token").read_text().strip()
+
+    @property
+    def _authority(self) -> Path | None:
+        path = self.folder / "ca.pem"
+        return path if path.exists() else None

@@ -1,0 +1,15 @@
+"""The benchmark for a cluster of separate machines. See docs/scale.md.
+
+Each machine runs its part of one plan by the wall clock, and none talks to another but through the
+cluster. Their logs are then put in one folder.
+
+plan.py     the phases of a run
+logbook.py  what the machines write down
+load.py     the table, loaded by many machines at once
+drive.py    one process's share of the jobs and writes
+tend.py     beside each node: its costs, and the faults that it is to suffer
+report.py   waits and faults
+costs.py    what each role sends and spends
+verify.py   answers against exact_answers
+plots.py    the figures in the docs
+"""

@@ -1,0 +1,175 @@
+"""One process's share of a plan's jobs and writes. Waits count from when each was due."""
+
+import contextlib
+import math
+import random
+import time
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from functools import partial
+from operator import attrgetter
+from typing import Any
+
+import chunkwise
+from rig.dataset import Dataset
+from rig.ingest import BATCH_INTERVAL, WRITE_TIMEOUT
+from rig.target import Target
+from rig.traffic import SHARES, draw_params, run_job
+
+from .logbook import Logbook
+from .plan import Phase, Plan, sleep_until
+
+MOST_ARRIVALS_IN_FLIGHT = 256
+KEPT_SHARE = 0.02  # Of the answers, for checking. The slowest of each job and phase is kept too.
+STATUS_INTERVAL = 2.0
+
+
+def plain(value: Any) -> Any:
+    """A result as JSON can hold it, with the order of its dicts."""
+    if isinstance(value, dict):
+        return plain(list(value.items()))
+    return [plain(part) for part in value] if isinstance(value, list | tuple) else value
+
+
+@dataclass(frozen=True)
+class Crew:
+    """Writers that take turns to keep up one of a phase's rates."""
+
+    numbers: range
+    rate: Callable[[Phase], float]
+    one_account: bool
+
+
+class Driver:
+    def __init__(
+        self, target: Target, dataset: Dataset, plan: Plan, nodes: int, part: int, parts: int
+    ) -> None:
+        self._target, self._dataset, self._plan = target, dataset, plan
+        self._nodes, self._part, self._parts = nodes, part, parts
+        self._rng = random.Random(f"{dataset.seed} {part} {plan.phases[0].begin}")
+        self._slowest: dict[tuple[str, str], float] = {}
+
+    def run(self, log: Logbook, first_batch: int) -> None:
+        self._log = log
+        self._clients = [self._connect() for _ in self._mine(max(self._plan.clients, self._parts))]
+        slots = self._mine(max(phase.in_flight for phase in self._plan.phases))
+        tasks: list[Callable[[], None]] = [partial(self._keep_in_flight, slot) for slot in slots]
+        crews = self._crews()
+        writers = crews[-1].numbers.stop
+        for crew in crews:
+            mine = crew.numbers[self._part :: self._parts]
+            tasks += [partial(self._write, crew, number, writers, first_batch) for number in mine]
+        tasks.append(self._arrive)
+        if self._part == 0:
+            log.add("run", nodes=self._nodes, **asdict(self._dataset), **asdict(self._plan))
+            tasks.append(self._watch)
+        with ThreadPoolExecutor(len(tasks)) as pool:
+            for task in [pool.submit(task) for task in tasks]:
+                task.result()
+
+    def _mine(self, count: int) -> range:
+        return range(self._part, count, self._parts)
+
+    def _connect(self) -> chunkwise.Table:
+        return self._target.connect().table(self._target.table)
+
+    def _keep_in_flight(self, slot: int) -> None:
+        for phase in self._plan.follow():
+            while slot < phase.in_flight and time.time() < phase.end:
+                self._run_job(phase, time.time())
+
+    def _arrive(self) -> None:
+        with ThreadPoolExecutor(MOST_ARRIVALS_IN_FLIGHT) as pool:
+            jobs = []
+            for phase in self._plan.follow():
+                due, rate = phase.begin, phase.arrivals / self._parts
+                while rate and (due := due + self._rng.expovariate(rate)) < phase.end:
+                    sleep_until(due)
+                    jobs.append(pool.submit(self._run_job, phase, due))
+        for job in jobs:
+            job.result()
+
+    def _run_job(self, phase: Phase, due: float) -> None:
+        rng = self._rng
+        (job,) = rng.choices(phase.jobs, [SHARES[name] for name in phase.jobs])
+        run = run_job(rng.choice(self._clients), job, draw_params(job, rng, self._dataset.accounts))
+        wait = time.time() - due
+        fields: dict[str, object] = {"error": run.error} if run.error else {}
+        if run.receipt:
+            fields.update(snapshot=run.snapshot, **_summary(run.receipt))
+        is_slowest = wait > self._slowest.get((phase.name, job), 0)
+        if not run.error and (is_slowest or rng.random() < KEPT_SHARE):
+            fields.update(params=run.params, value=plain(run.value))
+        if is_slowest:
+            self._slowest[phase.name, job] = wait
+        self._log.add("job", job=job, due=round(due, 4), wait=round(wait, 4), **fields)
+
+    def _crews(self) -> list[Crew]:
+        crews, first = [], 0
+        for name in ("writes", "hot_writes"):
+            peak = max(map(attrgetter(name), self._plan.phases)) * self._nodes
+            count = math.ceil(peak * BATCH_INTERVAL / self._plan.batch_records)
+            crews.append(Crew(range(first, first + count), attrgetter(name), name != "writes"))
+            first += count
+        return crews
+
+    def _turns(self, crew: Crew, writer: int) -> Iterator[float]:
+        for phase in self._plan.phases:
+            batches = crew.rate(phase) * self._nodes / self._plan.batch_records
+            turns = math.ceil(batches * phase.seconds)
+            for turn in range(crew.numbers.index(writer), turns, len(crew.numbers)):
+                yield phase.begin + turn / batches
+
+    def _write(self, crew: Crew, writer: int, writers: int, first_batch: int) -> None:
+        """Gives up on what is still to be sent when the plan ends, and after any failure."""
+        table = self._connect()
+        self._log.add("writer", writer=writer, one_account=crew.one_account, first=first_batch)
+        pages = self._dataset.pages(
+            writers=writers,
+            writer=writer,
+            begin=first_batch,
+            page_records=self._plan.batch_records,
+            one_account=int(crew.one_account),
+        )
+        with contextlib.closing(pages):
+            for due, page in zip(self._turns(crew, writer), pages):
+                sleep_until(due)
+                note = partial(self._log.add, "write", writer=writer, due=round(due, 4))
+                try:
+                    snapshot = table.write_page(page, timeout=WRITE_TIMEOUT).snapshot
+                except chunkwise.Error as error:
+                    return note(wait=time.time() - due, error=f"{type(error).__name__}: {error}")
+                note(wait=round(time.time() - due, 4), snapshot=snapshot)
+                if time.time() > self._plan.phases[-1].end:
+                    return
+
+    def _watch(self) -> None:
+        db = self._target.connect()
+        while time.time() < self._plan.phases[-1].end:
+            with contextlib.suppress(chunkwise.Error):
+                status = db.status()
+                held = [node["ranges"] for node in status["nodes"] if node["up"]]
+                self._log.add(
+                    "status",
+                    time=time.time(),
+                    up=len(held),
+                    short=status["ranges_short_of_copies"],
+                    leader=status["log"]["leader"],
+                    ranges=sum(table["ranges"] for table in status["tables"]),
+                    held=[min(held, default=0), max(held, default=0)],
+                    untrimmed=status["epoch"] - status["trim_epoch"],
+                )
+            self._log.flush()
+            time.sleep(STATUS_INTERVAL)
+
+
+def _summary(receipt: Mapping[str, Any]) -> dict[str, object]:
+    passes = receipt["passes"]
+    seconds = {**receipt["seconds"], "passes": sum(each["seconds"] for each in passes)}
+    return {
+        "seconds": {name: round(value, 4) for name, value in seconds.items()},
+        "rounds": sum(each["rounds"] for each in passes),
+        "nodes": max((each["nodes"] for each in passes), default=0),
+        "dropped": sum(each["dropped"] for each in passes),
+    }

@@ -1,0 +1,61 @@
+"""A run as a list of phases, read from a TOML file in plans/."""
+
+import time
+import tomllib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from rig.traffic import JOBS
+
+
+@dataclass(frozen=True)
+class Phase:
+    name: str
+    seconds: float
+    in_flight: int = 0  # Jobs that are submitted again as soon as they are answered.
+    arrivals: float = 0.0  # Jobs a second, at random times.
+    jobs: Sequence[str] = tuple(JOBS)
+    writes: float = 0.0  # Records a second for each node.
+    hot_writes: float = 0.0  # The same, but all to one account.
+    slow_every: int = 0  # Every Nth machine gives half of a core to a busy loop.
+    fault: str = ""  # "kill" or "pause", and then a role of tend.py.
+    calm: float = 8.0  # Seconds before the fault,
+    down: float = 8.0  # and until the node is started or woken again.
+    begin: float = 0.0  # In Unix time.
+
+    @property
+    def end(self) -> float:
+        return self.begin + self.seconds
+
+
+@dataclass(frozen=True)
+class Plan:
+    phases: Sequence[Phase]
+    batch_records: int
+    clients: int
+
+    @staticmethod
+    def read(path: Path, start: float, without: Sequence[str] = ()) -> "Plan":
+        """`without` names jobs to leave out of every phase."""
+        text = tomllib.loads(path.read_text())
+        phases = []
+        for fields in text["phases"]:
+            times = fields.pop("times", 1)
+            phase = Phase(**{**text.get("defaults", {}), **fields})
+            jobs = [job for job in phase.jobs if job not in without]
+            for number in range(1, times + 1):
+                name = f"{phase.name} {number}" if times > 1 else phase.name
+                phases.append(replace(phase, name=name, jobs=jobs, begin=start))
+                start += phase.seconds
+        return Plan(phases, text["batch_records"], text["clients"])
+
+    def follow(self) -> Iterator[Phase]:
+        """Yields each phase when it begins, or at once if it has begun."""
+        for phase in self.phases:
+            sleep_until(phase.begin)
+            yield phase
+
+
+def sleep_until(moment: float) -> None:
+    time.sleep(max(0.0, moment - time.time()))

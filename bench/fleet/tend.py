@@ -1,0 +1,146 @@
+"""Runs beside one node. It notes the node's counters and the machine's between phases, and kills,
+pauses or slows that node when the plan says so."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import chunkwise
+from chunkwise.transport import Transport
+
+from .logbook import Entry, Logbook
+from .plan import Phase, Plan, sleep_until
+
+ROLE_PATIENCE = 10.0  # How long a chosen node waits to be caught in a passing role.
+WORKER_NICENESS = 6  # A busy loop at the workers' priority takes half of their time.
+
+
+def roles_of(counters: Entry) -> set[str]:
+    """What the node is doing at this moment."""
+
+    def count(method: str, side: str) -> int:
+        return int(counters["methods"].get(method, {}).get(side, 0))
+
+    heading = count("jobs.run_on_holder", "calling")
+    for_itself = heading and not count("jobs.run_in_cell", "serving")
+    has = {
+        "leader": counters["leads_log"],
+        "relay": count("ingest.pull", "serving") > 1,
+        "intake": count("log.propose", "calling"),
+        "head": heading,
+        "driver": count("jobs.run_in_cell", "calling") or for_itself,
+    }
+    return {role for role, holds in has.items() if holds}
+
+
+@dataclass(frozen=True)
+class Tender:
+    node: Transport
+    pid_file: Path
+    restart: str  # A shell command that starts the node, and writes its pid file.
+    folder: Path  # On the node's disk.
+    domain: int
+    part: int
+    parts: int
+
+    def run(self, plan: Plan, log: Logbook) -> None:
+        for number, phase in enumerate(plan.follow()):
+            self._note_costs(number, log)
+            with self._slowed(phase):
+                if phase.fault:
+                    self._suffer(phase, number, log)
+                sleep_until(phase.end)
+        self._note_costs(len(plan.phases), log)
+
+    def _counters(self) -> Entry | None:
+        with contextlib.suppress(chunkwise.Error):
+            return dict(self.node.get_json("/v1/node", timeout=2))
+        return None
+
+    def _note_costs(self, number: int, log: Logbook) -> None:
+        if (counters := self._counters()) is None:
+            return
+        pid = int(self.pid_file.read_text())
+        process = Path(f"/proc/{pid}")
+        status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
+        own_ticks = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
+        ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+        log.add(
+            "costs",
+            part=self.part,
+            phase=number,
+            time=time.time(),
+            pid=pid,
+            roles=sorted(roles_of(counters) & {"leader", "relay"}),
+            connections=counters["peer_connections"],
+            sent={
+                method: [counts["messages_sent"], counts["bytes_sent"]]
+                for method, counts in counters["methods"].items()
+            },
+            probes=counters["probes"],
+            ticks={
+                "all": sum(ticks),
+                "idle": ticks[3] + ticks[4],
+                "jobs": ticks[1],  # Drivers and workers are the only processes that are nice.
+                "node": sum(map(int, own_ticks)),
+            },
+            memory=int(status["RssAnon"].split()[0]) << 10,
+            disk=shutil.disk_usage(self.folder).used,
+        )
+        log.flush()
+
+    @contextlib.contextmanager
+    def _slowed(self, phase: Phase) -> Iterator[None]:
+        if not phase.slow_every or self.part % phase.slow_every != phase.slow_every - 1:
+            yield
+            return
+        spin = f"import os\nos.nice({WORKER_NICENESS})\nwhile True: pass"
+        with subprocess.Popen([sys.executable, "-c", spin]) as loop:
+            try:
+                yield
+            finally:
+                loop.kill()
+
+    def _suffer(self, phase: Phase, number: int, log: Logbook) -> None:
+        action, role = phase.fault.split()
+        sleep_until(phase.begin + phase.calm - 1)
+        chosen = self._is_chosen(role, number)
+        sleep_until(phase.begin + phase.calm)
+        if not chosen:
+            return
+        roles = self._wait_for(role) if role in ("intake", "head", "driver") else self._roles()
+        pid = int(self.pid_file.read_text())
+        os.kill(pid, {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}[action])
+        log.add("fault", fault=phase.fault, time=time.time(), part=self.part, roles=sorted(roles))
+        time.sleep(phase.down)
+        if action == "kill":
+            subprocess.run(self.restart, shell=True, check=True)
+        else:
+            os.kill(pid, signal.SIGCONT)
+
+    def _is_chosen(self, role: str, number: int) -> bool:
+        if role == "domain":
+            return self.domain == 0
+        if role not in ("leader", "relay"):
+            return self.part == (self.parts // 2 + 3 * number) % self.parts
+        counters = self._counters()
+        if counters is None or role not in roles_of(counters):
+            return False
+        return role == "leader" or bool(counters["cell"] == 1)
+
+    def _roles(self) -> set[str]:
+        counters = self._counters()
+        return roles_of(counters) if counters else set()
+
+    def _wait_for(self, role: str) -> set[str]:
+        deadline = time.monotonic() + ROLE_PATIENCE
+        while role not in (roles := self._roles()) and time.monotonic() < deadline:
+            time.sleep(0.005)
+        return roles
