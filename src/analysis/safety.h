@@ -1,0 +1,12 @@
+// Proves that a loop runs to its end, whatever the records are.
+#pragma once
+
+#include "analysis/inference.h"
+
+namespace chunkwise::analysis {
+
+// Whether no record can make it raise or stop. It goes further than Behaviour::may_raise: it knows
+// which keys are surely in which dicts, and what a defaultdict's factory does.
+bool always_finishes(const Loop& loop, const Inference& inference);
+
+}  // namespace chunkwise::analysis

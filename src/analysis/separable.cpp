@@ -1,0 +1,49 @@
+#include "analysis/separable.h"
+
+#include <algorithm>
+
+#include "analysis/keyed.h"
+#include "analysis/normalize.h"
+#include "analysis/safety.h"
+
+namespace chunkwise {
+namespace {
+
+using namespace analysis;  // NOLINT(google-build-using-namespace)
+
+// An object that another variable reaches too would be made once for each.
+bool keeps_to_itself(const Inference& inference, VariableIndex variable) {
+  IndexSet own;
+  for (const uint32_t id : inference.reach[variable]) {
+    if (inference.heap[id].is_mutable) own.insert(id);
+  }
+  for (VariableIndex other = 0; other < inference.reach.size(); ++other) {
+    if (other != variable && inference.reach[other].intersects(own)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::vector<VariableIndex> find_separable(const LoweredLoop& lowered) {
+  Loop loop(lowered);
+  fix_set_orders(loop);
+  normalize(loop);
+  const Inference inference(loop);
+  // A factory that reads a variable would see it as it is later.
+  if (!inference.captured.empty() || !always_finishes(loop, inference)) return {};
+  std::vector<VariableIndex> built;
+  for (const VariableIndex variable : inference.written) {
+    const VariableFacts& facts = loop.facts[variable];
+    const std::optional<Cell> cell = find_cell(loop, inference, variable);
+    const size_t factories = facts.value.kind() == Kind::kDefaultDict ? 1 : 0;
+    if (!cell || variable >= lowered.facts.size() || facts.value.items().size() > factories ||
+        !keeps_to_itself(inference, variable) || (facts.used_after && cell->position)) {
+      return {};
+    }
+    if (facts.used_after) built.push_back(variable);
+  }
+  return built;
+}
+
+}  // namespace chunkwise
