@@ -13,6 +13,10 @@ namespace {
 // A variable, or the complement of a register; then the registers of the keys below it.
 using Path = std::vector<uint32_t>;
 
+bool starts_at_variable(const Path& path) {
+  return path.front() < ~path.front();
+}
+
 // What holds at one point of a function.
 struct Facts {
   std::map<Register, Path> paths;  // Where each register's object is.
@@ -28,8 +32,10 @@ struct Facts {
 
   // An object this many keys below some root may have been replaced.
   void forget_below(size_t depth) {
-    std::erase_if(present, [&](const Path& path) { return path.size() > depth + 1; });
-    std::erase_if(paths, [&](const auto& entry) { return entry.second.size() > depth; });
+    // A register's object may itself be at any depth.
+    const auto kept = [&](const Path& path) { return starts_at_variable(path) ? depth : 1; };
+    std::erase_if(present, [&](const Path& path) { return path.size() > kept(path) + 1; });
+    std::erase_if(paths, [&](const auto& each) { return each.second.size() > kept(each.second); });
   }
 };
 
@@ -146,7 +152,7 @@ class SafetyProof {
     const Path slot = slot_of(instruction, 0, facts);
     const std::vector<Abstract>& arguments = inference_.of(instruction).arguments;
     if (instruction.op == Op::kSetItem && !arguments[2].objects.empty()) {
-      const bool is_nested = slot.size() > 2 && slot.front() < loop_.facts.size();
+      const bool is_nested = slot.size() > 2 && starts_at_variable(slot);
       facts.forget_below(is_nested ? 2 : 1);
     }
     if (slot.empty() || (object_kinds(arguments[0]) & kinds_of(Kind::kCounter)) != 0) return;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/probe.h"
+#include "driver/view.h"
 #include "frontend/deferred.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower.h"
@@ -128,6 +129,7 @@ class TableStream : public RecordStream {
     if (review_nest(nest, &loop, &plan)) return try_pass(nest, line);
     if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
     if (plan.mode == Mode::kSequential) return plan.reason;
+    if (make_views(context_, loop, plan, keys_, *receipt_)) return keys_ = {}, std::nullopt;
     if (std::string reason = why_it_stops(plan.program); !reason.empty()) {
       too_many_stops_ = std::move(reason);
     }

@@ -200,7 +200,8 @@ class CollectionFlow::Tracer {
       return is_key && (name == "get" || name == "__getitem__") && (marks & kNests) == 0 &&
              (uses.searched = true);
     }
-    (name == "get" ? uses.searched : uses.whole) = true;
+    static const Names by_key = {"get", "setdefault", "add", "discard"};
+    (by_key.contains(name) ? uses.searched : uses.whole) = true;
     if (derived.contains(name)) reach(call, kStandIn);
     if ((marks & kNests) == 0) return true;
     if (name == "get" || name == "setdefault" || name == "pop") reach_element(call);
