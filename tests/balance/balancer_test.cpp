@@ -12,8 +12,8 @@ namespace chunkwise {
 namespace {
 
 struct BalancedNode {
-  BalancedNode(Env& env, bool found)
-      : store(env, {"n0", "n1", "n2"}, {}, found),
+  BalancedNode(Env& env, bool found, StoreSettings settings = {})
+      : store(env, {"n0", "n1", "n2"}, std::move(settings), found),
         balancer(env, store, {.range_bytes = 32 << 10}) {}
 
   StoreNode store;
@@ -103,6 +103,60 @@ TEST_F(BalancerTest, TheTailOfGrowingKeysVisitsEveryNode) {
   }
   EXPECT_EQ(visited.size(), kNodes);
   EXPECT_GE(probe_counter("balance.tail_split") - tail_splits, 8U);
+}
+
+TEST_F(BalancerTest, MuchReadKeysEndUpOnMoreNodes) {
+  fill();
+  const KeyInterval hot = layout().ranges_in(table)[5]->keys;
+  std::set<NodeId> holders;
+  for (int second = 0; second < 180; ++second) {
+    holders.clear();
+    const std::vector<const Range*> ranges = layout().ranges_in(table, hot);
+    for (const Range* range : ranges) {
+      for (const NodeId node : range->nodes()) {
+        holders.insert(node);
+        StoreNode& holder =
+            simulator.node(layout().node(node)->address).program<BalancedNode>().store;
+        holder.note_read(table, range->keys, Duration(1s) / ranges.size());
+      }
+    }
+    simulator.run_for(1s);
+  }
+  EXPECT_GE(holders.size(), kNodes - 1);
+}
+
+// There is no spare, and every range has lost a copy.
+TEST(Balancer, ADeadNodeOfThreeHoldsWritesBackOnlyUntilItCountsAsLost) {
+  Simulator simulator{1};
+  StoreSettings settings;
+  settings.cluster.max_untrimmed_bytes = 4096;
+  for (int index = 0; index < 3; ++index) {
+    simulator.add_node(fmt::format("n{}", index), [=](Env& env) {
+      return std::make_shared<BalancedNode>(env, index == 0, settings);
+    });
+  }
+  simulator.run_for(5s);
+  SimNode& node = simulator.node("n0");
+  StoreNode& store = node.program<BalancedNode>().store;
+  const Schema schema = Schema::make({{"key"}}, {"key"});
+  const TableId table =
+      simulator.run_on(node, store.client().create_table("t", schema, node.env().now() + 5s)).id;
+  simulator.node("n2").kill();
+  for (uint64_t sequence = 1; sequence <= 200; ++sequence) {
+    RecordBatch records = RecordBatch::with_all_columns(schema);
+    records.columns[0].append(static_cast<int64_t>(sequence));
+    records.size = 1;
+    const Time deadline = node.env().now() + BalanceSettings{}.replace_after + 3s;
+    simulator.run_on(
+        node,
+        store.write({table, {WriterId{1}, sequence}, WriteBatch::make(schema, records)}, deadline));
+    ASSERT_LE(store.view().horizon().untrimmed_bytes, 2 * settings.cluster.max_untrimmed_bytes);
+  }
+  simulator.node("n2").start();
+  const auto copies = [&] {
+    return store.view().layout().ranges_in(table).front()->holders.size();
+  };
+  EXPECT_TRUE(simulator.run_until([&] { return copies() == kCopies; }, 10s));
 }
 
 }  // namespace

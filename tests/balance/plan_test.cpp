@@ -64,6 +64,7 @@ TEST(Plan, LeavesAloneATinyTableAnEvenOneAndOneCutForALoad) {
 
 TEST(Plan, MovesNothingForAFewKilobytesAndKeepsToItsBudget) {
   World world(3);
+  world.settings.range_bytes = 64 * kMiB;
   const TableId table = world.create(100'000, 50);
   world.join();
   Survey survey = world.survey();
@@ -203,6 +204,42 @@ TEST(Plan, WriteLoadCountsAsWellAsSize) {
   const std::vector<Action> actions = plan(world.layout, survey, {}, world.settings);
   ASSERT_FALSE(actions.empty());
   EXPECT_GT(survey.ranges[actions.front().range.id].growth, 0);
+}
+
+TEST(Plan, EvenScansMoveNothingAndAMuchReadRangeIsSplit) {
+  World world(8);
+  world.create(4 * kGiB, 64);
+  ASSERT_TRUE(world.settle());
+  Survey survey = world.survey();
+  for (auto& [id, range] : survey.ranges) {
+    range.read_load = static_cast<double>(*range.bytes) / kGiB;
+  }
+  EXPECT_THAT(plan(world.layout, survey, {}, world.settings), IsEmpty());
+  const RangeId hot = survey.ranges.begin()->first;
+  survey.ranges[hot].read_load = 2;
+  const std::vector<Action> actions = plan(world.layout, survey, {}, world.settings);
+  ASSERT_FALSE(actions.empty());
+  EXPECT_EQ(actions.front().range.id, hot);
+  EXPECT_TRUE(actions.front().split);
+}
+
+TEST(Plan, ALargeClustersVotersEndUpWithNoRanges) {
+  const std::vector<Address> voters{"n1", "n2", "n3", "n4", "n5"};
+  World world(68);
+  world.create(64 * kGiB, 400);
+  const auto dedicated = [&] {
+    return choose_dedicated(world.layout, world.survey(), voters, world.settings);
+  };
+  EXPECT_THAT(dedicated(), IsEmpty());
+  world.join();
+  world.commit(DedicateNodes{dedicated()});
+  world.create(kGiB, 200);
+  world.conditions[{40}].health = Health::kLost;
+  ASSERT_TRUE(world.settle());
+  ASSERT_EQ(dedicated().size(), voters.size());
+  for (const NodeId node : dedicated()) {
+    EXPECT_THAT(world.layout.ranges_on(node), IsEmpty());
+  }
 }
 
 TEST(Plan, CellsEndUpWithEqualSharesInAFewLongRuns) {

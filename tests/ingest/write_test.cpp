@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "cluster/expirer.h"
+#include "ingest/chunk_calls.h"
 #include "ingest/test_cluster.h"
 
 namespace chunkwise {
@@ -265,6 +267,86 @@ TEST_F(Writes, AnIdleLoadIsAbandonedAndItsPartsDropped) {
     on(1, [&](StoreNode& store, Time end) { return store.commit_load(LoadId{7}, 1, end); });
   });
   EXPECT_THAT(error.what(), HasSubstr("abandoned"));
+}
+
+TEST_F(Writes, AStagedPageIsCopiedAgainWhenItsHoldersAreLost) {
+  start(7);
+  create_table();
+  on(1, [&](StoreNode& store, Time deadline) {
+    return store.stage_load(LoadId{7}, table, 0, records({{1, 1}}), deadline);
+  });
+  const auto stagers = [&] {
+    std::vector<size_t> found;
+    for (size_t index = 0; index < 7; ++index) {
+      if (machine(index).running() && !node(index).replicas().staged().empty())
+        found.push_back(index);
+    }
+    return found;
+  };
+  for (const size_t index : stagers()) {
+    if (index == 0) continue;
+    machine(index).crash();
+    simulator.run_for(30s);
+    EXPECT_EQ(stagers().size(), kCopies);
+  }
+}
+
+TEST_F(Writes, OrphansGoFromAnIdleClusterAndCannotCommitAfterwards) {
+  start(3);
+  create_table();
+  const auto batch =
+      std::make_shared<const WriteBatch>(WriteBatch::make(schema, records({{1, 1}})));
+  const StoreChunk orphan =
+      pack_chunk({.id = ChunkId{9}, .expiry = Epoch{10'000}}, {{table, batch}});
+  simulator.run_on(machine(0), machine(0).env().rpc().call(address(1), orphan, 1s));
+  EXPECT_EQ(files_in(1, "intake"), 1);
+  simulator.run_for(settings.ingest.orphan_after + 3s);
+  EXPECT_EQ(files_in(1, "intake"), 0);
+  const CommandResult late = on(0, [&](StoreNode& store, Time deadline) {
+    return store.client().submit(CommitChunk{orphan.info, {}, {{table, {WriterId{1}, 1}}}, 10},
+                                 deadline);
+  });
+  EXPECT_EQ(late.batches.front().fate, BatchFate::kExpired);
+}
+
+TEST_F(Writes, ALeaderRefusesACommandThatItDoesNotKnow) {
+  start(3);
+  const Error error = error_of([&] {
+    on(1,
+       [](StoreNode& store, Time deadline) { return store.log().propose("Teleport x", deadline); });
+  });
+  EXPECT_THAT(error.what(), HasSubstr("n0 leads the log"));
+  EXPECT_THAT(error.what(), HasSubstr("'Teleport'"));
+  create_table();
+  expect_everywhere(write(1, {{1, 1}}), {{1, 1}});
+}
+
+TEST_F(Writes, RecordsExpireAtAnEpochAndTheirSpaceIsFreed) {
+  start(3);
+  create_table();
+  int64_t time = 1000;
+  const auto expirer = on(0, [&](StoreNode& store, Time) -> Task<std::shared_ptr<Expirer>> {
+    co_return std::make_shared<Expirer>(machine(0).env(), store.member(), store.view(),
+                                        store.client(), settings.cluster, [&] { return time; });
+  });
+  const Epoch written = write(1, {{1, 100}, {2, 950}, {3, 990}});
+  on(1, [&](StoreNode& store, Time deadline) {
+    return store.client().set_retention(table, RetentionRule{1, 100}, deadline);
+  });
+  simulator.run_for(3s);
+  expect_everywhere(node(0).view().epoch(), {{2, 950}, {3, 990}});
+  expect_everywhere(written, {{1, 100}, {2, 950}, {3, 990}});
+  time = 1060;
+  simulator.run_for(3s);
+  // An expiry is a delete like any other, and does nothing to what is written after it.
+  const Epoch late = write(1, {{4, 5}});
+  expect_everywhere(late, {{3, 990}, {4, 5}});
+  simulator.run_for(5min);
+  expect_everywhere(node(0).view().epoch(), {{3, 990}, {4, 5}});
+  EXPECT_EQ(node(2).replicas().replicas().front()->records(), 2);
+  time = 2000;
+  simulator.run_for(5min);
+  EXPECT_EQ(node(2).replicas().replicas().front()->records(), 0);
 }
 
 }  // namespace

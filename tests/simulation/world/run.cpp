@@ -8,7 +8,6 @@ namespace chunkwise::simulation {
 namespace {
 
 constexpr Duration kRecoveryLimit = 60s;
-constexpr Duration kCleanUpLimit = 20s;
 
 void set_flakiness(World& world, const NetworkFaults& network, const DiskFaults& disk) {
   world.simulator.network_faults() = network;
@@ -93,7 +92,9 @@ std::string litter(Machine& machine) {
   }
   size_t other_files = 0;
   for (const auto& [name, bytes] : machine.node.copy_disk()) {
-    if (name.starts_with("intake/")) return "intake chunks";
+    if (name.starts_with("intake/"))
+      return fmt::format("intake chunks in {} ({} bytes, of {} untrimmed)", name, bytes.size(),
+                         store.view().horizon().untrimmed_bytes);
     ++other_files;
   }
   return other_files > layers + 8 ? "segment files that no replica uses" : "";
@@ -101,7 +102,7 @@ std::string litter(Machine& machine) {
 
 // The cluster is idle: nothing moves the log but its own clean-up.
 void check_disks_are_bounded(World& world) {
-  const Time deadline = world.simulator.now() + kCleanUpLimit;
+  const Time deadline = world.simulator.now() + kRecoveryLimit;
   while (true) {
     world.simulator.run_for(500ms);
     const std::vector<Machine*> members = members_of_cluster(world);

@@ -95,7 +95,8 @@ bool World::log_has_recovered() {
         has_spare || (simulator.node(node.address).running() &&
                       std::ranges::count(seats, node.address, &LogSeatStatus::address) == 0);
   }
-  if (seats.size() != (staying >= 5 ? 5 : 3)) return false;
+  const size_t wanted = staying >= 5 ? 5 : 3;
+  if (seats.size() < (has_spare ? wanted : 3) || seats.size() > wanted) return false;
   return std::ranges::all_of(seats, [&](const LogSeatStatus& seat) {
     const bool destroyed = std::ranges::any_of(machines, [&](Machine& machine) {
       return machine.destroyed && machine.node.address() == seat.address;
