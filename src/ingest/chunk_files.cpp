@@ -120,10 +120,15 @@ void ChunkFiles::start_file() {
 }
 
 Task<std::optional<Bytes>> ChunkFiles::read(ChunkId id) {
+  Semaphore::Permit slot = co_await read_slots_.acquire();
   auto found = places_.find(id);
   if (found == places_.end()) co_return std::nullopt;
   const Place place = found->second;
-  auto bytes = co_await env_.disk().read(file_name(place.file), place.offset, place.size).take();
+  const auto reading = env_.disk().read(file_name(place.file), place.offset, place.size);
+  // The disk goes on with it even if the reader gives up.
+  tasks_.spawn(
+      [reading, slot = std::move(slot)]() -> Task<> { co_await attempt(as_task(reading)); });
+  std::optional<Bytes> bytes = co_await reading;
   const bool sound = bytes && checksum(*bytes) == place.checksum;
   found = places_.find(id);
   if (found != places_.end() && found->second.file == place.file) {

@@ -69,6 +69,8 @@ class ChunkFiles {
   bool writing_ = false;
   Time failing_until_;
 
+  // Appends wait behind the reads of their file, which must not pile up on a slow disk.
+  Semaphore read_slots_{4};
   Group next_;
   Signal queued_;
   TaskGroup tasks_;
