@@ -8,6 +8,7 @@ with chunkwise.local(nodes=3) as db:
 
 from .database import Database, connect
 from .errors import (
+    Cancelled,
     Denied,
     Error,
     Internal,
@@ -27,6 +28,7 @@ from .writers import Ack
 
 __all__ = [
     "Ack",
+    "Cancelled",
     "Database",
     "Denied",
     "Error",

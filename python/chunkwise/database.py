@@ -8,16 +8,18 @@ from types import TracebackType
 from typing import Any
 
 from .errors import Denied, InvalidInput
+from .job import Function, Job, job_path
+from .records import Record
 from .table import Table, table_path
-from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport
+from .transport import CHANGE_SHARE, DEFAULT_TIMEOUT, Attempt, Request, Transport
+from .users import Users
 from .writers import Writers
-
-SCHEMA_CHANGE_SHARE = 3.0  # Seconds. These changes are rare, and repeating one is ambiguous.
 
 
 class Database:
     def __init__(self, transport: Transport, folder: Path | None = None) -> None:
         self.folder = folder
+        self.users = Users(transport)
         self._transport = transport
         self._writers = Writers(transport)
         self._on_close: list[Callable[[], None]] = [transport.close]
@@ -45,7 +47,7 @@ class Database:
             body = json.dumps({**wanted, "key": key_columns, "exist_ok": may_exist})
             return self._transport.send(attempt, Request("POST", "/v1/tables", body.encode()))[0]
 
-        reply = self._transport.fail_over(send, timeout, SCHEMA_CHANGE_SHARE, changes_data=True)
+        reply = self._transport.fail_over(send, timeout, CHANGE_SHARE, changes_data=True)
         return self._open(json.loads(reply))
 
     def table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> Table:
@@ -62,7 +64,28 @@ class Database:
                 if not attempt.unanswered_before:
                     raise
 
-        self._transport.fail_over(send, timeout, SCHEMA_CHANGE_SHARE, changes_data=True)
+        self._transport.fail_over(send, timeout, CHANGE_SHARE, changes_data=True)
+
+    def jobs(
+        self, *, user: str | None = None, table: str | None = None, limit: int = 100
+    ) -> list[Record]:
+        """Your running jobs, then your recent ones. An administrator gets everybody's."""
+        listing = self._transport.inquire("/v1/jobs", user=user, table=table, limit=limit)
+        return [Record(job) for job in listing["jobs"]]
+
+    def job(self, job_id: str, function: Function | None = None) -> Job:
+        """Picks up a submitted job. Its `function` is needed if it returns its own classes."""
+        return Job.pick_up(self._transport, job_id, function)
+
+    def cancel(self, job_id: str) -> None:
+        self._transport.change("POST", f"{job_path(job_id)}/cancel")
+
+    def audit(
+        self, *, user: str | None = None, table: str | None = None, limit: int = 100
+    ) -> list[Record]:
+        """The record of who did what, newest first."""
+        listing = self._transport.inquire("/v1/audit", user=user, table=table, limit=limit)
+        return [Record(event) for event in listing["events"]]
 
     def status(self) -> Any:
         """What `chunkwise status --json` prints."""

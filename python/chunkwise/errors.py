@@ -29,11 +29,15 @@ class SnapshotExpired(Error):
 
 
 class LimitExceeded(Error):
-    """The job passed its limit on time or memory."""
+    """A job passed its limit on time or memory, or a user theirs on jobs or requests."""
 
 
 class Denied(Error):
-    """The credential is missing or wrong."""
+    """The token is missing, wrong or revoked, or its user lacks the right."""
+
+
+class Cancelled(Error):
+    """The job was stopped before it finished."""
 
 
 class Internal(Error):

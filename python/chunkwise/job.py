@@ -6,68 +6,111 @@ import json
 import socket
 import sys
 import threading
-from collections.abc import Callable, Mapping
+import urllib.parse
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from .errors import Error, error_from
+from .errors import Cancelled, Error, error_from
 from .packing import Source, pack_job
-from .results import load_exception, load_value
-from .transport import Attempt, Request, Transport, check_timeout
+from .progress import ProgressBar
+from .results import Definitions, load_exception, load_value
+from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeout
 
 JOB_TIMEOUT = 600.0
+CANCEL_TIMEOUT = 5.0
+
+Function = Callable[..., Any] | Source
+
+
+def job_path(job_id: str) -> str:
+    return f"/v1/jobs/{urllib.parse.quote(str(job_id), safe='')}"
 
 
 class Job:
     """Thread-safe."""
 
     def __init__(
-        self,
-        transport: Transport,
-        table_path: str,
-        function: Callable[..., Any] | Source,
-        params: Mapping[str, Any],
-        snapshot: int | None = None,
-        timeout: float = JOB_TIMEOUT,
-        explain: bool = False,
+        self, transport: Transport, request: Request, timeout: float, definitions: Definitions
     ) -> None:
         check_timeout(timeout)
+        self.progress: dict[str, Any] = {}
         self._transport = transport
+        self._request = request
         self._timeout = timeout
-        self._packed = pack_job(function, params)
-        members = {
-            **self._packed.members,
-            "result_format": "repr" if explain else "pickle",
-            "explain": explain,
-            "python_minor": sys.version_info.minor,
-        }
-        self._request = Request("POST", f"{table_path}/jobs", json.dumps(members).encode())
-        if snapshot is not None:
-            self._request.query["snapshot"] = snapshot
+        self._definitions = definitions
+        self._id: str | None = None
+        self._picked_up = False
+        self._accepted = threading.Event()  # By a node, or by none for good.
         self._done = threading.Event()
         self._cancelled = False
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None  # While a node runs the job.
+        self._bar: ProgressBar | None = None  # While somebody waits.
         self._outcome: dict[str, Any] = {}
         self._value: Any = None
         self._failure: BaseException | None = None
 
-    def start(self) -> "Job":
-        threading.Thread(target=self._execute, name="chunkwise job", daemon=True).start()
-        return self
+    @classmethod
+    def prepare(
+        cls,
+        transport: Transport,
+        table_path: str,
+        function: Function,
+        params: Mapping[str, Any],
+        snapshot: int | None = None,
+        timeout: float = JOB_TIMEOUT,
+        **members: Any,
+    ) -> "Job":
+        """`members` are added to the HTTP request's."""
+        packed = pack_job(function, params)
+        body = {"result_format": "pickle", "python_minor": sys.version_info.minor}
+        body |= packed.members | members
+        request = Request("POST", f"{table_path}/jobs", json.dumps(body).encode(), {"progress": 1})
+        if snapshot is not None:
+            request.query["snapshot"] = snapshot
+        return cls(transport, request, timeout, packed.definitions)
+
+    @classmethod
+    def pick_up(cls, transport: Transport, job_id: str, function: Function | None) -> "Job":
+        described = transport.get_json(job_path(job_id))
+        request = Request("GET", f"{job_path(job_id)}/result", query={"progress": 1})
+        definitions = {} if function is None else pack_job(function, {}).definitions
+        job = cls(transport, request, described["timeout"] + DEFAULT_TIMEOUT, definitions)
+        job._id, job._picked_up = job_id, True
+        job._accepted.set()
+        return job._start()
+
+    def submit(self) -> "Job":
+        """Runs it in the background. The cluster goes on with it if this process ends."""
+        self._request.query["keep"] = 1
+        return self._start()
 
     def run(self) -> Any:
-        """Runs it on this thread, in place of `start`."""
-        self._execute()
+        """Runs it on this thread. The cluster stops it if this thread is interrupted."""
+        self._request.query["stream"] = 1
+        with self._showing_progress():
+            self._execute()
         return self.result()
+
+    @property
+    def id(self) -> str | None:
+        """For `Database.job`; this waits until a node has taken the job. None if none did."""
+        self._accepted.wait()
+        return self._id
 
     def done(self) -> bool:
         return self._done.is_set()
 
     def result(self, timeout: float | None = None) -> Any:
         """Waits for the job's value, or raises its exception. What it printed is printed here.
-        After `timeout` seconds this raises TimeoutError, and the job goes on."""
-        if not self._done.wait(timeout):
-            raise TimeoutError(f"the job is still running after {timeout} s")
+        After `timeout` seconds this raises TimeoutError, and the job goes on. Ctrl-C cancels it."""
+        try:
+            with self._showing_progress():
+                if not self._done.wait(timeout):
+                    raise TimeoutError(f"the job is still running after {timeout} s")
+        except KeyboardInterrupt:
+            self.cancel()
+            raise
         if printed := self._outcome.pop("printed", ""):
             print(printed, end="")
         if self._failure is not None:
@@ -81,48 +124,84 @@ class Job:
         return self._outcome.get("receipt")
 
     def cancel(self) -> None:
-        """Stops the job, unless it has finished. `result` then raises an Error."""
+        """Stops the job, unless it has finished. `result` then raises Cancelled."""
         with self._lock, contextlib.suppress(OSError):
             self._cancelled = True
             if self._socket is not None:
                 self._socket.shutdown(socket.SHUT_RDWR)
+        # The job's own thread tells the cluster, and must get there before the process ends.
+        self._done.wait(CANCEL_TIMEOUT)
+
+    def __repr__(self) -> str:
+        return f"<Job {self._id or 'without an id'}, {'done' if self.done() else 'running'}>"
+
+    def _start(self) -> "Job":
+        threading.Thread(target=self._execute, name="chunkwise job", daemon=True).start()
+        return self
+
+    @contextlib.contextmanager
+    def _showing_progress(self) -> Iterator[None]:
+        with ProgressBar() as self._bar:
+            yield
 
     def _execute(self) -> None:
         try:
             pickled = self._transport.fail_over(self._attempt, self._timeout)
             if "exception" in self._outcome:
                 described = self._outcome["exception"]
-                self._failure = load_exception(described, pickled, self._packed.definitions)
+                self._failure = load_exception(described, pickled, self._definitions)
             elif "value" in self._outcome:
                 self._value = self._outcome["value"]
             else:
-                self._value = load_value(pickled, self._packed.definitions)
+                self._value = load_value(pickled, self._definitions)
         except Exception as error:
             self._failure = error
+            if self._cancelled and self._id is not None:
+                with contextlib.suppress(Error):
+                    request = Request("POST", f"{job_path(self._id)}/cancel")
+                    self._transport.call(request, CANCEL_TIMEOUT)
         finally:
+            self._accepted.set()
             self._done.set()
 
     def _attempt(self, attempt: Attempt) -> bytes:
         self._watch(None)
-        self._request.query["start_timeout"] = f"{attempt.share:.3f}"
+        query = self._request.query
+        if not self._picked_up:
+            query["start_timeout"] = f"{attempt.share:.3f}"
         with self._transport.exchange(attempt, self._request, attempt.remaining) as exchange:
-            self._request.query["snapshot"] = exchange.response.headers["Chunkwise-Snapshot"]
+            response = exchange.response
+            if not self._picked_up:
+                self._id = response.headers["Chunkwise-Job"]
+                query["snapshot"] = response.headers["Chunkwise-Snapshot"]
+                if "keep" in query:
+                    query["replaces"] = self._id
+                self._accepted.set()
             self._watch(exchange.connection.sock)
             try:
-                body = exchange.response.read()
+                self._outcome, pickled = self._read(response)
             finally:
                 self._watch(None)
-            line, ended, pickled = body.partition(b"\n")
-            if not ended:
-                raise http.client.IncompleteRead(body)
-        self._outcome = json.loads(line)
         if "error" in self._outcome:
             raise error_from(self._outcome["error"])
         return pickled
+
+    def _read(self, response: http.client.HTTPResponse) -> tuple[dict[str, Any], bytes]:
+        parts = []
+        while (line := response.readline()).endswith(b"\n"):
+            message = json.loads(line)
+            if "part" in message:
+                parts.append(response.read(message["part"]["bytes"]))
+            elif "progress" not in message:
+                return message, b"".join([*parts, response.read()])
+            self.progress = message["progress"]
+            if self._bar is not None:
+                self._bar.show_job(self.progress)
+        raise http.client.IncompleteRead(line)
 
     def _watch(self, connection: socket.socket | None) -> None:
         """Notes the socket that `cancel` must close, or acts on a `cancel` that came before."""
         with self._lock:
             self._socket = connection
             if self._cancelled:
-                raise Error("the job was cancelled")
+                raise Cancelled("the job was cancelled")

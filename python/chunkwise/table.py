@@ -5,20 +5,18 @@ import json
 import math
 import os
 import urllib.parse
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from datetime import timedelta
 from typing import Any
 
 from . import loading
 from .batches import is_arrow, is_frame, pack_batch
 from .columns import convert
 from .errors import InvalidInput
-from .job import JOB_TIMEOUT, Job
-from .packing import Source
+from .job import JOB_TIMEOUT, Function, Job
 from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, unpack
 from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .writers import Ack, Writers
-
-Function = Callable[..., Any] | Source
 
 PAGE_SHARE = 2.0  # Seconds.
 
@@ -127,7 +125,7 @@ class Table:
 
     def run(self, function: Function, /, **params: Any) -> Any:
         """Returns what `function(records, **params)` returns, or raises what it raises."""
-        return Job(self._transport, self._path, function, params).run()
+        return Job.prepare(self._transport, self._path, function, params).run()
 
     def submit(
         self,
@@ -138,11 +136,31 @@ class Table:
         timeout: float = JOB_TIMEOUT,
     ) -> Job:
         """Starts a job and returns at once. Without `snapshot` it reads the latest."""
-        return Job(self._transport, self._path, function, params or {}, snapshot, timeout).start()
+        job = Job.prepare(self._transport, self._path, function, params or {}, snapshot, timeout)
+        return job.submit()
 
     def explain(self, function: Function, /, **params: Any) -> str:
         """The function's own lines, marked with how each loop over the table is split, and why."""
-        return str(Job(self._transport, self._path, function, params, explain=True).run())
+        job = Job.prepare(self._transport, self._path, function, params, explain=True)
+        return str(job.run())
+
+    def add_column(self, name: str, kind: str) -> None:
+        """Adds a column of a type such as "int?". Records that exist have None in it."""
+        members = {"name": name, "type": kind.rstrip("?") + "?"}
+        self._transport.change("POST", f"{self._path}/columns", members)
+        self.columns = self._transport.get_json(self._path)["columns"]
+
+    def set_retention(
+        self, column: str, keep: timedelta | float, *, unit: str | None = None
+    ) -> None:
+        """Records go once `column` is older than `keep` (seconds, if a number). For an int column,
+        `unit` is "s", "ms", "us" or "ns" since 1970."""
+        seconds = keep.total_seconds() if isinstance(keep, timedelta) else keep
+        members = {"column": column, "keep_seconds": math.ceil(seconds), "unit": unit}
+        self._transport.change("POST", f"{self._path}/retention", members)
+
+    def clear_retention(self) -> None:
+        self._transport.change("DELETE", f"{self._path}/retention")
 
     def _commit(self, verb: str, body: bytes, timeout: float) -> Ack:
         headers = {"Content-Type": CONTENT_TYPE}

@@ -26,6 +26,8 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT = 30.0
 MAX_BODY_BYTES = 160 << 20
 FIRST_SHARE = 0.6  # Seconds.
+CHANGE_SHARE = 3.0  # Changes to users and schemas are rare, and repeating one is ambiguous.
+INQUIRY_SHARE = 4.0
 SLOWEST_BYTES_PER_SECOND = 10e6
 REPLY_GRACE = 0.25  # For a node's own "time is up", which names the cause, to arrive.
 LAST_REPLY_GRACE = 2.0
@@ -192,6 +194,21 @@ class Transport:
     def get_json(self, path: str, timeout: float = DEFAULT_TIMEOUT) -> Any:
         return json.loads(self.call(Request("GET", path), timeout)[0])
 
+    def inquire(self, path: str, **query: object) -> Any:
+        """A listing that is gathered from all nodes. None leaves a parameter out."""
+        given = {name: value for name, value in query.items() if value is not None}
+        return json.loads(
+            self.call(Request("GET", path, query=given), first_share=INQUIRY_SHARE)[0]
+        )
+
+    def change(self, method: str, path: str, members: object = None) -> Any:
+        """A change to users or schemas."""
+        request = Request(method, path, None if members is None else json.dumps(members).encode())
+        reply = self.fail_over(
+            lambda attempt: self.send(attempt, request), DEFAULT_TIMEOUT, CHANGE_SHARE, True
+        )
+        return json.loads(reply[0])
+
     def send(self, attempt: Attempt, request: Request) -> tuple[bytes, Mapping[str, str]]:
         with self.exchange(attempt, request, attempt.share) as exchange:
             headers = {name.lower(): value for name, value in exchange.response.getheaders()}
@@ -209,7 +226,8 @@ class Transport:
         last = attempt.share >= attempt.remaining
         patience = attempt.share + (LAST_REPLY_GRACE if last else REPLY_GRACE)
         connection = self._connect(attempt.address, patience)
-        query = urllib.parse.urlencode({**request.query, "timeout": f"{time_limit:.3f}"})
+        parameters = {**request.query, "timeout": f"{time_limit:.3f}"}
+        query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
         headers = {"Authorization": f"Bearer {self._token}", **request.headers}
         if seen := self._seen[1]:
             headers["Chunkwise-Seen"] = seen

@@ -1,12 +1,9 @@
 #include "cli/commands.h"
+#include "cli/printing.h"
 #include "server/settings.h"
 
 namespace chunkwise {
 namespace {
-
-std::string text_of(const Json& json) {
-  return json.is_string() ? json.get<std::string>() : to_text(json);
-}
 
 void print_log(const Json& log) {
   if (log["leader"].is_null()) fmt::print("The commit log has no leader.\n");

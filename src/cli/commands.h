@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "server/api/client.h"
+#include "server/node.h"
 
 namespace chunkwise {
 
@@ -41,6 +42,55 @@ void drain_node(const Target& target, const Address& node, bool cancel);
 void trust_disks(const Target& target);
 void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
 
+// config_file.cpp
+// Fills in what the command line left out from `file`, if that is not empty.
+NodeOptions complete_options(NodeOptions given, const std::filesystem::path& file);
+
+// users.cpp
+struct UserOptions {
+  std::string name;
+  bool admin = false;
+  std::string label;
+  std::string token_id;
+  std::string right;
+  std::string table;
+};
+
+void list_users(const Target& target, bool as_json);
+void add_user(const Target& target, const UserOptions& options);
+void remove_user(const Target& target, const UserOptions& options);
+void add_token(const Target& target, const UserOptions& options);
+void revoke_token(const Target& target, const UserOptions& options);
+void grant(const Target& target, const UserOptions& options);
+
+// tables.cpp
+struct TableOptions {
+  std::string name;
+  std::string column;
+  std::string type;
+  std::string keep;
+  std::string unit;
+};
+
+void list_tables(const Target& target, bool as_json);
+void describe_table(const Target& target, const std::string& name, bool as_json);
+void drop_table(const Target& target, const std::string& name);
+void add_column(const Target& target, const TableOptions& options);
+void set_retention(const Target& target, const TableOptions& options);
+
+// jobs.cpp
+struct ListOptions {
+  std::string user;
+  std::string table;
+  std::string source;
+  uint64_t limit = 50;
+  bool as_json = false;
+};
+
+void list_jobs(const Target& target, const ListOptions& options);
+void cancel_job(const Target& target, const std::string& id);
+void print_audit(const Target& target, const ListOptions& options);
+
 // load.cpp
 struct LoadOptions {
   std::string table;
@@ -61,9 +111,11 @@ struct RunOptions {
   bool as_json = false;
   bool show_receipt = false;
   bool explain = false;
+  bool detach = false;
 };
 
-// False if the job raised an exception.
+// These return false if the job raised an exception.
 bool run_job(const Target& target, const RunOptions& options);
+bool pick_up_job(const Target& target, const std::string& id, bool show_receipt);
 
 }  // namespace chunkwise

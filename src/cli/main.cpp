@@ -24,6 +24,9 @@ class CommandLine {
     add_up_and_down();
     add_load();
     add_run_and_explain();
+    add_job_commands();
+    add_table_commands();
+    add_user_commands();
     add_node();
     add_administration();
   }
@@ -51,13 +54,14 @@ class CommandLine {
   }
 
   CLI::App& add_client_command(const std::string& name, const std::string& help,
-                               std::function<void()> action) {
-    CLI::App& command = add_command(name, help, std::move(action));
+                               std::function<void()> action, CLI::App* parent = nullptr) {
+    CLI::App& command = *(parent != nullptr ? *parent : app_).add_subcommand(name, help);
+    command.callback(std::move(action));
     command.add_option("--dir", target_.folder, "A local cluster's folder");
     add_list(command, "--address", target_.addresses, "HOST:PORT of nodes of a remote cluster")
         ->delimiter(',');
     command.add_option("--credentials", target_.credentials, "A folder with its token and ca.pem");
-    command.add_option("--token", target_.token, "Or its token")->envname("CHUNKWISE_TOKEN");
+    command.add_option("--token", target_.token, "Or a token; by default $CHUNKWISE_TOKEN");
     command.add_option("--ca", target_.authority, "And its ca.pem")->envname("CHUNKWISE_CA");
     return command;
   }
@@ -112,17 +116,102 @@ class CommandLine {
     CLI::App& run = add_job_command("run", "Run a Python function on a table", false);
     run.add_flag("--json", run_.as_json, "Print the result as JSON");
     run.add_flag("--receipt", run_.show_receipt, "Say on standard error how it was split");
+    run.add_flag("--detach", run_.detach, "Print the job's id and return; see `result`");
     add_job_command("explain", "Show how a function would be split, and why", true);
   }
 
-  void add_node() {
-    CLI::App& node =
-        add_command("node", "Run one node of a real deployment", [this] { run_node(node_); });
-    node.add_option("--dir", node_.folder, "The node's data folder")->required();
-    node.add_option("--credentials", node_.credentials, "The folder that `init` made")->required();
-    node.add_option("--address", node_.address,
-                    "HOST:PORT, where others reach it; it must not change")
+  CLI::App& add_listing(const std::string& name, const std::string& help,
+                        void (*action)(const Target&, const ListOptions&)) {
+    CLI::App& command = add_client_command(name, help, [=, this] { action(target_, list_); });
+    command.add_option("--user", list_.user, "Only this user's; for administrators");
+    command.add_option("--table", list_.table, "Only those on this table");
+    command.add_option("--limit", list_.limit, "How many; 50 unless given");
+    command.add_flag("--json", list_.as_json, "Print JSON");
+    return command;
+  }
+
+  void add_job_commands() {
+    add_listing("jobs", "List running and recent jobs", list_jobs);
+    CLI::App& result =
+        add_client_command("result", "Wait for a detached job, and print its result", [this] {
+          if (!pick_up_job(target_, job_, run_.show_receipt)) exit_code_ = kFailed;
+        });
+    result.add_option("job", job_, "Its id")->required();
+    result.add_flag("--receipt", run_.show_receipt, "Say on standard error how it was split");
+    add_client_command("cancel", "Stop a job", [this] { cancel_job(target_, job_); })
+        .add_option("job", job_, "Its id")
         ->required();
+    add_listing("audit", "Show the record of who did what, newest first", print_audit)
+        .add_option("--source", list_.source, "Print the source text that has this digest");
+  }
+
+  CLI::App& add_table_command(const std::string& name, const std::string& help,
+                              std::function<void()> action) {
+    CLI::App& command = add_client_command(name, help, std::move(action));
+    command.add_option("table", table_.name)->required();
+    return command;
+  }
+
+  void add_table_commands() {
+    add_client_command("tables", "List the tables that you may read", [this] {
+      list_tables(target_, as_json_);
+    }).add_flag("--json", as_json_, "Print JSON");
+    add_table_command("describe", "Show a table's columns, key and retention", [this] {
+      describe_table(target_, table_.name, as_json_);
+    }).add_flag("--json", as_json_, "Print JSON");
+    add_table_command("drop", "Remove a table and all its records, for good",
+                      [this] { drop_table(target_, table_.name); });
+    CLI::App& column = add_table_command("add-column", "Add a column that allows None",
+                                         [this] { add_column(target_, table_); });
+    column.add_option("column", table_.column)->required();
+    column.add_option("type", table_.type, "Such as int or str")->required();
+    CLI::App& retention = add_table_command("retention", "Drop a table's records as they age",
+                                            [this] { set_retention(target_, table_); });
+    retention.add_option("--keep", table_.keep, "Such as 90d or 12h; or forever")->required();
+    retention.add_option("--column", table_.column, "The column with a record's time");
+    retention.add_option("--unit", table_.unit, "For an int column: s, ms, us or ns since 1970");
+  }
+
+  CLI::App& add_user_command(CLI::App* parent, const std::string& name, const std::string& help,
+                             void (*action)(const Target&, const UserOptions&)) {
+    CLI::App& command =
+        add_client_command(name, help, [=, this] { action(target_, user_); }, parent);
+    command.add_option("user", user_.name)->required();
+    return command;
+  }
+
+  void add_user_commands() {
+    CLI::App* user =
+        app_.add_subcommand("user", "Add, list and remove users")->require_subcommand(1);
+    add_user_command(user, "add", "Add a user, and print their token", add_user)
+        .add_flag("--admin", user_.admin, "With every right, as the cluster's own token has");
+    add_client_command(
+        "list", "List users, with their rights and their tokens' ids",
+        [this] { list_users(target_, as_json_); }, user)
+        .add_flag("--json", as_json_, "Print JSON");
+    add_user_command(user, "remove", "Remove a user, and stop their jobs", remove_user);
+
+    CLI::App* token = app_.add_subcommand("token", "Add and revoke tokens")->require_subcommand(1);
+    add_user_command(token, "add", "Print another token for a user", add_token)
+        .add_option("--label", user_.label, "What it is for");
+    add_user_command(token, "revoke", "Make a token worthless", revoke_token)
+        .add_option("id", user_.token_id, "As `user list` shows it, or all")
+        ->required();
+
+    CLI::App& rights = add_user_command(nullptr, "grant", "Set a user's right on a table", grant);
+    rights.add_option("right", user_.right, "none, read, write or admin")->required();
+    rights.add_option("table", user_.table, "Or '*' for every table")->required();
+  }
+
+  void add_node() {
+    CLI::App& node = add_command("node", "Run one node of a real deployment",
+                                 [this] { run_node(complete_options(node_, config_)); });
+    node.add_option("--config", config_,
+                    "A file of NAME = VALUE lines: these options, and settings");
+    node.add_option("--dir", node_.folder, "The node's data folder");
+    node.add_option("--credentials", node_.credentials, "The folder that `init` made");
+    node.add_option("--address", node_.address,
+                    "HOST:PORT, where others reach it; it must not change");
     node.add_option("--listen", node_.listen, "HOST:PORT to listen on, if that differs");
     add_list(node, "--seed", node_.seeds, "HOST:PORT of a few nodes of the cluster")
         ->delimiter(',');
@@ -156,7 +245,12 @@ class CommandLine {
   UpOptions up_;
   LoadOptions load_;
   RunOptions run_;
+  ListOptions list_;
+  TableOptions table_;
+  UserOptions user_;
+  std::string job_;
   NodeOptions node_;
+  std::filesystem::path config_;
   std::vector<std::string> hosts_;
   Address drained_;
   bool cancel_ = false;

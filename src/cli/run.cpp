@@ -1,5 +1,6 @@
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/printing.h"
 #include "cli/row_file.h"
 #include "io/posix.h"
 
@@ -40,7 +41,8 @@ Json make_request(const RunOptions& options) {
 }
 
 std::string make_target(const RunOptions& options) {
-  std::string target = table_path(options.table, "jobs?");
+  std::string target =
+      table_path(options.table, options.detach ? "jobs?detach=1&" : "jobs?progress=1&stream=1&");
   if (options.snapshot) target += fmt::format("snapshot={}&", *options.snapshot);
   if (options.timeout_seconds) target += fmt::format("timeout={:f}", *options.timeout_seconds);
   return target;
@@ -69,11 +71,53 @@ void print_receipt(const Json& receipt) {
   }
 }
 
-}  // namespace
+// Takes a job's response apart as it arrives: lines of progress, parts of the value, and the
+// report.
+class ResponseReader {
+ public:
+  void read(std::string_view body) {
+    if (body.empty()) {  // Each attempt starts so.
+      value.clear();
+      read_ = 0;
+    }
+    while (read_ < body.size() && read_line(body.substr(read_))) {
+    }
+  }
 
-bool run_job(const Target& target, const RunOptions& options) {
-  const Bytes request = to_text(make_request(options));
-  std::string line = target.connect()->send("POST", make_target(options), request, kJsonType).body;
+  // The report's line; it drops any pickle.
+  std::string finish(std::string_view body) {
+    bar_.clear();
+    return std::string(body.substr(read_, body.find('\n', read_) - read_));
+  }
+
+  std::string value;
+
+ private:
+  bool read_line(std::string_view rest) {
+    const size_t start = rest.find_first_not_of(' ');
+    if (start == rest.npos || !rest.substr(start).starts_with("{\"progress\":")) return false;
+    const size_t end = rest.find('\n');
+    if (end == rest.npos) return false;
+    const Json line = Json::parse(rest.substr(0, end));
+    const size_t size = line.contains("part") ? line["part"]["bytes"].get<size_t>() : 0;
+    if (rest.size() - end - 1 < size) return false;
+    value += rest.substr(end + 1, size);
+    read_ += end + 1 + size;
+    const Json& fraction = line["progress"]["fraction"];
+    bar_.show(text_of(line["progress"]["text"]),
+              fraction.is_null() ? std::nullopt : std::optional(fraction.get<double>()));
+    return true;
+  }
+
+  size_t read_ = 0;
+  ProgressLine bar_;
+};
+
+bool follow(ApiClient& client, const std::string& method, const std::string& path, Bytes request,
+            const RunOptions& options) {
+  ResponseReader reader;
+  client.watch_bodies([&](std::string_view body) { reader.read(body); });
+  std::string line = reader.finish(client.send(method, path, std::move(request), kJsonType).body);
   const std::string value = take_value(line);
   const Json report = Json::parse(line);
 
@@ -90,9 +134,34 @@ bool run_job(const Target& target, const RunOptions& options) {
     fmt::print(stderr, "{}", report["exception"]["traceback"].get<std::string>());
     return false;
   }
-  const std::string text = options.as_json ? value : Json::parse(value).get<std::string>();
+  const std::string text = value.empty()     ? std::move(reader.value)
+                           : options.as_json ? value
+                                             : Json::parse(value).get<std::string>();
   fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n");
   return true;
+}
+
+}  // namespace
+
+bool run_job(const Target& target, const RunOptions& options) {
+  const Json request = make_request(options);
+  const auto client = target.connect();
+  if (!options.detach)
+    return follow(*client, "POST", make_target(options), to_text(request), options);
+  fmt::print("{}\n", text_of(client->post(make_target(options), request)["id"]));
+  return true;
+}
+
+bool pick_up_job(const Target& target, const std::string& id, bool show_receipt) {
+  const auto client = target.connect();
+  const std::string path = "/v1/jobs/" + percent_encode(id);
+  const std::string format = client->get(path)["result_format"];
+  if (format == "pickle") {
+    throw Error(ErrorCode::kInvalidInput,
+                "job {0} came from Python; pick it up with db.job(\"{0}\")", id);
+  }
+  return follow(*client, "GET", path + "/result?progress=1", "",
+                {.as_json = format == "json", .show_receipt = show_receipt});
 }
 
 }  // namespace chunkwise

@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include "cli/commands.h"
 #include "cli/node_process.h"
 #include "io/random.h"
@@ -5,33 +8,49 @@
 namespace chunkwise {
 namespace {
 
+std::string from_environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
 ClientCredentials credentials_of(const Target& target) {
-  if (!target.credentials.empty()) return ClientCredentials::read(target.credentials);
-  if (!target.folder.empty()) return ClientCredentials::read(target.folder);
-  if (target.token.empty()) {
+  const std::filesystem::path& folder =
+      target.credentials.empty() ? target.folder : target.credentials;
+  if (!folder.empty() && target.token.empty()) return ClientCredentials::read(folder);
+  ClientCredentials credentials{target.token.empty() ? from_environment("CHUNKWISE_TOKEN")
+                                                     : target.token};
+  absl::StripAsciiWhitespace(&credentials.token);
+  if (credentials.token.empty()) {
     throw Error(ErrorCode::kInvalidInput,
                 "--address needs --credentials FOLDER, or CHUNKWISE_TOKEN in the environment");
   }
-  ClientCredentials credentials{target.token};
-  if (!target.authority.empty()) credentials.tls.emplace(target.authority);
+  if (!std::ranges::all_of(credentials.token, absl::ascii_isgraph)) {
+    throw Error(ErrorCode::kDenied, "a token is one word, and this one is not");
+  }
+  if (!folder.empty() && exists(folder / "ca.pem")) {
+    credentials.tls.emplace(folder / "ca.pem");
+  } else if (folder.empty() && !target.authority.empty()) {
+    credentials.tls.emplace(target.authority);
+  }
   return credentials;
 }
 
 }  // namespace
 
 std::unique_ptr<ApiClient> Target::connect() const {
-  if (folder.empty() && addresses.empty()) {
+  std::vector<Address> nodes = addresses;
+  if (nodes.empty() && !folder.empty()) nodes = ClusterFile::require(folder).addresses();
+  if (nodes.empty())
+    nodes = absl::StrSplit(from_environment("CHUNKWISE_ADDRESS"), ',', absl::SkipEmpty());
+  if (nodes.empty())
     throw Error(ErrorCode::kInvalidInput, "name the cluster with --dir or --address");
-  }
-  std::vector<Address> nodes =
-      addresses.empty() ? ClusterFile::require(folder).addresses() : addresses;
   Random(secure_random_number()).shuffle(nodes);
   return std::make_unique<ApiClient>(std::move(nodes), credentials_of(*this));
 }
 
 std::string table_path(const std::string& table, std::string_view action) {
   validate_table_name(table);
-  return fmt::format("/v1/tables/{}{}{}", table, action.empty() ? "" : "/", action);
+  return fmt::format("/v1/tables/{}{}{}", percent_encode(table), action.empty() ? "" : "/", action);
 }
 
 }  // namespace chunkwise

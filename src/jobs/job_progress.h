@@ -12,6 +12,8 @@ struct JobProgress {
   bool started = false;        // It has left the queue.
   uint64_t rounds = 0;         // Begun.
   uint64_t paged_records = 0;  // That the driver has read in order, since the last round.
+
+  CW_FIELDS(job, started, rounds, paged_records)
 };
 
 }  // namespace chunkwise

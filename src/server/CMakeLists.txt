@@ -10,4 +10,16 @@ chunkwise_test(api cw_api)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(cw_server STATIC ${sources})
-target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker)
+target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker absl::time
+                      PRIVATE prometheus-cpp-core)
+
+# The web page's files are compiled into the program.
+file(GLOB web_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/web web/*)
+set(entries "")
+foreach(name IN LISTS web_files)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS web/${name})
+  file(READ web/${name} text)
+  string(APPEND entries "{\"${name}\", R\"web(${text})web\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT web_files.inc CONTENT "@entries@" @ONLY)
+target_include_directories(cw_server PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -53,15 +53,26 @@ Stamp parse_seen(const std::string& text) {
 }  // namespace
 
 ApiCall::ApiCall(ApiContext& context, HttpConnection& connection, HttpRequest request,
-                 std::string table_name, std::string_view allowed, Duration default_timeout)
+                 std::string subject, std::string_view allowed, Duration default_timeout)
     : context(context),
       connection(connection),
       request(std::move(request)),
-      table_name(std::move(table_name)),
+      subject(std::move(subject)),
       parameters_(parse_query(this->request.target, allowed)),
       started_(context.env.now()),
       timeout_(parameters_.contains("timeout") ? parse_timeout(parameters_.at("timeout"))
                                                : default_timeout) {}
+
+std::string ApiCall::text(const std::string& parameter) const {
+  const auto found = parameters_.find(parameter);
+  return found == parameters_.end() ? "" : percent_decode(found->second);
+}
+
+bool ApiCall::flag(const std::string& parameter) const {
+  bool value = false;
+  if (!parameters_.contains(parameter) || absl::SimpleAtob(text(parameter), &value)) return value;
+  throw Error(ErrorCode::kInvalidInput, "the parameter '{}' must be true or false", parameter);
+}
 
 std::optional<uint64_t> ApiCall::number(const std::string& parameter) const {
   const auto found = parameters_.find(parameter);
@@ -90,8 +101,20 @@ JsonObject ApiCall::json_body(std::initializer_list<std::string_view> allowed) c
   return {request.body.empty() ? Json::object() : parse_json(request.body), allowed};
 }
 
+Task<> ApiCall::check_right(const TableInfo& table) const {
+  if (context.access.right_on(user, table.id) >= right) co_return;
+  co_await context.access.require(user, right, table, deadline());
+}
+
 Task<TableInfo> ApiCall::find_table() const {
-  return context.store.client().find_table(table_name, deadline());
+  ClusterClient& client = context.store.client();
+  TableInfo table = co_await client.find_table(subject, deadline());
+  if (context.access.right_on(user, table.id) >= right) co_return table;
+  // The name may mean another table by now.
+  co_await client.refresh(deadline());
+  table = co_await client.find_table(subject, deadline());
+  co_await check_right(table);
+  co_return table;
 }
 
 Task<ReadPoint> ApiCall::open_table() const {
@@ -102,7 +125,9 @@ Task<ReadPoint> ApiCall::open_table() const {
   if (const auto found = parameters_.find("start_timeout"); found != parameters_.end()) {
     options.start_timeout = parse_timeout(found->second);
   }
-  return context.jobs.open(table_name, options);
+  ReadPoint point = co_await context.jobs.open(subject, options);
+  co_await check_right(point.table);
+  co_return point;
 }
 
 HttpResponse response_for(const ReadPoint& point, std::string_view content_type) {

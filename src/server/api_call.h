@@ -2,9 +2,8 @@
 // kInvalidInput. For the node's thread only.
 #pragma once
 
-#include "io/real/real_env.h"
-#include "jobs/job_service.h"
-#include "server/api/json.h"
+#include "server/findings.h"
+#include "server/job_book.h"
 #include "server/settings.h"
 
 namespace chunkwise {
@@ -14,6 +13,13 @@ struct ApiContext {
   StoreNode& store;
   JobService& jobs;
   const ServerSettings& settings;
+  std::filesystem::path folder;
+  Access access{env, store, settings.user_requests_per_second};
+  Metrics metrics;
+  AuditLog audit{env, folder, settings.audit_bytes};
+  JobBook book{env, store.view(), jobs, access, audit, metrics, settings.kept_result_bytes};
+  Inquirer inquirer{env, store.view(),
+                    [this](Inquiry inquiry) { return find_locally(*this, std::move(inquiry)); }};
   bool joined = false;
   // For clients that name no writer. Reusing them keeps real writers in the log's memory.
   std::vector<BatchId> idle_writers;
@@ -22,14 +28,23 @@ struct ApiContext {
 class ApiCall {
  public:
   // `allowed` lists the query's parameters, besides timeout, between spaces.
-  ApiCall(ApiContext& context, HttpConnection& connection, HttpRequest request,
-          std::string table_name, std::string_view allowed, Duration default_timeout);
+  ApiCall(ApiContext& context, HttpConnection& connection, HttpRequest request, std::string subject,
+          std::string_view allowed, Duration default_timeout);
 
+  // Empty if it is absent.
+  std::string text(const std::string& parameter) const;
+  bool flag(const std::string& parameter) const;
   std::optional<uint64_t> number(const std::string& parameter) const;
   uint64_t required_number(const std::string& parameter, uint64_t least) const;
   Time deadline() const { return started_ + timeout_; }
   JsonObject json_body(std::initializer_list<std::string_view> allowed) const;
 
+  bool is_admin() const { return context.access.is_admin(user); }
+  bool may_read(TableId table) const {
+    return context.access.right_on(user, table) >= Right::kRead;
+  }
+  // Throws kDenied unless the user has the route's right on it, as do the next two.
+  Task<> check_right(const TableInfo& table) const;
   Task<TableInfo> find_table() const;
   // The table at the snapshot that the client asked for.
   Task<ReadPoint> open_table() const;
@@ -46,7 +61,9 @@ class ApiCall {
   ApiContext& context;
   HttpConnection& connection;
   HttpRequest request;
-  const std::string table_name;
+  const std::string subject;  // What the path names: a table, a user or a job.
+  std::string user;
+  Right right = Right::kAdmin;
 
  private:
   std::map<std::string, std::string> parameters_;

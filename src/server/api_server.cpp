@@ -2,68 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/routes.h"
-
 namespace chunkwise {
 namespace {
 
 constexpr Duration kLingerTimeout = 10s;
 // Smaller bodies do not queue for memory behind large ones; the limit on connections bounds them.
 constexpr uint64_t kSmallBodyBytes = 64 << 10;
-constexpr std::string_view kTablePrefix = "/v1/tables/";
-constexpr std::string_view kWriterParameters = "writer sequence first_tried_after";
-
-struct Route {
-  std::string_view method;
-  std::string_view path;  // With * for a table's name.
-  Task<HttpResponse> (*handler)(ApiCall&);
-  std::string_view parameters;
-  Duration timeout = 30s;
-};
-
-constexpr Route kRoutes[] = {
-    {"GET", "/health", routes::health},
-    {"GET", "/v1/nodes", routes::live_nodes},
-    {"GET", "/v1/status", routes::status},
-    {"GET", "/v1/node", routes::node_counters},
-    {"POST", "/v1/drain", routes::drain},
-    {"POST", "/v1/trust-disks", routes::trust_disks},
-    {"GET", "/v1/tables", routes::list_tables},
-    {"POST", "/v1/tables", routes::create_table},
-    {"GET", "/v1/tables/*", routes::show_table},
-    {"DELETE", "/v1/tables/*", routes::drop_table},
-    {"POST", "/v1/tables/*/write", routes::write, kWriterParameters},
-    {"POST", "/v1/tables/*/delete", routes::delete_keys, kWriterParameters},
-    {"POST", "/v1/tables/*/presplit", routes::presplit, "bytes ranges"},
-    {"POST", "/v1/tables/*/stage", routes::stage, "load page"},
-    {"POST", "/v1/tables/*/commit", routes::commit, "load pages"},
-    {"POST", "/v1/tables/*/abandon", routes::abandon, "load"},
-    {"POST", "/v1/tables/*/get", routes::get, "snapshot"},
-    {"POST", "/v1/tables/*/scan", routes::scan, "snapshot"},
-    {"POST", "/v1/tables/*/jobs", routes::run_job, "snapshot start_timeout", 10min},
-};
-
-// Replaces the table's name in `path` with *, and returns it.
-std::string take_table_name(std::string& path) {
-  if (!path.starts_with(kTablePrefix)) return "";
-  const size_t start = kTablePrefix.size();
-  std::string name = path.substr(start, path.find('/', start) - start);
-  path.replace(start, name.size(), "*");
-  return name;
-}
-
-const Route* find_route(std::string_view method, std::string_view path) {
-  const auto* route = std::ranges::find_if(
-      kRoutes, [&](const Route& route) { return route.method == method && route.path == path; });
-  return route == std::end(kRoutes) ? nullptr : route;
-}
-
-HttpResponse no_route(const HttpRequest& request, std::string_view path) {
-  const bool path_exists = std::ranges::count(kRoutes, path, &Route::path) > 0;
-  return error_response(
-      Error(ErrorCode::kInvalidInput, "the API has no {} {}", request.method, request.target),
-      path_exists ? 405 : 404);
-}
+constexpr size_t kMostAuditedBodyBytes = 2000;
 
 Task<HttpResponse> throw_when_closed(HttpConnection& connection) {
   co_await connection.closed();
@@ -81,10 +26,8 @@ Task<HttpResponse> unless_closed(HttpConnection& connection, Task<HttpResponse> 
 }  // namespace
 
 ApiServer::ApiServer(RealEnv& env, StoreNode& store, JobService& jobs,
-                     const ServerSettings& settings)
-    : context_{env, store, jobs, settings},
-      authorization_("Bearer " + env.credentials().token()),
-      request_memory_(settings.request_memory_bytes) {
+                     const ServerSettings& settings, const std::filesystem::path& folder)
+    : context_{env, store, jobs, settings, folder}, request_memory_(settings.request_memory_bytes) {
   tasks_.spawn(
       env.serve_clients([this](Stream stream) { return serve_connection(std::move(stream)); }));
   tasks_.spawn([this]() -> Task<> {
@@ -119,28 +62,56 @@ Task<> ApiServer::serve_requests(HttpConnection& connection) {
 
 Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection) {
   HttpRequest request = co_await connection.read_head();
-  std::string path = request.target.substr(0, request.target.find('?'));
-  if (path != "/health" || connection.body_size() > 0) require_token(request);
-  std::string table_name = take_table_name(path);
-  const Route* route = find_route(request.method, path);
-  if (route == nullptr) co_return no_route(request, path);
-
-  ApiCall call(context_, connection, std::move(request), std::move(table_name), route->parameters,
+  const Time started = context_.env.now();
+  auto [route, subject, status] = find_route(request);
+  if (route == nullptr) {
+    const Error unknown(ErrorCode::kInvalidInput, "the API has no {} {}", request.method,
+                        request.target);
+    co_return error_response(unknown, status);
+  }
+  ApiCall call(context_, connection, std::move(request), std::move(subject), route->parameters,
                route->timeout);
+  HttpResponse response;
+  try {
+    response = co_await answer(*route, call);
+  } catch (const Error& error) {
+    response = error_response(error);
+    if (error.code() == ErrorCode::kDenied && !call.user.empty()) response.status = 403;
+  }
+  context_.metrics.count_request(route->path, response.status, context_.env.now() - started);
+  record(*route, call, response);
+  co_return response;
+}
+
+Task<HttpResponse> ApiServer::answer(const Route& route, ApiCall& call) {
+  HttpConnection& connection = call.connection;
+  if (route.need != Need::kNothing || connection.body_size() > 0) {
+    call.user = co_await context_.access.authenticate(call.request.header("authorization"),
+                                                      call.deadline());
+  }
+  if (route.need == Need::kAdmin)
+    co_await context_.access.require_admin(call.user, call.deadline());
+  call.right = right_for(route.need);
   std::optional<Semaphore::Permit> memory;
   if (connection.body_size() > kSmallBodyBytes) {
     memory = co_await until(call.deadline(), request_memory_.acquire(connection.body_size()));
     if (!memory) throw Error(ErrorCode::kUnavailable, "the node is busy with other large requests");
   }
   call.request.body = co_await connection.read_body();
-  co_return co_await unless_closed(connection, route->handler(call));
+  co_return co_await unless_closed(connection, route.handler(call));
 }
 
-void ApiServer::require_token(const HttpRequest& request) const {
-  if (secrets_match(request.header("authorization"), authorization_)) return;
-  throw Error(ErrorCode::kDenied,
-              "the token is missing or wrong; send \"Authorization: Bearer \" and the line in the "
-              "cluster's file named token");
+// Jobs are recorded by their book.
+void ApiServer::record(const Route& route, const ApiCall& call, const HttpResponse& response) {
+  if (call.user.empty() || !(route.audited || response.status == 403)) return;
+  const std::string& target = call.request.target;
+  const bool on_table = route.path.starts_with("/v1/tables/");
+  context_.audit.add(
+      {{"user", call.user},
+       {"table", on_table ? call.subject : ""},
+       {"action", fmt::format("{} {}", route.method, target.substr(0, target.find('?')))},
+       {"body", route.audited ? call.request.body.substr(0, kMostAuditedBodyBytes) : ""},
+       {"status", response.status}});
 }
 
 }  // namespace chunkwise

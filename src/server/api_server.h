@@ -2,22 +2,25 @@
 // For the node's thread only.
 #pragma once
 
-#include "server/api_call.h"
+#include "server/route_table.h"
 
 namespace chunkwise {
 
 class ApiServer {
  public:
-  ApiServer(RealEnv& env, StoreNode& store, JobService& jobs, const ServerSettings& settings);
+  ApiServer(RealEnv& env, StoreNode& store, JobService& jobs, const ServerSettings& settings,
+            const std::filesystem::path& folder);
+
+  Task<> flush_audit() { return context_.audit.flush(); }
 
  private:
   Task<> serve_connection(Stream stream);
   Task<> serve_requests(HttpConnection& connection);
   Task<HttpResponse> answer_next(HttpConnection& connection);
-  void require_token(const HttpRequest& request) const;
+  Task<HttpResponse> answer(const Route& route, ApiCall& call);
+  void record(const Route& route, const ApiCall& call, const HttpResponse& response);
 
   ApiContext context_;
-  std::string authorization_;
   Semaphore request_memory_;
   TaskGroup tasks_;
 };

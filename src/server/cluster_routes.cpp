@@ -50,12 +50,15 @@ Json describe_log(const std::vector<LogStatus>& members) {
   return log;
 }
 
-Json describe_ranges_without_majority(const ClusterView& view) {
+Json describe_ranges_without_majority(const ApiCall& call) {
+  const ClusterView& view = call.context.store.view();
   Json ranges = Json::array();
   for (const auto& [id, range] : view.layout().ranges()) {
     const auto live = static_cast<size_t>(std::ranges::count_if(
         range.holders, [&](const Holder& holder) { return !view.is_suspect(holder.node); }));
-    if (live < majority_of(range.holders.size())) ranges.push_back(view.layout().describe(range));
+    if (live >= majority_of(range.holders.size())) continue;
+    ranges.push_back(call.may_read(range.table) ? view.layout().describe(range)
+                                                : fmt::format("range {}", id));
   }
   return ranges;
 }
@@ -109,10 +112,10 @@ Task<HttpResponse> status(ApiCall& call) {
                            {"oldest_snapshot", view.retention().value},
                            {"log", describe_log(members)},
                            {"nodes", describe_nodes(view)},
-                           {"tables", describe_tables(view.layout())},
+                           {"tables", describe_tables(call)},
                            {"copies", view.layout().copies()},
                            {"ranges_short_of_copies", short_ranges},
-                           {"ranges_without_majority", describe_ranges_without_majority(view)}});
+                           {"ranges_without_majority", describe_ranges_without_majority(call)}});
 }
 
 Task<HttpResponse> node_counters(ApiCall& call) {

@@ -1,4 +1,7 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "server/api/json_records.h"
+#include "server/job_calls.h"
 #include "server/routes.h"
 
 namespace chunkwise::routes {
@@ -7,8 +10,10 @@ namespace {
 using Type = Json::value_t;
 
 constexpr Duration kSignOfLifeInterval = 250ms;
-// There is one token, so there is one user.
-constexpr const char* kUser = "admin";
+constexpr Duration kJobNodePatience = 10s;
+constexpr uint64_t kDefaultListed = 100;
+constexpr uint64_t kMostListed = 2000;
+constexpr uint64_t kMostSharesShown = 4000;
 
 std::vector<SourceUnit> read_sources(const JsonObject& body) {
   const Json* units = body.find("sources", Type::array);
@@ -55,82 +60,142 @@ JobRequest read_request(const ApiCall& call) {
                      .result_format = parse_result_format(body.text("result_format", "json")),
                      .explain = body.flag("explain", false),
                      .python_minor = static_cast<uint32_t>(body.count("python_minor", 0))};
+  if (request.function.size() > kMaxNameBytes) {
+    throw Error(ErrorCode::kInvalidInput, "a function's name has up to {} bytes", kMaxNameBytes);
+  }
   read_parameters(body, call.request.body, request);
   return request;
 }
 
-Json describe_pass(const PassReceipt& pass) {
-  return {{"filename", pass.filename},
-          {"line", pass.line},
-          {"mode", pass.mode},
-          {"engine", pass.engine},
-          {"reason", pass.reason},
-          {"records", pass.records},
-          {"rounds", pass.rounds},
-          {"seconds", pass.seconds},
-          {"pieces", pass.statistics.pieces},
-          {"nodes", pass.statistics.nodes.size()},
-          {"node_ids", pass.statistics.nodes},
-          {"dropped", pass.statistics.dropped},
-          {"chunks", pass.statistics.chunks}};
+// Tells a client that its job is alive and, if it has asked, how far the job has got.
+class Heartbeat {
+ public:
+  explicit Heartbeat(ApiCall& call) : call_(call), wanted_(call.flag("progress")) {}
+
+  Task<> send(JobProgress progress) {
+    if (wanted_ && measuring_.empty()) measuring_.spawn(measure(progress));
+    co_await call_.connection.send_part(std::exchange(next_, " "));
+  }
+
+ private:
+  // Apart from the beat, which must not wait for a slow node.
+  Task<> measure(JobProgress progress) {
+    next_ = to_text({{"progress", co_await measure_progress(call_.context, progress)}}) + '\n';
+  }
+
+  ApiCall& call_;
+  bool wanted_;
+  Bytes next_ = " ";
+  TaskGroup measuring_;
+};
+
+JobName name_job(const ApiCall& call, std::string_view id) {
+  return {parse_job_id(id), call.user, call.is_admin()};
 }
 
-Json describe_receipt(const JobReport& report, Epoch snapshot) {
-  Json passes = Json::array();
-  for (const PassReceipt& pass : report.outcome.passes) {
-    passes.push_back(describe_pass(pass));
-  }
-  return {{"snapshot", snapshot.value},
-          {"seconds",
-           {{"queue", report.queue_seconds},
-            {"plan", report.plan_seconds},
-            {"compile", report.compile_seconds},
-            {"total", report.total_seconds}}},
-          {"passes", passes}};
+template <class Call>
+Task<typename Call::Reply> ask_job(const ApiCall& call, Call request) {
+  const JobId id = request.name.job;
+  const NodeInfo* node = call.context.store.view().layout().node(node_of(id));
+  if (node == nullptr) throw no_such_job_error(id);
+  auto reply =
+      co_await attempt(call.context.env.rpc().call(node->address, request, kJobNodePatience));
+  if (reply.ok() || reply.error().code() < ErrorCode::kTimeout) co_return reply.take();
+  throw Error(ErrorCode::kUnavailable,
+              "node {}, which has job {}, does not answer; if it is lost, submit the job again",
+              node_of(id), to_text(id));
 }
 
-Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot) {
-  const JobOutcome& outcome = report.outcome;
-  Json line = {{"printed", outcome.printed},
-               {"python_version", outcome.python_version},
-               {"receipt", describe_receipt(report, snapshot)}};
-  std::string_view pickle;
-  if (outcome.failure) {
-    line["error"] = to_json(Error(outcome.failure->code, "{}", outcome.failure->message));
-  } else if (const auto& exception = outcome.exception) {
-    line["exception"] = {{"type", exception->type},
-                         {"message", exception->message},
-                         {"traceback", exception->traceback}};
-    pickle = exception->pickle;
-  } else if (request.explain || request.result_format == ResultFormat::kRepr) {
-    line["value"] = outcome.value;
-  } else if (request.result_format == ResultFormat::kPickle) {
-    pickle = outcome.value;
-  } else {
-    // Python's own JSON goes in unread, as the last member.
-    Bytes text = to_text(line);
-    text.pop_back();
-    return fmt::format("{},\"value\":{}}}\n", text, outcome.value);
+// The client gave up on that job's node, which may yet wake up.
+void cancel_replaced_job(const ApiCall& call) {
+  const std::string id = call.text("replaces");
+  if (id.empty()) return;
+  const JobName name = name_job(call, id);
+  if (const NodeInfo* node = call.context.store.view().layout().node(node_of(name.job))) {
+    call.context.env.rpc().notify(node->address, CancelJob{name});
   }
-  return (to_text(line) += '\n') += pickle;
+}
+
+Inquiry listing(const ApiCall& call, Topic topic) {
+  return {.topic = topic,
+          .limit = std::min(call.number("limit").value_or(kDefaultListed), kMostListed),
+          .user = call.is_admin() ? call.text("user") : call.user,
+          .table = call.text("table")};
 }
 
 }  // namespace
 
 Task<HttpResponse> run_job(ApiCall& call) {
-  const JobRequest request = read_request(call);
-  const ReadPoint point = co_await call.open_table();
+  JobRequest request = read_request(call);
+  const bool detach = call.flag("detach");
+  const bool keep = detach || call.flag("keep");
+  Heartbeat heartbeat(call);
+  cancel_replaced_job(call);
+  ReadPoint point = co_await call.open_table();
   HttpResponse response = response_for(point, kJsonType);
-  Completions<JobReport> job;
-  job.add(call.context.jobs.run(point, kUser, request));
-  co_await call.connection.begin_response(response);
-  while (true) {
-    if (auto done = co_await job.next_within(kSignOfLifeInterval)) {
-      response.body = format_report(request, *done->result, point.snapshot.epoch);
-      co_return response;
-    }
-    co_await call.connection.send_part(" ");
+  JobBook& book = call.context.book;
+  const JobPtr job = book.start(std::move(point), call.user, std::move(request), keep);
+  response.headers["chunkwise-job"] = to_text(job->summary.id);
+  if (detach) {
+    response.body = to_text(to_json(job->summary)) + '\n';
+    co_return response;
   }
+  const absl::Cleanup on_leaving = [&] {
+    if (!keep) book.cancel(*job, "its client went away");
+  };
+  const JobEntry::Follower following(job);
+  co_await call.connection.begin_response(response);
+  while (!job->summary.ended() && !co_await within(kSignOfLifeInterval, job->ended.future())) {
+    co_await heartbeat.send(*job->progress);
+  }
+  response.body = keep ? job->reply : std::exchange(job->reply, {});
+  co_return response;
+}
+
+Task<HttpResponse> job_result(ApiCall& call) {
+  const JobName name = name_job(call, call.subject);
+  Heartbeat heartbeat(call);
+  ReplyPart part = co_await ask_job(call, ReadReply{name});
+  HttpResponse response = json_response(nullptr);
+  co_await call.connection.begin_response(response);
+  for (uint64_t offset = 0; !part.last;) {
+    offset += part.bytes.size();
+    co_await (part.bytes.empty() ? heartbeat.send(part.progress)
+                                 : call.connection.send_part(part.bytes));
+    part = co_await ask_job(call, ReadReply{name, offset});
+  }
+  response.body = std::move(part.bytes);
+  co_return response;
+}
+
+Task<HttpResponse> show_job(ApiCall& call) {
+  const JobDetails details = co_await ask_job(call, DescribeJob{name_job(call, call.subject)});
+  Json job = Json::parse(details.json);
+  if (!details.ended) job["progress"] = co_await measure_progress(call.context, details.progress);
+  co_return json_response(job);
+}
+
+Task<HttpResponse> job_shares(ApiCall& call) {
+  const JobName name = name_job(call, call.subject);
+  co_await ask_job(call, DescribeJob{name});
+  const Inquiry inquiry{.topic = Topic::kShares, .limit = kMostSharesShown, .job = name.job};
+  co_return (co_await call.context.inquirer.ask_all(inquiry)).to_response("shares");
+}
+
+Task<HttpResponse> cancel_job(ApiCall& call) {
+  const std::string state = co_await ask_job(call, CancelJob{name_job(call, call.subject)});
+  co_return json_response({{"state", state}});
+}
+
+Task<HttpResponse> list_jobs(ApiCall& call) {
+  co_return (co_await call.context.inquirer.ask_all(listing(call, Topic::kJobs)))
+      .to_response("jobs");
+}
+
+Task<HttpResponse> read_audit(ApiCall& call) {
+  Inquiry inquiry = listing(call, Topic::kAudit);
+  inquiry.source = call.text("source");
+  co_return (co_await call.context.inquirer.ask_all(inquiry)).to_response("events");
 }
 
 }  // namespace chunkwise::routes

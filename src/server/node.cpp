@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "server/api_server.h"
 #include "server/copy_counter.h"
+#include "server/logging.h"
 #include "server/settings.h"
 #include "worker/process_executor.h"
 
@@ -51,12 +52,13 @@ class Node {
         copy_counter_(env, store_),
         executor_(make_process_executor(env, settings.worker)),
         jobs_(env, store_, *executor_, settings.jobs),
-        api_(env, store_, jobs_, settings) {}
+        api_(env, store_, jobs_, settings, options.folder) {}
 
   Task<> run_until_stopped() {
     co_await env_.reactor().wait_for_stop_signal();
     spdlog::info("stopping on a signal");
     co_await attempt(with_timeout(kHandOverTimeout, store_.member().hand_over()));
+    co_await within(kHandOverTimeout, api_.flush_audit());
   }
 
  private:
@@ -74,6 +76,7 @@ class Node {
 // Nothing is torn down: a node must survive a crash anyway, so every stop takes that one path.
 void run_node(const NodeOptions& options) {
   const ServerSettings settings = ServerSettings::from(options.settings);
+  set_up_logging(settings.log_format, settings.log_level, options.address);
   const Credentials credentials(options.credentials);
   RealEnv env(options.address, open_socket(options, credentials), options.folder, credentials,
               settings.io);

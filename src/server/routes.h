@@ -14,7 +14,8 @@ Task<HttpResponse> drain(ApiCall& call);
 Task<HttpResponse> trust_disks(ApiCall& call);
 
 // table_routes.cpp
-Json describe_tables(const Layout& layout);
+// Those that the user may read.
+Json describe_tables(const ApiCall& call);
 Task<HttpResponse> list_tables(ApiCall& call);
 Task<HttpResponse> create_table(ApiCall& call);
 Task<HttpResponse> show_table(ApiCall& call);
@@ -34,5 +35,25 @@ Task<HttpResponse> scan(ApiCall& call);
 
 // job_routes.cpp
 Task<HttpResponse> run_job(ApiCall& call);
+Task<HttpResponse> list_jobs(ApiCall& call);
+Task<HttpResponse> show_job(ApiCall& call);
+Task<HttpResponse> job_result(ApiCall& call);
+Task<HttpResponse> job_shares(ApiCall& call);
+Task<HttpResponse> cancel_job(ApiCall& call);
+Task<HttpResponse> read_audit(ApiCall& call);
+
+// user_routes.cpp
+Task<HttpResponse> list_users(ApiCall& call);
+Task<HttpResponse> add_user(ApiCall& call);
+Task<HttpResponse> remove_user(ApiCall& call);
+Task<HttpResponse> add_token(ApiCall& call);
+Task<HttpResponse> revoke_token(ApiCall& call);
+Task<HttpResponse> grant(ApiCall& call);
+
+// monitor_routes.cpp
+Task<HttpResponse> ready(ApiCall& call);
+Task<HttpResponse> metrics(ApiCall& call);
+Task<HttpResponse> vitals(ApiCall& call);
+Task<HttpResponse> web_file(ApiCall& call);
 
 }  // namespace chunkwise::routes

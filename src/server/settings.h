@@ -16,6 +16,11 @@ struct ServerSettings {
   JobSettings jobs;
   WorkerSettings worker;
   uint64_t request_memory_bytes = uint64_t{512} << 20;
+  uint64_t kept_result_bytes = uint64_t{512} << 20;
+  uint64_t audit_bytes = uint64_t{512} << 20;
+  uint32_t user_requests_per_second = 5000;
+  std::string log_format = "json";
+  std::string log_level = "info";
 
   // The defaults, changed by each NAME=VALUE in turn. Throws kInvalidInput.
   static ServerSettings from(const std::vector<std::string>& assignments);

@@ -23,10 +23,11 @@ HttpResponse no_such_table(const std::string& name) {
 
 }  // namespace
 
-Json describe_tables(const Layout& layout) {
+Json describe_tables(const ApiCall& call) {
+  const Layout& layout = call.context.store.view().layout();
   std::map<std::string, const TableInfo*> by_name;
   for (const auto& [id, table] : layout.tables()) {
-    by_name.emplace(table.name, &table);
+    if (call.may_read(id)) by_name.emplace(table.name, &table);
   }
   Json tables = Json::array();
   for (const auto& [name, table] : by_name) {
@@ -36,7 +37,8 @@ Json describe_tables(const Layout& layout) {
 }
 
 Task<HttpResponse> list_tables(ApiCall& call) {
-  co_return json_response({{"tables", describe_tables(*co_await fresh_layout(call))}});
+  co_await fresh_layout(call);
+  co_return json_response({{"tables", describe_tables(call)}});
 }
 
 Task<HttpResponse> create_table(ApiCall& call) {
@@ -47,9 +49,10 @@ Task<HttpResponse> create_table(ApiCall& call) {
                                          body.texts("key").value_or(std::vector<std::string>()));
   StoreNode& store = call.context.store;
   Result<TableInfo> created =
-      co_await attempt(store.client().create_table(name, schema, call.deadline()));
+      co_await attempt(store.client().create_table(name, schema, call.deadline(), {}, call.user));
   if (!created && exist_ok && created.error().code() == ErrorCode::kInvalidInput) {
     const TableInfo* existing = (co_await fresh_layout(call))->table_named(name);
+    if (existing != nullptr && !call.may_read(existing->id)) existing = nullptr;
     if (existing != nullptr && existing->schema != schema) {
       throw Error(ErrorCode::kInvalidInput, "the table '{}' exists with another schema: {}", name,
                   to_text(to_json(existing->schema)));
@@ -61,15 +64,17 @@ Task<HttpResponse> create_table(ApiCall& call) {
 
 Task<HttpResponse> show_table(ApiCall& call) {
   const Layout& layout = *co_await fresh_layout(call);
-  const TableInfo* table = layout.table_named(call.table_name);
-  if (table == nullptr) co_return no_such_table(call.table_name);
-  co_return json_response(describe_table(layout, *table));
+  const TableInfo* table = layout.table_named(call.subject);
+  if (table == nullptr) co_return no_such_table(call.subject);
+  const TableInfo allowed = co_await call.find_table();
+  co_return json_response(describe_table(layout, allowed));
 }
 
 Task<HttpResponse> drop_table(ApiCall& call) {
-  const TableInfo* table = (co_await fresh_layout(call))->table_named(call.table_name);
-  if (table == nullptr) co_return no_such_table(call.table_name);
-  co_await call.context.store.client().drop_table(table->id, call.deadline());
+  const TableInfo* table = (co_await fresh_layout(call))->table_named(call.subject);
+  if (table == nullptr) co_return no_such_table(call.subject);
+  const TableInfo allowed = co_await call.find_table();
+  co_await call.context.store.client().drop_table(allowed.id, call.deadline());
   co_return json_response(Json::object());
 }
 

@@ -1,5 +1,3 @@
-
-
 #include "base/probe.h"
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
@@ -99,6 +97,7 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
   const Epoch epoch = co_await doubt_failure(
       call.context.store.write({table.id, id, std::move(batch)}, call.deadline()));
+  call.context.metrics.count_written(records);
   if (!clients_id) call.context.idle_writers.push_back(id);
   co_return json_response({{"snapshot", epoch.value}, {"records", records}});
 }
@@ -148,6 +147,7 @@ Task<HttpResponse> stage_page(const ApiCall& call, const Body& body, const Table
   RecordBatch page = co_await body.read(table.schema, Content::kRecords, as_page);
   const uint64_t records = page.size;
   co_await call.context.store.stage_load(load, table.id, number, std::move(page), call.deadline());
+  call.context.metrics.count_written(records);
   co_return json_response({{"records", records}});
 }
 
@@ -170,12 +170,14 @@ Task<HttpResponse> stage(ApiCall& call) {
 }
 
 Task<HttpResponse> commit(ApiCall& call) {
+  co_await call.find_table();
   const Epoch epoch = co_await doubt_failure(call.context.store.commit_load(
       load_id(call), call.required_number("pages", 1), call.deadline()));
   co_return json_response({{"snapshot", epoch.value}});
 }
 
 Task<HttpResponse> abandon(ApiCall& call) {
+  co_await call.find_table();
   co_await call.context.store.abandon_load(load_id(call), call.deadline());
   co_return json_response(Json::object());
 }

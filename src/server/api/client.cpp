@@ -88,7 +88,7 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
   } catch (const Error& error) {
     throw Error(ErrorCode::kStale, "{}: {}", node, error.what());
   }
-  HttpResponse response = co_await connection_->exchange(request, silence);
+  HttpResponse response = co_await connection_->exchange(request, silence, watch_);
   if (response.status != 200) throw error_in(response);
   co_return response;
 }

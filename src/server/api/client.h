@@ -24,6 +24,9 @@ class ApiClient {
   Json write(const std::string& path, Bytes body, std::string_view type);
   Json commit(const std::string& target);
 
+  // For every later response. Each attempt starts with an empty body.
+  void watch_bodies(BodyWatcher watch) { watch_ = std::move(watch); }
+
   // Whether the first node answers that it has joined the cluster. It asks only once.
   bool is_healthy();
 
@@ -39,6 +42,7 @@ class ApiClient {
   std::vector<Address> nodes_;
   ClientCredentials credentials_;
   Duration patience_;
+  BodyWatcher watch_;
   uint64_t writer_ = secure_random_number() | 1;
   uint64_t sequence_ = 0;
   size_t current_ = 0;

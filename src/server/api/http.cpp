@@ -1,6 +1,7 @@
 #include "server/api/http.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -57,6 +58,26 @@ Error malformed(const boost::system::error_code& code) {
 
 }  // namespace
 
+std::string percent_encode(std::string_view text) {
+  std::string encoded;
+  for (const char c : text) {
+    const bool plain = absl::ascii_isalnum(c) || c == '_' || c == '-' || c == '.';
+    encoded += plain ? std::string(1, c) : fmt::format("%{:02X}", static_cast<uint8_t>(c));
+  }
+  return encoded;
+}
+
+std::string percent_decode(std::string_view text) {
+  std::string decoded;
+  for (size_t i = 0; i < text.size(); ++i) {
+    const bool escaped = text[i] == '%' && i + 2 < text.size() &&
+                         absl::ascii_isxdigit(text[i + 1]) && absl::ascii_isxdigit(text[i + 2]);
+    decoded += escaped ? absl::HexStringToBytes({&text[i + 1], 2}).front() : text[i];
+    if (escaped) i += 2;
+  }
+  return decoded;
+}
+
 std::string_view HttpMessage::header(const std::string& name) const {
   const auto found = headers.find(name);
   return found == headers.end() ? std::string_view() : found->second;
@@ -74,7 +95,8 @@ HttpConnection::HttpConnection(Stream stream) : stream_(std::move(stream)) {}
 HttpConnection::~HttpConnection() = default;
 
 template <class Parser>
-Task<> HttpConnection::feed(Parser& parser, bool head_only, Duration silence) {
+Task<> HttpConnection::feed(Parser& parser, bool head_only, Duration silence,
+                            const std::function<void()>& on_input) {
   parser.header_limit(kMaxHeadBytes);
   bool starved = false;
   while (!(head_only ? parser.is_header_done() : parser.is_done())) {
@@ -88,6 +110,7 @@ Task<> HttpConnection::feed(Parser& parser, bool head_only, Duration silence) {
     unparsed_.erase(0, parser.put(boost::asio::buffer(unparsed_), code));
     starved = code == http::error::need_more;
     if (code && !starved) throw malformed(code);
+    if (on_input) on_input();
   }
 }
 
@@ -133,6 +156,10 @@ Task<> HttpConnection::send_part(std::string_view part) {
 }
 
 Task<> HttpConnection::respond(HttpResponse response) {
+  if (incoming_->response_begun && response.status != 200) {
+    // What has been sent must not pass for a whole answer.
+    throw Error(ErrorCode::kUnreachable, "the response failed after it had begun");
+  }
   if (incoming_->response_begun) return stream_.write(format_chunk(response.body) += kLastChunk);
   if (!reusable()) response.headers["connection"] = "close";
   return stream_.write(format_whole(status_line(response.status), response));
@@ -152,14 +179,18 @@ Task<> HttpConnection::discard_input() {
   }
 }
 
-Task<HttpResponse> HttpConnection::exchange(const HttpRequest& request, Duration silence) {
+Task<HttpResponse> HttpConnection::exchange(const HttpRequest& request, Duration silence,
+                                            BodyWatcher watch) {
   co_await with_timeout(
       std::max(silence, kBodySilenceLimit),
       stream_.write(
           format_whole(fmt::format("{} {} HTTP/1.1", request.method, request.target), request)));
   http::response_parser<http::string_body> parser;
   parser.body_limit(UINT64_MAX);
-  co_await feed(parser, false, silence);
+  if (watch) watch("");
+  co_await feed(parser, false, silence, [&] {
+    if (watch) watch(parser.get().body());
+  });
   HttpResponse response{{{}, std::move(parser.get().body())}, parser.get().result_int()};
   copy_headers(parser.get(), response);
   co_return response;

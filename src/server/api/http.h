@@ -2,6 +2,7 @@
 // message kInvalidInput. For the reactor's thread only.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "io/real/stream.h"
@@ -10,6 +11,12 @@ namespace chunkwise {
 
 inline constexpr uint64_t kMaxRequestBytes = uint64_t{160} << 20;
 inline constexpr std::string_view kJsonType = "application/json";
+
+std::string percent_encode(std::string_view text);
+std::string percent_decode(std::string_view text);
+
+// Is shown a response's body so far, each time that it grows.
+using BodyWatcher = std::function<void(std::string_view)>;
 
 struct HttpMessage {
   std::map<std::string, std::string> headers;  // Names are in lower case.
@@ -53,12 +60,13 @@ class HttpConnection {
   Task<> discard_input();
 
   // The client's side. Throws kTimeout if the server sends nothing for as long as `silence`.
-  Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
+  Task<HttpResponse> exchange(const HttpRequest& request, Duration silence, BodyWatcher watch = {});
 
  private:
   struct Incoming;
   template <class Parser>
-  Task<> feed(Parser& parser, bool head_only, Duration silence);
+  Task<> feed(Parser& parser, bool head_only, Duration silence,
+              const std::function<void()>& on_input = {});
 
   Stream stream_;
   Bytes unparsed_;

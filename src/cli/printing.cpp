@@ -1,0 +1,58 @@
+#include "cli/printing.h"
+
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+namespace chunkwise {
+
+std::string text_of(const Json& json, bool keep_lines) {
+  std::string text = json.is_string() ? json.get<std::string>() : to_text(json);
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (keep_lines && (text[i] == '\n' || text[i] == '\t')) continue;
+    if (absl::ascii_iscntrl(text[i])) text[i] = ' ';
+    // U+0080 to U+009F, which some terminals obey too.
+    if (text[i] == '\xC2' && static_cast<uint8_t>(text[i + 1]) < 0xA0) text[i + 1] = '\xA0';
+  }
+  return text;
+}
+
+void print_rows(const Json& objects, const std::vector<std::string>& members) {
+  std::vector<std::vector<std::string>> rows = {members};
+  for (const Json& object : objects) {
+    std::vector<std::string>& row = rows.emplace_back();
+    for (const std::string& member : members) {
+      row.push_back(text_of(object.value(member, Json(""))));
+    }
+  }
+  std::vector<size_t> widths(members.size());
+  for (const auto& row : rows) {
+    for (size_t i = 0; i < row.size(); ++i) {
+      widths[i] = std::max(widths[i], row[i].size());
+    }
+  }
+  for (const auto& row : rows) {
+    std::string line;
+    for (size_t i = 0; i < row.size(); ++i) {
+      line += fmt::format("{:{}}", row[i], widths[i] + 2);
+    }
+    absl::StripTrailingAsciiWhitespace(&line);
+    fmt::print("{}\n", line);
+  }
+}
+
+void ProgressLine::show(std::string_view text, std::optional<double> fraction) {
+  constexpr int kWidth = 20;
+  if (isatty(STDERR_FILENO) == 0) return;
+  shown_ = true;
+  fmt::print(stderr, "\r\x1b[K{}", text);
+  if (!fraction) return;
+  const double done = std::clamp(*fraction, 0.0, 1.0);
+  fmt::print(stderr, " [{:{}}] {:.0f}%", std::string(static_cast<size_t>(done * kWidth), '#'),
+             kWidth, 100 * done);
+}
+
+void ProgressLine::clear() {
+  if (std::exchange(shown_, false)) fmt::print(stderr, "\r\x1b[K");
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,81 @@
+#include <fmt/ranges.h>
+
+#include "cli/commands.h"
+#include "cli/printing.h"
+#include "io/settings.h"
+
+namespace chunkwise {
+namespace {
+
+std::string key_of(const Json& table) {
+  return fmt::to_string(fmt::join(table["key"].get<std::vector<std::string>>(), ", "));
+}
+
+// Settings have no unit above the hour.
+Duration parse_age(const std::string& text) {
+  const bool in_days = text.ends_with('d');
+  Duration age{};
+  Settings parser;
+  parser.add("--keep", age, "");
+  parser.apply("--keep=" + (in_days ? text.substr(0, text.size() - 1) + "h" : text));
+  return in_days ? 24 * age : age;
+}
+
+}  // namespace
+
+void list_tables(const Target& target, bool as_json) {
+  Json tables = target.connect()->get("/v1/tables")["tables"];
+  if (as_json) return fmt::print("{}\n", tables.dump(2));
+  for (Json& table : tables) {
+    table["key"] = key_of(table);
+    table["columns"] = table["columns"].size();
+  }
+  print_rows(tables, {"name", "columns", "ranges", "key"});
+}
+
+void describe_table(const Target& target, const std::string& name, bool as_json) {
+  const Json table = target.connect()->get(table_path(name));
+  if (as_json) return fmt::print("{}\n", table.dump(2));
+  fmt::print("table {}, key ({}), ranges: {}\n", name, key_of(table), text_of(table["ranges"]));
+  if (const Json rule = table.value("retention", Json()); !rule.is_null()) {
+    fmt::print("records go when {} is over {} s old\n", text_of(rule["column"]),
+               text_of(rule["keep_seconds"]));
+  }
+  Json columns = Json::array();
+  for (const auto& [column, type] : table["columns"].items()) {
+    columns.push_back({{"column", column}, {"type", type}});
+  }
+  fmt::print("\n");
+  print_rows(columns, {"column", "type"});
+}
+
+void drop_table(const Target& target, const std::string& name) {
+  target.connect()->send("DELETE", table_path(name), "", kJsonType);
+  fmt::print("dropped {}\n", name);
+}
+
+void add_column(const Target& target, const TableOptions& options) {
+  const std::string type = options.type.ends_with('?') ? options.type : options.type + '?';
+  target.connect()->post(table_path(options.name, "columns"),
+                         {{"name", options.column}, {"type", type}});
+  fmt::print("added {}: {} to {}\n", options.column, type, options.name);
+}
+
+void set_retention(const Target& target, const TableOptions& options) {
+  const std::string path = table_path(options.name, "retention");
+  if (options.keep == "forever") {
+    target.connect()->send("DELETE", path, "", kJsonType);
+    return fmt::print("{} keeps all its records\n", options.name);
+  }
+  if (options.column.empty()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "name the column that holds a record's time with --column");
+  }
+  Json rule = {{"column", options.column}, {"keep_seconds", parse_age(options.keep) / 1s}};
+  if (!options.unit.empty()) rule["unit"] = options.unit;
+  target.connect()->post(path, rule);
+  fmt::print("{} drops records when {} is over {} old\n", options.name, options.column,
+             options.keep);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,70 @@
+#include <fmt/ranges.h>
+
+#include "cli/commands.h"
+#include "cli/printing.h"
+
+namespace chunkwise {
+namespace {
+
+std::string user_path(const std::string& user, std::string_view action = "") {
+  return fmt::format("/v1/users/{}{}", percent_encode(user), action);
+}
+
+// The token alone goes to standard output, for scripts.
+void print_token(const Json& made) {
+  fmt::print(stderr, "This token for {} (id {}) is shown only now:\n", text_of(made["user"]),
+             text_of(made["id"]));
+  fmt::print("{}\n", text_of(made["token"]));
+}
+
+}  // namespace
+
+void list_users(const Target& target, bool as_json) {
+  Json users = target.connect()->get("/v1/users")["users"];
+  if (as_json) return fmt::print("{}\n", users.dump(2));
+  for (Json& user : users) {
+    std::vector<std::string> rights;
+    if (user["admin"] == true) rights.emplace_back("administrator");
+    for (const auto& [table, right] : user["rights"].items()) {
+      rights.push_back(fmt::format("{} {}", text_of(right), table));
+    }
+    std::vector<std::string> tokens;
+    for (const Json& token : user["tokens"]) {
+      const std::string label = text_of(token["label"]);
+      tokens.push_back(text_of(token["id"]) + (label.empty() ? "" : " (" + label + ")"));
+    }
+    user["rights"] = fmt::to_string(fmt::join(rights, ", "));
+    user["tokens"] = fmt::to_string(fmt::join(tokens, ", "));
+  }
+  print_rows(users, {"name", "rights", "tokens"});
+}
+
+void add_user(const Target& target, const UserOptions& options) {
+  print_token(target.connect()->post(
+      "/v1/users", {{"name", options.name}, {"admin", options.admin}, {"label", options.label}}));
+}
+
+void remove_user(const Target& target, const UserOptions& options) {
+  target.connect()->send("DELETE", user_path(options.name), "", kJsonType);
+  fmt::print("removed {}\n", options.name);
+}
+
+void add_token(const Target& target, const UserOptions& options) {
+  print_token(
+      target.connect()->post(user_path(options.name, "/tokens"), {{"label", options.label}}));
+}
+
+void revoke_token(const Target& target, const UserOptions& options) {
+  target.connect()->post(user_path(options.name, "/revoke"), {{"id", options.token_id}});
+  fmt::print("revoked\n");
+}
+
+void grant(const Target& target, const UserOptions& options) {
+  const Json reply = target.connect()->post(user_path(options.name, "/grant"),
+                                            {{"table", options.table}, {"right", options.right}});
+  const std::string right = reply["right"];
+  fmt::print("{}'s right on {} is {}{}\n", options.name, options.table, right,
+             right == options.right ? "" : ", through a right on all tables");
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,94 @@
+#include "server/access.h"
+
+#include "base/probe.h"
+
+namespace chunkwise {
+
+Access::Access(RealEnv& env, StoreNode& store, uint32_t requests_per_second)
+    : env_(env),
+      store_(store),
+      root_token_(env.credentials().token()),
+      requests_per_second_(requests_per_second) {}
+
+Task<std::string> Access::authenticate(std::string_view authorization, Time deadline) {
+  constexpr std::string_view kScheme = "Bearer ";
+  if (!authorization.starts_with(kScheme)) {
+    throw Error(ErrorCode::kDenied,
+                "the token is missing; send \"Authorization: Bearer \" and your token");
+  }
+  const std::string_view token = authorization.substr(kScheme.size());
+  if (secrets_match(token, root_token_)) co_return std::string(kRootUser);
+
+  const std::string digest = digest_of(token);
+  const bool leased = current_at_ && env_.now() - *current_at_ < kAccessLease;
+  if (!leased || users().with_token(digest) == nullptr) co_await renew(deadline);
+  const UserInfo* user = users().with_token(digest);
+  if (user == nullptr) {
+    throw Error(ErrorCode::kDenied,
+                "the token is wrong, or has been revoked; ask an administrator for a new one");
+  }
+  renew_ahead();
+  count_request(user->name);
+  co_return user->name;
+}
+
+bool Access::is_admin(const std::string& user) const {
+  const UserInfo* info = users().named(user);
+  return user == kRootUser || (info != nullptr && info->admin);
+}
+
+Right Access::right_on(const std::string& user, TableId table) const {
+  if (user == kRootUser) return Right::kAdmin;
+  const UserInfo* info = users().named(user);
+  return info == nullptr ? Right::kNone : info->right_on(table);
+}
+
+Task<> Access::require_admin(std::string user, Time deadline) {
+  if (!is_admin(user)) co_await renew(deadline);
+  if (is_admin(user)) co_return;
+  throw Error(ErrorCode::kDenied, "this is for the cluster's administrators, and {} is not one",
+              user);
+}
+
+Task<> Access::require(std::string user, Right right, TableInfo table, Time deadline) {
+  if (right_on(user, table.id) < right) co_await renew(deadline);
+  if (right_on(user, table.id) >= right) co_return;
+  throw Error(ErrorCode::kDenied,
+              "{0} lacks the {1} right on the table '{2}'; its administrator can give it with "
+              "`chunkwise grant {0} {1} {2}`",
+              user, name_of(right), table.name);
+}
+
+std::string Access::digest_of(std::string_view token) const {
+  return env_.credentials().sign("user token", token);
+}
+
+Task<> Access::renew(Time deadline) {
+  const Time asked = env_.now();
+  co_await store_.client().refresh(deadline);
+  current_at_ = std::max(current_at_.value_or(asked), asked);
+}
+
+void Access::renew_ahead() {
+  if (!renewing_.empty() || env_.now() - current_at_.value_or(Time()) < kAccessLease / 2) return;
+  renewing_.spawn([this]() -> Task<> { co_await attempt(renew(env_.now() + kAccessLease)); });
+}
+
+// A bucket that holds one second's requests.
+void Access::count_request(const std::string& user) {
+  const Time now = env_.now();
+  Allowance& allowance = allowances_.try_emplace(user, requests_per_second_, now).first->second;
+  const double earned = to_seconds(now - std::exchange(allowance.counted, now));
+  allowance.requests =
+      std::min(requests_per_second_, allowance.requests + earned * requests_per_second_);
+  if (allowance.requests < 1) {
+    CW_PROBE("server.rate_limited");
+    throw Error(ErrorCode::kLimitExceeded,
+                "{} has sent this node over {} requests a second (user_requests_per_second); slow "
+                "down, or send larger batches",
+                user, requests_per_second_);
+  }
+  --allowance.requests;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,55 @@
+// Who a request is from, and what they may do. Users come from this node's view, under a lease: the
+// view is trusted for kAccessLease after it was last known to be current. So a request costs no
+// round trip, and a change holds on every node once that long has passed. For the node's thread
+// only.
+#pragma once
+
+#include "ingest/store_node.h"
+#include "io/real/real_env.h"
+
+namespace chunkwise {
+
+inline constexpr Duration kAccessLease = 1s;
+// The holder of the cluster's own token. It is not in the log, so it works without a leader.
+inline constexpr std::string_view kRootUser = "admin";
+
+class Access {
+ public:
+  Access(RealEnv& env, StoreNode& store, uint32_t requests_per_second);
+
+  // The user's name. Throws kDenied, kLimitExceeded for a user who asks too often, or kUnavailable
+  // if the lease cannot be renewed by the deadline.
+  Task<std::string> authenticate(std::string_view authorization, Time deadline);
+
+  // These two go by the view as it is.
+  bool is_admin(const std::string& user) const;
+  Right right_on(const std::string& user, TableId table) const;
+
+  // These two throw kDenied, after making sure that no newer grant would allow it.
+  Task<> require_admin(std::string user, Time deadline);
+  Task<> require(std::string user, Right right, TableInfo table, Time deadline);
+
+  // What the log keeps in place of a token.
+  std::string digest_of(std::string_view token) const;
+
+ private:
+  struct Allowance {
+    double requests = 0;
+    Time counted;
+  };
+
+  const Users& users() const { return store_.view().layout().users(); }
+  Task<> renew(Time deadline);
+  void renew_ahead();
+  void count_request(const std::string& user);
+
+  RealEnv& env_;
+  StoreNode& store_;
+  std::string root_token_;
+  double requests_per_second_;
+  std::optional<Time> current_at_;
+  std::map<std::string, Allowance> allowances_;
+  TaskGroup renewing_;
+};
+
+}  // namespace chunkwise

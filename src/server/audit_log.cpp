@@ -1,0 +1,172 @@
+#include "server/audit_log.h"
+
+#include <absl/time/clock.h>
+#include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "io/posix.h"
+
+namespace chunkwise {
+namespace {
+
+using RotatingFile = spdlog::sinks::rotating_file_sink_st;
+
+constexpr Duration kFlushDelay = 250ms;
+constexpr size_t kMostWaiting = 100'000;
+constexpr size_t kFiles = 8;
+constexpr size_t kMostParameterBytes = 2000;
+constexpr size_t kDigestDigits = 16;
+
+// JSON text escapes every quote inside a string, so this matches only the member itself.
+std::string member_text(std::string_view name, const std::string& value) {
+  return value.empty() ? "" : fmt::format("\"{}\":{}", name, to_text(Json(value)));
+}
+
+// None for a line that a crash has torn.
+std::optional<Finding> as_finding(std::string_view line) {
+  const Json event = Json::parse(line, nullptr, false);
+  absl::Time time;
+  if (!event.is_object() ||
+      !absl::ParseTime(absl::RFC3339_full, event.value("time", ""), &time, nullptr)) {
+    return std::nullopt;
+  }
+  return Finding{absl::ToUnixMicros(time), std::string(line)};
+}
+
+}  // namespace
+
+// `write` is for one thread at a time.
+class AuditLog::Files {
+ public:
+  Files(const std::filesystem::path& folder, uint64_t total_bytes, Credentials credentials)
+      : path_(folder / "audit" / "events.jsonl"),
+        file_bytes_(total_bytes / kFiles),
+        credentials_(std::move(credentials)) {}
+
+  void write(const std::vector<Event>& events) {
+    if (!file_) open();
+    for (const Event& event : events) {
+      event(*this);
+    }
+    file_->flush();
+  }
+
+  void append(const Json& event) {
+    const std::string line = to_text(event);
+    file_->log(spdlog::details::log_msg("", spdlog::level::info, line));
+    // A source is written again before rotation can take its last copy.
+    if ((bytes_since_sources_ += line.size()) < file_bytes_) return;
+    bytes_since_sources_ = 0;
+    known_sources_.clear();
+  }
+
+  void append_job(const JobSummary& job, const JobRequest& request) {
+    const std::string digest =
+        credentials_.sign("source", encode(request.sources)).substr(0, kDigestDigits);
+    if (known_sources_.emplace(job.user, digest).second) {
+      append({{"time", to_text(job.submitted)},
+              {"user", job.user},
+              {"action", "source"},
+              {"source", digest},
+              {"sources", describe_sources(request)}});
+    }
+    Json event = to_json(job);
+    event.update({{"action", request.explain ? "explain" : "job"},
+                  {"source", digest},
+                  {"parameters", request.parameters.substr(0, kMostParameterBytes)}});
+    append(event);
+  }
+
+  std::vector<Finding> search(const Inquiry& inquiry) const {
+    const std::string source_action = member_text("action", "source");
+    const std::array wanted = {member_text("user", inquiry.user),
+                               member_text("table", inquiry.table),
+                               member_text("source", inquiry.source)};
+    std::vector<Finding> found;
+    for (size_t age = 0; age < kFiles && found.size() < inquiry.limit; ++age) {
+      const Bytes text = posix::read_file(RotatingFile::calc_filename(path_, age)).value_or("");
+      for (std::string_view rest = text; !rest.empty() && found.size() < inquiry.limit;) {
+        const std::string_view line = rest.substr(rest.rfind('\n') + 1);
+        rest.remove_suffix(std::min(rest.size(), line.size() + 1));
+        const auto has = [&](const auto& part) { return line.find(part) != line.npos; };
+        if (has(source_action) == inquiry.source.empty()) continue;
+        if (!std::ranges::all_of(wanted, has)) continue;
+        if (auto finding = as_finding(line)) found.push_back(std::move(*finding));
+      }
+    }
+    return found;
+  }
+
+ private:
+  void open() {
+    create_directories(path_.parent_path());
+    permissions(path_.parent_path(), std::filesystem::perms::owner_all);
+    file_ = std::make_unique<RotatingFile>(path_, file_bytes_, kFiles - 1);
+    file_->set_pattern("%v");
+  }
+
+  const std::filesystem::path path_;
+  const uint64_t file_bytes_;
+  const Credentials credentials_;
+  std::unique_ptr<RotatingFile> file_;
+  std::set<std::pair<std::string, std::string>> known_sources_;
+  uint64_t bytes_since_sources_ = 0;
+};
+
+AuditLog::AuditLog(RealEnv& env, const std::filesystem::path& folder, uint64_t total_bytes)
+    : env_(env), files_(std::make_shared<Files>(folder, total_bytes, env.credentials())) {
+  tasks_.spawn([this]() -> Task<> {
+    while (true) {
+      co_await work_.wait();
+      co_await env_.sleep(kFlushDelay);
+      co_await flush();
+    }
+  });
+}
+
+void AuditLog::add_job(JobSummary job, std::shared_ptr<const JobRequest> request) {
+  queue([job = std::move(job), request = std::move(request)](Files& files) {
+    files.append_job(job, *request);
+  });
+}
+
+void AuditLog::add(const Json& event) {
+  Json timed = {{"time", to_text(absl::Now())}};
+  timed.update(event);
+  queue([timed = std::move(timed)](Files& files) { files.append(timed); });
+}
+
+void AuditLog::queue(Event event) {
+  if (waiting_.size() == kMostWaiting) {
+    CW_PROBE("server.audit_event_lost");
+    return;
+  }
+  waiting_.push_back(std::move(event));
+  work_.notify();
+}
+
+Task<> AuditLog::flush() {
+  const Semaphore::Permit alone = co_await flushing_.acquire();
+  if (waiting_.empty()) co_return;
+  try {
+    co_await env_.offload(
+        [files = files_, events = std::exchange(waiting_, {})] { files->write(events); });
+  } catch (const std::exception& error) {
+    CW_PROBE("server.audit_event_lost");
+    spdlog::warn("the audit record cannot be written: {}", error.what());
+  }
+}
+
+Task<std::vector<Finding>> AuditLog::search(Inquiry inquiry) {
+  // A search can be cancelled, and a flush must not be.
+  const auto flushed = std::make_shared<Promise<>>();
+  tasks_.spawn([this, flushed]() -> Task<> {
+    co_await flush();
+    flushed->set();
+  });
+  co_await flushed->future();
+  co_return co_await env_.offload([files = files_, inquiry] { return files->search(inquiry); });
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,39 @@
+// The record of who did what: JSON lines in rotating files in the node's folder. Events wait in
+// memory for a moment, and another thread formats and writes them, so no request waits for it. For
+// the node's thread only.
+#pragma once
+
+#include "io/real/real_env.h"
+#include "server/inquiry.h"
+#include "server/job_report.h"
+
+namespace chunkwise {
+
+class AuditLog {
+ public:
+  AuditLog(RealEnv& env, const std::filesystem::path& folder, uint64_t total_bytes);
+
+  void add_job(JobSummary job, std::shared_ptr<const JobRequest> request);
+  // `event` has "user", "table" and "action", in that order, and any others.
+  void add(const Json& event);
+
+  // Writes what is waiting.
+  Task<> flush();
+  // The newest events that match; or with `inquiry.source`, that source text.
+  Task<std::vector<Finding>> search(Inquiry inquiry);
+
+ private:
+  class Files;
+  using Event = std::function<void(Files&)>;
+
+  void queue(Event event);
+
+  RealEnv& env_;
+  std::shared_ptr<Files> files_;
+  std::vector<Event> waiting_;
+  Semaphore flushing_{1};
+  Signal work_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

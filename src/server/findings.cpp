@@ -1,0 +1,149 @@
+#include "server/findings.h"
+
+#include <absl/strings/escaping.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <ranges>
+
+#include "server/api_call.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr Duration kDiskPatience = 500ms;
+// Over the whole cluster, so that a page gets about as much from 1,000 nodes as from 50.
+constexpr size_t kPiecesShown = 6000;
+constexpr size_t kLeastPiecesShown = 4;
+
+uint64_t resident_bytes() {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return resident_pages * getpagesize();
+}
+
+double cpu_seconds() {
+  return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+}
+
+// Hexadecimal sorts as the keys do, which is all that a picture needs.
+Json with_keys(Json json, const KeyInterval& keys) {
+  json["from"] = absl::BytesToHexString(keys.begin.bytes);
+  json["before"] = keys.end ? Json(absl::BytesToHexString(keys.end->bytes)) : Json();
+  return json;
+}
+
+Json describe_share(const ClusterView& view, const jobs::ShareTrace& share, size_t most) {
+  Json json = {
+      {"node", view.self().value}, {"cell", view.cell().value},        {"round", share.round},
+      {"records", share.records},  {"piece_count", share.piece_count}, {"pieces", Json::array()},
+      {"segments", Json::array()}};
+  for (const auto& piece : share.pieces | std::views::take(most)) {
+    json["pieces"].push_back(with_keys({{"began", to_seconds(piece.began - share.deadline)},
+                                        {"ended", to_seconds(piece.ended - share.deadline)},
+                                        {"records", piece.records}},
+                                       piece.keys));
+  }
+  for (const auto& segment : share.segments | std::views::take(most)) {
+    json["segments"].push_back(with_keys({{"after", segment.after.value},
+                                          {"through", segment.through.value},
+                                          {"records", segment.records}},
+                                         segment.keys));
+  }
+  return json;
+}
+
+std::vector<Finding> find_shares(ApiContext& context, const Inquiry& inquiry) {
+  const ClusterView& view = context.store.view();
+  const auto shares = context.jobs.traces().of(inquiry.job);
+  const size_t everywhere = std::max<size_t>(1, view.layout().nodes().size() * shares.size());
+  const size_t most = std::max(kLeastPiecesShown, kPiecesShown / everywhere);
+  std::vector<Finding> found;
+  found.reserve(shares.size());
+  for (const jobs::ShareTrace* share : shares) {
+    found.push_back(
+        {-static_cast<int64_t>(share->round), to_text(describe_share(view, *share, most))});
+  }
+  return found;
+}
+
+std::vector<Finding> find_progress(ApiContext& context, const Inquiry& inquiry) {
+  std::vector<Finding> found;
+  for (const jobs::ShareTrace* share : context.jobs.traces().of(inquiry.job)) {
+    if (share->round != inquiry.round) continue;
+    found.push_back({0, to_text(Json::array({share->cost, share->cost_done, share->records}))});
+  }
+  return found;
+}
+
+}  // namespace
+
+Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
+  switch (inquiry.topic) {
+    case Topic::kVitals: {
+      Json vitals = co_await read_vitals(context);
+      vitals["id"] = context.store.view().self().value;
+      co_return std::vector<Finding>{{0, to_text(vitals)}};
+    }
+    case Topic::kJobs:
+      co_return context.book.list(inquiry);
+    case Topic::kAudit:
+      co_return co_await context.audit.search(std::move(inquiry));
+    case Topic::kProgress:
+      co_return find_progress(context, inquiry);
+    case Topic::kShares:
+      co_return find_shares(context, inquiry);
+  }
+  throw Error(ErrorCode::kInvalidInput, "this version does not know the question");
+}
+
+Task<Json> read_vitals(ApiContext& context) {
+  auto space = co_await attempt(with_timeout(kDiskPatience, context.env.disk().space()));
+  const ClusterView& view = context.store.view();
+  const RpcStatistics& rpc = context.env.rpc().statistics();
+  co_return Json{{"joined", context.joined && view.self() ? 1 : 0},
+                 {"log_leader", context.store.member().is_leader() ? 1 : 0},
+                 {"epoch", view.epoch().value},
+                 {"untrimmed_bytes", view.horizon().untrimmed_bytes},
+                 {"nodes", view.layout().nodes().size()},
+                 {"nodes_down", view.suspects().size()},
+                 {"ranges", view.layout().ranges_on(view.self()).size()},
+                 {"ranges_without_majority", view.ranges_without_majority().size()},
+                 {"jobs_running", context.book.count(JobState::kRunning)},
+                 {"jobs_queued", context.book.count(JobState::kQueued)},
+                 {"disk_free_bytes", space.ok() ? space->free_bytes : 0},
+                 {"disk_size_bytes", space.ok() ? space->total_bytes : 0},
+                 {"resident_bytes", resident_bytes()},
+                 {"cpu_seconds_total", cpu_seconds()},
+                 {"peer_connections", context.env.peer_connections()},
+                 {"peer_sent_bytes_total", rpc.bytes_sent},
+                 {"peer_received_bytes_total", rpc.bytes_received}};
+}
+
+Task<Json> measure_progress(ApiContext& context, JobProgress progress) {
+  if (!progress.started) co_return describe_progress("queued", 0, 0, "waiting for its turn");
+  if (const uint64_t records = progress.paged_records) {
+    co_return describe_progress("running", 0, 0, fmt::format("in order: {} records", records));
+  }
+  if (progress.rounds == 0) co_return describe_progress("running", 0, 0, "in the driver");
+  const Findings findings = co_await context.inquirer.ask_all(
+      {.topic = Topic::kProgress, .job = progress.job, .round = progress.rounds});
+  double cost = 0;
+  double done = 0;
+  uint64_t records = 0;
+  for (const Finding& finding : findings.found) {
+    const Json share = Json::parse(finding.json);
+    cost += share[0].get<double>();
+    done += share[1].get<double>();
+    records += share[2].get<uint64_t>();
+  }
+  co_return describe_progress("running", done, cost,
+                              fmt::format("round {}: {} records", progress.rounds, records));
+}
+
+Json describe_progress(std::string_view state, double done, double total, std::string text) {
+  return {{"state", state}, {"fraction", total > 0 ? Json(done / total) : Json()}, {"text", text}};
+}
+
+}  // namespace chunkwise

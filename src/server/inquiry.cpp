@@ -1,0 +1,118 @@
+#include "server/inquiry.h"
+
+#include <fmt/ranges.h>
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kHeadsTried = 2;
+
+struct AskNode {
+  static constexpr std::string_view kMethod = "server.ask_node";
+  static constexpr bool kCancellable = true;
+  using Reply = Findings;
+
+  Inquiry inquiry;
+
+  CW_FIELDS(inquiry)
+};
+
+struct AskCell {
+  static constexpr std::string_view kMethod = "server.ask_cell";
+  static constexpr bool kCancellable = true;
+  using Reply = Findings;
+
+  CellId cell;
+  Inquiry inquiry;
+
+  CW_FIELDS(cell, inquiry)
+};
+
+// Only the audit record is read from disk.
+Duration patience_for(const Inquiry& inquiry) {
+  return inquiry.topic == Topic::kAudit ? 10s : 1s;
+}
+
+Task<Findings> merge_all(std::vector<Task<Findings>> parts, uint64_t limit) {
+  Findings all;
+  for (Findings& part : co_await when_all(std::move(parts))) {
+    all.merge(std::move(part), limit);
+  }
+  co_return all;
+}
+
+}  // namespace
+
+void Findings::merge(Findings other, uint64_t limit) {
+  std::ranges::move(other.found, std::back_inserter(found));
+  std::ranges::sort(found, std::greater(), &Finding::rank);
+  if (found.size() > limit) found.resize(limit);
+  silent.insert(silent.end(), other.silent.begin(), other.silent.end());
+}
+
+HttpResponse Findings::to_response(std::string_view name) const {
+  std::vector<std::string_view> texts(found.size());
+  std::ranges::transform(found, texts.begin(), &Finding::json);
+  HttpResponse response = json_response(nullptr);
+  response.body = fmt::format("{{\"{}\":[{}],\"silent\":[{}]}}\n", name, fmt::join(texts, ","),
+                              fmt::join(silent, ","));
+  return response;
+}
+
+Inquirer::Inquirer(Env& env, ClusterView& view, Answerer answer)
+    : env_(env), view_(view), answer_(std::move(answer)), service_(env.rpc()) {
+  service_.serve<AskCell>([this](AskCell ask) { return ask_cell(ask.cell, ask.inquiry); });
+  service_.serve<AskNode>([this](AskNode ask) -> Task<Findings> {
+    Findings findings;
+    findings.merge({co_await answer_(ask.inquiry)}, ask.inquiry.limit);
+    co_return findings;
+  });
+}
+
+Task<Findings> Inquirer::ask_all(Inquiry inquiry) {
+  std::vector<Task<Findings>> cells;
+  for (const auto& [cell, nodes] : view_.layout().cells()) {
+    cells.push_back(cell == view_.cell() ? ask_cell(cell, inquiry) : ask_head(cell, inquiry));
+  }
+  return merge_all(std::move(cells), inquiry.limit);
+}
+
+// The same head each time, so that a page that asks again and again opens no more connections.
+Task<Findings> Inquirer::ask_head(CellId cell, Inquiry inquiry) {
+  const std::vector<NodeId> nodes = nodes_of(cell);
+  size_t tried = 0;
+  for (size_t i = 0; i < nodes.size() && tried < kHeadsTried; ++i) {
+    const NodeInfo* head = view_.layout().node(nodes[(view_.self().value + i) % nodes.size()]);
+    if (head == nullptr || view_.is_suspect(head->id)) continue;
+    ++tried;
+    auto reply = co_await attempt(
+        env_.rpc().call(head->address, AskCell{cell, inquiry}, patience_for(inquiry) + 500ms));
+    if (reply.ok()) co_return reply.take();
+  }
+  co_return Findings{.silent = nodes};
+}
+
+Task<Findings> Inquirer::ask_cell(CellId cell, Inquiry inquiry) {
+  std::vector<Task<Findings>> nodes;
+  for (const NodeId node : nodes_of(cell)) {
+    nodes.push_back(ask_node(node, inquiry));
+  }
+  return merge_all(std::move(nodes), inquiry.limit);
+}
+
+Task<Findings> Inquirer::ask_node(NodeId node, Inquiry inquiry) {
+  const NodeInfo* info = view_.layout().node(node);
+  if (info != nullptr && !view_.is_suspect(node)) {
+    auto reply =
+        co_await attempt(env_.rpc().call(info->address, AskNode{inquiry}, patience_for(inquiry)));
+    if (reply.ok()) co_return reply.take();
+  }
+  co_return Findings{.silent = {node}};
+}
+
+std::vector<NodeId> Inquirer::nodes_of(CellId cell) const {
+  const auto found = view_.layout().cells().find(cell);
+  return found == view_.layout().cells().end() ? std::vector<NodeId>() : found->second;
+}
+
+}  // namespace chunkwise

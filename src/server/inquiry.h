@@ -1,0 +1,71 @@
+// Asks every node a question and merges what they find. The asker talks to one node in each cell,
+// and that node to its cell, so nobody talks to all nodes. For the node's thread only.
+#pragma once
+
+#include "cluster/cluster_view.h"
+#include "jobs/job_progress.h"
+#include "server/api/json.h"
+
+namespace chunkwise {
+
+enum class Topic : uint8_t {
+  kVitals,    // Of each node.
+  kJobs,      // Running and recent.
+  kAudit,     // The record of who did what.
+  kProgress,  // Of one round of a job.
+  kShares,    // Of a job's rounds, with their pieces.
+};
+
+struct Inquiry {
+  Topic topic = Topic::kVitals;
+  uint64_t limit = UINT64_MAX;
+  // Each narrows it, unless it is empty.
+  std::string user;
+  std::string table;
+  std::string source;
+  JobId job;
+  uint64_t round = 0;
+
+  CW_FIELDS(topic, limit, user, table, source, job, round)
+};
+
+struct Finding {
+  int64_t rank = 0;  // The highest are kept.
+  std::string json;
+
+  CW_FIELDS(rank, json)
+};
+
+struct Findings {
+  std::vector<Finding> found;  // By falling rank.
+  std::vector<NodeId> silent;
+
+  void merge(Findings other, uint64_t limit);
+  // {name: [...], "silent": [NODE, ...]}
+  HttpResponse to_response(std::string_view name) const;
+
+  CW_FIELDS(found, silent)
+};
+
+class Inquirer {
+ public:
+  using Answerer = std::function<Task<std::vector<Finding>>(Inquiry)>;
+
+  // `answer` is this node's own.
+  Inquirer(Env& env, ClusterView& view, Answerer answer);
+
+  Task<Findings> ask_all(Inquiry inquiry);
+
+ private:
+  Task<Findings> ask_head(CellId cell, Inquiry inquiry);
+  Task<Findings> ask_cell(CellId cell, Inquiry inquiry);
+  Task<Findings> ask_node(NodeId node, Inquiry inquiry);
+  std::vector<NodeId> nodes_of(CellId cell) const;
+
+  Env& env_;
+  ClusterView& view_;
+  Answerer answer_;
+  Service service_;
+};
+
+}  // namespace chunkwise

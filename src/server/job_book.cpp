@@ -1,0 +1,249 @@
+#include "server/job_book.h"
+
+#include <absl/time/clock.h>
+
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMostOnShelf = 1000;
+constexpr Duration kShelfLife = 24h;
+constexpr Duration kTendInterval = 1s;
+constexpr Duration kReplyWait = 250ms;
+constexpr size_t kReplyPartBytes = 8 << 20;
+constexpr size_t kMostCauseBytes = 500;
+constexpr size_t kMostParameterBytesShown = 10'000;
+constexpr int64_t kRankOfRunning = int64_t{1} << 60;
+
+uint64_t size_of(const JobRequest& request) {
+  uint64_t bytes = request.parameters.size();
+  for (const SourceUnit& unit : request.sources) {
+    bytes += unit.module.size() + unit.filename.size() + unit.text.size();
+  }
+  return bytes;
+}
+
+// An exception's message may hold records, which the audit record's readers need not see.
+std::string cause_of(const JobOutcome& outcome) {
+  if (outcome.failure) return outcome.failure->message.substr(0, kMostCauseBytes);
+  return outcome.exception ? outcome.exception->type.substr(0, kMostCauseBytes) : "";
+}
+
+}  // namespace
+
+Error no_such_job_error(JobId job) {
+  return {ErrorCode::kInvalidInput,
+          "you have no job {}; it may have been forgotten, or its node restarted", to_text(job)};
+}
+
+JobBook::JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& access,
+                 AuditLog& audit, Metrics& metrics, uint64_t kept_bytes)
+    : env_(env),
+      view_(view),
+      jobs_(jobs),
+      access_(access),
+      audit_(audit),
+      metrics_(metrics),
+      kept_bytes_(kept_bytes),
+      service_(env.rpc()) {
+  service_.serve<DescribeJob>([this](const DescribeJob& ask) { return describe(ask.name); });
+  service_.serve<ReadReply>([this](ReadReply ask) { return read_reply(std::move(ask)); });
+  service_.serve<CancelJob>([this](const CancelJob& ask) {
+    const JobPtr job = find(ask.name);
+    cancel(*job, fmt::format("{} asked for it", ask.name.asker));
+    return std::string(name_of(job->summary.state));
+  });
+  listening_ = view.listen([this](const LayoutChange* change) {
+    if (change != nullptr && !change->users.version) return;
+    tasks_.spawn([this]() -> Task<> { co_return enforce_rights(); });
+  });
+  tasks_.spawn(tend());
+}
+
+JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, bool keep) {
+  const auto job = std::make_shared<JobEntry>();
+  const JobId id = point.progress->job = new_job_id(view_.self(), env_.random());
+  job->summary = {id,          std::move(user),     point.table.name, request.function,
+                  absl::Now(), point.snapshot.epoch};
+  job->table = point.table.id;
+  job->request = std::make_shared<const JobRequest>(std::move(request));
+  job->progress = point.progress;
+  job->started = point.started;
+  job->deadline = point.deadline;
+  job->keep = keep;
+  job->task.spawn(drive(*job, std::move(point)));
+  all_[id] = running_[id] = job;
+  return job;
+}
+
+Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
+  JobReport report;
+  try {
+    report = co_await jobs_.run(std::move(point), job.summary.user, *job.request);
+  } catch (const std::exception& error) {
+    report.outcome.failure = {ErrorCode::kInternal, error.what()};
+  }
+  finish(job, std::move(report));
+}
+
+void JobBook::cancel(JobEntry& job, std::string_view why) {
+  if (job.summary.ended()) return;
+  CW_PROBE("server.job_cancelled");
+  job.task.cancel();
+  JobReport report{.total_seconds = to_seconds(env_.now() - job.started)};
+  report.outcome.failure = {ErrorCode::kCancelled, fmt::format("the job was cancelled: {}", why)};
+  finish(job, std::move(report));
+}
+
+void JobBook::finish(JobEntry& job, JobReport report) {
+  job.summary.state = final_state(report.outcome);
+  job.summary.seconds = report.total_seconds;
+  job.summary.cause = cause_of(report.outcome);
+  job.reply = format_report(*job.request, report, job.summary.snapshot);
+  report.outcome = {.passes = std::move(report.outcome.passes)};
+  job.report = std::move(report);
+  job.ended.set();
+  audit_.add_job(job.summary, job.request);
+  metrics_.count_job(job.summary, job.report);
+  shelve(running_.extract(job.summary.id).mapped());
+}
+
+// The newest job stays, whatever its size.
+void JobBook::shelve(const JobPtr& job) {
+  job->bytes = size_of(*job->request) + (job->keep ? job->reply.size() : 0) +
+               job->report.outcome.passes.size() * sizeof(PassReceipt);
+  const bool unclaimed = job->keep && job->followers == 0;
+  Shelf& shelf = unclaimed ? unclaimed_ : recent_;
+  const uint64_t budget = unclaimed ? kept_bytes_ : kept_bytes_ / 4;
+  while (!shelf.jobs.empty() &&
+         (shelf.jobs.size() >= kMostOnShelf || shelf.bytes + job->bytes > budget)) {
+    forget(shelf, unclaimed ? oldest_of_greediest_user() : shelf.jobs.begin());
+  }
+  shelf.jobs.push_back(job);
+  shelf.bytes += job->bytes;
+}
+
+void JobBook::forget(Shelf& shelf, std::deque<JobPtr>::iterator job) {
+  shelf.bytes -= (*job)->bytes;
+  all_.erase((*job)->summary.id);
+  shelf.jobs.erase(job);
+}
+
+std::deque<JobPtr>::iterator JobBook::oldest_of_greediest_user() {
+  CW_PROBE("server.unclaimed_result_dropped");
+  std::map<std::string, uint64_t> weights;
+  for (const JobPtr& job : unclaimed_.jobs) {
+    weights[job->summary.user] += job->bytes + kept_bytes_ / kMostOnShelf;
+  }
+  return std::ranges::max_element(unclaimed_.jobs, {},
+                                  [&](const JobPtr& job) { return weights[job->summary.user]; });
+}
+
+Task<> JobBook::tend() {
+  while (true) {
+    co_await env_.sleep(kTendInterval);
+    // So that a job which never ends here, as when the node dies, is on record too.
+    for (const auto& [id, job] : running_) {
+      if (env_.now() - job->started < kTendInterval) continue;
+      if (!std::exchange(job->audited_running, true)) audit_.add_job(summarize(*job), job->request);
+    }
+    for (Shelf* shelf : {&recent_, &unclaimed_}) {
+      while (!shelf->jobs.empty()) {
+        const JobEntry& job = *shelf->jobs.front();
+        if (env_.now() - job.started - from_seconds(job.summary.seconds) < kShelfLife) break;
+        forget(*shelf, shelf->jobs.begin());
+      }
+    }
+  }
+}
+
+// A result is the table's data too, so it goes with the right to read it.
+void JobBook::enforce_rights() {
+  const auto forbidden = [&](const JobEntry& job) {
+    const std::string& user = job.summary.user;
+    if (user != kRootUser && view_.layout().users().named(user) == nullptr) return true;
+    return view_.layout().table(job.table) != nullptr &&
+           access_.right_on(user, job.table) < Right::kRead;
+  };
+  for (const auto& [id, job] : std::map(running_)) {
+    if (forbidden(*job)) cancel(*job, "its user may no longer read the table");
+  }
+  for (Shelf* shelf : {&recent_, &unclaimed_}) {
+    for (size_t i = shelf->jobs.size(); i-- > 0;) {
+      if (forbidden(*shelf->jobs[i]))
+        forget(*shelf, shelf->jobs.begin() + static_cast<ptrdiff_t>(i));
+    }
+  }
+}
+
+size_t JobBook::count(JobState state) const {
+  return std::ranges::count_if(running_, [&](const auto& entry) {
+    return entry.second->progress->started == (state == JobState::kRunning);
+  });
+}
+
+JobSummary JobBook::summarize(const JobEntry& job) const {
+  JobSummary summary = job.summary;
+  if (summary.ended()) return summary;
+  if (job.progress->started) summary.state = JobState::kRunning;
+  summary.seconds = to_seconds(env_.now() - job.started);
+  return summary;
+}
+
+std::vector<Finding> JobBook::list(const Inquiry& inquiry) const {
+  std::vector<std::pair<int64_t, const JobEntry*>> ranked;
+  for (const auto& [id, job] : all_) {
+    const JobSummary& summary = job->summary;
+    if (!inquiry.user.empty() && summary.user != inquiry.user) continue;
+    if (!inquiry.table.empty() && summary.table != inquiry.table) continue;
+    const int64_t rank = absl::ToUnixMicros(summary.submitted);
+    ranked.emplace_back(summary.ended() ? rank : rank + kRankOfRunning, job.get());
+  }
+  std::ranges::sort(ranked, std::greater());
+  ranked.resize(std::min<uint64_t>(ranked.size(), inquiry.limit));
+  std::vector<Finding> found;
+  found.reserve(ranked.size());
+  for (const auto& [rank, job] : ranked) {
+    found.push_back({rank, to_text(to_json(summarize(*job)))});
+  }
+  return found;
+}
+
+JobPtr JobBook::find(const JobName& name) const {
+  const auto found = all_.find(name.job);
+  if (found == all_.end() || !(name.admin || found->second->summary.user == name.asker)) {
+    throw no_such_job_error(name.job);
+  }
+  return found->second;
+}
+
+JobDetails JobBook::describe(const JobName& name) const {
+  const JobPtr job = find(name);
+  Json json = to_json(summarize(*job));
+  json["timeout"] = to_seconds(job->deadline - job->started);
+  json["result_format"] = name_of(job->request->result_format);
+  json["sources"] = describe_sources(*job->request);
+  json["parameters"] = job->request->parameters.substr(0, kMostParameterBytesShown);
+  if (job->summary.ended()) json["receipt"] = describe_receipt(job->report, job->summary.snapshot);
+  return {to_text(json), job->summary.ended(), *job->progress};
+}
+
+Task<ReplyPart> JobBook::read_reply(ReadReply request) {
+  const JobPtr job = find(request.name);
+  if (!job->keep) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the result of job {} goes only to the client that sent it; use submit or --detach "
+                "for one that can be picked up",
+                to_text(request.name.job));
+  }
+  const JobEntry::Follower following(job);
+  if (!job->summary.ended() && !co_await within(kReplyWait, job->ended.future())) {
+    co_return ReplyPart{.progress = *job->progress};
+  }
+  const uint64_t offset = std::min<uint64_t>(request.offset, job->reply.size());
+  co_return ReplyPart{job->reply.substr(offset, kReplyPartBytes),
+                      job->reply.size() - offset <= kReplyPartBytes};
+}
+
+}  // namespace chunkwise

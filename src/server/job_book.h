@@ -1,0 +1,97 @@
+// The jobs that this node drives, and those that it drove lately. A job belongs to the book and not
+// to a connection, so it can outlive its client. Nothing here is replicated: a job holds nothing
+// that running it again would not give. For the node's thread only.
+#pragma once
+
+#include <deque>
+
+#include "server/access.h"
+#include "server/audit_log.h"
+#include "server/job_calls.h"
+#include "server/metrics.h"
+
+namespace chunkwise {
+
+struct JobEntry {
+  // Held while a client waits for the job.
+  class Follower {
+   public:
+    explicit Follower(std::shared_ptr<JobEntry> job) : job_(std::move(job)) { ++job_->followers; }
+    Follower(const Follower&) = delete;
+    ~Follower() { --job_->followers; }
+
+   private:
+    std::shared_ptr<JobEntry> job_;
+  };
+
+  JobSummary summary;
+  TableId table;
+  std::shared_ptr<const JobRequest> request;
+  std::shared_ptr<JobProgress> progress;
+  Time started;
+  Time deadline;
+  bool keep = false;  // Its reply can be picked up.
+  bool audited_running = false;
+  int followers = 0;
+
+  Promise<> ended;
+  JobReport report;  // Only what the receipt needs.
+  Bytes reply;
+  uint64_t bytes = 0;  // That keeping it costs.
+  TaskGroup task;
+};
+
+using JobPtr = std::shared_ptr<JobEntry>;
+
+Error no_such_job_error(JobId job);
+
+class JobBook {
+ public:
+  JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& access, AuditLog& audit,
+          Metrics& metrics, uint64_t kept_bytes);
+
+  JobPtr start(ReadPoint point, std::string user, JobRequest request, bool keep);
+  // Does nothing to a job that has ended.
+  void cancel(JobEntry& job, std::string_view why);
+
+  size_t count(JobState state) const;
+  // Running jobs rank above all that have ended.
+  std::vector<Finding> list(const Inquiry& inquiry) const;
+
+ private:
+  // Jobs that have ended, oldest first.
+  struct Shelf {
+    std::deque<JobPtr> jobs;
+    uint64_t bytes = 0;
+  };
+
+  Task<> drive(JobEntry& job, ReadPoint point);
+  void finish(JobEntry& job, JobReport report);
+  void shelve(const JobPtr& job);
+  void forget(Shelf& shelf, std::deque<JobPtr>::iterator job);
+  std::deque<JobPtr>::iterator oldest_of_greediest_user();
+  Task<> tend();
+  void enforce_rights();
+
+  JobSummary summarize(const JobEntry& job) const;
+  JobPtr find(const JobName& name) const;
+  JobDetails describe(const JobName& name) const;
+  Task<ReplyPart> read_reply(ReadReply request);
+
+  Env& env_;
+  ClusterView& view_;
+  JobService& jobs_;
+  const Access& access_;
+  AuditLog& audit_;
+  Metrics& metrics_;
+  uint64_t kept_bytes_;
+  std::map<JobId, JobPtr> all_;
+  std::map<JobId, JobPtr> running_;
+  Shelf recent_;
+  Shelf unclaimed_;  // Apart, so that a stream of small jobs does not push them out.
+  std::shared_ptr<void> listening_;
+  Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,63 @@
+// What any node asks of the node that drives a job. Plain values.
+#pragma once
+
+#include "jobs/job_progress.h"
+
+namespace chunkwise {
+
+// Another user's job is answered for as if there were none.
+struct JobName {
+  JobId job;
+  std::string asker;
+  bool admin = false;
+
+  CW_FIELDS(job, asker, admin)
+};
+
+struct JobDetails {
+  std::string json;
+  bool ended = false;
+  JobProgress progress;
+
+  CW_FIELDS(json, ended, progress)
+};
+
+struct DescribeJob {
+  static constexpr std::string_view kMethod = "server.describe_job";
+  using Reply = JobDetails;
+
+  JobName name;
+
+  CW_FIELDS(name)
+};
+
+struct ReplyPart {
+  Bytes bytes;  // Empty while the job runs.
+  bool last = false;
+  JobProgress progress;
+
+  CW_FIELDS(bytes, last, progress)
+};
+
+// Waits a moment for the job to end.
+struct ReadReply {
+  static constexpr std::string_view kMethod = "server.read_job_reply";
+  static constexpr bool kCancellable = true;
+  using Reply = ReplyPart;
+
+  JobName name;
+  uint64_t offset = 0;
+
+  CW_FIELDS(name, offset)
+};
+
+struct CancelJob {
+  static constexpr std::string_view kMethod = "server.cancel_job";
+  using Reply = std::string;  // Its state.
+
+  JobName name;
+
+  CW_FIELDS(name)
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,132 @@
+#include "server/job_report.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+namespace chunkwise {
+namespace {
+
+constexpr int kRandomBits = 40;
+constexpr std::array<std::string_view, 6> kStateNames = {"queued", "running", "done",
+                                                         "raised", "failed",  "cancelled"};
+
+Json describe_pass(const PassReceipt& pass) {
+  return {{"filename", pass.filename},
+          {"line", pass.line},
+          {"mode", pass.mode},
+          {"engine", pass.engine},
+          {"reason", pass.reason},
+          {"records", pass.records},
+          {"rounds", pass.rounds},
+          {"seconds", pass.seconds},
+          {"pieces", pass.statistics.pieces},
+          {"nodes", pass.statistics.nodes.size()},
+          {"node_ids", pass.statistics.nodes},
+          {"dropped", pass.statistics.dropped},
+          {"chunks", pass.statistics.chunks}};
+}
+
+}  // namespace
+
+JobId new_job_id(NodeId node, Random& random) {
+  return {uint64_t{node.value} << kRandomBits | random.below(uint64_t{1} << kRandomBits)};
+}
+
+NodeId node_of(JobId job) {
+  return {static_cast<uint32_t>(job.value >> kRandomBits)};
+}
+
+std::string to_text(JobId job) {
+  return fmt::format("{}-{:010x}", node_of(job), job.value & ((uint64_t{1} << kRandomBits) - 1));
+}
+
+JobId parse_job_id(std::string_view text) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(std::string(text), '-');
+  uint64_t node = 0;
+  uint64_t number = 0;
+  if (absl::SimpleAtoi(parts.first, &node) && absl::SimpleHexAtoi(parts.second, &number)) {
+    const JobId job{node << kRandomBits | number};
+    if (to_text(job) == text) return job;
+  }
+  throw Error(ErrorCode::kInvalidInput, "'{:.40}' is not a job's id; `chunkwise jobs` lists them",
+              text);
+}
+
+std::string_view name_of(JobState state) {
+  return kStateNames.at(static_cast<size_t>(state));
+}
+
+std::string_view name_of(ResultFormat format) {
+  return format == ResultFormat::kJson ? "json" : format == ResultFormat::kRepr ? "repr" : "pickle";
+}
+
+JobState final_state(const JobOutcome& outcome) {
+  if (!outcome.failure) return outcome.exception ? JobState::kRaised : JobState::kDone;
+  return outcome.failure->code == ErrorCode::kCancelled ? JobState::kCancelled : JobState::kFailed;
+}
+
+std::string to_text(absl::Time time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone());
+}
+
+Json to_json(const JobSummary& job) {
+  return {{"time", to_text(job.submitted)},
+          {"user", job.user},
+          {"table", job.table},
+          {"id", to_text(job.id)},
+          {"function", job.function},
+          {"snapshot", job.snapshot.value},
+          {"state", name_of(job.state)},
+          {"seconds", job.seconds},
+          {"cause", job.cause}};
+}
+
+Json describe_sources(const JobRequest& request) {
+  Json sources = Json::array();
+  for (const SourceUnit& unit : request.sources) {
+    sources.push_back({{"filename", unit.filename}, {"text", unit.text}});
+  }
+  return sources;
+}
+
+Json describe_receipt(const JobReport& report, Epoch snapshot) {
+  Json passes = Json::array();
+  for (const PassReceipt& pass : report.outcome.passes) {
+    passes.push_back(describe_pass(pass));
+  }
+  return {{"snapshot", snapshot.value},
+          {"seconds",
+           {{"queue", report.queue_seconds},
+            {"plan", report.plan_seconds},
+            {"compile", report.compile_seconds},
+            {"total", report.total_seconds}}},
+          {"passes", passes}};
+}
+
+Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot) {
+  const JobOutcome& outcome = report.outcome;
+  Json line = {{"printed", outcome.printed},
+               {"python_version", outcome.python_version},
+               {"receipt", describe_receipt(report, snapshot)}};
+  std::string_view pickle;
+  if (outcome.failure) {
+    line["error"] = to_json(Error(outcome.failure->code, "{}", outcome.failure->message));
+  } else if (const auto& exception = outcome.exception) {
+    line["exception"] = {{"type", exception->type},
+                         {"message", exception->message},
+                         {"traceback", exception->traceback}};
+    pickle = exception->pickle;
+  } else if (request.explain || request.result_format == ResultFormat::kRepr) {
+    line["value"] = outcome.value;
+  } else if (request.result_format == ResultFormat::kPickle) {
+    pickle = outcome.value;
+  } else {
+    // Python's own JSON goes in unread, as the last member.
+    Bytes text = to_text(line);
+    text.pop_back();
+    return fmt::format("{},\"value\":{}}}\n", text, outcome.value);
+  }
+  return (to_text(line) += '\n') += pickle;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,46 @@
+// A job as the API shows it. Plain values.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include "jobs/job_service.h"
+#include "server/api/json.h"
+
+namespace chunkwise {
+
+// An id names the node that drives the job, so any node can find it.
+JobId new_job_id(NodeId node, Random& random);
+NodeId node_of(JobId job);
+std::string to_text(JobId job);
+// Throws kInvalidInput.
+JobId parse_job_id(std::string_view text);
+
+enum class JobState : uint8_t { kQueued, kRunning, kDone, kRaised, kFailed, kCancelled };
+
+std::string_view name_of(JobState state);
+std::string_view name_of(ResultFormat format);
+JobState final_state(const JobOutcome& outcome);
+
+struct JobSummary {
+  JobId id;
+  std::string user;
+  std::string table;
+  std::string function;
+  absl::Time submitted;
+  Epoch snapshot;
+  JobState state = JobState::kQueued;
+  double seconds = 0;
+  std::string cause;  // Of a failure; or the type of the job's own exception.
+
+  bool ended() const { return state > JobState::kRunning; }
+};
+
+std::string to_text(absl::Time time);
+Json to_json(const JobSummary& job);
+Json describe_sources(const JobRequest& request);
+Json describe_receipt(const JobReport& report, Epoch snapshot);
+
+// What ends the response to a job: a line of JSON, and perhaps a pickle.
+Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot);
+
+}  // namespace chunkwise

@@ -1,0 +1,87 @@
+#include "server/route_table.h"
+
+#include "server/routes.h"
+
+namespace chunkwise {
+namespace {
+
+using enum Need;
+
+constexpr bool kAudited = true;
+constexpr bool kQuiet = false;
+constexpr std::string_view kWriterParameters = "writer sequence first_tried_after";
+constexpr std::string_view kJobParameters =
+    "snapshot start_timeout progress stream keep detach replaces";
+constexpr Duration kLongestWait = 24h * 30;
+
+constexpr Route kRoutes[] = {
+    {"GET", "/", routes::web_file, kNothing},
+    {"GET", "/web/*", routes::web_file, kNothing},
+    {"GET", "/health", routes::health, kNothing},
+    {"GET", "/ready", routes::ready, kNothing},
+    {"GET", "/metrics", routes::metrics, kUser},
+    {"GET", "/v1/nodes", routes::live_nodes, kUser},
+    {"GET", "/v1/status", routes::status, kUser},
+    {"GET", "/v1/node", routes::node_counters, kUser},
+    {"GET", "/v1/vitals", routes::vitals, kUser},
+    {"POST", "/v1/drain", routes::drain, kAdmin, kAudited},
+    {"POST", "/v1/trust-disks", routes::trust_disks, kAdmin, kAudited},
+
+    {"GET", "/v1/users", routes::list_users, kUser},
+    {"POST", "/v1/users", routes::add_user, kAdmin, kAudited},
+    {"DELETE", "/v1/users/*", routes::remove_user, kAdmin, kAudited},
+    {"POST", "/v1/users/*/tokens", routes::add_token, kUser, kAudited},
+    {"POST", "/v1/users/*/revoke", routes::revoke_token, kUser, kAudited},
+    {"POST", "/v1/users/*/grant", routes::grant, kUser, kAudited},
+    {"GET", "/v1/audit", routes::read_audit, kUser, kQuiet, "user table limit source"},
+
+    {"GET", "/v1/tables", routes::list_tables, kUser},
+    {"POST", "/v1/tables", routes::create_table, kUser, kAudited},
+    {"GET", "/v1/tables/*", routes::show_table, kRead},
+    {"DELETE", "/v1/tables/*", routes::drop_table, kTableAdmin, kAudited},
+    {"POST", "/v1/tables/*/write", routes::write, kWrite, kQuiet, kWriterParameters},
+    {"POST", "/v1/tables/*/delete", routes::delete_keys, kWrite, kQuiet, kWriterParameters},
+    {"POST", "/v1/tables/*/presplit", routes::presplit, kWrite, kQuiet, "bytes ranges"},
+    {"POST", "/v1/tables/*/stage", routes::stage, kWrite, kQuiet, "load page"},
+    {"POST", "/v1/tables/*/commit", routes::commit, kWrite, kAudited, "load pages"},
+    {"POST", "/v1/tables/*/abandon", routes::abandon, kWrite, kQuiet, "load"},
+    {"POST", "/v1/tables/*/get", routes::get, kRead, kQuiet, "snapshot"},
+    {"POST", "/v1/tables/*/scan", routes::scan, kRead, kQuiet, "snapshot"},
+
+    {"POST", "/v1/tables/*/jobs", routes::run_job, kRead, kQuiet, kJobParameters, 10min},
+    {"GET", "/v1/jobs", routes::list_jobs, kUser, kQuiet, "user table limit"},
+    {"GET", "/v1/jobs/*", routes::show_job, kUser},
+    {"GET", "/v1/jobs/*/result", routes::job_result, kUser, kQuiet, "progress", kLongestWait},
+    {"GET", "/v1/jobs/*/shares", routes::job_shares, kUser},
+    {"POST", "/v1/jobs/*/cancel", routes::cancel_job, kUser, kAudited},
+};
+
+// What stands for the * in `pattern`. None if `path` does not match.
+std::optional<std::string_view> match(std::string_view pattern, std::string_view path) {
+  const size_t star = pattern.find('*');
+  if (star == std::string_view::npos) return pattern == path ? std::optional("") : std::nullopt;
+  if (!path.starts_with(pattern.substr(0, star))) return std::nullopt;
+  const size_t end = std::min(path.size(), path.find('/', star));
+  if (path.substr(end) != pattern.substr(star + 1)) return std::nullopt;
+  return path.substr(star, end - star);
+}
+
+}  // namespace
+
+Right right_for(Need need) {
+  return need == kRead ? Right::kRead : need == kWrite ? Right::kWrite : Right::kAdmin;
+}
+
+RouteMatch find_route(const HttpRequest& request) {
+  const auto path = std::string_view(request.target).substr(0, request.target.find('?'));
+  RouteMatch found;
+  for (const Route& route : kRoutes) {
+    const std::optional<std::string_view> subject = match(route.path, path);
+    if (!subject) continue;
+    if (route.method == request.method) return {&route, percent_decode(*subject)};
+    found.status = 405;
+  }
+  return found;
+}
+
+}  // namespace chunkwise

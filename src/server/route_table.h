@@ -1,0 +1,38 @@
+// Which handler answers which request, and who may make it.
+#pragma once
+
+#include "server/api_call.h"
+
+namespace chunkwise {
+
+enum class Need : uint8_t {
+  kNothing,
+  kUser,  // The handler checks anything more.
+  // On the table that the path names. The handler must get it from ApiCall, which checks.
+  kRead,
+  kWrite,
+  kTableAdmin,
+  kAdmin,  // Of the cluster.
+};
+
+Right right_for(Need need);
+
+struct Route {
+  std::string_view method;
+  std::string_view path;  // With * for its subject.
+  Task<HttpResponse> (*handler)(ApiCall&);
+  Need need = Need::kAdmin;
+  bool audited = false;
+  std::string_view parameters;
+  Duration timeout = 30s;
+};
+
+struct RouteMatch {
+  const Route* route = nullptr;
+  std::string subject;
+  unsigned status = 404;  // If there is no route.
+};
+
+RouteMatch find_route(const HttpRequest& request);
+
+}  // namespace chunkwise
