@@ -11,6 +11,8 @@ from typing import Any
 
 WIDTH = 78
 
+_screen = threading.Lock()
+
 
 def _is_watched() -> bool:
     if (choice := os.environ.get("CHUNKWISE_PROGRESS")) is not None:
@@ -41,10 +43,10 @@ def _new_bar() -> Any:
 
 
 class ProgressBar:
-    """Any thread may report, but only the main thread's bars show: others' would tangle."""
+    """Any thread may report. One bar shows at a time, since several would tangle."""
 
     def __init__(self) -> None:
-        self._open = threading.current_thread() is threading.main_thread()
+        self._open = True
         self._lock = threading.Lock()
         self._bar: Any = None
 
@@ -53,6 +55,8 @@ class ProgressBar:
             if not (self._open and _is_watched()):
                 return
             if self._bar is None:
+                if not _screen.acquire(blocking=False):
+                    return
                 self._bar = _new_bar()
             self._bar.desc, self._bar.n = text, int(100 * (fraction or 0))
             self._bar.refresh()
@@ -68,3 +72,4 @@ class ProgressBar:
             self._open = False
             if self._bar is not None:
                 self._bar.close()
+                _screen.release()

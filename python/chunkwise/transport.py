@@ -226,7 +226,7 @@ class Transport:
         last = attempt.share >= attempt.remaining
         patience = attempt.share + (LAST_REPLY_GRACE if last else REPLY_GRACE)
         connection = self._connect(attempt.address, patience)
-        parameters = {**request.query, "timeout": f"{time_limit:.3f}"}
+        parameters: dict[str, object] = {**request.query, "timeout": f"{time_limit:.3f}"}
         query = urllib.parse.urlencode(parameters, quote_via=urllib.parse.quote)
         headers = {"Authorization": f"Bearer {self._token}", **request.headers}
         if seen := self._seen[1]:

@@ -11,12 +11,16 @@ they use travels as an expression for the value that it has now.
   units.py     lays the statements out as the request's sources
 """
 
+import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from ..errors import InvalidInput
 from .packer import Packer
+
+# In some releases of CPython, ast.parse fails if another thread calls it meanwhile.
+_parsing = threading.RLock()
 
 
 @dataclass(frozen=True)
@@ -39,10 +43,11 @@ def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -
         raise InvalidInput("a job's parameters must be a dict with names as its keys")
     if not callable(function) and not isinstance(function, Source):
         raise InvalidInput(f"a job must be a function, not {type(function).__name__}")
-    packer, members = _pack(function, params, set())
-    if packer.values.repeated:
-        # Only now is it known which objects are reached twice, and must be built once.
-        packer, members = _pack(function, params, packer.values.repeated)
+    with _parsing:
+        packer, members = _pack(function, params, set())
+        if packer.values.repeated:
+            # Only now is it known which objects are reached twice, and must be built once.
+            packer, members = _pack(function, params, packer.values.repeated)
     return PackedJob(members, packer.definitions)
 
 
