@@ -37,8 +37,22 @@ class PutOffLoop {
   const Schema& schema() const { return context_.table.schema(); }
   const PassReceipt& receipt() const { return context_.receipts[receipt_]; }
 
-  // Runs it on those of its records that are in `keys`, into `collection` or else into a new one.
-  py::object run(const KeySet& keys, VariableIndex variable, py::handle collection) {
+  // A new collection with the entries for `keys`. A walk often asks each of its views for the same.
+  py::object part_of(VariableIndex variable, const KeySet& keys) {
+    if (keys != last_keys_ || last_.empty() || !last_[variable]) {
+      last_ = run(keys, variable, {});
+      last_keys_ = keys;
+    }
+    return std::move(last_[variable]);
+  }
+
+  void build(VariableIndex variable, py::handle collection) {
+    run(KeySet::all(), variable, collection);
+  }
+
+ private:
+  // Returns the variables afterwards. `collection`, unless it is null, is that of `variable`.
+  std::vector<py::object> run(const KeySet& keys, VariableIndex variable, py::handle collection) {
     const Scoped looking(splitter_is_looking, true);
     if (code_ && !code_->unchanged()) give_up_model(kViews);
     const Clock::time_point start = Clock::now();
@@ -52,7 +66,7 @@ class PutOffLoop {
         if (outcome.stop) give_up_model(kViews);
         updated.seconds += std::chrono::duration<double>(Clock::now() - start).count();
         context_.receipts[receipt_] = std::move(updated);
-        return variables[variable];
+        return variables;
       } catch (const PassFailed& failure) {
         if ((caution = failure.next) == Caution::kSequential) give_up_model(kViews);
         variables[variable].attr("clear")();
@@ -60,7 +74,6 @@ class PutOffLoop {
     }
   }
 
- private:
   // What the loop changes starts empty, so the rest can be made once.
   std::vector<py::object> fresh_variables() {
     unchanging_.resize(entry_.size());
@@ -81,6 +94,8 @@ class PutOffLoop {
   std::vector<Value> entry_;
   std::vector<py::object> unchanging_;
   std::optional<Inputs> code_;
+  KeySet last_keys_;
+  std::vector<py::object> last_;  // Null where it has been taken.
 };
 
 // The records whose leading key is one of `keys`. None if that cannot be told, as 1.0 equals 1.
@@ -110,7 +125,7 @@ class View : public Remote {
     const std::optional<KeySet> records = records_of(loop_->schema(), keys);
     if (!records) return std::nullopt;
     CW_PROBE("driver.view_fetch");
-    const py::object found = loop_->run(*records, variable_, {});
+    const py::object found = loop_->part_of(variable_, *records);
     std::vector<py::object> values;
     for (const py::object& key : keys) {
       PyObject* const value = PyDict_Check(found.ptr()) ? PyDict_GetItem(found.ptr(), key.ptr())
@@ -121,7 +136,7 @@ class View : public Remote {
     return values;
   }
 
-  void fill(py::handle collection) override { loop_->run(KeySet::all(), variable_, collection); }
+  void fill(py::handle collection) override { loop_->build(variable_, collection); }
 
   uint64_t fill_cost() const override { return 1'000'000; }
 
@@ -132,7 +147,7 @@ class View : public Remote {
 
 bool may_be_view(const LiveLoop& loop, VariableIndex variable) {
   const auto spot = loop.spots.find(variable);
-  return spot != loop.spots.end() && !spot->second.uses().whole;
+  return spot != loop.spots.end() && spot->second.seems_only_looked_up();
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include "frontend/remote/look_ahead.h"
 
+#include <structmember.h>
+
 #include <algorithm>
+#include <span>
 
 #include "cpython/convert.h"
 #include "cpython/objects.h"
@@ -13,7 +16,13 @@ namespace {
 constexpr int kFramesSearched = 3;
 constexpr int64_t kCreditPerTrip = 20'000;
 constexpr size_t kLargestBatch = 1 << 18;
-constexpr Py_ssize_t kLongestEntry = 6;
+constexpr size_t kLongestEntry = 6;
+constexpr uint64_t kLeastBatch = 256;
+constexpr uint64_t kGuessesPerLookup = 16;
+// A walk by levels needs no more trips than this for most questions.
+constexpr uint64_t kTripsBeforeFollowing = 4;
+constexpr uint64_t kFollowedPerTrip = 16;
+constexpr size_t kMostFollowed = 1024;
 
 // Lower is likelier to hold what comes next. None for what is no container.
 std::optional<int> rank_of(py::handle object) {
@@ -42,6 +51,45 @@ std::vector<py::object> containers_at_hand() {
   return containers;
 }
 
+bool is_like(py::handle item, py::handle key) {
+  return Py_TYPE(item.ptr()) == Py_TYPE(key.ptr()) && is_plain_key(item);
+}
+
+// Empty unless it is a list or a tuple.
+std::span<PyObject* const> items_of(py::handle object) {
+  PyObject* const raw = object.ptr();
+  if (!PyList_Check(raw) && !PyTuple_Check(raw)) return {};
+  return {PySequence_Fast_ITEMS(raw), static_cast<size_t>(Py_SIZE(raw))};
+}
+
+// Visits each item of a container at position 0, and then its own items, fields or attributes. Runs
+// none of the job's code. Each item takes one from `credit`.
+template <class Visit>
+void for_each_part(py::handle container, int64_t& credit, Visit visit) {
+  for (py::handle item : container) {
+    if (--credit < 0) return;
+    size_t position = 0;
+    auto next = [&](PyObject* part) {
+      part != nullptr ? visit(position++, part) : void(++position);
+    };
+    next(item.ptr());
+    const PyTypeObject* type = Py_TYPE(item.ptr());
+    if (PyObject_IS_GC(item.ptr()) != 0) {
+      type->tp_traverse(
+          item.ptr(),
+          [](PyObject* part, void* state) {
+            return (*static_cast<decltype(next)*>(state))(part), 0;
+          },
+          &next);
+      continue;
+    }
+    for (const PyMemberDef* field = type->tp_members; field && field->name; ++field) {
+      if (field->type != T_OBJECT_EX) continue;
+      next(*reinterpret_cast<PyObject**>(reinterpret_cast<char*>(item.ptr()) + field->offset));
+    }
+  }
+}
+
 }  // namespace
 
 bool is_plain_key(py::handle object) {
@@ -49,34 +97,73 @@ bool is_plain_key(py::handle object) {
   return std::all_of(object.begin(), object.end(), is_plain_key);
 }
 
+class LookAhead::Batch {
+ public:
+  Batch(py::handle key, const py::dict& known) : needed_(key), known_(known) { add(key); }
+
+  py::handle needed() const { return needed_; }
+  size_t size() const { return keys_.size(); }
+  std::vector<py::object> take() { return std::move(keys_); }
+
+  void consider(py::handle item) {
+    if (is_like(item, needed_) && !known_.contains(item) && !taken_.contains(item)) add(item);
+  }
+
+ private:
+  void add(py::handle key) {
+    taken_.add(key);
+    keys_.push_back(py::reinterpret_borrow<py::object>(key));
+  }
+
+  py::handle needed_;
+  const py::dict& known_;
+  py::set taken_;
+  std::vector<py::object> keys_;
+};
+
+void LookAhead::note_arrival(py::handle value) {
+  if (!rank_of(value)) return;
+  arrivals_.push_back(py::reinterpret_borrow<py::object>(value));
+  if (arrivals_.size() > kMostFollowed) arrivals_.pop_front();
+}
+
 std::vector<py::object> LookAhead::keys_like(py::handle key, const py::dict& known) {
-  std::vector<py::object> keys = {py::reinterpret_borrow<py::object>(key)};
-  py::set taken;
-  taken.add(key);
-  const auto consider = [&](py::handle item) {
-    if (Py_TYPE(item.ptr()) != Py_TYPE(key.ptr()) || !is_plain_key(item) || known.contains(item) ||
-        taken.contains(item)) {
-      return;
-    }
-    taken.add(item);
-    keys.push_back(py::reinterpret_borrow<py::object>(item));
-  };
+  Batch batch(key, known);
   credit_ += kCreditPerTrip;
+  add_from_containers(batch);
+  if (++trips_ > kTripsBeforeFollowing) add_from_values(batch);
+  return batch.take();
+}
+
+// A container that has nothing to do with the walk costs no more than the walk has so far.
+void LookAhead::add_from_containers(Batch& batch) {
+  const size_t most = std::min<uint64_t>(kLeastBatch + kGuessesPerLookup * lookups_, kLargestBatch);
   for (const py::object& container : containers_at_hand()) {
     for (py::handle item : container) {
-      if (keys.size() >= batch_ || credit_ <= 0) break;
+      if (batch.size() >= most || credit_ <= 0) return;
       --credit_;
-      consider(item);
-      // A queue's or a heap's entries often hold a key beside its depth or its priority.
-      if (PyTuple_CheckExact(item.ptr()) && PyTuple_GET_SIZE(item.ptr()) <= kLongestEntry) {
-        for (py::handle part : item) {
-          consider(part);
-        }
+      batch.consider(item);
+      // A queue's or a heap's entries often hold a key beside its priority, or the path to it.
+      const std::span<PyObject* const> parts = items_of(item);
+      for (PyObject* part : parts.size() <= kLongestEntry ? parts : parts.last(1)) {
+        batch.consider(part);
       }
     }
   }
-  if (keys.size() >= batch_) batch_ = std::min(batch_ * 4, kLargestBatch);
-  return keys;
+}
+
+void LookAhead::add_from_values(Batch& batch) {
+  if (!followed_ && last_used_ && rank_of(last_used_)) {
+    for_each_part(last_used_, credit_, [&](size_t position, py::handle part) {
+      if (is_like(part, batch.needed()) && part.equal(batch.needed())) followed_ = position;
+    });
+  }
+  const size_t most = std::min<uint64_t>(kFollowedPerTrip * trips_, kMostFollowed);
+  for (; followed_ && batch.size() < most && !arrivals_.empty(); arrivals_.pop_front()) {
+    for_each_part(arrivals_.front(), credit_, [&](size_t position, py::handle part) {
+      if (position == followed_ && batch.size() < 2 * most) batch.consider(part);
+    });
+  }
 }
 
 std::vector<py::object> LookAhead::indexes_near(py::handle index, uint64_t size,

@@ -74,6 +74,9 @@ std::optional<StandInSpot> StandInSpot::find(const Place& place, const std::stri
     if (called.empty()) {
       spot.uses_ = {.searched = true, .whole = true};
       spot.name_ = run.holding.name;
+      spot.seems_whole_ |= std::ranges::none_of(run.source.units(), [&](const auto& unit) {
+        return unit->flow.marks_of(spot.name_) != 0 && !unit->flow.uses_of(spot.name_).whole;
+      });
       spot.may_nest_ = false;
       continue;
     }
@@ -85,6 +88,7 @@ std::optional<StandInSpot> StandInSpot::find(const Place& place, const std::stri
       const CollectionUses uses = unit->flow.uses_of(called);
       spot.uses_.searched |= uses.searched;
       spot.uses_.whole |= uses.whole || run.source.is_spread();
+      spot.seems_whole_ |= uses.whole;
       spot.may_nest_ &= (marks & CollectionFlow::kNests) != 0;
       known = true;
     }

@@ -20,6 +20,8 @@ class StandInSpot {
   static std::optional<StandInSpot> find(const Place& place, const std::string& name);
 
   const CollectionUses& uses() const { return uses_; }
+  // A guess, which only chooses how it is kept.
+  bool seems_only_looked_up() const { return !seems_whole_; }
   // Whether its values may be stand-ins too.
   bool may_nest() const { return may_nest_; }
 
@@ -34,6 +36,7 @@ class StandInSpot {
   std::vector<Place> holders_;
   std::string name_;
   CollectionUses uses_;
+  bool seems_whole_ = false;
   bool may_nest_ = true;
 };
 

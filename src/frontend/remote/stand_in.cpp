@@ -120,7 +120,9 @@ std::optional<py::object> StandIn::find(py::handle key) {
     if (!fetch(key)) return std::nullopt;
     value = PyDict_GetItem(known_.ptr(), key.ptr());
   }
-  return value == absent().ptr() ? py::object() : borrowed(value);
+  if (value == absent().ptr()) return py::object();
+  ahead_.note_use(value);
+  return borrowed(value);
 }
 
 // Fetches are paid for until they have cost what filling would have: at most twice the best.
@@ -138,6 +140,7 @@ bool StandIn::fetch(py::handle key) {
   CW_PROBE("frontend.stand_in_fetch");
   for (size_t i = 0; i < keys.size(); ++i) {
     known_[keys[i]] = (*values)[i] ? py::handle((*values)[i]) : absent();
+    if ((*values)[i]) ahead_.note_arrival((*values)[i]);
   }
   return true;
 }
