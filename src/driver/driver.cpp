@@ -81,12 +81,10 @@ class Job {
  private:
   void compile() {
     if (request_.sources.empty()) throw Error(ErrorCode::kInvalidInput, "the job has no source");
-    for (const SourceUnit& unit : request_.sources) {
-      try {
-        source_.add(unit.filename, unit.text);
-      } catch (const py::error_already_set& error) {
-        throw explain_syntax_error(error, unit, request_.python_minor);
-      }
+    try {
+      source_.compile(request_.sources);
+    } catch (const NotPython& bad) {
+      throw explain_syntax_error(bad.error, bad.unit, request_.python_minor);
     }
   }
 

@@ -103,7 +103,7 @@ py::dict JobWorld::run_units(const JobSource& source) {
     const py::object code =
         feature && feature->sees_identity
             ? library_object("builtins.compile")(unit.text, unit.filename, "exec", 0, true)
-            : source.units()[i]->code;
+            : source.code_of(i);
     owned(PyEval_EvalCode(code.ptr(), globals.ptr(), globals.ptr()));
   }
   return globals;

@@ -110,6 +110,8 @@ class TableStream : public RecordStream {
                                            PassFailed{.next = Caution::kNone})
                               .first->second;
     const auto unlowered = [&](const std::string& reason) {
+      // If this costs the loop its model, the next run sees no nest, and should still say why.
+      context_.setbacks[{nullptr, line}] = {.next = Caution::kSequential, .reason = reason};
       review_nest(nest, nullptr, nullptr);
       return reason;
     };

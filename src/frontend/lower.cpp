@@ -149,8 +149,8 @@ SourceLine Lowerer::line_of(const Node& node) {
   if (Models::get().holds(node)) return line_;
   std::vector<std::string>& files = program_.files;
   const auto file =
-      static_cast<uint32_t>(std::ranges::find(files, node.tree->filename) - files.begin());
-  if (file == files.size()) files.push_back(node.tree->filename);
+      static_cast<uint32_t>(std::ranges::find(files, node.filename()) - files.begin());
+  if (file == files.size()) files.push_back(node.filename());
   return {file, node.line};
 }
 
@@ -224,7 +224,7 @@ bool takes_sort_keys_early(const Nest& nest) {
 SourcePosition position_of(const Nest& nest, const JobSource& source) {
   for (auto level = nest.rbegin(); level != nest.rend(); ++level) {
     const Node& loop = *level->loop;
-    if (!Models::get().holds(loop)) return {loop.tree->filename, loop.line};
+    if (!Models::get().holds(loop)) return {loop.filename(), loop.line};
   }
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {

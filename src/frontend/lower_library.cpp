@@ -81,12 +81,21 @@ Operand Lowerer::replace_dataclass(Arguments arguments) {
   });
 }
 
+// A group of groupby, or a pure generator expression over one.
+bool Lowerer::may_read_ahead(const Operand& generator) const {
+  const Activation& made = *generator.activation;
+  if (made.callable.is(Models::get().helper("each"))) return true;
+  const auto source = made.locals.find(".0");
+  return source != made.locals.end() && source->second.operand &&
+         is_generator(*source->second.operand) && may_read_ahead(*source->second.operand) &&
+         !source_.is_spread() && is_pure_function(*made.function);
+}
+
 // Whether groupby's source and key do not care when they run.
 bool Lowerer::may_group_ahead(const Arguments& arguments) const {
   if (arguments.positional.empty()) return false;
   const Operand& source = arguments.positional.front();
-  if (is_generator(source) && !source.activation->callable.is(Models::get().helper("each")))
-    return false;
+  if (is_generator(source) && !may_read_ahead(source)) return false;
   const Operand& key =
       arguments.values.empty() ? arguments.positional.back() : arguments.values.front();
   const Node* function = definition(key);
@@ -175,19 +184,11 @@ Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
     }
   }
   Operand result = call(function, std::move(arguments));
-  // Every caller would get the same object, so each part must be one that cannot change.
-  static constexpr std::array kImmutable = {"builtins.str", "builtins.int", "builtins.float",
-                                            "decimal.Decimal", "datetime.date"};
-  const std::function<void(const Operand&, size_t)> require = [&](const Operand& part, size_t i) {
-    if (part.form == Form::kTuple) {
-      std::ranges::for_each(part.items, [&](const Operand& item) { require(item, 0); });
-    } else if (i == kImmutable.size()) {
-      when(compare("is", part, Operand::none()), {}, stop);
-    } else {
-      when(is_a(part, kImmutable.at(i)), {}, [&] { require(part, i + 1); });
-    }
+  const std::function<void(const Operand&)> require_fixed = [&](const Operand& part) {
+    if (part.form == Form::kTuple) return void(std::ranges::for_each(part.items, require_fixed));
+    call_helper("require_fixed", {part});
   };
-  require(result, 0);
+  require_fixed(result);
   return result;
 }
 

@@ -42,12 +42,12 @@ std::vector<LoweredLoop> lower_source(const std::string& source, const std::stri
   const JobTable table([&] { return std::make_unique<EmptyStream>(units, *records, loops); },
                        schema, units, banned);
   try {
-    const CompiledUnit& unit = units.add("job.py", source);
+    units.compile({{"job", "job.py", source}});
     records.emplace(schema, units.columns_named(schema, function));
     const py::dict globals(py::arg("__name__") = "__main__",
                            py::arg("__builtins__") = hooked_builtins());
     const py::module_ builtins = py::module_::import("builtins");
-    builtins.attr("exec")(unit.code, globals);
+    builtins.attr("exec")(units.code_of(0), globals);
     globals[function.c_str()](table.object(), **builtins.attr("eval")(parameters, globals));
   } catch (const py::error_already_set& error) {
     if (const std::exception_ptr reason = take_interruption()) std::rethrow_exception(reason);

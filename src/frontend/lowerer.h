@@ -185,6 +185,7 @@ class Lowerer {
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
   Operand call_cached(const py::object& callee, Arguments arguments);
   Operand replace_dataclass(Arguments arguments);
+  bool may_read_ahead(const Operand& generator) const;
   bool may_group_ahead(const Arguments& arguments) const;
   Operand print(const Arguments& arguments);
   Operand call_adapter(const py::object& callee, Arguments arguments);

@@ -35,10 +35,10 @@ bool accepts(const Node& function, size_t positional, std::span<const std::strin
 
 }  // namespace
 
-Models::Models() : unit_(compile_unit("<chunkwise>", kSource, {})) {
+Models::Models() : unit_(compile_unit({{.filename = "<chunkwise>", .text = kSource}}, {})) {
   namespace_["__name__"] = "<chunkwise>";
   namespace_["__builtins__"] = hooked_builtins();
-  py::module_::import("builtins").attr("exec")(unit_->code, namespace_);
+  py::module_::import("builtins").attr("exec")(unit_->code.front(), namespace_);
 
   for (py::handle entry : namespace_["MODELS"]) {
     const auto [name, function, lazy, errors_differ, only] =

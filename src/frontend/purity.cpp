@@ -36,10 +36,11 @@ class Purity {
  public:
   bool of(const Node& function) {
     if (!visited_.insert(&function).second) return true;
-    bool pure = !function.scope->generator;
+    bool pure = !function.scope->generator || function.is_comprehension();
     for (const Node* statement : function.list("body")) {
       walk(*statement, [&](const Node& node) { return pure = pure && allows(node, function); });
     }
+    if (function.is_comprehension()) return pure;
     return pure && std::ranges::all_of(function.at("args").list("defaults"), [](const Node* value) {
              return value->kind == Syntax::kConstant;
            });

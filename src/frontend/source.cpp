@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/codec.h"
 #include "base/schema.h"
 #include "frontend/models.h"
 #include "frontend/rewrite.h"
@@ -70,44 +71,95 @@ void index_words(CompiledUnit& unit) {
   }
 }
 
+py::object compile_part(const SourceUnit& part, py::handle source, int flags) {
+  try {
+    return py::module_::import("builtins").attr("compile")(source, part.filename, "exec", flags, true);
+  } catch (const py::error_already_set& error) {
+    throw NotPython{part, error};
+  }
+}
+
+void index_attributes(CompiledUnit& unit) {
+  for (const Node& node : unit.tree->nodes) {
+    unit.uses_getattr = unit.uses_getattr || node.is_name("getattr");
+    if (node.kind == Syntax::kAttribute && node.word("ctx") != "Load") {
+      unit.assigned_attributes.emplace(node.word("attr"), class_of_self(node.at("value")));
+    }
+  }
+}
+
+std::map<Header, const Node*> functions_in(Nodes statements) {
+  std::map<Header, const Node*> functions;
+  for (const Node* statement : statements) {
+    walk(*statement, [&](const Node& node) {
+      if (node.kind == Syntax::kFunctionDef || node.kind == Syntax::kLambda) {
+        functions[header_of(node)] = &node;
+      }
+      return true;
+    });
+  }
+  return functions;
+}
+
 }  // namespace
 
-std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
-                                                 const std::string& text, const Names& modelled) {
-  const py::object compile = py::module_::import("builtins").attr("compile");
-  const py::object module = compile(py::str(text), filename, "exec", PyCF_ONLY_AST, true);
+std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& parts,
+                                                 const Names& modelled) {
+  const py::object make_module = py::module_::import("ast").attr("Module");
+  py::list body;
+  std::vector<size_t> firsts;  // Each part's first statement, and then the end.
+  for (const SourceUnit& part : parts) {
+    firsts.push_back(body.size());
+    body.attr("extend")(compile_part(part, py::str(part.text), PyCF_ONLY_AST).attr("body"));
+  }
+  firsts.push_back(body.size());
+
+  const py::object module = make_module(body, py::list());
   auto unit = std::make_shared<CompiledUnit>();
   std::unordered_map<PyObject*, const Node*> origins;
-  unit->tree = convert_syntax(module, filename, origins);
+  unit->tree = convert_syntax(module, origins);
+  const Nodes statements = unit->tree->nodes.front().list("body");
+  unit->tree->files[0] = parts.back().filename;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (firsts[i] < firsts[i + 1]) unit->tree->files[statements[firsts[i]]->id] = parts[i].filename;
+  }
   // The models name no others, and take care of stand-ins themselves.
   if (!modelled.empty()) unit->flow = CollectionFlow(*unit->tree, modelled);
   rewrite(module, *unit->tree, unit->flow, origins, modelled);
-  unit->code = compile(module, filename, "exec", 0, true);
 
-  std::map<Header, const Node*> functions;
-  for (const Node& node : unit->tree->nodes) {
-    if (node.kind == Syntax::kFunctionDef || node.kind == Syntax::kLambda) {
-      functions[header_of(node)] = &node;
-    }
-    unit->uses_getattr = unit->uses_getattr || node.is_name("getattr");
-    if (node.kind == Syntax::kAttribute && node.word("ctx") != "Load") {
-      unit->assigned_attributes.emplace(node.word("attr"), class_of_self(node.at("value")));
-    }
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const size_t count = firsts[i + 1] - firsts[i];
+    const py::object own = body[py::slice(static_cast<ssize_t>(firsts[i]), static_cast<ssize_t>(firsts[i + 1]), 1)];
+    unit->code.push_back(compile_part(parts[i], make_module(own, py::list()), 0));
+    index_code(unit->code.back(), functions_in(statements.subspan(firsts[i], count)), *unit);
   }
+  index_attributes(*unit);
   index_words(*unit);
-  index_code(unit->code, functions, *unit);
   return unit;
 }
 
-const CompiledUnit& JobSource::add(const std::string& filename, const std::string& text) {
+void JobSource::compile(const std::vector<SourceUnit>& sources) {
   // A process that runs one job after another often sees the same source again.
   constexpr size_t kMostUnits = 64;
-  using Key = std::pair<std::string, std::string>;
-  static auto& compiled = *new std::map<Key, std::shared_ptr<const CompiledUnit>>;
+  static auto& compiled = *new std::map<Bytes, std::shared_ptr<const CompiledUnit>>;
   if (compiled.size() >= kMostUnits) compiled.clear();
-  auto& unit = compiled[{filename, text}];
-  if (!unit) unit = compile_unit(filename, text, Models::get().last_names());
-  return *units_.emplace_back(unit);
+  std::map<std::string, std::vector<size_t>> modules;
+  for (size_t i = 0; i < sources.size(); ++i) {
+    modules[sources[i].module].push_back(i);
+  }
+  code_.resize(sources.size());
+  for (const auto& [name, indexes] : modules) {
+    std::vector<SourceUnit> parts;
+    for (const size_t i : indexes) {
+      parts.push_back(sources[i]);
+    }
+    auto& unit = compiled[encode(parts)];
+    if (!unit) unit = compile_unit(parts, Models::get().last_names());
+    units_.push_back(unit);
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      code_[indexes[i]] = unit->code[i];
+    }
+  }
 }
 
 const Node* JobSource::definition_of(py::handle code) const {
@@ -164,7 +216,7 @@ std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema,
 
 bool JobSource::owns_file(std::string_view filename) const {
   return std::ranges::any_of(units_,
-                             [&](const auto& unit) { return unit->tree->filename == filename; });
+                             [&](const auto& unit) { return std::ranges::any_of(unit->tree->files, [&](const auto& file) { return file.second == filename; }); });
 }
 
 }  // namespace chunkwise

@@ -8,16 +8,19 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/job.h"
 #include "base/schema.h"
 #include "frontend/remote/flow.h"
 #include "frontend/syntax.h"
 
 namespace chunkwise {
 
+// All the source units of one module, as one tree. A client sends several for one file, and one for
+// each cell of a notebook.
 struct CompiledUnit {
   std::unique_ptr<SyntaxTree> tree;
   CollectionFlow flow;
-  py::object code;
+  std::vector<py::object> code;  // Of each source unit.
   // Each function and lambda, by its code object. A generator expression has the module.
   std::unordered_map<PyObject*, const Node*> definitions;
   bool uses_getattr = false;
@@ -28,19 +31,26 @@ struct CompiledUnit {
   std::map<std::string, Names> words;
 };
 
-// Throws Python's SyntaxError. `modelled` is as for rewrite().
-std::shared_ptr<const CompiledUnit> compile_unit(const std::string& filename,
-                                                 const std::string& text, const Names& modelled);
+struct NotPython {
+  SourceUnit unit;
+  py::error_already_set error;
+};
+
+// Throws NotPython. `modelled` is as for rewrite().
+std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& parts,
+                                                 const Names& modelled);
 
 // The units of one job.
 class JobSource {
  public:
-  const CompiledUnit& add(const std::string& filename, const std::string& text);
+  // Throws NotPython.
+  void compile(const std::vector<SourceUnit>& sources);
+  const py::object& code_of(size_t source) const { return code_[source]; }
 
   // Null unless `code` is of the job or of a model.
   const Node* definition_of(py::handle code) const;
 
-  // Whether more than one unit defines functions, so that none shows all of a function's callers.
+  // Whether more than one module defines functions, so that none shows all of a function's callers.
   bool is_spread() const;
 
   const std::vector<std::shared_ptr<const CompiledUnit>>& units() const { return units_; }
@@ -54,6 +64,7 @@ class JobSource {
 
  private:
   std::vector<std::shared_ptr<const CompiledUnit>> units_;
+  std::vector<py::object> code_;
 };
 
 }  // namespace chunkwise

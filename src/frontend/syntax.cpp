@@ -247,13 +247,16 @@ const Node& Node::enclosing_scope() const {
   return *node->parent;
 }
 
-std::unique_ptr<SyntaxTree> convert_syntax(py::handle module, std::string filename,
+std::unique_ptr<SyntaxTree> convert_syntax(py::handle module,
                                            std::unordered_map<PyObject*, const Node*>& origins) {
   auto tree = std::make_unique<SyntaxTree>();
-  tree->filename = std::move(filename);
   Converter(*tree, origins).convert(module, nullptr);
   find_scopes(*tree);
   return tree;
+}
+
+const std::string& Node::filename() const {
+  return std::prev(tree->files.upper_bound(id))->second;
 }
 
 std::string_view last_name(const Node& expression) {

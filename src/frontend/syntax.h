@@ -10,6 +10,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -87,18 +88,19 @@ struct Node {
   bool is_comprehension() const;
   bool is_name(std::string_view name) const { return kind == Syntax::kName && word("id") == name; }
   bool is_inside(const Node& ancestor) const;
+  const std::string& filename() const;
 
   // The node of the scope in which this one is evaluated.
   const Node& enclosing_scope() const;
 };
 
 struct SyntaxTree {
-  std::string filename;
+  std::map<uint32_t, std::string> files;  // By the id of the first node of each.
   std::deque<Node> nodes;  // By id; the module is first.
 };
 
 // The tree of `module`, an ast.Module. `origins` gains the node that each ast object became.
-std::unique_ptr<SyntaxTree> convert_syntax(py::handle module, std::string filename,
+std::unique_ptr<SyntaxTree> convert_syntax(py::handle module,
                                            std::unordered_map<PyObject*, const Node*>& origins);
 
 // Calls `visit` on `node` and what is below it, parents first; false skips a node's children.

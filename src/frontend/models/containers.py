@@ -12,6 +12,8 @@ The build joins the files of this folder into one module, without their imports 
 """
 
 import collections
+import datetime
+import decimal
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn, TypeVar
 
@@ -29,6 +31,20 @@ class Unfaithful(BaseException):
 def unfaithful() -> NoReturn:
     """In the body of a loop this is a stop, and CPython calls the real function."""
     raise Unfaithful
+
+
+def require_fixed_part(value: Any) -> None:
+    if not (value is None or isinstance(value, (str, int, float, decimal.Decimal, datetime.date))):
+        unfaithful()
+
+
+def require_fixed(value: Any) -> None:
+    """Every caller of a cached function gets the same object, so no part of it may change."""
+    if isinstance(value, tuple):
+        for part in value:
+            require_fixed_part(part)
+    else:
+        require_fixed_part(value)
 
 
 def model(
