@@ -21,6 +21,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [When to give a node's work to another](retries.md)
 - [Whose piece runs next](piece-queue.md)
 - [Processes for job code](sandbox.md)
+- [A driver for more than one job](reusing-drivers.md)
 - [Sending a function to the cluster](sending-a-function.md)
 
 ## The splitter

@@ -62,3 +62,29 @@ Shares of all time, from profiles of the middle rows:
 No one of these is enough: the job has to halve. In the idle second after this job, the `background`
 column read 1.2 to 7.9 ns, against about 1 after the others. Something periodic, perhaps a flush,
 falls near it, and may be charged to it in some runs. That was not looked into.
+
+## Pieces, ranges and float sums, on 24 million records
+
+3 nodes of 4 workers on 12 threads, medians of 15 runs, one after another and not alternated, on a machine whose other
+threads were busy. Milliseconds:
+
+| after | histogram | spend_by_category | most_declined | outliers | reach |
+|---|--:|--:|--:|--:|--:|
+| the baseline | 39 | 70 | 67 | 62 | 24 |
+| [reusing drivers](reusing-drivers.md), and the new piece count | 37 | 62 | 44 | 51 | 23 |
+| streaming addends | | 55 | | 48 | |
+| ranges of 256 MiB, and planning from samples | 34 | 43 | 34 | 36 | 17 |
+
+- **Repairs spoiled the pace.** A repair is planned at its link's whole cost and stops after a few records, so every
+  program with a carry seemed very fast, and got one piece for each worker however long it ran. Such jobs used 4.6 to
+  5.2 of 8 cores. Only first rounds are timed now.
+- **The rule on repeated groups** gave `most_declined_merchants` one piece a node on an idle cluster. It was right for
+  processor time and wrong for the wait. An idle node now takes about sqrt(work / merge) workers, which had lost before
+  only because it was applied to busy nodes as well.
+- **Addends** were listed for a whole piece, in vectors that doubled, and then copied: memmove and memset were 16% of
+  the workers' time. They are now taken after each batch. An ungrouped sum moves 256 addends at a time, in vectors,
+  when none of them ties and no order of them could leave the power of two.
+- **One scan for a float sum** was only reasoned about. Guesses from a sample would have to list the addends near each
+  power of two, about three times the guess's error as a share of all. Keeping the addends in the worker needs the second
+  round to find the same worker, and for `outliers` would write about as many bytes as a scan reads.
+- **Ranges** averaged 53,000 records, so each node opened, planned and described 150 of them for each job: 8 ms.
