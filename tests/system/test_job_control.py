@@ -29,8 +29,8 @@ def slow(records):
     total = 0
     for r in records:
         x = r.n
-        while x != -1:
-            x = (x * 5 + 1) % 1000003 if r.n % 1000 == 999 and r.n > 150_000 else -1
+        for _ in range(r.n * r.n * r.n // 10**11):
+            x = (x * 5 + 1) % 1000003
         total += x
     return total
 """
@@ -121,11 +121,11 @@ def test_the_command_line_detaches_lists_cancels_and_picks_up(shared_cluster, nu
     assert "had ended" in shared_cluster.command("cancel", short).stdout
 
 
-def test_progress_counts_the_finished_pieces(table, monkeypatch, capsys):
-    numbers = table({"n": "int"}, "n")
+def test_progress_counts_the_finished_pieces(start_cluster, monkeypatch, capsys):
+    cluster = start_cluster(least_piece_time="1us", workers=2)
+    numbers = cluster.connect().create_table("numbers", {"n": "int"}, "n")
     rows = [{"n": n} for n in range(200_000)]
-    numbers.presplit(rows[::100], 2 << 20)
-    numbers.load(rows)
+    numbers.write(rows)
     monkeypatch.setenv("CHUNKWISE_PROGRESS", "1")
     job = numbers.submit(chunkwise.Source(JOBS, "slow"))
     wait_until(lambda: job.progress.get("fraction"))
