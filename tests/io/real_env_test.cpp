@@ -14,11 +14,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::unique_ptr<RealEnv> make_env(const fs::path& folder, const fs::path& credentials) {
+std::unique_ptr<RealEnv> make_env(const fs::path& folder, const fs::path& credentials,
+                                  const IoSettings& settings = {}) {
   Descriptor socket = listen_on("127.0.0.1:0");
   Reactor reactor;
   const Address address = Listener(reactor, socket.duplicate()).address();
-  return std::make_unique<RealEnv>(address, std::move(socket), folder, Credentials(credentials));
+  return std::make_unique<RealEnv>(address, std::move(socket), folder, Credentials(credentials),
+                                   settings);
 }
 
 // An EchoServer on a thread of its own.
@@ -92,6 +94,23 @@ TEST_F(RealEnvTest, StoppedPeerIsUnreachable) {
   EXPECT_EQ(error_code_of([&] { run(echo(address, "fail")); }), ErrorCode::kDenied);
   peer.reset();
   EXPECT_EQ(error_code_of([&] { run(echo(address, "a")); }), ErrorCode::kUnreachable);
+}
+
+TEST_F(RealEnvTest, IdleConnectionClosesAndLosesNoCall) {
+  env.reset();
+  env = make_env(root / "a", root / "keys", {.peer_idle_time = 1ms});
+  const Peer peer(root / "b", root / "keys");
+  run([&]() -> Task<> {
+    // Replies are sent before, while and after their connection closes.
+    for (Duration delay = 0us; delay < 5ms; delay += 25us) {
+      EXPECT_EQ(co_await env->rpc().call(peer.address(), Echo{"late", delay.count()}, 60s), "late");
+    }
+    const Time deadline = env->now() + 60s;
+    while (env->peer_connections() > 0 && env->now() < deadline) {
+      co_await env->sleep(1ms);
+    }
+    EXPECT_EQ(env->peer_connections(), 0);
+  });
 }
 
 TEST_F(RealEnvTest, NodeOfAnotherClusterIsTurnedAway) {

@@ -18,6 +18,8 @@ void IoSettings::declare(Settings& settings) {
   settings.add("disk_threads", disk_threads, "The most disk operations at once.", 1);
   settings.add("max_client_connections", max_client_connections,
                "The most clients that a node serves at once.", 1);
+  settings.add("peer_idle_time", peer_idle_time,
+               "A connection to another node is closed after this long unused, or twice as long.");
 }
 
 uint32_t usable_cores() {
@@ -37,7 +39,7 @@ RealEnv::RealEnv(Address address, Descriptor socket, const posix::Path& folder,
       marks_(cluster_id_, address),
       cpu_pool_(reactor_,
                 settings.cpu_threads != 0 ? settings.cpu_threads : std::max(2U, usable_cores())),
-      network_(reactor_, std::move(address), credentials_),
+      network_(reactor_, std::move(address), credentials_, settings.peer_idle_time),
       rpc_(*this, network_, random_.next() >> 1),
       new_clients_(settings.max_client_connections) {
   CW_CHECK(listener_.is_loopback() || credentials_.tls());

@@ -12,6 +12,7 @@ struct IoSettings {
   uint32_t cpu_threads = 0;
   uint32_t disk_threads = 8;
   uint32_t max_client_connections = 4096;
+  Duration peer_idle_time = 3min;
 
   void declare(Settings& settings);
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "base/probe.h"
 #include "base/protocol.h"
 #include "io/combine.h"
 
@@ -42,19 +43,23 @@ Task<Bytes> read_short(Stream& stream) {
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(Reactor& reactor, Address address, const Credentials& credentials)
+TcpNetwork::TcpNetwork(Reactor& reactor, Address address, const Credentials& credentials,
+                       Duration idle_time)
     : reactor_(reactor),
       address_(std::move(address)),
       credentials_(credentials),
-      cluster_(credentials.cluster_id()) {}
+      cluster_(credentials.cluster_id()),
+      idle_time_(idle_time) {}
 
 void TcpNetwork::adopt(Stream stream) {
   add_connection("")->stream.emplace(std::move(stream));
 }
 
 bool TcpNetwork::send(const Address& to, Bytes message) {
+  CW_CHECK(!message.empty());
   Connection*& route = routes_[to];
   if (route == nullptr) route = &*add_connection(to);
+  route->used = true;
   route->has_output.notify();
   return route->outgoing.add(std::move(message));
 }
@@ -72,10 +77,10 @@ Task<> TcpNetwork::close_on_failure(Handle connection, Task<> work) {
     spdlog::warn("closed a connection with {}: {}", peer.empty() ? "a stranger" : peer,
                  error.what());
   }
-  const auto route = routes_.find(peer);
-  if (route != routes_.end() && route->second == &*connection) routes_.erase(route);
+  const bool lost_nothing = connection->said_goodbye && connection->heard_goodbye;
+  retire(*connection);
   connections_.erase(connection);
-  if (receiver_ != nullptr) receiver_->on_disconnect(peer, error.what());
+  if (receiver_ != nullptr && !lost_nothing) receiver_->on_disconnect(peer, error.what());
 }
 
 Task<> TcpNetwork::open(Connection& connection) {
@@ -124,12 +129,19 @@ Task<Address> TcpNetwork::shake_hands(Stream& stream, bool dialled) {
 Task<> TcpNetwork::receive_forever(Handle connection) {
   co_await with_timeout(kOpenTimeout, open(*connection));
   connection->tasks.spawn(close_on_failure(connection, send_forever(*connection)));
+  connection->tasks.spawn(retire_when_idle(*connection));
   FrameReader frames(cluster_);
   while (true) {
     std::string_view input = co_await connection->stream->peek();
     const size_t size = input.size();
+    connection->used = true;
     while (std::optional<Bytes> message = frames.read(input)) {
-      if (receiver_ != nullptr) receiver_->on_message(connection->peer, std::move(*message));
+      if (message->empty()) {
+        connection->heard_goodbye = true;
+        retire(*connection);
+      } else if (receiver_ != nullptr) {
+        receiver_->on_message(connection->peer, std::move(*message));
+      }
     }
     connection->stream->consume(size);
   }
@@ -138,12 +150,32 @@ Task<> TcpNetwork::receive_forever(Handle connection) {
 Task<> TcpNetwork::send_forever(Connection& connection) {
   while (true) {
     Bytes frames = connection.outgoing.take();
-    if (frames.empty()) {
-      co_await connection.has_output.wait();
-    } else {
+    if (!frames.empty()) {
       co_await connection.stream->write(std::move(frames));
+    } else if (connection.retired && !std::exchange(connection.said_goodbye, true)) {
+      connection.outgoing.add({});
+    } else if (connection.heard_goodbye) {
+      throw Error(ErrorCode::kUnreachable, "the connection was idle");
+    } else {
+      co_await connection.has_output.wait();
     }
   }
+}
+
+Task<> TcpNetwork::retire_when_idle(Connection& connection) {
+  Scheduler& scheduler = Scheduler::current();
+  while (std::exchange(connection.used, false)) {
+    co_await Scheduler::Sleep(scheduler, scheduler.now() + idle_time_);
+  }
+  CW_PROBE("io.idle_connection_closed");
+  retire(connection);
+}
+
+void TcpNetwork::retire(Connection& connection) {
+  const auto route = routes_.find(connection.peer);
+  if (route != routes_.end() && route->second == &connection) routes_.erase(route);
+  connection.retired = true;
+  connection.has_output.notify();
 }
 
 }  // namespace chunkwise

@@ -1,5 +1,8 @@
 // The real network. A node dials a peer at its first message, and either side then uses that
 // connection. Both prove that they know the cluster's secret, inside TLS if the cluster has it.
+//
+// A connection that has been idle for a while is closed without losing a message: each side sends
+// what it still has and then an empty message, and dials afresh for anything later.
 // For the node's thread only.
 #pragma once
 
@@ -17,7 +20,7 @@ class TcpNetwork final : public Network {
   // No HTTP request starts with this byte, so nodes and clients can share a port.
   static constexpr char kFirstByte = '\x01';
 
-  TcpNetwork(Reactor& reactor, Address address, const Credentials& credentials);
+  TcpNetwork(Reactor& reactor, Address address, const Credentials& credentials, Duration idle_time);
 
   // Takes a connection that another node has opened.
   void adopt(Stream stream);
@@ -33,6 +36,10 @@ class TcpNetwork final : public Network {
     FrameWriter outgoing;
     std::optional<Stream> stream;
     Signal has_output;
+    bool used = true;  // Since it was last looked at.
+    bool retired = false;
+    bool said_goodbye = false;
+    bool heard_goodbye = false;
     TaskGroup tasks{Priority::kUrgent};
   };
   using Handle = std::list<Connection>::iterator;
@@ -43,11 +50,14 @@ class TcpNetwork final : public Network {
   Task<Address> shake_hands(Stream& stream, bool dialled);
   Task<> receive_forever(Handle connection);
   static Task<> send_forever(Connection& connection);
+  Task<> retire_when_idle(Connection& connection);
+  void retire(Connection& connection);
 
   Reactor& reactor_;
   Address address_;
   const Credentials& credentials_;
   ClusterId cluster_;
+  Duration idle_time_;
   Receiver* receiver_ = nullptr;
   std::map<Address, Connection*> routes_;
   std::list<Connection> connections_;
