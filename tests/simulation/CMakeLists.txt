@@ -10,4 +10,8 @@ endif()
 add_executable(simulate runner/main.cpp)
 target_link_libraries(simulate PRIVATE simulated_world)
 
+add_executable(simulate_scale scale/main.cpp scale/meter.cpp scale/traffic.cpp)
+target_link_libraries(simulate_scale PRIVATE simulated_world)
+
 chunkwise_test(simulation simulated_world)
+add_test(NAME simulate_scale COMMAND simulate_scale 80 --grow)

@@ -42,6 +42,7 @@ class Machine final : public SimNode {
         boot_(std::move(boot)),
         hardware_{address, world.events, sim::Drive(world.events.random())} {
     hardware_.transmit = [this](const Address& to, Bytes message) {
+      peers_.insert(std::hash<Address>()(to));
       world_.transmit(hardware_.address, to, std::move(message));
     };
     hardware_.on_halt = [this](const std::string& reason) {
@@ -88,6 +89,8 @@ class Machine final : public SimNode {
     if (running_) process().jump_clock(ahead);
   }
 
+  size_t take_peer_count() override { return std::exchange(peers_, {}).size(); }
+
   DiskFaults& disk_faults() override { return hardware_.drive.faults(); }
   DiskCopy copy_disk() const override { return hardware_.drive.copy(); }
   void restore_disk(const DiskCopy& copy) override {
@@ -110,6 +113,7 @@ class Machine final : public SimNode {
   sim::Hardware hardware_;
   bool running_ = false;
   std::string halt_reason_;
+  std::set<size_t> peers_;  // Hashes of their addresses.
   std::vector<std::unique_ptr<sim::Process>> processes_;
 };
 

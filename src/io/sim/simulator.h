@@ -66,6 +66,9 @@ class SimNode {
   virtual void resume() = 0;
   virtual void jump_clock(Duration ahead) = 0;
 
+  // To how many others it has sent since the last call. Each would take a connection.
+  virtual size_t take_peer_count() = 0;
+
   virtual DiskFaults& disk_faults() = 0;
   virtual DiskCopy copy_disk() const = 0;
   // For a stopped node: rolls its disk back to a copy, or with {} empties it.

@@ -5,14 +5,16 @@
 namespace chunkwise::simulation {
 namespace {
 
+constexpr size_t kMostSeeds = 16;
+
 Address address_of(size_t index) {
   return fmt::format("n{}", index + 1);
 }
 
 }  // namespace
 
-World::World(uint64_t seed)
-    : scenario(Scenario::draw(seed)),
+World::World(uint64_t seed, Scenario given)
+    : scenario(std::move(given)),
       schema(Schema::make({{"account"}, {"serial"}, {"value"}, {"note", ColumnType::kStr, true}},
                           {"account", "serial"})),
       simulator(seed) {}
@@ -49,7 +51,8 @@ Machine& World::add_machine() {
   }
   SimNode& node = simulator.add_node(address_of(index), [this, index, settings](Env& env) {
     std::vector<Address> seeds;
-    for (size_t seed = 0; seed < std::max(machines.size(), scenario.nodes); ++seed) {
+    const size_t known = std::min(std::max(machines.size(), scenario.nodes), kMostSeeds);
+    for (size_t seed = 0; seed < known; ++seed) {
       seeds.push_back(address_of(seed));
     }
     return std::make_shared<Server>(env, scenario, settings, seeds, index == 0 && !founded_);

@@ -19,7 +19,9 @@ struct Server {
         executor(env),
         jobs(env, store, executor, scenario.jobs) {
     // Slow pieces are hedged, so that two results arrive for the same keys.
-    if (env.random().chance(0.4)) executor.time_per_record = env.random().between(0ms, 5ms);
+    if (env.random().chance(scenario.slow_nodes)) {
+      executor.time_per_record = env.random().between(0ms, 5ms);
+    }
   }
 
   Env& env;
@@ -43,7 +45,8 @@ class World {
  public:
   static constexpr std::string_view kTable = "records";
 
-  explicit World(uint64_t seed);
+  explicit World(uint64_t seed) : World(seed, Scenario::draw(seed)) {}
+  World(uint64_t seed, Scenario given);
 
   // Starts the nodes, waits for the log's full membership and creates the table.
   void start();

@@ -1,0 +1,93 @@
+#include "simulation/scale/traffic.h"
+
+#include <cmath>
+#include <sstream>
+
+namespace chunkwise::simulation {
+namespace {
+
+constexpr size_t kBatchRecords = 50;
+constexpr Duration kFirstPatience = 600ms;
+constexpr Duration kLongestWait = 60s;
+
+Rows rows_of(const JobOutcome& outcome) {
+  if (outcome.failure) throw Error(outcome.failure->code, "{}", outcome.failure->message);
+  std::istringstream text(
+      FakeExecutor::text_of(decode<std::vector<RoundResult>>(outcome.value)[0]));
+  Rows rows;
+  for (int64_t account = 0, serial = 0, value = 0; text >> account >> serial >> value;) {
+    rows.emplace_back(account * World::kSerials + serial, value);
+  }
+  return rows;
+}
+
+}  // namespace
+
+Duration Traffic::run(Rates rates, Duration length) {
+  longest_wait_ = {};
+  const Time end = world_.simulator.now() + length;
+  world_.simulator.run([&]() -> Task<> {
+    requests_.spawn(arrive(rates.batches, end, &Traffic::write));
+    requests_.spawn(arrive(rates.jobs, end, &Traffic::run_job));
+    co_await world_.env().sleep(length);
+    co_await requests_.join();
+  });
+  return longest_wait_;
+}
+
+Task<> Traffic::arrive(double rate, Time end, Task<> (Traffic::*request)()) {
+  while (rate > 0) {
+    const double gap = -std::log(1 - world_.random().fraction()) / rate;
+    const Time due = world_.env().now() + std::chrono::duration_cast<Duration>(gap * 1s);
+    if (due >= end) break;
+    co_await world_.env().sleep_until(due);
+    requests_.spawn((this->*request)());
+  }
+}
+
+template <class Request>
+auto Traffic::insist(Request request)
+    -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value> {
+  const Time began = world_.env().now();
+  for (Duration patience = kFirstPatience;;) {
+    const Time sent = world_.env().now();
+    Machine& machine = world_.machines[world_.random().below(world_.machines.size())];
+    auto answer = co_await attempt(world_.call(machine, patience, request));
+    longest_wait_ = std::max(longest_wait_, world_.env().now() - began);
+    if (answer) co_return answer.take();
+    if (longest_wait_ > kLongestWait) throw Violation("no answer: {}", answer.error().what());
+    if (world_.env().now() - sent > patience / 2) patience *= 2;
+  }
+}
+
+Task<> Traffic::write() {
+  Batch& batch = world_.model.add_batch();
+  while (batch.operations.size() < kBatchRecords) {
+    const auto key = static_cast<int64_t>(world_.random().below(keys_));
+    if (used_keys_.insert(key).second) batch.operations[key] = world_.model.fresh_value();
+  }
+  const Epoch floor = world_.model.newest();
+  const WriteRequest request{
+      world_.table, {WriterId{++writers_}, 1, floor}, world_.write_batch(batch)};
+  const Epoch epoch = co_await insist(
+      [request](Server& server, Time deadline) { return server.store.write(request, deadline); });
+  world_.model.acknowledge(batch, epoch, floor);
+}
+
+Task<> Traffic::run_job() {
+  const Epoch floor = world_.model.newest();
+  const RoundRequest round{{.program = "list", .columns = {0, 1, 2}}, KeySet(KeyInterval{})};
+  const Reading reading = co_await insist([round](Server& server, Time deadline) -> Task<Reading> {
+    const ReadPoint point = co_await server.jobs.open(
+        std::string(World::kTable), {.timeout = 30s, .start_timeout = deadline - server.env.now()});
+    const JobReport report =
+        co_await server.jobs.run(point, "analyst", FakeExecutor::job_of({round}));
+    co_return Reading{.source = "a job on " + server.env.address(),
+                      .snapshot = point.snapshot.epoch,
+                      .rows = rows_of(report.outcome)};
+  });
+  world_.model.note_snapshot(reading.snapshot, floor);
+  world_.model.add_reading(reading);
+}
+
+}  // namespace chunkwise::simulation
