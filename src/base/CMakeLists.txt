@@ -1,1 +1,1 @@
-chunkwise_library(base fmt::fmt spdlog::spdlog xxhash)
+chunkwise_library(base fmt::fmt spdlog::spdlog xxhash zstd)

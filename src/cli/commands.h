@@ -91,6 +91,12 @@ void list_jobs(const Target& target, const ListOptions& options);
 void cancel_job(const Target& target, const std::string& id);
 void print_audit(const Target& target, const ListOptions& options);
 
+// backup.cpp
+void back_up(const Target& target, const std::filesystem::path& folder);
+// All of the backup's tables, if none is named.
+void restore(const Target& target, const std::filesystem::path& folder,
+             const std::vector<std::string>& tables);
+
 // load.cpp
 struct LoadOptions {
   std::string table;

@@ -28,6 +28,7 @@ class CommandLine {
     add_table_commands();
     add_user_commands();
     add_node();
+    add_backup();
     add_administration();
   }
 
@@ -225,6 +226,18 @@ class CommandLine {
     add_list(init, "--host", hosts_, "The nodes' names or IP addresses")->delimiter(',');
   }
 
+  void add_backup() {
+    add_client_command("backup", "Save every table and user, as of one snapshot, in a folder",
+                       [this] { back_up(target_, backup_folder_); })
+        .add_option("folder", backup_folder_, "It must be new or empty")
+        ->required();
+    CLI::App& restoring =
+        add_client_command("restore", "Create the tables and users of a backup",
+                           [this] { restore(target_, backup_folder_, restored_tables_); });
+    restoring.add_option("folder", backup_folder_, "What `backup` wrote")->required();
+    add_list(restoring, "--table", restored_tables_, "Only this table, and no users");
+  }
+
   void add_administration() {
     add_client_command("status", "Show the nodes, the tables and the commit log", [this] {
       print_status(target_, as_json_);
@@ -252,6 +265,8 @@ class CommandLine {
   NodeOptions node_;
   std::filesystem::path config_;
   std::vector<std::string> hosts_;
+  std::filesystem::path backup_folder_;
+  std::vector<std::string> restored_tables_;
   Address drained_;
   bool cancel_ = false;
   bool accept_loss_ = false;

@@ -23,6 +23,8 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline) {
                 stamp.epoch);
   }
   Snapshot snapshot = pin(stamp, epoch);
+  // A scan or backup asks again for each page, and the lease must not move on in between.
+  lingering_[epoch] = {snapshot.pin, env_.now()};
   // Unlike a new snapshot, this one may be about to expire.
   if (epoch < stamp.epoch) co_await renew(deadline);
   if (epoch < expired_below_) throw snapshot_expired_error(epoch, expired_below_);
@@ -66,6 +68,9 @@ Task<> Snapshots::renew(Time deadline) {
 }
 
 void Snapshots::forget_unused() {
+  std::erase_if(lingering_, [&](const auto& entry) {
+    return env_.now() - entry.second.second > settings_.snapshot_retention / 4;
+  });
   std::erase_if(pins_, [&](const auto& entry) {
     return entry.second.expired() || entry.first < expired_below_;
   });

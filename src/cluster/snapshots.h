@@ -42,6 +42,7 @@ class Snapshots {
   const ClusterView& view_;
   const ClusterSettings& settings_;
   std::map<Epoch, std::weak_ptr<Pin>> pins_;
+  std::map<Epoch, std::pair<std::shared_ptr<void>, Time>> lingering_;  // And when last asked for.
   Epoch expired_below_;
   Signal pinned_;
   TaskGroup tasks_;

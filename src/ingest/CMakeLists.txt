@@ -1,1 +1,1 @@
-chunkwise_library(ingest cw_cluster zstd TEST_LIBRARIES cw_sim)
+chunkwise_library(ingest cw_cluster TEST_LIBRARIES cw_sim)

@@ -1,8 +1,7 @@
 #include "ingest/chunk_calls.h"
 
-#include <zstd.h>
-
 #include "base/checksum.h"
+#include "base/compression.h"
 
 namespace chunkwise {
 namespace {
@@ -42,28 +41,18 @@ StoreChunk pack_chunk(ChunkInfo info, const ChunkBatches& batches) {
     bounds = bounds.hull(own);
   }
   const Bytes plain = encode_sized(batches);
-  Bytes packed(ZSTD_compressBound(plain.size()), '\0');
-  const size_t size =
-      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kCompressionLevel);
-  CW_CHECK(ZSTD_isError(size) == 0);
-  packed.resize(size);
+  Bytes packed = compress(plain, kCompressionLevel);
   info.bytes = plain.size();
   info.checksum = checksum(packed);
   return {std::move(info), std::move(packed)};
 }
 
 ChunkBatches unpack_chunk(std::string_view bytes) {
-  Bytes plain(unpacked_size(bytes), '\0');
-  if (ZSTD_decompress(plain.data(), plain.size(), bytes.data(), bytes.size()) != plain.size()) {
-    throw Error(ErrorCode::kCorrupt, "an intake chunk does not decompress");
-  }
-  return decode<ChunkBatches>(plain);
+  return decode<ChunkBatches>(decompress(bytes, kMaxMessageBytes));
 }
 
 uint64_t unpacked_size(std::string_view bytes) {
-  const uint64_t size = ZSTD_getFrameContentSize(bytes.data(), bytes.size());
-  if (size > kMaxMessageBytes) throw Error(ErrorCode::kCorrupt, "an intake chunk has a bad header");
-  return size;
+  return decompressed_size(bytes, kMaxMessageBytes);
 }
 
 }  // namespace chunkwise

@@ -1,9 +1,9 @@
 #include "log/client.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "base/probe.h"
+#include "log/entry.h"
 #include "log/leader_finder.h"
 
 namespace chunkwise {
@@ -11,8 +11,6 @@ namespace chunkwise {
 using raft::Answer;
 
 namespace {
-
-constexpr size_t kRecentStamps = 256;
 
 Error lost_history(const Answer& answer) {
   return {ErrorCode::kInternal,
@@ -35,12 +33,10 @@ class LogClient::Impl {
 
   raft::LeaderFinder& finder() { return finder_; }
   Stamp seen() const { return seen_; }
+  bool shares_leader(Stamp stamp) const { return raft::tag_of(stamp) == raft::tag_of(seen_); }
 
   void note(Stamp stamp) {
-    if (stamp.epoch <= seen_.epoch) return;
-    seen_ = stamp;
-    recent_.push_back(stamp);
-    if (recent_.size() > kRecentStamps) recent_.pop_front();
+    if (stamp.epoch > seen_.epoch) seen_ = stamp;
   }
 
   Task<LogReply> propose(Bytes command, Time deadline) {
@@ -79,7 +75,7 @@ class LogClient::Impl {
   }
 
   Task<> verify(Stamp seen, Time deadline) {
-    if (!seen.epoch || std::ranges::count(recent_, seen) > 0) co_return;
+    if (!seen.epoch || seen == seen_) co_return;
     auto answer = co_await until(deadline, ask(raft::Read{seen}));
     if (!answer) throw unavailable();
     if (answer->missing) throw lost_history(*answer);
@@ -188,7 +184,6 @@ class LogClient::Impl {
   LogSettings settings_;
   raft::LeaderFinder finder_;
   Stamp seen_;
-  std::deque<Stamp> recent_;  // A client that stays with this node shows one of these.
   std::optional<Time> answered_;
 
   Signal read_wanted_;
@@ -219,6 +214,9 @@ Task<> LogClient::verify(Stamp seen, Time deadline) {
 }
 Stamp LogClient::seen() const {
   return impl_->seen();
+}
+bool LogClient::shares_leader(Stamp stamp) const {
+  return impl_->shares_leader(stamp);
 }
 void LogClient::note(Stamp stamp) {
   impl_->note(stamp);

@@ -46,6 +46,8 @@ class LogClient {
   // The newest stamp that this client has seen, and a way to tell it of one that another node has.
   Stamp seen() const;
   void note(Stamp stamp);
+  // Whether the leader that wrote that one wrote `stamp` too.
+  bool shares_leader(Stamp stamp) const;
 
   // Hints, as of the last answer from the log. The leader is empty when none is known, and the
   // members are the seeds until one has answered.

@@ -50,6 +50,10 @@ Stamp parse_seen(const std::string& text) {
   return stamp;
 }
 
+std::string show_seen(Stamp stamp) {
+  return fmt::format("{}.{}", stamp.epoch, stamp.hash);
+}
+
 }  // namespace
 
 ApiCall::ApiCall(ApiContext& context, HttpConnection& connection, HttpRequest request,
@@ -130,11 +134,28 @@ Task<ReadPoint> ApiCall::open_table() const {
   co_return point;
 }
 
+Task<HttpResponse> ApiCall::acknowledge(Task<Epoch> write, Json body) const {
+  LogClient& log = context.store.log();
+  const Stamp seen = parse_seen(std::string(request.header("chunkwise-seen")));
+  // One leader writes one history, so under the same one the write's own round trip is the check.
+  if (!log.shares_leader(seen)) co_await log.verify(seen, deadline());
+  Json json = {{"snapshot", (co_await write).value}};
+  json.update(body);
+  HttpResponse response = json_response(json);
+  if (!log.shares_leader(seen) || log.seen().epoch < seen.epoch) {
+    Result<> verified = co_await attempt(log.verify(seen, deadline()));
+    // The write stands. The client keeps its stamp, to be checked next time.
+    if (!verified && verified.error().code() == ErrorCode::kUnavailable) co_return response;
+    verified.take();
+  }
+  response.headers["chunkwise-seen"] = show_seen(log.seen());
+  co_return response;
+}
+
 HttpResponse response_for(const ReadPoint& point, std::string_view content_type) {
-  const Stamp& stamp = point.snapshot.stamp;
   return {{{{"content-type", std::string(content_type)},
             {"chunkwise-snapshot", fmt::to_string(point.snapshot.epoch.value)},
-            {"chunkwise-seen", fmt::format("{}.{}", stamp.epoch, stamp.hash)}}}};
+            {"chunkwise-seen", show_seen(point.snapshot.stamp)}}}};
 }
 
 }  // namespace chunkwise

@@ -48,6 +48,9 @@ class ApiCall {
   Task<TableInfo> find_table() const;
   // The table at the snapshot that the client asked for.
   Task<ReadPoint> open_table() const;
+  // Runs `write`, which gives an epoch, and answers with it. First it checks, as reads do, that
+  // the log still has all that the client has seen.
+  Task<HttpResponse> acknowledge(Task<Epoch> write, Json body = Json::object()) const;
 
   // Runs `work`, which owns all that it uses, on another thread if `bytes` of input make it worth
   // the trip.

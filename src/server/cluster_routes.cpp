@@ -23,6 +23,7 @@ Json describe_nodes(const ClusterView& view) {
                      {"domain", node.domain},
                      {"up", !view.is_suspect(id)},
                      {"draining", node.draining},
+                     {"log_only", node.dedicated},
                      {"ranges", view.layout().ranges_on(id).size()}});
   }
   return nodes;
@@ -92,7 +93,7 @@ Task<HttpResponse> live_nodes(ApiCall& call) {
   const ClusterView& view = call.context.store.view();
   Json addresses = Json::array();
   for (const auto& [id, node] : view.layout().nodes()) {
-    if (!view.is_suspect(id) && !node.draining) addresses.push_back(node.address);
+    if (!view.is_suspect(id) && node.takes_data()) addresses.push_back(node.address);
   }
   co_return json_response({{"nodes", addresses}});
 }
@@ -147,6 +148,15 @@ Task<HttpResponse> drain(ApiCall& call) {
   }
   co_await store.client().submit(DrainNode{node->id, body.flag("draining", true)}, call.deadline());
   co_return json_response(Json::object());
+}
+
+Task<HttpResponse> can_stop(ApiCall& call) {
+  const AskWhyNotStop question{call.json_body({"address"}).text("address")};
+  StoreNode& store = call.context.store;
+  co_await store.client().refresh(call.deadline());
+  const std::string reason =
+      co_await call.context.env.rpc().call(store.log().leader(), question, kRefreshTimeout);
+  co_return json_response({{"safe", reason.empty()}, {"reason", reason}});
 }
 
 Task<HttpResponse> trust_disks(ApiCall& call) {

@@ -1,5 +1,6 @@
-// How many ranges are short of copies. The layout cannot say, since a holder may have come back
-// with an empty disk; the log's leader hears what each node really has. For the node's thread only.
+// How many ranges are short of copies, and whether a node may stop. The layout cannot say, since a
+// holder may have come back with an empty disk; the log's leader hears what each node really has.
+// For the node's thread only.
 #pragma once
 
 #include "ingest/store_node.h"
@@ -12,12 +13,24 @@ struct CountShortRanges : Empty {
   using Reply = uint64_t;
 };
 
+// Likewise. The reply is empty if all that the node shares in is whole on the other nodes.
+struct AskWhyNotStop {
+  static constexpr std::string_view kMethod = "server.ask_why_not_stop";
+  using Reply = std::string;
+  Address node;
+
+  CW_FIELDS(node)
+};
+
 class CopyCounter {
  public:
   CopyCounter(Env& env, StoreNode& store);
 
  private:
   uint64_t count_short_ranges() const;
+  std::string why_not_stop(const Address& address) const;
+  const Layout& layout_of_leader() const;
+  size_t whole_copies(const Range& range, NodeId except = {}) const;
 
   Env& env_;
   StoreNode& store_;

@@ -4,6 +4,7 @@
 
 #include "balance/balancer.h"
 #include "base/checksum.h"
+#include "cluster/expirer.h"
 #include "server/api_server.h"
 #include "server/copy_counter.h"
 #include "server/logging.h"
@@ -49,6 +50,8 @@ class Node {
       : env_(env),
         store_(env, options.seeds, settings.store, options.found),
         balancer_(env, store_, settings.balance),
+        expirer_(env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
+                 [] { return std::time(nullptr); }),
         copy_counter_(env, store_),
         executor_(make_process_executor(env, settings.worker)),
         jobs_(env, store_, *executor_, settings.jobs),
@@ -65,6 +68,7 @@ class Node {
   RealEnv& env_;
   StoreNode store_;
   Balancer balancer_;
+  Expirer expirer_;
   CopyCounter copy_counter_;
   std::unique_ptr<Executor> executor_;
   JobService jobs_;

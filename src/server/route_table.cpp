@@ -25,6 +25,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/node", routes::node_counters, kUser},
     {"GET", "/v1/vitals", routes::vitals, kUser},
     {"POST", "/v1/drain", routes::drain, kAdmin, kAudited},
+    {"POST", "/v1/can-stop", routes::can_stop, kAdmin},
     {"POST", "/v1/trust-disks", routes::trust_disks, kAdmin, kAudited},
 
     {"GET", "/v1/users", routes::list_users, kUser},
@@ -39,6 +40,9 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/tables", routes::create_table, kUser, kAudited},
     {"GET", "/v1/tables/*", routes::show_table, kRead},
     {"DELETE", "/v1/tables/*", routes::drop_table, kTableAdmin, kAudited},
+    {"POST", "/v1/tables/*/columns", routes::add_column, kTableAdmin, kAudited},
+    {"POST", "/v1/tables/*/retention", routes::set_retention, kTableAdmin, kAudited},
+    {"DELETE", "/v1/tables/*/retention", routes::clear_retention, kTableAdmin, kAudited},
     {"POST", "/v1/tables/*/write", routes::write, kWrite, kQuiet, kWriterParameters},
     {"POST", "/v1/tables/*/delete", routes::delete_keys, kWrite, kQuiet, kWriterParameters},
     {"POST", "/v1/tables/*/presplit", routes::presplit, kWrite, kQuiet, "bytes ranges"},
@@ -47,6 +51,12 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/tables/*/abandon", routes::abandon, kWrite, kQuiet, "load"},
     {"POST", "/v1/tables/*/get", routes::get, kRead, kQuiet, "snapshot"},
     {"POST", "/v1/tables/*/scan", routes::scan, kRead, kQuiet, "snapshot"},
+
+    {"POST", "/v1/backup", routes::begin_backup, kAdmin, kAudited},
+    {"POST", "/v1/tables/*/export", routes::export_page, kRead, kQuiet, "snapshot"},
+    {"POST", "/v1/tables/*/cut", routes::cut_table, kWrite},
+    {"POST", "/v1/tables/*/import", routes::import_page, kWrite, kQuiet, "load page"},
+    {"POST", "/v1/import-users", routes::import_users, kAdmin, kAudited},
 
     {"POST", "/v1/tables/*/jobs", routes::run_job, kRead, kQuiet, kJobParameters, 10min},
     {"GET", "/v1/jobs", routes::list_jobs, kUser, kQuiet, "user table limit"},

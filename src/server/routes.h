@@ -11,15 +11,30 @@ Task<HttpResponse> live_nodes(ApiCall& call);
 Task<HttpResponse> status(ApiCall& call);
 Task<HttpResponse> node_counters(ApiCall& call);
 Task<HttpResponse> drain(ApiCall& call);
+Task<HttpResponse> can_stop(ApiCall& call);
 Task<HttpResponse> trust_disks(ApiCall& call);
 
 // table_routes.cpp
+Json describe_table(const Layout& layout, const TableInfo& table);
 // Those that the user may read.
 Json describe_tables(const ApiCall& call);
 Task<HttpResponse> list_tables(ApiCall& call);
 Task<HttpResponse> create_table(ApiCall& call);
 Task<HttpResponse> show_table(ApiCall& call);
 Task<HttpResponse> drop_table(ApiCall& call);
+
+// schema_routes.cpp
+Json describe_retention(const TableInfo& table);
+Task<HttpResponse> add_column(ApiCall& call);
+Task<HttpResponse> set_retention(ApiCall& call);
+Task<HttpResponse> clear_retention(ApiCall& call);
+
+// backup_routes.cpp
+Task<HttpResponse> begin_backup(ApiCall& call);
+Task<HttpResponse> export_page(ApiCall& call);
+Task<HttpResponse> cut_table(ApiCall& call);
+Task<HttpResponse> import_page(ApiCall& call);
+Task<HttpResponse> import_users(ApiCall& call);
 
 // write_routes.cpp
 Task<HttpResponse> write(ApiCall& call);
@@ -43,6 +58,8 @@ Task<HttpResponse> cancel_job(ApiCall& call);
 Task<HttpResponse> read_audit(ApiCall& call);
 
 // user_routes.cpp
+Json describe_user(const Layout& layout, const UserInfo& user);
+void validate_user_name(const std::string& name);
 Task<HttpResponse> list_users(ApiCall& call);
 Task<HttpResponse> add_user(ApiCall& call);
 Task<HttpResponse> remove_user(ApiCall& call);

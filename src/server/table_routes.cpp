@@ -3,14 +3,6 @@
 namespace chunkwise::routes {
 namespace {
 
-Json describe_table(const Layout& layout, const TableInfo& table) {
-  Json json = {{"name", table.name}};
-  json.update(to_json(table.schema));
-  json["id"] = fmt::format("{:016x}", table.id);
-  json["ranges"] = layout.ranges_in(table.id).size();
-  return json;
-}
-
 // This node's view may still show a table that was dropped through another.
 Task<const Layout*> fresh_layout(const ApiCall& call) {
   co_await call.context.store.client().refresh(call.deadline());
@@ -22,6 +14,15 @@ HttpResponse no_such_table(const std::string& name) {
 }
 
 }  // namespace
+
+Json describe_table(const Layout& layout, const TableInfo& table) {
+  Json json = {{"name", table.name}};
+  json.update(to_json(table.schema));
+  json["id"] = fmt::format("{:016x}", table.id);
+  json["retention"] = describe_retention(table);
+  json["ranges"] = layout.ranges_in(table.id).size();
+  return json;
+}
 
 Json describe_tables(const ApiCall& call) {
   const Layout& layout = call.context.store.view().layout();

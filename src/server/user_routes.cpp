@@ -19,23 +19,6 @@ const Layout& layout_of(const ApiCall& call) {
   return call.context.store.view().layout();
 }
 
-void validate_user_name(const std::string& name) {
-  const auto allowed = [](char c) {
-    return absl::ascii_isalnum(c) || std::string_view("_-.@").find(c) != std::string_view::npos;
-  };
-  if (name.empty() || name.size() > kMaxUserNameBytes || !absl::ascii_isalnum(name.front()) ||
-      !std::ranges::all_of(name, allowed)) {
-    throw Error(
-        ErrorCode::kInvalidInput,
-        "a user's name is up to {} ASCII letters and digits, with _ - . and @ after the first",
-        kMaxUserNameBytes);
-  }
-  if (name == kRootUser) {
-    throw Error(ErrorCode::kInvalidInput,
-                "'{}' stands for the cluster's own token, and cannot be changed", name);
-  }
-}
-
 UserInfo& existing(std::optional<UserInfo>& user, const std::string& name) {
   if (user) return *user;
   throw Error(ErrorCode::kInvalidInput, "there is no user '{}'", name);
@@ -79,23 +62,6 @@ Task<> outlast_leases(const ApiCall& call) {
   co_await call.context.env.sleep(kAccessLease);
 }
 
-Json describe_user(const Layout& layout, const UserInfo& user) {
-  Json json = {{"name", user.name},
-               {"admin", user.admin},
-               {"rights", Json::object()},
-               {"tokens", Json::array()}};
-  if (user.on_all_tables != Right::kNone) {
-    json["rights"][std::string(kAllTables)] = name_of(user.on_all_tables);
-  }
-  for (const auto& [id, right] : user.rights) {
-    if (const TableInfo* table = layout.table(id)) json["rights"][table->name] = name_of(right);
-  }
-  for (const auto& [digest, label] : user.tokens) {
-    json["tokens"].push_back({{"id", digest.substr(0, kTokenIdDigits)}, {"label", label}});
-  }
-  return json;
-}
-
 struct NewToken {
   NewToken(const ApiCall& call, std::string label)
       : digest(call.context.access.digest_of(token)), label(std::move(label)) {
@@ -119,6 +85,40 @@ Task<> require_self_or_admin(const ApiCall& call) {
 }
 
 }  // namespace
+
+void validate_user_name(const std::string& name) {
+  const auto allowed = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("_-.@").find(c) != std::string_view::npos;
+  };
+  if (name.empty() || name.size() > kMaxUserNameBytes || !absl::ascii_isalnum(name.front()) ||
+      !std::ranges::all_of(name, allowed)) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "a user's name is up to {} ASCII letters and digits, with _ - . and @ after the first",
+        kMaxUserNameBytes);
+  }
+  if (name == kRootUser) {
+    throw Error(ErrorCode::kInvalidInput,
+                "'{}' stands for the cluster's own token, and cannot be changed", name);
+  }
+}
+
+Json describe_user(const Layout& layout, const UserInfo& user) {
+  Json json = {{"name", user.name},
+               {"admin", user.admin},
+               {"rights", Json::object()},
+               {"tokens", Json::array()}};
+  if (user.on_all_tables != Right::kNone) {
+    json["rights"][std::string(kAllTables)] = name_of(user.on_all_tables);
+  }
+  for (const auto& [id, right] : user.rights) {
+    if (const TableInfo* table = layout.table(id)) json["rights"][table->name] = name_of(right);
+  }
+  for (const auto& [digest, label] : user.tokens) {
+    json["tokens"].push_back({{"id", digest.substr(0, kTokenIdDigits)}, {"label", label}});
+  }
+  return json;
+}
 
 Task<HttpResponse> list_users(ApiCall& call) {
   co_await call.context.store.client().refresh(call.deadline());

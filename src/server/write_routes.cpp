@@ -36,7 +36,8 @@ class Body {
 using TableAction = Task<HttpResponse> (*)(const ApiCall&, const Body&, const TableInfo&);
 
 // To save a round trip the table comes from this node's view, which may not have heard yet that it
-// was dropped and made again. Then the action is refused, having done nothing, and gets another go.
+// was given a column, or dropped and made again. Then the action is refused, having done nothing,
+// and gets another go.
 Task<HttpResponse> on_table(ApiCall& call, TableAction action) {
   const Body body(call);
   const TableInfo table = co_await call.find_table();
@@ -46,7 +47,7 @@ Task<HttpResponse> on_table(ApiCall& call, TableAction action) {
   co_await attempt(call.context.store.client().refresh(
       std::min(call.deadline(), call.context.env.now() + kRefreshTimeout)));
   const TableInfo current = co_await call.find_table();
-  if (current.id == table.id) co_return response.take();
+  if (current.id == table.id && current.schema == table.schema) co_return response.take();
   CW_PROBE("server.table_was_replaced");
   co_return co_await action(call, body, current);
 }
@@ -95,11 +96,11 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
         return std::pair(count, make_batch(schema, std::move(operations)));
       });
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
-  const Epoch epoch = co_await doubt_failure(
-      call.context.store.write({table.id, id, std::move(batch)}, call.deadline()));
-  call.context.metrics.count_written(records);
+  HttpResponse response = co_await call.acknowledge(
+      doubt_failure(call.context.store.write({table.id, id, std::move(batch)}, call.deadline())),
+      {{"records", records}});
   if (!clients_id) call.context.idle_writers.push_back(id);
-  co_return json_response({{"snapshot", epoch.value}, {"records", records}});
+  co_return response;
 }
 
 uint64_t ranges_wanted(const ApiCall& call) {
@@ -171,9 +172,8 @@ Task<HttpResponse> stage(ApiCall& call) {
 
 Task<HttpResponse> commit(ApiCall& call) {
   co_await call.find_table();
-  const Epoch epoch = co_await doubt_failure(call.context.store.commit_load(
-      load_id(call), call.required_number("pages", 1), call.deadline()));
-  co_return json_response({{"snapshot", epoch.value}});
+  co_return co_await call.acknowledge(doubt_failure(call.context.store.commit_load(
+      load_id(call), call.required_number("pages", 1), call.deadline())));
 }
 
 Task<HttpResponse> abandon(ApiCall& call) {

@@ -1,0 +1,211 @@
+// A backup is a folder: each table's records in numbered pages, and backup.json, which lists them
+// with their checksums and is written last. docs/backup.md has the format.
+
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
+#include <future>
+
+#include "base/checksum.h"
+#include "cli/commands.h"
+#include "io/posix.h"
+
+namespace chunkwise {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kFormat = 1;
+constexpr size_t kTransfers = 8;
+constexpr const char* kListing = "backup.json";
+
+// Calls `work` with each number below `count`, on a few threads with a connection each.
+void in_parallel(const Target& target, size_t count,
+                 const std::function<void(ApiClient&, size_t)>& work) {
+  std::atomic<size_t> next = 0;
+  std::vector<std::future<void>> threads;
+  while (threads.size() < std::min(kTransfers, count)) {
+    threads.push_back(std::async(std::launch::async, [&] {
+      const absl::Cleanup stop_the_others = [&] { next = count; };
+      const std::unique_ptr<ApiClient> client = target.connect();
+      for (size_t number = next++; number < count; number = next++) {
+        work(*client, number);
+      }
+    }));
+  }
+  for (std::future<void>& thread : threads) {
+    thread.get();
+  }
+}
+
+std::string checksum_text(std::string_view bytes) {
+  return fmt::format("{:016x}", checksum(bytes));
+}
+
+std::string page_name(const Json& table, size_t part, size_t page) {
+  return fmt::format("{}-{}-{}.zst", table.at("id").get<std::string>(), part, page);
+}
+
+// The records between two of the table's cuts. Returns the list of their pages.
+Json save_part(ApiClient& client, const fs::path& folder, const Json& table, uint64_t snapshot,
+               size_t part) {
+  const Json& cuts = table.at("cuts");
+  Json request = {{"id", table.at("id")},
+                  {"columns", table.at("columns").size()},
+                  {"from", part > 0 ? cuts[part - 1] : Json("")},
+                  {"before", part < cuts.size() ? cuts[part] : Json("")}};
+  const std::string path =
+      table_path(table.at("name"), fmt::format("export?snapshot={}", snapshot));
+  Json pages = Json::array();
+  while (true) {
+    HttpResponse page = client.send("POST", path, to_text(request), kJsonType);
+    const std::string file = page_name(table, part, pages.size());
+    posix::replace_file(folder / file, page.body);
+    pages.push_back({{"records", std::stoull(page.headers.at("chunkwise-records"))},
+                     {"checksum", checksum_text(page.body)}});
+    if (!page.headers.contains("chunkwise-resume")) return pages;
+    request["from"] = page.headers.at("chunkwise-resume");
+  }
+}
+
+struct SavedPage {
+  std::string file;
+  std::string checksum;
+  uint64_t records = 0;
+};
+
+std::vector<SavedPage> pages_of(const Json& table) {
+  std::vector<SavedPage> pages;
+  const Json& parts = table.at("parts");
+  for (size_t part = 0; part < parts.size(); ++part) {
+    for (size_t page = 0; page < parts[part].size(); ++page) {
+      const Json& saved = parts[part][page];
+      pages.push_back({page_name(table, part, page), saved.at("checksum"), saved.at("records")});
+    }
+  }
+  return pages;
+}
+
+uint64_t count_records(const Json& table) {
+  uint64_t records = 0;
+  for (const SavedPage& page : pages_of(table)) {
+    records += page.records;
+  }
+  return records;
+}
+
+Json read_listing(const fs::path& folder) {
+  const std::optional<Bytes> text = posix::read_file(folder / kListing);
+  if (!text) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{} has no {}: it is no backup, or one that did not finish", folder.string(),
+                kListing);
+  }
+  auto listing = capture([&] { return parse_json(*text); });
+  const bool readable = listing.ok() && listing->is_object();
+  if (readable && (*listing)["format"] != kFormat) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the backup has format {}, and this build reads format {}",
+                to_text((*listing)["format"]), kFormat);
+  }
+  if (readable && (*listing)["checksum"] == checksum_text(to_text((*listing)["contents"]))) {
+    return (*listing)["contents"];
+  }
+  throw Error(ErrorCode::kInvalidInput, "{} is damaged", (folder / kListing).string());
+}
+
+void load_table(const Target& target, ApiClient& client, const fs::path& folder,
+                const Json& table) {
+  const std::string name = table.at("name");
+  client.post(table_path(name, "cut"), {{"cuts", table.at("cuts")}});
+  const uint64_t load = secure_random_number() | 1;
+  const std::vector<SavedPage> pages = pages_of(table);
+  in_parallel(target, pages.size(), [&](ApiClient& own, size_t number) {
+    const fs::path file = folder / pages[number].file;
+    std::optional<Bytes> bytes = posix::read_file(file);
+    if (!bytes || checksum_text(*bytes) != pages[number].checksum) {
+      throw Error(ErrorCode::kInvalidInput, "{} is {}, so nothing was restored", file.string(),
+                  bytes ? "damaged" : "missing");
+    }
+    own.send("POST", table_path(name, fmt::format("import?load={}&page={}", load, number)),
+             std::move(*bytes), "application/zstd");
+  });
+  client.commit(table_path(name, fmt::format("commit?load={}&pages={}", load, pages.size())));
+}
+
+std::vector<Json> choose_tables(const Json& backup, const std::vector<std::string>& names) {
+  const Json& tables = backup.at("tables");
+  if (names.empty()) return {tables.begin(), tables.end()};
+  std::vector<Json> chosen;
+  for (const std::string& name : std::set(names.begin(), names.end())) {
+    const auto found = std::find_if(tables.begin(), tables.end(),
+                                    [&](const Json& table) { return table.at("name") == name; });
+    if (found == tables.end())
+      throw Error(ErrorCode::kInvalidInput, "the backup has no table '{}'", name);
+    chosen.push_back(*found);
+  }
+  return chosen;
+}
+
+void report_restored(const Json& table) {
+  fmt::print("restored {} records into {}\n", count_records(table),
+             table.at("name").get<std::string>());
+  const Json& rule = table.at("retention");
+  if (rule.is_null()) return;
+  fmt::print("  its retention ({} s by {}) is off, as it would delete the older records at once\n",
+             to_text(rule.at("keep_seconds")), rule.at("column").get<std::string>());
+}
+
+}  // namespace
+
+void back_up(const Target& target, const fs::path& folder) {
+  Json backup = target.connect()->post("/v1/backup", Json::object());
+  if (fs::create_directories(folder)) posix::sync_folder(folder / "..");
+  if (!fs::is_empty(folder)) {
+    throw Error(ErrorCode::kInvalidInput, "{} is not empty; name a new folder", folder.string());
+  }
+  const uint64_t snapshot = backup.at("snapshot");
+  for (Json& table : backup.at("tables")) {
+    std::vector<Json> parts(table.at("cuts").size() + 1);
+    in_parallel(target, parts.size(), [&](ApiClient& client, size_t part) {
+      parts[part] = save_part(client, folder, table, snapshot, part);
+    });
+    table["parts"] = parts;
+    fmt::print("saved {} records of {}\n", count_records(table),
+               table.at("name").get<std::string>());
+  }
+  const Json listing = {
+      {"format", kFormat}, {"checksum", checksum_text(to_text(backup))}, {"contents", backup}};
+  posix::replace_file(folder / kListing, to_text(listing));
+  fmt::print("{} holds snapshot {}\n", folder.string(), snapshot);
+}
+
+void restore(const Target& target, const fs::path& folder, const std::vector<std::string>& names) {
+  const Json backup = read_listing(folder);
+  const std::vector<Json> tables = choose_tables(backup, names);
+  const std::unique_ptr<ApiClient> client = target.connect();
+  std::vector<std::string> created;
+  absl::Cleanup undo = [&] {
+    for (const std::string& name : created) {
+      if (capture([&] { client->send("DELETE", table_path(name), "", kJsonType); })) continue;
+      fmt::print(stderr, "chunkwise: drop the table '{}', which is left unfinished\n", name);
+    }
+  };
+  for (const Json& table : tables) {
+    client->post(
+        "/v1/tables",
+        {{"name", table.at("name")}, {"columns", table.at("columns")}, {"key", table.at("key")}});
+    created.push_back(table.at("name"));
+  }
+  for (const Json& table : tables) {
+    load_table(target, *client, folder, table);
+  }
+  std::move(undo).Cancel();
+  std::ranges::for_each(tables, report_restored);
+  if (!names.empty() || backup.at("users").empty()) return;
+  const Json users = client->post("/v1/import-users", {{"users", backup.at("users")}});
+  fmt::print("restored {} users; give each a new token with `chunkwise token add`\n",
+             to_text(users.at("added")));
+}
+
+}  // namespace chunkwise

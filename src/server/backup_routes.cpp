@@ -1,0 +1,150 @@
+// Backup and restore. A backup is a description of the cluster at one snapshot, and each table's
+// records as pages: packed, then compressed. A restore is a bulk load of those pages.
+
+#include <absl/strings/escaping.h>
+
+#include "base/compression.h"
+#include "server/api/packed.h"
+#include "server/routes.h"
+
+namespace chunkwise::routes {
+namespace {
+
+constexpr size_t kExportBytes = size_t{24} << 20;
+constexpr uint64_t kExportRecords = kMaxWriteRecords / 4;
+constexpr int kCompressionLevel = 1;
+
+Key parse_key(const std::string& token) {
+  Key key;
+  if (!absl::WebSafeBase64Unescape(token, &key.bytes) || key.bytes.size() > 2 * kMaxKeyBytes) {
+    throw Error(ErrorCode::kInvalidInput, "a key must be as the backup gave it");
+  }
+  return key;
+}
+
+Json describe_for_backup(const Layout& layout, const TableInfo& table) {
+  Json json = describe_table(layout, table);
+  json["cuts"] = Json::array();
+  for (const Range* range : layout.ranges_in(table.id)) {
+    if (range->keys.end) json["cuts"].push_back(absl::WebSafeBase64Escape(range->keys.end->bytes));
+  }
+  return json;
+}
+
+Bytes as_one_page(const Schema& schema, std::vector<RecordBatch> pages) {
+  for (const RecordBatch& page : std::span(pages).subspan(1)) {
+    pages.front().append(page.view(schema), 0, page.size);
+  }
+  return compress(pack(schema, pages.front()), kCompressionLevel);
+}
+
+UserInfo parse_user(const Layout& layout, const Json& json) {
+  const JsonObject fields(json, {"name", "admin", "rights", "tokens"});
+  UserInfo user{.name = fields.text("name"), .admin = fields.flag("admin", false)};
+  validate_user_name(user.name);
+  for (const auto& [name, value] : fields.require("rights", Json::value_t::object).items()) {
+    const Right right = parse_right(value.is_string() ? value.get<std::string>() : "");
+    if (name == "*") user.on_all_tables = right;
+    if (const TableInfo* table = layout.table_named(name)) user.rights[table->id] = right;
+  }
+  return user;
+}
+
+}  // namespace
+
+Task<HttpResponse> begin_backup(ApiCall& call) {
+  StoreNode& store = call.context.store;
+  const Epoch snapshot = co_await store.client().refresh(call.deadline());
+  const Layout& layout = store.view().layout();
+  Json backup = {{"snapshot", snapshot.value}, {"tables", Json::array()}, {"users", Json::array()}};
+  for (const auto& [id, table] : layout.tables()) {
+    backup["tables"].push_back(describe_for_backup(layout, table));
+  }
+  for (const auto& [name, user] : layout.users().all()) {
+    backup["users"].emplace_back(describe_user(layout, user)).erase("tokens");
+  }
+  co_return json_response(backup);
+}
+
+Task<HttpResponse> export_page(ApiCall& call) {
+  const JsonObject body = call.json_body({"id", "columns", "from", "before"});
+  const ReadPoint point = co_await call.open_table();
+  const Schema& schema = point.table.schema;
+  if (body.text("id") != fmt::format("{:016x}", point.table.id)) {
+    throw Error(ErrorCode::kInvalidInput, "the table '{}' was dropped during the backup",
+                point.table.name);
+  }
+  // Any column that was added since the backup began is left out.
+  std::vector<ColumnIndex> columns = schema.all_columns();
+  columns.resize(std::clamp<uint64_t>(body.count("columns", columns.size()), 1, columns.size()));
+  std::optional<Key> from = parse_key(body.text("from", ""));
+  std::optional<Key> before;
+  if (!body.text("before", "").empty()) before = parse_key(body.text("before"));
+
+  std::vector<RecordBatch> pages;
+  uint64_t records = 0;
+  size_t bytes = 0;
+  while (from && bytes < kExportBytes && records < kExportRecords) {
+    Page page = co_await call.context.jobs.read_page(
+        point, {KeySet(KeyInterval{*from, before}), columns, kExportRecords});
+    records += page.records.size;
+    bytes += page.records.byte_size();
+    pages.push_back(std::move(page.records));
+    from = std::move(page.resume);
+  }
+  HttpResponse response = response_for(point, "application/zstd");
+  response.headers["chunkwise-records"] = fmt::to_string(records);
+  if (from) response.headers["chunkwise-resume"] = absl::WebSafeBase64Escape(from->bytes);
+  response.body = co_await call.compute(bytes, [schema, pages = std::move(pages)]() mutable {
+    return as_one_page(schema, std::move(pages));
+  });
+  co_return response;
+}
+
+Task<HttpResponse> cut_table(ApiCall& call) {
+  const auto tokens = call.json_body({"cuts"}).texts("cuts").value_or(std::vector<std::string>());
+  std::vector<Key> cuts(tokens.size());
+  std::ranges::transform(tokens, cuts.begin(), parse_key);
+  ClusterClient& client = call.context.store.client();
+  co_await client.refresh(call.deadline());
+  co_await client.presplit((co_await call.find_table()).id, std::move(cuts), call.deadline());
+  co_return json_response(Json::object());
+}
+
+Task<HttpResponse> import_page(ApiCall& call) {
+  const LoadId load{call.required_number("load", 1)};
+  const uint64_t number = call.required_number("page", 0);
+  StoreNode& store = call.context.store;
+  co_await store.client().refresh(call.deadline());
+  const TableInfo table = co_await call.find_table();
+  RecordBatch page = co_await call.context.env.offload(
+      [schema = table.schema, body = std::move(call.request.body)] {
+        auto plain = capture([&] { return decompress(body, 2 * kMaxWriteBytes); });
+        if (!plain) throw Error(ErrorCode::kInvalidInput, "the page is damaged");
+        return unpack(schema, *plain).records;
+      });
+  const uint64_t records = page.size;
+  co_await store.stage_load(load, table.id, number, std::move(page), call.deadline());
+  co_return json_response({{"records", records}});
+}
+
+// They get no tokens, and a user who exists is left alone.
+Task<HttpResponse> import_users(ApiCall& call) {
+  const JsonObject body = call.json_body({"users"});
+  StoreNode& store = call.context.store;
+  co_await store.client().refresh(call.deadline());
+  const Layout& layout = store.view().layout();
+  UsersChange change{.version = layout.users().version()};
+  for (const Json& json : body.require("users", Json::value_t::array)) {
+    UserInfo user = parse_user(layout, json);
+    if (layout.users().named(user.name) == nullptr) change.users.push_back(std::move(user));
+  }
+  if (layout.users().all().size() + change.users.size() > kMaxUsers) {
+    throw Error(ErrorCode::kLimitExceeded, "a cluster can have {} users", kMaxUsers);
+  }
+  const size_t added = change.users.size();
+  if (added > 0) co_await store.client().submit(ChangeUsers{std::move(change)}, call.deadline());
+  co_return json_response({{"added", added}});
+}
+
+}  // namespace chunkwise::routes

@@ -1,0 +1,80 @@
+// Changes to a table's description: new columns, and retention.
+
+#include "server/routes.h"
+
+namespace chunkwise::routes {
+namespace {
+
+constexpr uint64_t kMaxKeepSeconds = uint64_t{200} * 366 * 86'400;
+
+struct Unit {
+  std::string_view name;
+  uint64_t per_second;
+};
+constexpr Unit kUnits[] = {{"s", 1}, {"ms", 1000}, {"us", 1'000'000}, {"ns", 1'000'000'000}};
+
+// An int's unit is never guessed: too fine a one would delete every record.
+uint64_t units_per_second(const Column& column, std::string name) {
+  if (column.type != ColumnType::kInt && name.empty()) name = "us";
+  const Unit* unit = std::ranges::find(kUnits, name, &Unit::name);
+  if (unit != std::end(kUnits) && (column.type == ColumnType::kInt || name == "us")) {
+    return unit->per_second;
+  }
+  throw Error(ErrorCode::kInvalidInput,
+              "an int column needs the 'unit' in which it counts from 1970 (s, ms, us or ns), and "
+              "a timestamp takes none; '{}' has the type {}",
+              column.name, column.type_name());
+}
+
+Task<TableInfo> current_table(const ApiCall& call) {
+  co_await call.context.store.client().refresh(call.deadline());
+  co_return co_await call.find_table();
+}
+
+}  // namespace
+
+Json describe_retention(const TableInfo& table) {
+  if (!table.retention) return nullptr;
+  const RetentionRule& rule = *table.retention;
+  const Column& column = table.schema.columns[rule.column];
+  Json json = {{"column", column.name}, {"keep_seconds", rule.keep_seconds}};
+  if (column.type == ColumnType::kInt) {
+    json["unit"] = std::ranges::find(kUnits, rule.units_per_second, &Unit::per_second)->name;
+  }
+  if (table.last_expiry() > table.retention_set) {
+    json["last_expiry"] = {{"snapshot", table.last_expiry().value},
+                           {"before_second", table.expiries.back().before /
+                                                 static_cast<int64_t>(rule.units_per_second)}};
+  }
+  return json;
+}
+
+Task<HttpResponse> add_column(ApiCall& call) {
+  const JsonObject body = call.json_body({"name", "type"});
+  const Column column = Column::parse(body.text("name"), body.text("type"));
+  const TableInfo table = co_await current_table(call);
+  co_await call.context.store.client().add_column(table.id, column, call.deadline());
+  co_return co_await show_table(call);
+}
+
+Task<HttpResponse> set_retention(ApiCall& call) {
+  const JsonObject body = call.json_body({"column", "keep_seconds", "unit"});
+  const uint64_t keep = body.count("keep_seconds", 0);
+  if (keep == 0 || keep > kMaxKeepSeconds) {
+    throw Error(ErrorCode::kInvalidInput, "give 'keep_seconds', from 1 to {}", kMaxKeepSeconds);
+  }
+  const TableInfo table = co_await current_table(call);
+  const ColumnIndex column = table.schema.index_of(body.text("column"));
+  const RetentionRule rule{column, keep,
+                           units_per_second(table.schema.columns[column], body.text("unit", ""))};
+  co_await call.context.store.client().set_retention(table.id, rule, call.deadline());
+  co_return co_await show_table(call);
+}
+
+Task<HttpResponse> clear_retention(ApiCall& call) {
+  const TableInfo table = co_await current_table(call);
+  co_await call.context.store.client().set_retention(table.id, std::nullopt, call.deadline());
+  co_return co_await show_table(call);
+}
+
+}  // namespace chunkwise::routes
