@@ -371,8 +371,13 @@ bool RegionFinder::can_hand_over(const Region& region) {
     unfit.merge(inference_.reach[variable] & kept);
   }
   unfit.merge(sharing_.shared_among(given) & kept);
+  if (unfit.empty()) return true;
+  // A copy of a tuple has copies of what is in it.
+  for (const uint32_t id : reached) {
+    if (!heap.mutable_reach({0, {id}}).empty()) unfit.insert(id);
+  }
   // What is pinned already cannot be helped by pinning: the variables that hold it will be.
-  return unfit.empty() || !taint_.pin(unfit | heap.mutable_reach(all));
+  return !taint_.pin(unfit);
 }
 
 }  // namespace chunkwise::analysis

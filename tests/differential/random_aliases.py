@@ -1,17 +1,17 @@
 """Random loops that make, nest, copy, store and change objects, so that the answer shows aliasing.
 
-python3 random_aliases.py FIRST_SEED COUNT
+    random_aliases.py FIRST_SEED COUNT [PROCESSES]    checks each against plain CPython
+    random_aliases.py SEED                            prints and checks one
 """
 
-import collections
 import dataclasses
-import multiprocessing
 import random
 import sys
 import textwrap
 
+import harness
+import soak
 import tables
-from harness import check
 
 PRELUDE = """\
 import copy, dataclasses, heapq
@@ -24,6 +24,15 @@ class Box:
 class Pair:
     a: object
     n: int
+def same(value):
+    return value
+def either(test, a, b):
+    if test:
+        return a
+    return b
+def twice(value):
+    yield value
+    yield value
 def job(txns, base, nest):
 """
 TABLE = tables.awkward(60)
@@ -60,6 +69,10 @@ SAME = [
     "max({v}, {other}, key=bool)",
     "[{v}].pop()",
     "next(iter([{v}]))",
+    "same({v})",
+    "either(t.flag, {v}, {other})",
+    "(lambda: {v})()",
+    "list(twice({v}))[1]",
 ]
 CHANGES = dict(
     flat=["{v}.append({n})", "{v}[0] += 1", "{v}[0] = {n}", "{v}.extend([{n}])"],
@@ -114,6 +127,20 @@ STORES = [
     ("{}", "{s}[{k}] = {s}.get({k}, ()) + ({v},)", "{s}[{k}][0]"),
     ("defaultdict(dict)", "{s}[{k}][t.flag] = {v}", "{s}[{k}][t.flag]"),
 ]
+# How something is taken out of a state with this start.
+REMOVALS = {
+    "[]": ["if {s}:\n    {s}.pop()", "del {s}[:1]", "{s}.clear()", "{s} = {s}[1:]", "{s}.pop(0)"],
+    "{}": ["{s}.pop({k}, None)", "if {k} in {s}:\n    del {s}[{k}]", "del {s}[{k}]", "{s}.clear()"],
+    "defaultdict(list)": ["{s}.pop({k}, None)", "{s}[{k}].clear()", "{s}[{k}] = []"],
+    "None": ["{s} = None"],
+}
+MISHAPS = [
+    "1 // (t.small - 2)",
+    "t.maybe + 1",
+    "nest[t.tag]",
+    "if t.seq == 41:\n    raise KeyError",
+]
+EXITS = ["break", "continue", "continue", "return {results}", "raise KeyError"]
 CONDITIONS = ["t.flag", "t.small > 1", "t.x > 0"]
 
 
@@ -128,6 +155,8 @@ class Writer:
         self.random = random.Random(seed)
         self.names = []
         self.setup, self.body, self.results = [], [], []
+        self.stores = []
+        self.serial = 0
 
     def pick(self, options):
         return self.random.choice(options)
@@ -173,7 +202,8 @@ class Writer:
         return f"if {self.pick(CONDITIONS)}:\n" + textwrap.indent(code, "    ")
 
     def bind(self):
-        value, name = self.value(), f"v{len(self.body)}"
+        self.serial += 1
+        value, name = self.value(), f"v{self.serial}"
         self.body.append(f"{name} = {value.text}")
         if self.chance(0.15):
             other = self.pick(COPIES[value.shape[0]]).format(v=name)
@@ -189,10 +219,12 @@ class Writer:
             self.body.append(self.maybe(code) if self.chance(0.3) else code)
 
     def store(self):
-        start, code, place = self.pick(STORES)
-        name, key = f"s{len(self.setup)}", self.pick(["t.k", "t.k", "t.tag", "'c'"])
-        self.setup.append(f"{name} = {start}")
-        self.results.append(name)
+        if not self.stores or self.chance(0.8):
+            name, key = f"s{len(self.setup)}", self.pick(["t.k", "t.k", "t.tag", "'c'"])
+            self.stores.append((name, key, *self.pick(STORES)))
+            self.setup.append(f"{name} = {self.stores[-1][2]}")
+            self.results.append(name)
+        name, key, _, code, place = self.stores[-1]
         value = self.value()
         stored = code.format(s=name, k=key, v=value.text)
         if place is None or self.chance(0.5):
@@ -231,39 +263,71 @@ class Writer:
             self.results.append(name)
             self.body.append(code.format(s=name, v=value.text))
 
-    def source(self):
+    def remove(self):
+        for name, key, start, _, _ in self.random.sample(self.stores, len(self.stores[:1])):
+            if start in REMOVALS:
+                self.body.append(self.maybe(self.pick(REMOVALS[start]).format(s=name, k=key)))
+
+    def leave(self):
+        action = self.pick(EXITS).format(results=self.result())
+        test = self.pick(CONDITIONS) + ("" if action == "continue" else " and t.seq % 5 == 3")
+        self.body.append(f"if {test}:\n    {action}")
+
+    def attempt(self):
+        """Changes and stores objects on both sides of something that may raise."""
+        outer, self.body = self.body, []
+        self.pick([self.change, self.store])()
+        self.body.append(self.pick(MISHAPS))
+        self.pick([self.change, self.store])()
+        tried, self.body = self.body, ["pass"]
+        self.pick([self.change, self.store, self.leave])()
+        clause = self.pick(["except Exception:", "except Exception:\n    pass\nfinally:"])
+        self.body = [*outer, f"try:\n{indent(tried)}\n{clause}\n{indent(self.body)}"]
+
+    def delegate(self):
+        """Leaves a change to a helper, which is given what it changes or closes over it."""
+        value = self.inside(self.pick(self.names), 0.5)
+        if value.shape[0] in CHANGES:
+            code = self.pick(CHANGES[value.shape[0]]).format(v="item", n=self.number())
+            name = f"helper{len(self.setup)}"
+            self.setup.append(f"def {name}(item, t):\n    {code}\n    return item")
+            self.names.append(Named(f"{name}({value.text}, t)", value.shape))
+            self.body.append(self.names[-1].text)
+
+    def result(self):
+        return ", ".join([*self.results, "base, nest"])
+
+    def loop(self):
+        self.body = []
+        self.names = [name for name in self.names if self.chance(0.5)]
         self.bind()
-        steps = [self.bind, self.change, self.change, self.store, self.store, self.spread]
-        steps.append(self.carry)
+        steps = [self.bind, self.change, self.store, self.spread, self.carry] * 2
+        steps += [self.change, self.store, self.remove, self.leave, self.attempt, self.delegate]
         for step in self.random.choices(steps, k=self.random.randint(0, 3)) + [self.store]:
             step()
-        if self.chance(0.4):
-            self.change()
-        loop = "for t in txns:\n" + textwrap.indent("\n".join(self.body), "    ")
-        lines = [*self.setup, loop, f"return {', '.join(self.results)}, base, nest"]
-        return PRELUDE + textwrap.indent("\n".join(lines), "    ") + "\n"
+        if self.chance(0.5):
+            self.pick([self.change, self.change, self.remove, self.leave, self.delegate])()
+        loop = "for t in txns:\n" + indent(self.body)
+        return f"try:\n{indent([loop])}\nexcept KeyError:\n    pass" if self.chance(0.3) else loop
+
+    def source(self):
+        loops = [self.loop() for _ in range(self.pick([1, 1, 2]))]
+        return PRELUDE + indent([*self.setup, *loops, f"return {self.result()}"]) + "\n"
 
 
-def check_seed(seed):
-    """The mode that the seed's program ran in. Raises if its answer is not CPython's."""
-    run = check(Writer(seed).source(), TABLE, cuts=(2, 20), base=[1], nest={"a": [2], "n": 0})
+def indent(lines):
+    return textwrap.indent("\n".join(lines), "    ")
+
+
+def write(seed):
+    return Writer(seed).source()
+
+
+def check(source, seed):
+    """The modes that the job ran in. Raises if its answer is not CPython's."""
+    run = harness.check(source, TABLE, seed=seed, cuts=(2, 20), base=[1], nest={"a": [2], "n": 0})
     return "raised" if run.exception else "+".join(sorted(run.modes))
 
 
-def report(seed):
-    try:
-        return check_seed(seed)
-    except AssertionError:
-        print(f"seed {seed} is wrong:\n{Writer(seed).source().removeprefix(PRELUDE)}", flush=True)
-        return "wrong"
-
-
-def main(first, count):
-    with multiprocessing.Pool(8) as pool:
-        outcomes = collections.Counter(pool.imap_unordered(report, range(first, first + count), 20))
-    print(dict(outcomes))
-    return 1 if "wrong" in outcomes else 0
-
-
 if __name__ == "__main__":
-    sys.exit(main(*map(int, sys.argv[1:])))
+    sys.exit(soak.main(write, check, *map(int, sys.argv[1:])))
