@@ -10,7 +10,7 @@ enable_testing()
 set(CHUNKWISE_FOLDERS
     base rows io log storage catalog cluster ingest balance
     program runtime cpython analysis frontend codegen driver
-    jobs worker server cli)
+    exchange jobs worker server cli)
 foreach(folder IN LISTS CHUNKWISE_FOLDERS)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
     add_subdirectory(src/${folder})

@@ -20,6 +20,7 @@ std::string_view name_of(ErrorCode code) {
     case ErrorCode::kDenied:
       return "Denied";
     case ErrorCode::kUnavailable:
+    case ErrorCode::kScratchLost:
     case ErrorCode::kTimeout:
     case ErrorCode::kUnreachable:
     case ErrorCode::kStale:

@@ -21,6 +21,8 @@ enum class ErrorCode : uint8_t {
   kDenied = 7,
   kInternal = 8,
   kCancelled = 9,
+  // A job's scratch tables are gone with a node. The driver's node starts the job again.
+  kScratchLost = 16,
   // These stay between nodes, where the caller tries again or elsewhere.
   kTimeout = 32,      // No reply came; the request may have run.
   kUnreachable = 33,  // The connection failed; the request may have run.

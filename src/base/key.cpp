@@ -185,6 +185,16 @@ std::string_view leading_prefix(const Schema& schema, std::string_view key) {
   return key.substr(0, field_length(schema.columns[schema.key[0]].type, key).value_or(key.size()));
 }
 
+std::string_view key_prefix(const Schema& schema, std::string_view key) {
+  size_t length = 0;
+  for (const ColumnIndex index : schema.key) {
+    const auto field = field_length(schema.columns[index].type, key.substr(length));
+    if (!field) return key;
+    length += *field;
+  }
+  return key.substr(0, length);
+}
+
 bool may_straddle(const Schema& schema, const Key& cut) {
   return schema.key.size() > 1 && leading_prefix(schema, cut.bytes).size() < cut.bytes.size();
 }

@@ -48,6 +48,9 @@ Key make_key(const Schema& schema, std::span<const Field> fields);
 // The encoding of the leading key's value alone, or all of `key` if it stops short of that.
 std::string_view leading_prefix(const Schema& schema, std::string_view key);
 
+// The start of `key` that has as many fields as the schema's key, or all of it if it has fewer.
+std::string_view key_prefix(const Schema& schema, std::string_view key);
+
 // False when no value of the leading key can have records on both sides of `cut`.
 bool may_straddle(const Schema& schema, const Key& cut);
 

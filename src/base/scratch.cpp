@@ -6,6 +6,31 @@
 
 namespace chunkwise {
 
+RunRows RunRows::of(const Schema& schema, RecordBatch rows) {
+  constexpr size_t kBatchBytes = 1 << 20;
+  RunRows run{schema};
+  const size_t count = std::min(rows.size, rows.byte_size() / kBatchBytes);
+  if (count <= 1) {
+    run.batches.push_back(std::move(rows));
+    return run;
+  }
+  const ColumnBatch view = rows.view(schema);
+  for (size_t i = 0; i < count; ++i) {
+    run.batches.push_back(RecordBatch::with_all_columns(schema));
+    run.batches.back().append(view, rows.size * i / count, rows.size * (i + 1) / count);
+  }
+  return run;
+}
+
+RowRun RunRows::describe(RunId id) const {
+  RowRun run{id};
+  for (const RecordBatch& batch : batches) {
+    run.rows += batch.size;
+    run.bytes += batch.byte_size();
+  }
+  return run;
+}
+
 void GatherRequest::validate() const {
   const auto& columns = schema.columns;
   const auto is_known = [](const Column& column) { return column.type <= ColumnType::kValue; };

@@ -4,7 +4,8 @@
 // count, so one from a retry or from a wrong guess is never seen, and has them *gathered* into a
 // scratch table: immutable, sorted by its key, and spread over the nodes. Rounds and pages read it
 // as they read the job's own table. Only the job that made a run or a table can name it, and all of
-// them go when the job ends. The driver never hears that one was lost.
+// them go when the job ends. If a node loses one, the job is started again, and its driver never
+// hears of it.
 #pragma once
 
 #include <optional>
@@ -34,6 +35,17 @@ struct RowRun {
   int64_t first_position = 0;  // Added to the run's position column when it is gathered.
 
   CW_FIELDS(id, rows, bytes, first_position)
+};
+
+// A run's rows on their way to a node, in batches that are small enough to handle at once.
+struct RunRows {
+  Schema schema;
+  std::vector<RecordBatch> batches;
+
+  static RunRows of(const Schema& schema, RecordBatch rows);
+  RowRun describe(RunId id) const;
+
+  CW_FIELDS(schema, batches)
 };
 
 // Where a piece's rows go.
@@ -80,6 +92,7 @@ struct Side {
   ScratchId table;
   std::vector<ColumnIndex> columns;
 
+  bool operator==(const Side&) const = default;
   CW_FIELDS(table, columns)
 };
 
@@ -88,8 +101,7 @@ struct Source {
   ScratchId table;
   std::vector<Side> sides;
 
-  bool is_plain() const { return !table && sides.empty(); }
-
+  bool operator==(const Source&) const = default;
   CW_FIELDS(table, sides)
 };
 

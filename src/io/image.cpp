@@ -88,6 +88,10 @@ ImagePtr make_image(std::string_view bytes) {
   return std::make_shared<MemoryImage>(bytes);
 }
 
+ImagePtr make_shared_image(std::string_view bytes) {
+  return map_image(make_sealed_file(bytes), /*keep_descriptor=*/true);
+}
+
 ImagePtr map_image(Descriptor descriptor, bool keep_descriptor) {
   return std::make_shared<ReceivedImage>(std::move(descriptor), keep_descriptor);
 }

@@ -52,6 +52,9 @@ using ImagePtr = std::shared_ptr<const Image>;
 // Copies `bytes` into memory. From its first open_descriptor on, the image holds a descriptor.
 ImagePtr make_image(std::string_view bytes);
 
+// Copies `bytes` straight into memory that workers can map. It holds a descriptor from the start.
+ImagePtr make_shared_image(std::string_view bytes);
+
 // Maps all of a descriptor that another process sent. The image keeps the descriptor only if asked
 // to, and open_descriptor needs that.
 ImagePtr map_image(Descriptor descriptor, bool keep_descriptor = false);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/ledger.h"
+#include "exchange/placement.h"
 #include "io/rpc.h"
 #include "jobs/executor.h"
 #include "jobs/job_progress.h"
@@ -26,9 +27,10 @@ struct Round {
   int64_t seniority_nanoseconds = 0;
   JobId job;
   uint64_t number = 0;  // Among the job's rounds, from 1.
+  exchange::PlacedSource source;
 
   CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge,
-            page_records, seniority_nanoseconds, job, number)
+            page_records, seniority_nanoseconds, job, number, source)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

@@ -1,6 +1,7 @@
 // What a node's three roles in a job (driver's node, head and holder) share. For its thread only.
 #pragma once
 
+#include "exchange/depot.h"
 #include "ingest/store_node.h"
 #include "jobs/peers.h"
 #include "jobs/programs.h"
@@ -18,6 +19,14 @@ struct Context {
   Peers peers{env, view, settings.silence_limit};
   Programs programs{env, executor};
   Traces traces;
+  // Giving up on a node's scratch tables costs a whole job, so it gets longer than a piece does.
+  exchange::Depot depot{env,
+                        view,
+                        [this](NodeId node, Time since) {
+                          peers.check(node, since);
+                          return node != view.self() && peers.is_down(node);
+                        },
+                        {settings.job_memory_bytes, executor.slots(), 3 * settings.silence_limit}};
 
   // A peer that has just been told of a change, or a replica a little behind, gets this long.
   Duration lag_limit() const { return settings.silence_limit * 3 / 4; }

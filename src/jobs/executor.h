@@ -8,9 +8,13 @@
 
 #include "base/job.h"
 #include "io/task.h"
-#include "storage/view.h"
+#include "jobs/view_source.h"
 
 namespace chunkwise {
+
+namespace exchange {
+class Space;
+}
 
 // One table at one snapshot, as a node offers it to a driver.
 class JobLink {
@@ -20,6 +24,7 @@ class JobLink {
   virtual const Schema& schema() const = 0;
   virtual Task<RoundResult> run_round(RoundRequest request) = 0;
   virtual Task<Page> read_page(PageRequest request) = 0;
+  virtual exchange::Space& space() = 0;
 };
 
 struct MachineCode {
@@ -45,14 +50,17 @@ struct PieceTask {
   std::shared_ptr<const RoundCode> round;
   Piece piece;
   std::vector<View> views;  // In key order and disjoint; they hold all of the piece's keys.
+  std::vector<jobs::SideViews> sides;
+  RunId first_run;  // The runs that it writes are numbered on from here.
 };
 
 struct PieceResult {
   PartialResult partial;
   // Spent on the piece itself, without waits for a core or for messages. Only a hint.
   uint64_t nanoseconds = 0;
+  std::vector<RunRows> runs;
 
-  CW_FIELDS(partial, nanoseconds)
+  CW_FIELDS(partial, nanoseconds, runs)
 };
 
 class Executor {
@@ -62,7 +70,7 @@ class Executor {
   // How many pieces are worth running at once.
   virtual size_t slots() const = 0;
 
-  // Runs a job's own code, and serves its requests from `link`.
+  // Runs a job's own code, and serves its requests from `link`. Throws the link's kScratchLost.
   virtual Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) = 0;
 
   // Throws kCorrupt for a damaged replica, kUnreachable if the worker was lost through no fault of

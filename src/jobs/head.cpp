@@ -62,6 +62,15 @@ Assignments assign(const catalog::Cover& cover, const std::vector<KeyInterval>& 
   return assignments;
 }
 
+Assignments assign(const exchange::Placement& table, const std::vector<KeyInterval>& runs,
+                   const KeySet& keys, const std::function<NodeId(NodeId)>& node_to_ask) {
+  Assignments assignments;
+  for (auto& [holder, part] : table.divide(runs, keys)) {
+    if (const NodeId node = node_to_ask(holder)) assignments[node].push_back(std::move(part));
+  }
+  return assignments;
+}
+
 HeadRole::HeadRole(Context& context, HolderRole& holder)
     : context_(context), holder_(holder), service_(context.env.rpc()) {
   service_.serve<RunInCell>([this](RunInCell call) {
@@ -82,7 +91,7 @@ Task<Answer> HeadRole::serve(Order order) {
 }
 
 Task<Answer> HeadRole::run(Order order) {
-  co_await prepare(order.round->table, order.round->snapshot);
+  if (!order.round->source.table) co_await prepare(order.round->table, order.round->snapshot);
   co_return co_await gather(context_, order, route_to_holders(order));
 }
 
@@ -99,12 +108,16 @@ Route HeadRole::route_to_holders(const Order& order) {
                 if (node == context_.view.self()) return holder_.run(std::move(part));
                 return context_.send<RunOnHolder>(node, std::move(part));
               },
-          .hedge_slow_nodes = true};
+          .hedge_slow_nodes = !order.round->source.table};
 }
 
 Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& runs,
                            const std::set<NodeId>& avoid) {
   const Round& round = *order.round;
+  if (round.source.table) {
+    return assign(*round.source.table, runs, order.share.keys,
+                  [&](NodeId node) { return avoid.contains(node) ? NodeId{} : node; });
+  }
   const double records_a_second = 1 / context_.programs.seconds_per_record(round);
   catalog::CoverPolicy policy{
       .usable = [&](const catalog::Holders& holders) { return usable(holders, avoid); },

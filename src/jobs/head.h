@@ -14,6 +14,10 @@ namespace chunkwise::jobs {
 Assignments assign(const catalog::Cover& cover, const std::vector<KeyInterval>& runs,
                    const KeySet& keys, const std::function<NodeId(catalog::Holder)>& node_of);
 
+// The same for a scratch table. Keys are left out where there is no node to ask.
+Assignments assign(const exchange::Placement& table, const std::vector<KeyInterval>& runs,
+                   const KeySet& keys, const std::function<NodeId(NodeId)>& node_to_ask);
+
 class HeadRole {
  public:
   HeadRole(Context& context, HolderRole& holder);

@@ -6,7 +6,8 @@
 #include "catalog/intervals.h"
 #include "jobs/merge.h"
 #include "jobs/outline.h"
-#include "storage/scanner.h"
+#include "jobs/pages.h"
+#include "jobs/scratch_reads.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -85,7 +86,15 @@ HolderRole::HolderRole(Context& context)
 
 Task<Answer> HolderRole::run(Order order) {
   Answer answer;
-  std::vector<LocalPart> parts = co_await open_replicas(order, answer);
+  context_.depot.follow(order.round->source.inventory);
+  std::vector<LocalPart> parts;
+  if (order.round->source.table) {
+    for (LocalPart& part : open_scratch(context_, order)) {
+      add_cut_at_seeds(parts, std::move(part), order.share);
+    }
+  } else {
+    parts = co_await open_replicas(order, answer);
+  }
   if (order.round->page_records > 0) {
     co_await read_pages(order, std::move(parts), answer);
   } else if (!parts.empty()) {
@@ -100,7 +109,9 @@ Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answe
   const Time deadline = context_.env.now() + context_.lag_limit();
   co_await context_.catch_up(order.layout);
   const TableInfo* table = context_.view.layout().table(round.table);
-  const auto is_new = [&](ColumnIndex column) { return column >= table->schema.columns.size(); };
+  const auto is_new = [&](ColumnIndex column) {
+    return column >= table->schema.columns.size() && column < round.source.own_columns;
+  };
   if (table == nullptr || std::ranges::any_of(round.code.columns, is_new)) {
     throw Error(ErrorCode::kStale, "{} does not know the table or its columns",
                 context_.env.address());
@@ -112,6 +123,9 @@ Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answe
         co_await attempt(context_.store.read(round.table, wanted.keys, round.snapshot, deadline));
     if (read.ok()) {
       CW_CHECK(read->view.keys == wanted.keys);
+      // Sides are numbered on from the columns that the job knows, and the table may have gained
+      // some.
+      if (!round.source.sides.empty()) read->view.schema.columns.resize(round.source.own_columns);
       const bool begins = wanted.begins_run || after_hole || !context_.settings.cut_ranges;
       add_cut_at_seeds(
           parts, {std::move(read->view), wanted.whole_range, read->completed_from_intake, begins},
@@ -128,33 +142,40 @@ Refusal HolderRole::refuse(const Round& round, const KeyInterval& keys, const Er
   // Another replica may still have the versions that this one has let go of.
   if (!is_transient(error.code()) && error.code() != ErrorCode::kSnapshotExpired) throw error;
   if (error.code() == ErrorCode::kCorrupt) {
+    if (round.source.table) throw exchange::lost_on(context_.view.self(), error.what());
     CW_PROBE("jobs.corrupt_replica");
     for (const Range* range : context_.view.layout().ranges_in(round.table, keys)) {
       context_.store.report_corrupt(round.table, range->keys.intersect(keys));
     }
+    // The damage may be in a side, which has no other replica.
+    if (!round.source.sides.empty()) throw exchange::lost_on(context_.view.self(), error.what());
   }
   return {keys, error.code(), fmt::format("{} says: {}", context_.env.address(), error.what())};
 }
 
 Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, Answer& answer) {
   const Round& round = *order.round;
+  std::vector<KeyInterval> intervals;
+  std::vector<PagePart> wanted;
   for (LocalPart& part : parts) {
-    const KeyInterval keys = part.view.keys;
-    auto read = [view = std::move(part.view),
-                 request = PageRequest{order.share.keys.intersect(keys), round.code.columns,
-                                       round.page_records}] {
-      return encode(read_page(view, request));
-    };
-    Result<Bytes> page;
-    if (round.page_records <= kReadInPlaceRecords && order.share.keys.intervals().size() == 1) {
-      page = capture(read);
+    KeySet keys = order.share.keys.intersect(intervals.emplace_back(part.view.keys));
+    auto sides = co_await open_sides(context_, round, keys);
+    wanted.push_back({std::move(part.view), std::move(keys), std::move(sides)});
+  }
+  auto read = [round = order.round, wanted = std::move(wanted)]() mutable {
+    return read_page_parts(*round, std::move(wanted));
+  };
+  std::vector<Result<Bytes>> pages;
+  if (round.page_records <= kReadInPlaceRecords && order.share.keys.intervals().size() == 1) {
+    pages = read();
+  } else {
+    pages = co_await context_.env.offload(std::move(read));
+  }
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (pages[i].ok()) {
+      answer.tiles.push_back({.partial = {.interval = intervals[i], .body = pages[i].take()}});
     } else {
-      page = co_await attempt(context_.env.offload(std::move(read)));
-    }
-    if (page.ok()) {
-      answer.tiles.push_back({.partial = {.interval = keys, .body = page.take()}});
-    } else {
-      answer.refusals.push_back(refuse(round, keys, page.error()));
+      answer.refusals.push_back(refuse(round, intervals[i], pages[i].error()));
     }
   }
 }
@@ -167,6 +188,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
   const Time planning = context_.env.now();
   work.pieces =
       plan_pieces(round, order.share, parts, [&](double cost) { return piece_count(round, cost); });
+  join_uncuttable(round, order.share, work.pieces);
   std::ranges::sort(work.pieces, [](const PlannedPiece& a, const PlannedPiece& b) {
     return std::tie(a.cost, b.piece.interval.begin) < std::tie(b.cost, a.piece.interval.begin);
   });
@@ -249,21 +271,28 @@ Task<> HolderRole::run_lane(Work& work) {
 Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   const Duration predicted = context_.programs.predict(work.round, planned.cost);
   work.started += predicted;
-  const auto turn = co_await queue_.enter(
+  auto sides = co_await open_sides(context_, work.round, planned.piece.keys);
+  auto turn = co_await queue_.enter(
       {work.round.user, queue_.due(work.arrival, work.total, work.started), predicted});
   const Time began = context_.env.now();
   KeyInterval keys = planned.piece.interval;
+  const RunId first_run = context_.depot.name_piece();
   PieceResult result = co_await context_.executor.run_piece(
-      {work.code, std::move(planned.piece), std::move(planned.views)});
+      {work.code, std::move(planned.piece), std::move(planned.views), std::move(sides), first_run});
+  turn.reset();
   const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
   const Duration took(std::min(result.nanoseconds, most));
-  context_.store.note_read(work.round.table, keys, took);
+  if (!work.round.source.table) context_.store.note_read(work.round.table, keys, took);
   // A repair stops as soon as it can, which says nothing of the program's pace.
   if (!work.round.keep_cuts) {
     context_.programs.observe(work.round, planned.cost, took);
   }
   work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
                   planned.cost);
+  if (!result.runs.empty()) {
+    co_await context_.depot.keep_runs(work.round.source.inventory, first_run,
+                                      std::move(result.runs));
+  }
   co_return std::move(result.partial);
 }
 

@@ -1,5 +1,7 @@
 #include "jobs/job_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "jobs/admission.h"
 #include "jobs/read_ahead.h"
@@ -10,6 +12,7 @@ namespace {
 
 // Leaves room to add to a time without overflow.
 constexpr Duration kLongestTimeout = 24h * 365;
+constexpr int kMostLosses = 9;
 
 Error timeout_error(const ReadPoint& point, const jobs::Reader& reader) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
@@ -40,6 +43,26 @@ struct JobService::Parts {
     // The catalog is brought up to date while the driver reads the job's source.
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
+    // The job is the lineage of its scratch tables: at one snapshot it makes the same ones again.
+    for (int losses = 0; true; ++losses) {
+      Result<JobOutcome> outcome = co_await attempt(drive_once(user, request, reader));
+      if (outcome.ok() || outcome.error().code() != ErrorCode::kScratchLost) {
+        co_return outcome.take();
+      }
+      if (losses == kMostLosses) {
+        throw Error(ErrorCode::kUnavailable,
+                    "the job was started {} times, and each time {}; check the nodes and try again",
+                    losses + 1, outcome.error().what());
+      }
+      CW_PROBE("jobs.started_again");
+      spdlog::info("starting job {} again: {}", point.progress->job, outcome.error().what());
+      reader.begin_attempt();
+      // Meanwhile the heartbeats may name the node, so that the next attempt does without it.
+      co_await context.env.sleep(losses * context.settings.silence_limit);
+    }
+  }
+
+  Task<JobOutcome> drive_once(std::string user, const JobRequest& request, jobs::Reader& reader) {
     jobs::ReadAhead link(reader);
     co_return co_await context.executor.drive(std::move(user), request, link);
   }
@@ -55,6 +78,10 @@ JobService::JobService(Env& env, StoreNode& store, Executor& executor, JobSettin
     : parts_(std::make_unique<Parts>(env, store, executor, settings)) {}
 
 JobService::~JobService() = default;
+
+const exchange::Shelf& JobService::shelf() const {
+  return parts_->context.depot.shelf();
+}
 
 const jobs::Traces& JobService::traces() const {
   return parts_->context.traces;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "exchange/shelf.h"
 #include "ingest/store_node.h"
 #include "jobs/executor.h"
 #include "jobs/settings.h"
@@ -59,6 +60,7 @@ class JobService {
   Task<RecordBatch> get(ReadPoint point, Key key);
 
   const jobs::Traces& traces() const;
+  const exchange::Shelf& shelf() const;
 
  private:
   struct Parts;

@@ -12,7 +12,8 @@ constexpr uint64_t kLeastPage = 4096;
 
 bool ReadAhead::is_expected(const PageRequest& request) const {
   return ahead_ && request.max_records >= expected_.max_records &&
-         request.columns == expected_.columns && request.keys == expected_.keys;
+         request.columns == expected_.columns && request.keys == expected_.keys &&
+         request.source == expected_.source;
 }
 
 Task<Page> ReadAhead::read_page(PageRequest request) {
@@ -25,7 +26,7 @@ Task<Page> ReadAhead::read_page(PageRequest request) {
   } else {
     page = co_await link_.read_page(request);
   }
-  if (page.resume && request.max_records >= kLeastPage) {
+  if (page.resume && !request.scattered && request.max_records >= kLeastPage) {
     expected_ = std::move(request);
     expected_.keys = expected_.keys.intersect(KeyInterval{*page.resume});
     ahead_.emplace().add(link_.read_page(expected_));

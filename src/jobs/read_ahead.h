@@ -16,6 +16,7 @@ class ReadAhead final : public JobLink {
     return link_.run_round(std::move(request));
   }
   Task<Page> read_page(PageRequest request) override;
+  exchange::Space& space() override { return link_.space(); }
 
  private:
   bool is_expected(const PageRequest& request) const;

@@ -1,6 +1,7 @@
 #include "jobs/reader.h"
 
 #include "base/probe.h"
+#include "jobs/pages.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -60,13 +61,20 @@ Reader::Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, 
       spans_(spans),
       point_(std::move(point)),
       user_(std::move(user)),
-      lot_(context.env.random().below(UINT32_MAX)) {}
+      lot_(context.env.random().below(UINT32_MAX)) {
+  begin_attempt();
+}
 
 Task<RoundResult> Reader::run_round(RoundRequest request) {
-  check_columns(request.code.columns);
+  exchange::PlacedSource source = space_->place(request.source);
+  const Schema joined = space_->schema_of(source);
+  check_columns(joined, request.code.columns);
   for (const ColumnBounds& bounds : request.bounds) {
-    check_columns({&bounds.column, 1});
+    check_columns(joined, {&bounds.column, 1});
   }
+  // Only the source's own blocks can be skipped.
+  std::erase_if(request.bounds,
+                [&](const ColumnBounds& bounds) { return bounds.column >= source.own_columns; });
   const Time started = context_.env.now();
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
@@ -81,17 +89,11 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                            .bounds = std::move(request.bounds),
                            .keep_cuts = request.keep_cuts,
                            .merge = request.merge,
-                           .seniority_nanoseconds = seniority.count()},
+                           .seniority_nanoseconds = seniority.count(),
+                           .source = std::move(source)},
                           request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
-  Route to_heads{
-      .plan = [&](const auto& runs, const auto& avoid) { return plan(request.keys, runs, avoid); },
-      .ask =
-          [this](NodeId node, Order part) {
-            if (node == context_.view.self()) return head_.run(std::move(part));
-            return context_.send<RunInCell>(node, std::move(part));
-          }};
-  RoundResult result = result_of(co_await gather_all(order, std::move(to_heads)));
+  RoundResult result = result_of(co_await gather_all(order, route_to_heads(order)));
   result.statistics.compile_seconds = compile_seconds;
   result.statistics.not_native = order.round->machine_code.reason;
   plan_seconds_ += result.statistics.plan_seconds;
@@ -99,28 +101,44 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   co_return result;
 }
 
+Route Reader::route_to_heads(const Order& order) {
+  return {.plan = [this, &order](const auto& runs,
+                                 const auto& avoid) { return plan(order, runs, avoid); },
+          .ask =
+              [this](NodeId node, Order part) {
+                if (node == context_.view.self()) return head_.run(std::move(part));
+                return context_.send<RunInCell>(node, std::move(part));
+              }};
+}
+
+KeyInterval Reader::first_holding(const exchange::PlacedSource& source, const KeySet& keys) const {
+  const Key& first = keys.intervals().front().begin;
+  if (source.table) return source.table->interval(source.table->index_at(first));
+  return layout_with_table().range_at(point_.table.id, first).keys;
+}
+
 Task<Page> Reader::read_page(PageRequest request) {
-  check_columns(request.columns);
-  if (request.keys.empty()) co_return Page{RecordBatch::with_columns(schema(), request.columns)};
-  const Key& first = request.keys.intervals().front().begin;
-  const Order order =
-      order_for({.code = {.columns = std::move(request.columns)},
-                 .keep_cuts = true,
-                 .page_records = std::max<uint64_t>(request.max_records, 1)},
-                request.keys.intersect(layout_with_table().range_at(point_.table.id, first).keys));
-  Route route = head_.route_to_holders(order);
+  exchange::PlacedSource source = space_->place(request.source);
+  const Schema joined = space_->schema_of(source);
+  check_columns(joined, request.columns);
+  if (request.keys.empty()) co_return Page{RecordBatch::with_columns(joined, request.columns)};
+  const KeySet keys = request.scattered
+                          ? request.keys
+                          : request.keys.intersect(first_holding(source, request.keys));
+  const uint64_t max_records = std::max<uint64_t>(request.max_records, 1);
+  const Order order = order_for({.code = {.columns = std::move(request.columns)},
+                                 .keep_cuts = true,
+                                 .page_records = max_records,
+                                 .source = std::move(source)},
+                                keys);
+  Route route = request.scattered ? route_to_heads(order) : head_.route_to_holders(order);
   route.plan = [this, plan = std::move(route.plan)](const auto& runs, const auto& avoid) {
     layout_with_table();
     return plan(runs, avoid);
   };
-  // There are several only if the range has just been split.
-  const PartialResult read = std::move((co_await gather_all(order, route)).tiles.front().partial);
-  Page page = decode<Page>(read.body);
+  Page page = join_pages(joined, order.round->code.columns, request.keys, max_records,
+                         (co_await gather_all(order, route)).tiles);
   point_.progress->paged_records += page.records.size;
-  if (!page.resume && read.interval.end) {
-    const KeyInterval rest = catalog::trim({*read.interval.end, std::nullopt}, request.keys);
-    if (!rest.empty()) page.resume = rest.begin;
-  }
   co_return page;
 }
 
@@ -139,8 +157,8 @@ std::optional<Error> Reader::obstacle() const {
                view.layout().describe(range), obstacle_->refusal.cause);
 }
 
-void Reader::check_columns(std::span<const ColumnIndex> columns) const {
-  const size_t count = schema().columns.size();
+void Reader::check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const {
+  const size_t count = schema.columns.size();
   if (columns.size() > count || std::ranges::any_of(columns, [&](auto i) { return i >= count; })) {
     throw Error(ErrorCode::kInvalidInput, "table {} has only {} columns", point_.table.name, count);
   }
@@ -171,6 +189,19 @@ Order Reader::order_for(Round round, const KeySet& keys) const {
 }
 
 Task<Answer> Reader::gather_all(const Order& order, Route route) {
+  const exchange::PlacedSource& source = order.round->source;
+  if (source.table) {
+    // No other node has these keys, so the wait ends only when their node is given up on.
+    std::optional<Obstacle> obstacle;
+    route.obstacle = &obstacle;
+    Completions<Answer> first;
+    first.add(gather(context_, order, std::move(route)));
+    first.add([&]() -> Task<Answer> {
+      co_await space_->watch(source);
+      co_return {};
+    });
+    co_return (co_await first.next()).result.take();
+  }
   reading_ = order.share.keys;
   route.obstacle = &obstacle_;
   Answer answer = co_await gather(context_, order, std::move(route));
@@ -179,8 +210,15 @@ Task<Answer> Reader::gather_all(const Order& order, Route route) {
   co_return answer;
 }
 
-Assignments Reader::plan(const KeySet& keys, const std::vector<KeyInterval>& gaps,
+Assignments Reader::plan(const Order& order, const std::vector<KeyInterval>& gaps,
                          const std::set<NodeId>& avoid) {
+  const KeySet& keys = order.share.keys;
+  if (const auto& table = order.round->source.table) {
+    return assign(*table, gaps, keys, [&](NodeId holder) {
+      const NodeInfo* info = layout_with_table().node(holder);
+      return info == nullptr ? NodeId{} : choose_head(info->cell, avoid);
+    });
+  }
   // Otherwise such a range would be offered to one head after another.
   std::vector<KeyInterval> unavailable;
   for (const Range* range : context_.view.ranges_without_majority()) {

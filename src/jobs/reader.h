@@ -3,6 +3,7 @@
 // as they are awaited. For the node's thread only.
 #pragma once
 
+#include "exchange/space.h"
 #include "jobs/head.h"
 #include "jobs/job_service.h"
 
@@ -26,6 +27,10 @@ class Reader final : public JobLink {
   const Schema& schema() const override { return point_.table.schema; }
   Task<RoundResult> run_round(RoundRequest request) override;
   Task<Page> read_page(PageRequest request) override;
+  exchange::Space& space() override { return *space_; }
+
+  // Drops all scratch tables. No call may be under way.
+  void begin_attempt() { space_.emplace(context_.depot, schema()); }
 
   // If a call was lately waiting for a range, the kUnavailable that names it.
   std::optional<Error> obstacle() const;
@@ -34,11 +39,13 @@ class Reader final : public JobLink {
   double compile_seconds() const { return compile_seconds_; }
 
  private:
-  void check_columns(std::span<const ColumnIndex> columns) const;
+  void check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const;
+  KeyInterval first_holding(const exchange::PlacedSource& source, const KeySet& keys) const;
+  Route route_to_heads(const Order& order);
   const Layout& layout_with_table() const;
   Order order_for(Round round, const KeySet& keys) const;
   Task<Answer> gather_all(const Order& order, Route route);
-  Assignments plan(const KeySet& keys, const std::vector<KeyInterval>& gaps,
+  Assignments plan(const Order& order, const std::vector<KeyInterval>& gaps,
                    const std::set<NodeId>& avoid);
   NodeId choose_head(CellId cell, const std::set<NodeId>& avoid) const;
 
@@ -49,6 +56,7 @@ class Reader final : public JobLink {
   std::string user_;
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;
+  std::optional<exchange::Space> space_;
   KeySet reading_;
   std::optional<Obstacle> obstacle_;
   double plan_seconds_ = 0;

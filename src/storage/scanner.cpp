@@ -123,11 +123,11 @@ std::unique_ptr<BatchCursor> Scanner::scan(const KeySet& keys,
   return std::make_unique<ViewCursor>(view_, keys, columns, bounds_, batch_records_);
 }
 
-Page read_page(const View& view, const PageRequest& request, size_t max_bytes) {
+Page read_page(RecordSource& source, const Schema& schema, const PageRequest& request,
+               size_t max_bytes) {
   constexpr size_t kRecordsBetweenSizeChecks = 256;
-  Scanner scanner(view);
-  const auto cursor = scanner.scan(request.keys, request.columns);
-  Page page{RecordBatch::with_columns(view.schema, request.columns)};
+  const auto cursor = source.scan(request.keys, request.columns);
+  Page page{RecordBatch::with_columns(schema, request.columns)};
   RecordBatch& records = page.records;
   const uint64_t max_records = std::max<uint64_t>(request.max_records, 1);
   while (const ColumnBatch* batch = cursor->next()) {

@@ -8,6 +8,7 @@
 namespace chunkwise {
 
 inline constexpr size_t kBatchRecords = 2048;  // A few columns of these fit the first-level cache.
+inline constexpr size_t kPageBytes = size_t{8} << 20;
 
 class Scanner final : public RecordSource {
  public:
@@ -27,6 +28,11 @@ class Scanner final : public RecordSource {
 
 // The request's first records, up to its `max_records` and about `max_bytes`, and at least one if
 // there is any. `resume` is none once the request's keys are exhausted.
-Page read_page(const View& view, const PageRequest& request, size_t max_bytes = size_t{8} << 20);
+Page read_page(RecordSource& source, const Schema& schema, const PageRequest& request,
+               size_t max_bytes = kPageBytes);
+inline Page read_page(const View& view, const PageRequest& request, size_t max_bytes = kPageBytes) {
+  Scanner scanner(view);
+  return read_page(scanner, view.schema, request, max_bytes);
+}
 
 }  // namespace chunkwise

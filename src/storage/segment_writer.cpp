@@ -46,6 +46,28 @@ void SegmentWriter::add(const ColumnBatch& batch, size_t row, std::string_view k
   block_.newest = std::max(block_.newest, epoch);
 }
 
+void SegmentWriter::add_distinct(const ColumnBatch& batch, std::span<const uint32_t> rows) {
+  finish_block();
+  while (!rows.empty()) {
+    append_key(block_.first_key.bytes, footer_.label.schema, batch, rows.front());
+    size_t count = 0;
+    while (count < options_.block_records && !rows.empty() &&
+           records_.byte_size() < kMaxBlockBytes) {
+      // Steps start small, as the records may be huge.
+      const auto step = rows.first(std::min<size_t>(
+          {rows.size(), options_.block_records - count, count + kRecordsBetweenSizeChecks}));
+      for (ColumnData& column : records_.columns) {
+        column.append(batch.columns[column.index], step);
+      }
+      count += step.size();
+      rows = rows.subspan(step.size());
+    }
+    epochs_.resize(count);
+    marks_.resize(count);
+    finish_block();
+  }
+}
+
 void SegmentWriter::release() {
   if (source_ == nullptr) return;
   for (ColumnData& column : records_.columns) {

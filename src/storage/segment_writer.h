@@ -20,6 +20,8 @@ class SegmentWriter {
   // with its neighbours: call `release` before `batch` changes. Columns that it lacks are None.
   void add(const ColumnBatch& batch, size_t row, std::string_view key, Epoch epoch, bool is_delete);
   void release();
+  // Adds these rows of a batch with all columns, as a bulk load's. Their keys ascend.
+  void add_distinct(const ColumnBatch& batch, std::span<const uint32_t> rows);
 
   Bytes finish();
 

@@ -11,13 +11,21 @@ namespace {
 
 constexpr long kMostGrowthKibibytes = 48 << 10;
 
-class NodeLink final : public TableLink {
+class NodeLink final : public TableLink, public ScratchSpace {
  public:
   NodeLink(Pipe& node, Schema schema) : node_(node), schema_(std::move(schema)) {}
 
   const Schema& schema() const override { return schema_; }
   RoundResult run_round(const RoundRequest& request) override { return ask<RoundResult>(request); }
   Page read_page(const PageRequest& request) override { return ask<Page>(request); }
+  ScratchSpace* scratch() override { return this; }
+
+  RowRun write(const Schema& schema, RecordBatch rows) override {
+    return ask<RowRun>(RunRows::of(schema, std::move(rows)));
+  }
+  ScratchTable gather(const GatherRequest& request) override { return ask<ScratchTable>(request); }
+  void drop(ScratchId table) override { node_.send_now(encode(FromDriver(Drop{table}))); }
+  void drop_runs() override { node_.send_now(encode(FromDriver(Drop{}))); }
 
  private:
   template <class Reply>

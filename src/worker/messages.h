@@ -2,6 +2,7 @@
 // build, so there are no versions. The node believes only the zygote, which runs no job code.
 #pragma once
 
+#include <algorithm>
 #include <variant>
 
 #include "base/codec.h"
@@ -50,8 +51,16 @@ struct StartJob {
   CW_FIELDS(request, schema)
 };
 
-using FromDriver = std::variant<RoundRequest, PageRequest, JobOutcome>;
-using ToDriver = std::variant<RoundResult, Page, JobFailure>;
+// It has no answer.
+struct Drop {
+  std::optional<ScratchId> table;  // None: the runs.
+
+  CW_FIELDS(table)
+};
+
+using FromDriver =
+    std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, JobOutcome>;
+using ToDriver = std::variant<RoundResult, Page, RowRun, ScratchTable, JobFailure>;
 
 // What a driver says after an outcome, if it can take another job. Otherwise it ends.
 inline constexpr std::string_view kDriverReady = "ready";
@@ -75,9 +84,24 @@ struct SetRound {
 struct RunPiece {
   Piece piece;
   std::vector<View> views;
-  std::vector<uint64_t> images;  // Of each layer of each view.
+  std::vector<jobs::SideViews> sides;
+  RunId first_run;
+  std::vector<uint64_t> images;  // Of each layer, in the order of for_each_layer.
 
-  CW_FIELDS(piece, views, images)
+  template <class Visit>
+  void for_each_layer(Visit visit) {
+    const auto visit_all = [&](std::vector<View>& all) {
+      for (View& view : all) {
+        std::ranges::for_each(view.layers, visit);
+      }
+    };
+    visit_all(views);
+    for (jobs::SideViews& side : sides) {
+      visit_all(side.views);
+    }
+  }
+
+  CW_FIELDS(piece, views, sides, first_run, images)
 };
 
 using ToWorker = std::variant<ChangeImages, SetRound, RunPiece>;

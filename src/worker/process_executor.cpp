@@ -4,6 +4,7 @@
 #include <gnu/libc-version.h>
 
 #include "codegen/compile.h"
+#include "exchange/space.h"
 #include "io/real/real_env.h"
 #include "runtime/partial.h"
 #include "worker/driver_pool.h"
@@ -33,6 +34,7 @@ template <class Reply>
 ToDriver reply_of(Result<Reply> result) {
   if (result.ok()) return result.take();
   const Error error = result.error();
+  if (error.code() == ErrorCode::kScratchLost) throw error;
   return JobFailure{error.code(), error.what()};
 }
 
@@ -63,6 +65,13 @@ class ProcessExecutor final : public Executor {
         reply = reply_of(co_await attempt(link.run_round(std::move(*round))));
       } else if (auto* page = std::get_if<PageRequest>(&message)) {
         reply = reply_of(co_await attempt(link.read_page(std::move(*page))));
+      } else if (auto* rows = std::get_if<RunRows>(&message)) {
+        reply = reply_of(co_await attempt(link.space().write(std::move(*rows))));
+      } else if (auto* gather = std::get_if<GatherRequest>(&message)) {
+        reply = reply_of(co_await attempt(link.space().gather(std::move(*gather))));
+      } else if (const auto* drop = std::get_if<Drop>(&message)) {
+        drop->table ? link.space().drop(*drop->table) : link.space().drop_runs();
+        continue;
       } else {
         drivers_.give_back(std::move(driver), std::move(user));
         co_return std::get<JobOutcome>(std::move(message));

@@ -2,7 +2,7 @@
 
 #include "driver/driver.h"
 #include "driver/piece_worker.h"
-#include "worker/view_source.h"
+#include "jobs/view_source.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -23,7 +23,7 @@ class EmptyTable final : public TableLink {
   const Schema& schema() const override { return schema_; }
 
   RoundResult run_round(const RoundRequest& request) override {
-    return {{PieceWorker().run(request.code, "", Piece{}, *join_views({}, {}))}};
+    return {{PieceWorker().run(request.code, "", Piece{}, *jobs::open_views({}, {}, {}))}};
   }
 
   Page read_page(const PageRequest& request) override {

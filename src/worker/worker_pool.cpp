@@ -34,15 +34,14 @@ class WorkerPool::Worker {
       : child(std::move(child)), user(std::move(user)) {}
 
   Task<> start(PieceTask task) {
-    RunPiece request{std::move(task.piece), std::move(task.views)};
+    RunPiece request{std::move(task.piece), std::move(task.views), std::move(task.sides),
+                     task.first_run};
     std::vector<ImagePtr> unsent;
-    for (const View& view : request.views) {
-      for (const Layer& layer : view.layers) {
-        const ImagePtr& image = layer.segment->image();
-        request.images.push_back(image->id());
-        if (images_.emplace(image->id(), image).second) unsent.push_back(image);
-      }
-    }
+    request.for_each_layer([&](const Layer& layer) {
+      const ImagePtr& image = layer.segment->image();
+      request.images.push_back(image->id());
+      if (images_.emplace(image->id(), image).second) unsent.push_back(image);
+    });
     co_await send_images(unsent);
     if (std::exchange(round, task.round->id) != task.round->id) {
       co_await child->send(encode(ToWorker(SetRound{encode(*task.round)})));

@@ -5,7 +5,6 @@
 #include "runtime/progress.h"
 #include "worker/children.h"
 #include "worker/messages.h"
-#include "worker/view_source.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -15,6 +14,23 @@ uint64_t processor_nanoseconds() {
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
+
+// A piece's runs go to the node along with its result.
+class PieceRuns final : public RunWriter {
+ public:
+  explicit PieceRuns(RunId first) : next_(first) {}
+
+  RowRun write(const Schema& schema, RecordBatch rows) override {
+    const RowRun run = runs.emplace_back(RunRows::of(schema, std::move(rows))).describe(next_);
+    ++next_.index;
+    return run;
+  }
+
+  std::vector<RunRows> runs;
+
+ private:
+  RunId next_;
+};
 
 class WorkerProcess {
  public:
@@ -50,17 +66,17 @@ class WorkerProcess {
 
   PieceResult run(RunPiece request) {
     auto id = request.images.begin();
-    for (View& view : request.views) {
-      for (Layer& layer : view.layers) {
-        Mapped& mapped = mapped_.at(*id++);
-        if (!mapped.segment) mapped.segment = open_segment(mapped.image);
-        layer.segment = mapped.segment;
-      }
-    }
-    const auto source = join_views(std::move(request.views), round_.bounds);
+    request.for_each_layer([&](Layer& layer) {
+      Mapped& mapped = mapped_.at(*id++);
+      if (!mapped.segment) mapped.segment = open_segment(mapped.image);
+      layer.segment = mapped.segment;
+    });
+    const auto source =
+        jobs::open_views(std::move(request.views), round_.bounds, std::move(request.sides));
+    PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
-    return {pieces_.run(round_.code, round_.object, request.piece, *source),
-            processor_nanoseconds() - began};
+    return {pieces_.run(round_.code, round_.object, request.piece, *source, &writer),
+            processor_nanoseconds() - began, std::move(writer.runs)};
   }
 
   Pipe& node_;

@@ -43,6 +43,7 @@ class FakeExecutor final : public Executor {
   Task<PieceResult> run_piece(PieceTask task) override {
     CW_CHECK(task.round->object == processor);
     ++pieces_started;
+    if (instead) co_return co_await instead(std::move(task));
     PartialResult result{.body = task.piece.seed.value_or("")};
     for (const View& view : task.views) {
       list_records(view, task.piece.keys.intersect(view.keys), task.round->code.columns, result);
@@ -68,6 +69,7 @@ class FakeExecutor final : public Executor {
   Duration time_per_record = 10us;
   std::function<Task<>(const Piece&)> before_result;  // May delay a piece, or fail it.
   std::function<Task<>(JobLink&)> before_rounds;
+  std::function<Task<PieceResult>(PieceTask)> instead;  // Of listing the records.
   uint64_t pieces_started = 0;
   mutable uint64_t compilations = 0;
 

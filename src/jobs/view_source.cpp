@@ -1,17 +1,18 @@
-#include "worker/view_source.h"
+#include "jobs/view_source.h"
 
 #include <map>
 
 #include "base/error.h"
+#include "rows/join.h"
 #include "storage/scanner.h"
 
-namespace chunkwise::worker {
+namespace chunkwise::jobs {
 namespace {
 
 class JoinedViews final : public RecordSource {
  public:
-  JoinedViews(std::vector<View> views, std::vector<ColumnBounds> bounds)
-      : views_(std::move(views)), bounds_(std::move(bounds)) {
+  JoinedViews(std::vector<View> views, std::vector<ColumnBounds> bounds, bool is_side)
+      : views_(std::move(views)), bounds_(std::move(bounds)), is_side_(is_side) {
     std::vector<KeyInterval> intervals;
     for (const View& view : views_) {
       intervals.push_back(view.keys);
@@ -21,7 +22,7 @@ class JoinedViews final : public RecordSource {
 
   std::unique_ptr<BatchCursor> scan(const KeySet& keys,
                                     std::span<const ColumnIndex> columns) override {
-    if (held_.intersect(keys) != keys) {
+    if (!is_side_ && held_.intersect(keys) != keys) {
       throw Error(ErrorCode::kStale, "a piece asked for keys outside its replicas");
     }
     return std::make_unique<Cursor>(*this, keys, columns);
@@ -82,14 +83,40 @@ class JoinedViews final : public RecordSource {
 
   std::vector<View> views_;
   std::vector<ColumnBounds> bounds_;
+  bool is_side_;  // It has only the rows that its records can join.
   KeySet held_;
+};
+
+class ViewsWithSides final : public RecordSource {
+ public:
+  ViewsWithSides(std::vector<View> views, std::vector<ColumnBounds> bounds,
+                 std::vector<SideViews> sides) {
+    Schema schema = sides.empty() ? Schema() : views.front().schema;
+    sources_.push_back(std::make_unique<JoinedViews>(std::move(views), std::move(bounds), false));
+    for (SideViews& side : sides) {
+      const Schema side_schema = side.views.front().schema;
+      RecordSource& records = *sources_.back();
+      sources_.push_back(
+          std::make_unique<JoinedViews>(std::move(side.views), std::vector<ColumnBounds>(), true));
+      sources_.push_back(rows::join(records, schema, *sources_.back(), side_schema, side.columns));
+      schema = joined_schema(std::move(schema), side_schema, side.columns);
+    }
+  }
+
+  std::unique_ptr<BatchCursor> scan(const KeySet& keys,
+                                    std::span<const ColumnIndex> columns) override {
+    return sources_.back()->scan(keys, columns);
+  }
+
+ private:
+  std::vector<std::unique_ptr<RecordSource>> sources_;
 };
 
 }  // namespace
 
-std::unique_ptr<RecordSource> join_views(std::vector<View> views,
-                                         std::vector<ColumnBounds> bounds) {
-  return std::make_unique<JoinedViews>(std::move(views), std::move(bounds));
+std::unique_ptr<RecordSource> open_views(std::vector<View> views, std::vector<ColumnBounds> bounds,
+                                         std::vector<SideViews> sides) {
+  return std::make_unique<ViewsWithSides>(std::move(views), std::move(bounds), std::move(sides));
 }
 
-}  // namespace chunkwise::worker
+}  // namespace chunkwise::jobs

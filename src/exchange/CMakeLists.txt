@@ -1,0 +1,1 @@
+chunkwise_library(exchange cw_catalog cw_cluster cw_rows TEST_LIBRARIES cw_sim)

@@ -1,0 +1,91 @@
+// Takes a call to any node in at most two hops, so that no node talks to all the others: directly
+// inside the cell, and otherwise through this node's counterpart in the other cell. It waits for as
+// long as the next node answers pings. For the node's thread only.
+#pragma once
+
+#include <functional>
+
+#include "cluster/cluster_view.h"
+#include "exchange/calls.h"
+
+namespace chunkwise::exchange {
+
+// Whether a node seems to be down. If nothing has come from it `since`, it is pinged.
+using IsDown = std::function<bool(NodeId node, Time since)>;
+
+// kScratchLost: what the job kept on `node` is gone, or out of reach.
+Error lost_on(NodeId node, std::string_view how);
+
+class Courier {
+ public:
+  // A node that has been down for `patience` is given up on.
+  Courier(Env& env, const ClusterView& view, IsDown is_down, Duration patience)
+      : env_(env), view_(view), is_down_(std::move(is_down)), patience_(patience) {}
+
+  // Throws the handler's error, or kScratchLost.
+  template <class Body>
+  Task<typename Body::Reply> call(NodeId to, Body body) {
+    const Letter<Body> letter{to, std::move(body)};
+    Watch watch;
+    for (Tries tries; true;) {
+      const NodeId hop = hop_to(to);
+      Completions<typename Body::Reply> reply;
+      reply.add(env_.rpc().call(address_of(hop), letter, tries.timeout));
+      if (watch.node != hop) watch = {hop, env_.now()};
+      auto done = co_await reply.next_within(check_interval());
+      while (!done && (hop == to ? !is_lost(watch) : !is_down_(hop, watch.since))) {
+        done = co_await reply.next_within(check_interval());
+      }
+      if (done && done->result.ok()) co_return done->result.take();
+      if (!done && hop == to) throw lost_on(to, "it is silent");
+      co_await pause(to, tries, done ? done->result.error() : silent(hop));
+    }
+  }
+
+  // `handler` is called with the bodies of letters for this node.
+  template <class Body, class Handler>
+  void serve(Handler handler) {
+    service_.serve<Letter<Body>>([this, handler](Letter<Body> letter) {
+      if (letter.to != view_.self()) return call(letter.to, std::move(letter.body));
+      return handler(std::move(letter.body));
+    });
+  }
+
+  // The node in `cell` that `node` talks to: itself in its own cell, and none if all are down.
+  NodeId counterpart(NodeId node, CellId cell) const;
+  // `to` itself if it is in this cell.
+  NodeId hop_to(NodeId to) const;
+
+  // Throws kScratchLost once one of `nodes` is given up on. Only those in this cell are pinged.
+  Task<> watch(std::vector<NodeId> nodes);
+
+  // For a node in another cell, this is only what the cluster's heartbeats say.
+  bool seems_down(NodeId node) const { return is_down_(node, env_.now()); }
+
+ private:
+  struct Watch {
+    NodeId node;
+    Time since;
+    std::optional<Time> down_since;
+  };
+
+  struct Tries {
+    Duration timeout = 2s;  // Every call may be made again, in case a message was lost.
+    Duration backoff = 2ms;
+    std::optional<Time> failing_since;
+  };
+
+  Duration check_interval() const { return patience_ / 32; }
+  const Address& address_of(NodeId node) const;
+  bool is_lost(Watch& watch) const;
+  static Error silent(NodeId node);
+  Task<> pause(NodeId to, Tries& tries, Error error);
+
+  Env& env_;
+  const ClusterView& view_;
+  IsDown is_down_;
+  Duration patience_;
+  Service service_{env_.rpc()};
+};
+
+}  // namespace chunkwise::exchange

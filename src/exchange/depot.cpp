@@ -1,0 +1,221 @@
+#include "exchange/depot.h"
+
+#include "base/probe.h"
+
+namespace chunkwise::exchange {
+namespace {
+
+constexpr Duration kInventoryInterval = 1s;
+// A driver's node that is out of reach this often in a row has been given up on by its client too.
+constexpr int kMostMissedInventories = 3;
+
+// Of job_memory_bytes. The rest is for the driver, the workers and the rounds' results.
+constexpr uint64_t kShelfDivisor = 4;
+constexpr uint64_t kWorkingDivisor = 8;
+
+View view_of(const SegmentPtr& part) {
+  const SegmentLabel& label = part->label();
+  constexpr Epoch kOnlyEpoch{1};
+  return {.schema = label.schema,
+          .keys = label.keys,
+          .snapshot = kOnlyEpoch,
+          .layers = {{.segment = part, .keys = label.keys, .through = kOnlyEpoch, .bulk = true}}};
+}
+
+}  // namespace
+
+Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptions& options)
+    : env_(env),
+      view_(view),
+      shelf_(env, options.job_memory_bytes / kShelfDivisor, options.job_memory_bytes),
+      shuffler_(env, shelf_, options.threads, options.job_memory_bytes / kWorkingDivisor),
+      // So that a run from before a restart is never taken for a new one.
+      last_piece_(env.random().next() >> 1),
+      courier_(env, view, std::move(is_down), options.patience) {
+  courier_.serve<TakeSample>([this](TakeSample call) { return take_sample(std::move(call)); });
+  courier_.serve<Deal>([this](Deal call) { return deal(std::move(call)); });
+  courier_.serve<Deliver>([this](Deliver call) { return deliver(std::move(call)); });
+  courier_.serve<Sort>([this](Sort call) { return sort(std::move(call)); });
+  courier_.serve<FetchPart>([this](FetchPart call) -> Task<Bytes> {
+    co_return Bytes((co_await fetch(call, call.owner))->image()->bytes());
+  });
+  courier_.serve<TakeInventory>([this](TakeInventory call) -> Task<std::optional<Inventory>> {
+    const auto found = driven_.find(call.space);
+    co_return found == driven_.end() ? std::nullopt : std::optional(*found->second);
+  });
+  courier_.serve<FreeSpace>([this](FreeSpace call) -> Task<Empty> {
+    stocks_.erase(call.space);
+    shelf_.sweep();
+    co_return {};
+  });
+}
+
+const std::shared_ptr<Stock>& Depot::stock_of(const Inventory& inventory) {
+  std::shared_ptr<Stock>& stock = stocks_[inventory.space];
+  if (!stock) {
+    stock = std::make_shared<Stock>(view_.self(), inventory);
+    tasks_.spawn(keep_while_needed(inventory.space));
+  }
+  stock->follow(inventory);
+  return stock;
+}
+
+Task<> Depot::keep_while_needed(SpaceId space) {
+  for (int missed = 0; missed < kMostMissedInventories;) {
+    co_await env_.sleep(kInventoryInterval);
+    shelf_.sweep();
+    if (!stocks_.contains(space)) break;
+    auto reply = co_await attempt(courier_.call(space.driver, TakeInventory{space}));
+    missed = reply.ok() ? 0 : missed + 1;
+    if (!reply.ok()) continue;
+    if (!*reply) break;
+    follow(**reply);
+  }
+  if (stocks_.erase(space) > 0) CW_PROBE("exchange.abandoned_state_freed");
+  // Steps that were cancelled run on for a moment, and hold their files.
+  co_await env_.sleep(kInventoryInterval);
+  shelf_.sweep();
+}
+
+void Depot::follow(const Inventory& inventory) {
+  if (stocks_.contains(inventory.space)) stock_of(inventory);
+}
+
+uint64_t Depot::resident_bytes(const SpaceId& space) const {
+  const auto found = stocks_.find(space);
+  return found == stocks_.end() ? 0 : found->second->account()->load();
+}
+
+RunId Depot::name_piece() {
+  return {view_.self(), ++last_piece_};
+}
+
+Task<> Depot::keep_runs(Inventory inventory, RunId first, std::vector<RunRows> runs) {
+  for (RunRows& run : runs) {
+    GatherRequest{run.schema}.validate();
+    auto bundles = co_await shuffler_.bundle(stock_of(inventory)->account(), run.schema,
+                                             std::move(run.batches), /*trusted=*/false);
+    stock_of(inventory)->add_run(first, inventory.run_generation, std::move(run.schema),
+                                 std::move(bundles));
+    ++first.index;
+  }
+}
+
+std::vector<View> Depot::open(const Inventory& inventory, ScratchId table,
+                              const KeyInterval& keys) {
+  const Stock::Table& kept = *stock_of(inventory)->table(table);
+  std::vector<View> views;
+  for (std::optional<Key> next = keys.begin; next != keys.end; next = views.back().keys.end) {
+    const SegmentPtr part = kept.part_at(*next);
+    if (!part) throw lost_on(view_.self(), "it does not have its part of a table");
+    views.push_back(view_of(part).narrow(part->label().keys.intersect(keys)));
+  }
+  return views;
+}
+
+Task<std::vector<View>> Depot::open_side(const Inventory& inventory, const Placement& side,
+                                         const KeySet& keys) {
+  std::vector<View> views;
+  for (const KeyInterval& interval : keys.intervals()) {
+    Key next{Bytes(key_prefix(side.schema, interval.begin.bytes))};
+    while (true) {
+      if (!views.empty()) {
+        if (!views.back().keys.end) co_return views;
+        next = std::max(next, *views.back().keys.end);
+      }
+      if (interval.end && next >= *interval.end) break;
+      const NodeId owner = side.nodes[side.index_at(next)];
+      FetchPart call{inventory, side.table, owner, next};
+      views.push_back(view_of(co_await fetch(std::move(call), courier_.hop_to(owner))));
+    }
+  }
+  co_return views;
+}
+
+Task<SegmentPtr> Depot::fetch(FetchPart call, NodeId from) {
+  const Account account = stock_of(call.inventory)->account();
+  const std::shared_ptr<Stock::Table> table = stock_of(call.inventory)->table(call.table);
+  if (SegmentPtr part = table->part_at(call.key)) co_return part;
+  if (call.owner == view_.self()) throw lost_on(call.owner, "it does not have its part of a table");
+  const Semaphore::Permit turn =
+      co_await table->fetching.try_emplace(call.owner, 1).first->second.acquire();
+  if (SegmentPtr part = table->part_at(call.key)) co_return part;
+  CW_PROBE("exchange.part_fetched");
+  Bytes bytes = co_await courier_.call(from, std::move(call));
+  const SegmentPtr part = open_part(co_await shelf_.keep(account, std::move(bytes)));
+  co_return table->parts[part->label().keys.begin] = part;
+}
+
+template <class Begin>
+Task<uint64_t> Depot::once(Step step, Begin begin) {
+  Stock& stock = *stock_of(step.inventory);
+  Stock::Table& table = *stock.table(step.table);
+  const auto [entry, is_new] = table.steps.try_emplace(step.id);
+  Promise<uint64_t>& done = entry->second;
+  if (is_new) {
+    // The step belongs to the table, and goes on if the caller is cut off and asks again.
+    table.tasks.spawn([&done, &stock, &table, begin = std::move(begin)]() mutable -> Task<> {
+      done.resolve(co_await attempt(begin(stock, table)));
+    });
+  } else {
+    CW_PROBE("exchange.step_asked_again");
+  }
+  co_return co_await done.future();
+}
+
+Task<rows::Sample> Depot::take_sample(TakeSample call) {
+  co_return co_await shuffler_.sample(
+      call.step.schema, stock_of(call.step.inventory)->look(call.step, call.input), call.most_keys);
+}
+
+Task<Empty> Depot::deal(Deal call) {
+  co_await once(call.step, [this, call](Stock& stock, Stock::Table&) -> Task<uint64_t> {
+    co_await shuffler_.deal(call.step.schema, stock.take(call.step, call.input), call.cuts,
+                            [&](auto hands) { return send_hands(call, std::move(hands)); });
+    co_return 0;
+  });
+  co_return {};
+}
+
+Task<> Depot::send_hands(const Deal& call, std::vector<RecordBatch> hands) {
+  std::vector<Task<Empty>> deliveries;
+  for (size_t i = 0; i < hands.size(); ++i) {
+    if (hands[i].size == 0) continue;
+    const auto [node, inbox] = call.targets[i];
+    Deliver delivery{call.step, inbox, std::move(hands[i])};
+    delivery.step.id = env_.random().next();
+    deliveries.push_back(node == view_.self() ? deliver(std::move(delivery))
+                                              : courier_.call(node, std::move(delivery)));
+  }
+  co_await when_all(std::move(deliveries));
+}
+
+Task<Empty> Depot::deliver(Deliver call) {
+  Step step = call.step;
+  co_await once(
+      std::move(step),
+      [this, call = std::move(call)](Stock& stock, Stock::Table& table) mutable -> Task<uint64_t> {
+        std::vector<RecordBatch> batches;
+        batches.push_back(std::move(call.rows));
+        auto bundles =
+            co_await shuffler_.bundle(stock.account(), call.step.schema, std::move(batches),
+                                      /*trusted=*/true);
+        table.inboxes[call.inbox].push_back(std::move(bundles.front()));
+        co_return 0;
+      });
+  co_return {};
+}
+
+Task<uint64_t> Depot::sort(Sort call) {
+  return once(call.step, [this, call](Stock& stock, Stock::Table& table) -> Task<uint64_t> {
+    uint64_t rows = 0;
+    for (const SegmentPtr& part : co_await shuffler_.sort(
+             stock.account(), call.step.schema, stock.take(call.step, call.input), call.keys)) {
+      table.parts[part->label().keys.begin] = part;
+      rows += part->records();
+    }
+    co_return rows;
+  });
+}
+
+}  // namespace chunkwise::exchange

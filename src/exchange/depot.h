@@ -1,0 +1,67 @@
+// A node as the keeper of jobs' runs and scratch tables. While it has any of a job's, it asks the
+// driver's node every second what is still needed, so nothing outlives a job that ended, was
+// cancelled or lost its driver. For the node's thread only.
+#pragma once
+
+#include "exchange/courier.h"
+#include "exchange/stock.h"
+#include "storage/view.h"
+
+namespace chunkwise::exchange {
+
+struct DepotOptions {
+  uint64_t job_memory_bytes = 0;
+  size_t threads = 1;
+  Duration patience;
+};
+
+class Depot {
+ public:
+  Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptions& options);
+
+  // The id of a piece's first run; the next ones count on in `index`.
+  RunId name_piece();
+  // Throws kInvalidInput for rows that do not fit their schema.
+  Task<> keep_runs(Inventory inventory, RunId first, std::vector<RunRows> runs);
+
+  // Frees what the job has dropped.
+  void follow(const Inventory& inventory);
+
+  // Views that tile `keys`, which are this node's. Throws kScratchLost.
+  std::vector<View> open(const Inventory& inventory, ScratchId table, const KeyInterval& keys);
+  // Views in key order with every row of `side` that a record in `keys` may join. Parts that lie
+  // elsewhere are fetched, and kept for later rounds. Throws kScratchLost.
+  Task<std::vector<View>> open_side(const Inventory& inventory, const Placement& side,
+                                    const KeySet& keys);
+
+  uint64_t resident_bytes(const SpaceId& space) const;
+  const Shelf& shelf() const { return shelf_; }
+
+ private:
+  friend class Space;
+
+  const std::shared_ptr<Stock>& stock_of(const Inventory& inventory);
+  Task<> keep_while_needed(SpaceId space);
+  // Calls `begin` unless this step has been taken, and waits for the task that it gave.
+  template <class Begin>
+  Task<uint64_t> once(Step step, Begin begin);
+
+  Task<rows::Sample> take_sample(TakeSample call);
+  Task<Empty> deal(Deal call);
+  Task<> send_hands(const Deal& call, std::vector<RecordBatch> hands);
+  Task<Empty> deliver(Deliver call);
+  Task<uint64_t> sort(Sort call);
+  Task<SegmentPtr> fetch(FetchPart call, NodeId from);
+
+  Env& env_;
+  const ClusterView& view_;
+  Shelf shelf_;
+  Shuffler shuffler_;
+  uint64_t last_piece_;
+  std::map<SpaceId, const Inventory*> driven_;  // The jobs that this node drives.
+  Courier courier_;
+  std::map<SpaceId, std::shared_ptr<Stock>> stocks_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise::exchange

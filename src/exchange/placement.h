@@ -1,0 +1,66 @@
+// Whose scratch tables are whose, and where they lie. Plain values.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/key.h"
+#include "base/scratch.h"
+
+namespace chunkwise::exchange {
+
+// One attempt at one job. The nodes draw it and attach it; job code never sees one.
+struct SpaceId {
+  NodeId driver;
+  uint64_t number = 0;
+
+  auto operator<=>(const SpaceId&) const = default;
+  CW_FIELDS(driver, number)
+};
+
+// What a job still needs. It rides on the job's messages, and a node frees whatever it leaves out.
+struct Inventory {
+  SpaceId space;
+  uint64_t version = 0;
+  std::vector<ScratchId> tables;  // Rising.
+  uint64_t run_generation = 0;    // Runs that were written in an earlier one have been dropped.
+
+  CW_FIELDS(space, version, tables, run_generation)
+};
+
+// Each node has one interval of a table's keys.
+struct Placement {
+  ScratchId table;
+  Schema schema;
+  std::vector<NodeId> nodes;  // In key order.
+  std::vector<Key> cuts;      // One fewer.
+  bool whole_keys = false;
+  bool one_part = false;
+
+  size_t index_at(const Key& key) const;
+  KeyInterval interval(size_t index) const;
+  // `runs` cut where the node changes and trimmed to `keys`, with each one's node, in key order.
+  std::vector<std::pair<NodeId, KeyInterval>> divide(std::span<const KeyInterval> runs,
+                                                     const KeySet& keys) const;
+
+  CW_FIELDS(table, schema, nodes, cuts, whole_keys, one_part)
+};
+
+struct PlacedSide {
+  Placement placement;
+  std::vector<ColumnIndex> columns;
+
+  CW_FIELDS(placement, columns)
+};
+
+// A Source, with all that a node needs to find it and to keep the runs that its pieces write.
+struct PlacedSource {
+  Inventory inventory;
+  std::optional<Placement> table;  // None: the job's own.
+  std::vector<PlacedSide> sides;
+  uint32_t own_columns = 0;  // Those before the sides'.
+
+  CW_FIELDS(inventory, table, sides, own_columns)
+};
+
+}  // namespace chunkwise::exchange

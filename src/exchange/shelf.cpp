@@ -1,0 +1,163 @@
+#include "exchange/shelf.h"
+
+#include "base/checksum.h"
+#include "base/probe.h"
+
+namespace chunkwise::exchange {
+namespace {
+
+constexpr const char* kFolder = "scratch";
+// Workers get a copy of an image this small, so it needs no descriptor.
+constexpr size_t kSmallImageBytes = 32 << 10;
+// Each larger one holds a descriptor, and each file a mapping; a process has only so many.
+constexpr uint64_t kMostSharedImages = 2048;
+constexpr size_t kMostFiles = 24'000;
+// Spilling leaves this much of the disk, or a twentieth of a small one, to writes.
+constexpr uint64_t kReservedBytes = uint64_t{2} << 30;
+
+// Counts in an account for as long as it lives.
+class Charge {
+ public:
+  Charge(Account account, uint64_t units) : account_(std::move(account)), units_(units) {
+    *account_ += units_;
+  }
+  Charge(const Charge&) = delete;
+  ~Charge() { *account_ -= units_; }
+
+ private:
+  Account account_;
+  uint64_t units_;
+};
+
+// The same image, which now also keeps `companion` alive.
+template <class T>
+ImagePtr tie(const ImagePtr& image, T companion) {
+  return {std::make_shared<std::pair<ImagePtr, T>>(image, std::move(companion)), image.get()};
+}
+
+}  // namespace
+
+RecordBatch Parcel::take() && {
+  charge_.reset();
+  if (!file_) return std::move(rows_);
+  const ImagePtr file = std::move(file_);
+  if (checksum(encoded_) != checksum_) {
+    throw Error(ErrorCode::kScratchLost, "rows that the job spilled to disk have gone bad");
+  }
+  return decode<RecordBatch>(encoded_);
+}
+
+Shelf::Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance)
+    : env_(env),
+      job_allowance_(job_allowance),
+      node_allowance_(node_allowance),
+      prefix_(fmt::format("{}/{:016x}-", kFolder, env.random().next())) {
+  tasks_.spawn(remove_leftovers());
+}
+
+Task<> Shelf::remove_leftovers() {
+  auto files = co_await attempt(env_.disk().list(kFolder));
+  if (!files.ok()) co_return;
+  for (const FileInfo& file : *files) {
+    if (!file.name.starts_with(prefix_)) co_await attempt(env_.disk().remove(file.name));
+  }
+}
+
+std::shared_ptr<void> Shelf::charge(const Account& job, uint64_t bytes) {
+  if (*job + bytes > job_allowance_ || *resident_ + bytes > node_allowance_) return nullptr;
+  return std::make_shared<std::pair<Charge, Charge>>(
+      std::piecewise_construct, std::tuple(job, bytes), std::tuple(resident_, bytes));
+}
+
+Task<std::vector<Parcel>> Shelf::keep(Account job, std::vector<RecordBatch> batches) {
+  std::vector<Parcel> parcels(batches.size());
+  uint64_t total = 0;
+  for (size_t i = 0; i < batches.size(); ++i) {
+    total += parcels[i].bytes_ = batches[i].byte_size();
+  }
+  if (*job + total <= job_allowance_ && *resident_ + total <= node_allowance_) {
+    for (size_t i = 0; i < batches.size(); ++i) {
+      parcels[i].charge_ = charge(job, parcels[i].bytes_);
+      parcels[i].rows_ = std::move(batches[i]);
+    }
+    co_return parcels;
+  }
+  struct Encoded {
+    Bytes bytes;
+    std::vector<std::pair<size_t, uint64_t>> ends_and_checksums;
+  };
+  Encoded encoded = co_await env_.offload([total, batches = std::move(batches)]() mutable {
+    Encoded all;
+    all.bytes.reserve(total + total / 8);
+    for (RecordBatch& batch : batches) {
+      const size_t begin = all.bytes.size();
+      Encoder{all.bytes}(std::exchange(batch, {}));
+      all.ends_and_checksums.emplace_back(all.bytes.size(),
+                                          checksum(std::string_view(all.bytes).substr(begin)));
+    }
+    return all;
+  });
+  const ImagePtr file = co_await spill(std::move(encoded.bytes));
+  for (size_t i = 0, begin = 0; i < parcels.size(); ++i) {
+    const auto [end, sum] = encoded.ends_and_checksums[i];
+    parcels[i].file_ = file;
+    parcels[i].encoded_ = file->bytes().substr(begin, end - begin);
+    parcels[i].checksum_ = sum;
+    begin = end;
+  }
+  co_return parcels;
+}
+
+Task<ImagePtr> Shelf::keep(Account job, Bytes bytes) {
+  const bool small = bytes.size() <= kSmallImageBytes;
+  std::shared_ptr<void> room = charge(job, bytes.size());
+  if (!room || (!small && *shared_images_ >= kMostSharedImages)) {
+    room.reset();
+    co_return co_await spill(std::move(bytes));
+  }
+  if (small) co_return tie(make_image(bytes), std::move(room));
+  auto charges = std::pair(std::move(room), std::make_shared<Charge>(shared_images_, 1));
+  co_return tie(
+      co_await env_.offload([bytes = std::move(bytes)] { return make_shared_image(bytes); }),
+      std::move(charges));
+}
+
+Task<ImagePtr> Shelf::spill(Bytes bytes) {
+  CW_PROBE("exchange.spilled");
+  Disk& disk = env_.disk();
+  const uint64_t size = bytes.size();
+  const std::string name = fmt::format("{}{}", prefix_, ++last_file_);
+  if (files_.size() >= kMostFiles || last_file_ % 64 == 0) sweep();
+  const auto use = std::make_shared<int>();
+  try {
+    const DiskSpace space = co_await disk.space();
+    if (files_.size() >= kMostFiles ||
+        space.free_bytes < size + std::min(kReservedBytes, space.total_bytes / 20)) {
+      throw Error(ErrorCode::kLimitExceeded,
+                  "the job's state fits neither job_memory_bytes nor the disk of node {}, which "
+                  "has {} MiB of jobs' state in {} files and {} MiB free; keep less, or add nodes",
+                  env_.address(), spilled_ >> 20, files_.size(), space.free_bytes >> 20);
+    }
+    files_.push_back({name, size, use});
+    spilled_ += size;
+    co_await disk.append(name, std::move(bytes));
+    const ImagePtr image = co_await disk.map(name);
+    if (image->bytes().size() != size) throw Error(ErrorCode::kCorrupt, "{} is cut short", name);
+    co_return tie(image, use);
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kLimitExceeded) throw;
+    throw Error(ErrorCode::kScratchLost, "node {} cannot spill the job's state: {}", env_.address(),
+                error.what());
+  }
+}
+
+void Shelf::sweep() {
+  std::erase_if(files_, [this](const File& file) {
+    if (!file.use.expired()) return false;
+    std::ignore = env_.disk().remove(file.name);
+    spilled_ -= file.bytes;
+    return true;
+  });
+}
+
+}  // namespace chunkwise::exchange

@@ -1,0 +1,75 @@
+// Where a node keeps jobs' rows: in memory up to an allowance for each job and one for all of them,
+// and beyond that in files, which are never synced. What it hands out may be used and destroyed on
+// any thread. The shelf itself is for the node's thread only.
+#pragma once
+
+#include <atomic>
+#include <list>
+
+#include "base/record_batch.h"
+#include "io/env.h"
+
+namespace chunkwise::exchange {
+
+// Bytes in memory.
+using Account = std::shared_ptr<std::atomic<uint64_t>>;
+
+// Rows on the shelf.
+class Parcel {
+ public:
+  uint64_t bytes() const { return bytes_; }
+  // Throws kScratchLost if its file has gone bad.
+  RecordBatch take() &&;
+
+ private:
+  friend class Shelf;
+
+  uint64_t bytes_ = 0;
+  RecordBatch rows_;
+  std::shared_ptr<void> charge_;
+  // If it was spilled:
+  ImagePtr file_;
+  std::string_view encoded_;
+  uint64_t checksum_ = 0;
+};
+
+class Shelf {
+ public:
+  Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance);
+
+  // These throw kLimitExceeded if the disk has no room.
+  Task<std::vector<Parcel>> keep(Account job, std::vector<RecordBatch> batches);
+  // The image can be handed to a worker.
+  Task<ImagePtr> keep(Account job, Bytes bytes);
+
+  // Removes the files that nothing uses any more.
+  void sweep();
+
+  uint64_t resident_bytes() const { return *resident_; }
+  uint64_t spilled_bytes() const { return spilled_; }
+
+ private:
+  struct File {
+    std::string name;
+    uint64_t bytes = 0;
+    std::weak_ptr<void> use;
+  };
+
+  // Null if there is no room in memory.
+  std::shared_ptr<void> charge(const Account& job, uint64_t bytes);
+  Task<ImagePtr> spill(Bytes bytes);
+  Task<> remove_leftovers();
+
+  Env& env_;
+  uint64_t job_allowance_;
+  uint64_t node_allowance_;
+  Account resident_ = std::make_shared<std::atomic<uint64_t>>();
+  Account shared_images_ = std::make_shared<std::atomic<uint64_t>>();
+  std::string prefix_;
+  uint64_t last_file_ = 0;
+  uint64_t spilled_ = 0;
+  std::list<File> files_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise::exchange

@@ -1,0 +1,224 @@
+#include "exchange/shuffle.h"
+
+#include "base/scratch.h"
+#include "rows/sort.h"
+#include "storage/segment_writer.h"
+
+namespace chunkwise::exchange {
+namespace {
+
+// Less than this is done sooner than it is handed to another thread.
+constexpr uint64_t kInPlaceBytes = 48 << 10;
+// A wave or a part. The usual size stays in a processor's cache while it is sorted.
+constexpr uint64_t kLeastStepBytes = 128 << 10;
+constexpr uint64_t kUsualStepBytes = 1 << 20;
+constexpr uint64_t kMostStepBytes = 32 << 20;
+// Steps grow beyond the usual size rather than have more parts, or smaller hands, than these.
+constexpr uint64_t kManyParts = 512;
+constexpr uint64_t kSmallHandBytes = 16 << 10;
+// A step has its input, its output and its working arrays at once.
+constexpr uint64_t kMemoryPerStepByte = 4;
+
+uint64_t bytes_of(std::span<const Bundle> bundles) {
+  uint64_t bytes = 0;
+  for (const Bundle& bundle : bundles) {
+    bytes += bundle.parcel.bytes();
+  }
+  return bytes;
+}
+
+RecordBatch open(Bundle& bundle) {
+  RecordBatch rows = std::move(bundle.parcel).take();
+  if (bundle.move) move_positions(rows, bundle.move->first, bundle.move->second);
+  return rows;
+}
+
+std::vector<std::vector<Bundle>> waves_of(std::vector<Bundle> bundles, uint64_t wave_bytes) {
+  std::vector<std::vector<Bundle>> waves;
+  uint64_t room = 0;
+  for (Bundle& bundle : bundles) {
+    if (room == 0) {
+      waves.emplace_back();
+      room = wave_bytes;
+    }
+    room -= std::min(room, bundle.parcel.bytes());
+    waves.back().push_back(std::move(bundle));
+  }
+  return waves;
+}
+
+RecordBatch open_all(const Schema& schema, std::span<Bundle> bundles) {
+  if (bundles.size() == 1) return open(bundles.front());
+  RecordBatch all = RecordBatch::with_all_columns(schema);
+  const uint64_t bytes = bytes_of(bundles);
+  for (Bundle& bundle : bundles) {
+    const uint64_t share = std::max<uint64_t>(bundle.parcel.bytes(), 1);
+    const RecordBatch rows = open(bundle);
+    for (ColumnData& column : all.columns) {
+      if (all.size > 0) break;
+      column.values.reserve(rows.size * value_width(column.type) * bytes / share);
+    }
+    all.append(rows.view(schema), 0, rows.size);
+  }
+  return all;
+}
+
+Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInterval keys) {
+  const RecordBatch rows = open_all(schema, bundles);
+  const ColumnBatch view = rows.view(schema);
+  SegmentWriter writer({.schema = schema, .keys = std::move(keys)}, {.compress = false});
+  writer.add_distinct(view, rows::key_order(schema, view));
+  return writer.finish();
+}
+
+void check_rows(const Schema& schema, const RecordBatch& rows) {
+  rows.validate(schema);
+  if (rows.columns.size() != schema.columns.size()) {
+    throw Error(ErrorCode::kInvalidInput, "a run lacks some of its schema's columns");
+  }
+}
+
+}  // namespace
+
+template <class Function>
+Task<std::invoke_result_t<Function&>> Shuffler::compute(uint64_t bytes, Function function) {
+  if (bytes <= kInPlaceBytes) co_return function();
+  const Semaphore::Permit turn = co_await turns_.acquire();
+  co_return co_await env_.offload(std::move(function));
+}
+
+Task<> Shuffler::for_each(size_t count, uint64_t bytes_each,
+                          std::function<Task<>(size_t)> step) const {
+  // Twice the threads, so that they have work while some steps wait for the network or the disk.
+  const size_t width =
+      std::clamp<size_t>(working_bytes_ / (kMemoryPerStepByte * bytes_each), 1, 2 * threads_);
+  Completions<> running;
+  for (size_t next = 0; next < count || running.pending() > 0;) {
+    if (next < count && running.pending() < width) {
+      running.add(step(next++));
+    } else {
+      (co_await running.next()).result.take();
+    }
+  }
+}
+
+uint64_t Shuffler::step_bytes(uint64_t total, uint64_t wanted) const {
+  const uint64_t most = std::min(kMostStepBytes, working_bytes_ / kMemoryPerStepByte);
+  return std::max(kLeastStepBytes,
+                  std::min({std::max(wanted, kUsualStepBytes), total / threads_ + 1, most}));
+}
+
+Task<std::vector<Bundle>> Shuffler::bundle(Account job, Schema schema,
+                                           std::vector<RecordBatch> batches, bool trusted) {
+  // Numbers need no checking, and sampling touches few rows.
+  uint64_t text_bytes = 0;
+  for (const RecordBatch& batch : batches) {
+    for (const ColumnData& column : batch.columns) {
+      if (!trusted && column.type != ColumnType::kInt && column.type != ColumnType::kFloat) {
+        text_bytes += column.values.size() + column.text.size();
+      }
+    }
+  }
+  auto [checked, samples] = co_await compute(
+      text_bytes, [trusted, schema = std::move(schema), batches = std::move(batches)]() mutable {
+        std::vector<RecordBatch> sampled;
+        for (const RecordBatch& batch : batches) {
+          if (!trusted) check_rows(schema, batch);
+          sampled.push_back(rows::sample_rows(schema, batch));
+        }
+        return std::pair(std::move(batches), std::move(sampled));
+      });
+  std::vector<Bundle> bundles;
+  for (Parcel& parcel : co_await shelf_.keep(std::move(job), std::move(checked))) {
+    bundles.push_back({std::move(parcel), std::move(samples[bundles.size()])});
+  }
+  co_return bundles;
+}
+
+Task<rows::Sample> Shuffler::sample(Schema schema, std::span<const Bundle* const> bundles,
+                                    size_t most) {
+  std::vector<std::pair<RecordBatch, uint64_t>> sampled;
+  uint64_t keys = 0;
+  for (const Bundle* bundle : bundles) {
+    RecordBatch& rows = sampled.emplace_back(bundle->sample, bundle->parcel.bytes()).first;
+    if (bundle->move && std::ranges::count(schema.key, bundle->move->first) > 0) {
+      move_positions(rows, bundle->move->first, bundle->move->second);
+    }
+    keys += rows.size;
+  }
+  return compute(keys * sizeof(rows::SampledKey),
+                 [most, schema = std::move(schema), sampled = std::move(sampled)] {
+                   rows::Sample sample;
+                   for (const auto& [rows, bytes] : sampled) {
+                     rows::add_keys(sample, schema, rows, bytes);
+                   }
+                   return rows::thin(std::move(sample), most);
+                 });
+}
+
+Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts,
+                      TakeHands take) {
+  const uint64_t wave_bytes = step_bytes(bytes_of(bundles), cuts.size() * kSmallHandBytes);
+  auto waves = waves_of(std::move(bundles), wave_bytes);
+  const auto plan = std::make_shared<std::pair<const Schema, const std::vector<Key>>>(
+      std::move(schema), std::move(cuts));
+  co_await for_each(waves.size(), wave_bytes, [&](size_t index) -> Task<> {
+    const uint64_t bytes = bytes_of(waves[index]);
+    co_await take(co_await compute(bytes, [plan, wave = std::move(waves[index])]() mutable {
+      const auto& [schema, cuts] = *plan;
+      std::vector hands(cuts.size() + 1, RecordBatch::with_all_columns(schema));
+      rows::deal(schema, open_all(schema, wave), cuts, hands);
+      return hands;
+    }));
+  });
+}
+
+Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
+                                             std::vector<Bundle> bundles, KeyInterval keys) {
+  const uint64_t bytes = bytes_of(bundles);
+  const uint64_t part_bytes = step_bytes(bytes, bytes / kManyParts);
+  std::vector<Key> cuts;
+  if (bytes > part_bytes) {
+    std::vector<const Bundle*> all;
+    for (const Bundle& bundle : bundles) {
+      all.push_back(&bundle);
+    }
+    constexpr size_t kKeysPerPart = 16;
+    const size_t count = (bytes + part_bytes - 1) / part_bytes;
+    cuts = rows::choose_cuts(schema, co_await sample(schema, all, count * kKeysPerPart), count,
+                             /*whole_keys=*/false);
+    std::erase_if(cuts, [&](const Key& cut) { return cut == keys.begin || !keys.contains(cut); });
+  }
+  std::vector<std::vector<Bundle>> piles(cuts.size() + 1);
+  if (cuts.empty()) {
+    piles.front() = std::move(bundles);
+  } else {
+    co_await deal(schema, std::move(bundles), cuts, [&](std::vector<RecordBatch> hands) -> Task<> {
+      std::vector<Parcel> parcels = co_await shelf_.keep(job, std::move(hands));
+      for (size_t i = 0; i < parcels.size(); ++i) {
+        if (parcels[i].bytes() > 0) piles[i].push_back({std::move(parcels[i])});
+      }
+    });
+  }
+  std::vector<SegmentPtr> segments(piles.size());
+  co_await for_each(piles.size(), part_bytes, [&](size_t i) -> Task<> {
+    const KeyInterval part{i > 0 ? cuts[i - 1] : keys.begin, i < cuts.size() ? cuts[i] : keys.end};
+    const uint64_t pile_bytes = bytes_of(piles[i]);
+    Bytes segment =
+        co_await compute(pile_bytes, [schema, part, pile = std::move(piles[i])]() mutable {
+          return sort_into_segment(schema, pile, part);
+        });
+    segments[i] = open_part(co_await shelf_.keep(job, std::move(segment)));
+  });
+  co_return segments;
+}
+
+SegmentPtr open_part(ImagePtr image) {
+  try {
+    return open_segment(std::move(image));
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kScratchLost, "the job's state has gone bad on disk: {}", error.what());
+  }
+}
+
+}  // namespace chunkwise::exchange

@@ -1,0 +1,60 @@
+// A node's work in gathering a table: dealing rows out by key, and sorting its own into segments.
+// It goes in waves of a few megabytes on the node's other threads, so it needs little memory
+// however many rows there are. For the node's thread only.
+#pragma once
+
+#include <functional>
+
+#include "exchange/shelf.h"
+#include "rows/deal.h"
+#include "storage/segment.h"
+
+namespace chunkwise::exchange {
+
+// Rows in no order.
+struct Bundle {
+  Parcel parcel;
+  RecordBatch sample;
+  // Their position column is yet to be moved by this much.
+  std::optional<std::pair<ColumnIndex, int64_t>> move;
+};
+
+// Throws kScratchLost if the image is not a sound segment.
+SegmentPtr open_part(ImagePtr image);
+
+class Shuffler {
+ public:
+  // Takes the rows between each two cuts; some may have none.
+  using TakeHands = std::function<Task<>(std::vector<RecordBatch>)>;
+
+  // One call uses about `working_bytes` of memory at most, and all calls together `threads`.
+  Shuffler(Env& env, Shelf& shelf, size_t threads, uint64_t working_bytes)
+      : env_(env), shelf_(shelf), threads_(threads), working_bytes_(working_bytes) {}
+
+  // Throws kInvalidInput unless the batches fit `schema`, if they are not `trusted`.
+  Task<std::vector<Bundle>> bundle(Account job, Schema schema, std::vector<RecordBatch> batches,
+                                   bool trusted);
+
+  Task<rows::Sample> sample(Schema schema, std::span<const Bundle* const> bundles, size_t most);
+
+  Task<> deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts, TakeHands take);
+
+  // Segments whose labels tile `keys`, in key order.
+  Task<std::vector<SegmentPtr>> sort(Account job, Schema schema, std::vector<Bundle> bundles,
+                                     KeyInterval keys);
+
+ private:
+  template <class Function>
+  Task<std::invoke_result_t<Function&>> compute(uint64_t bytes, Function function);
+  // Runs `step` for each number below `count`, as many at once as memory and threads allow.
+  Task<> for_each(size_t count, uint64_t bytes_each, std::function<Task<>(size_t)> step) const;
+  uint64_t step_bytes(uint64_t total, uint64_t wanted) const;
+
+  Env& env_;
+  Shelf& shelf_;
+  size_t threads_;
+  uint64_t working_bytes_;
+  Semaphore turns_{threads_};
+};
+
+}  // namespace chunkwise::exchange

@@ -1,0 +1,79 @@
+#include "exchange/stock.h"
+
+#include "exchange/courier.h"
+
+namespace chunkwise::exchange {
+namespace {
+
+bool have_same_types(const Schema& left, const Schema& right) {
+  const auto type_of = [](const Column& column) { return std::pair(column.type, column.nullable); };
+  return left.key == right.key &&
+         std::ranges::equal(left.columns, right.columns, {}, type_of, type_of);
+}
+
+}  // namespace
+
+SegmentPtr Stock::Table::part_at(const Key& key) const {
+  const auto next = parts.upper_bound(key);
+  if (next == parts.begin()) return nullptr;
+  const SegmentPtr& part = std::prev(next)->second;
+  return part->label().keys.contains(key) ? part : nullptr;
+}
+
+void Stock::follow(const Inventory& inventory) {
+  if (inventory.version <= inventory_.version) return;
+  if (inventory.run_generation != inventory_.run_generation) {
+    std::erase_if(
+        runs_, [&](const auto& run) { return run.second.generation < inventory.run_generation; });
+  }
+  inventory_ = inventory;
+  std::erase_if(tables_, [&](const auto& table) {
+    return !std::ranges::binary_search(inventory_.tables, table.first);
+  });
+}
+
+const std::shared_ptr<Stock::Table>& Stock::table(ScratchId id) {
+  if (!std::ranges::binary_search(inventory_.tables, id)) throw lost_on(self_, "it was dropped");
+  std::shared_ptr<Table>& table = tables_[id];
+  if (!table) table = std::make_shared<Table>();
+  return table;
+}
+
+void Stock::add_run(RunId id, uint64_t generation, Schema schema, std::vector<Bundle> bundles) {
+  if (generation < inventory_.run_generation) return;
+  runs_[id] = {generation, std::move(schema), std::move(bundles)};
+}
+
+std::vector<Bundle>& Stock::bundles_of(const RowRun& run, const Step& step, const Input& input) {
+  const auto found = runs_.find(run.id);
+  if (found == runs_.end()) throw lost_on(self_, "it does not have a run that it wrote");
+  if (!have_same_types(found->second.schema, step.schema)) {
+    throw Error(ErrorCode::kInvalidInput, "a run does not have the schema of its table");
+  }
+  for (Bundle& bundle : found->second.bundles) {
+    if (input.position) bundle.move = {*input.position, run.first_position};
+  }
+  return found->second.bundles;
+}
+
+std::vector<const Bundle*> Stock::look(const Step& step, const Input& input) {
+  std::vector<const Bundle*> bundles;
+  for (const RowRun& run : input.runs) {
+    for (const Bundle& bundle : bundles_of(run, step, input)) {
+      bundles.push_back(&bundle);
+    }
+  }
+  return bundles;
+}
+
+std::vector<Bundle> Stock::take(const Step& step, const Input& input) {
+  std::vector<Bundle> bundles;
+  if (input.inbox) bundles = std::exchange(table(step.table)->inboxes[*input.inbox], {});
+  for (const RowRun& run : input.runs) {
+    std::ranges::move(bundles_of(run, step, input), std::back_inserter(bundles));
+    runs_.erase(run.id);
+  }
+  return bundles;
+}
+
+}  // namespace chunkwise::exchange

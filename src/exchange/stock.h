@@ -1,0 +1,56 @@
+// What one node keeps for one job: runs, and its share of each table. For the node's thread only.
+#pragma once
+
+#include <map>
+
+#include "exchange/calls.h"
+#include "exchange/shuffle.h"
+
+namespace chunkwise::exchange {
+
+class Stock {
+ public:
+  struct Table {
+    std::map<uint32_t, std::vector<Bundle>> inboxes;
+    std::map<Key, SegmentPtr> parts;  // Its own, and copies of other nodes'; by their first key.
+    std::map<NodeId, Semaphore> fetching;
+    std::map<uint64_t, Promise<uint64_t>> steps;
+    TaskGroup tasks;
+
+    // Null if no part here has the key.
+    SegmentPtr part_at(const Key& key) const;
+  };
+
+  Stock(NodeId self, Inventory inventory) : self_(self), inventory_(std::move(inventory)) {}
+
+  const Account& account() const { return account_; }
+
+  // Frees what a newer inventory leaves out.
+  void follow(const Inventory& inventory);
+
+  // Throws kScratchLost if the job has dropped it.
+  const std::shared_ptr<Table>& table(ScratchId id);
+
+  void add_run(RunId id, uint64_t generation, Schema schema, std::vector<Bundle> bundles);
+
+  // These two throw kScratchLost if a run is not here.
+  std::vector<const Bundle*> look(const Step& step, const Input& input);
+  std::vector<Bundle> take(const Step& step, const Input& input);
+
+ private:
+  struct Run {
+    uint64_t generation = 0;
+    Schema schema;
+    std::vector<Bundle> bundles;
+  };
+
+  std::vector<Bundle>& bundles_of(const RowRun& run, const Step& step, const Input& input);
+
+  NodeId self_;
+  Inventory inventory_;
+  Account account_ = std::make_shared<std::atomic<uint64_t>>();
+  std::map<RunId, Run> runs_;
+  std::map<ScratchId, std::shared_ptr<Table>> tables_;
+};
+
+}  // namespace chunkwise::exchange

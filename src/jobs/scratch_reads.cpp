@@ -1,0 +1,62 @@
+#include "jobs/scratch_reads.h"
+
+#include "catalog/intervals.h"
+
+namespace chunkwise::jobs {
+
+std::vector<LocalPart> open_scratch(Context& context, const Order& order) {
+  const exchange::PlacedSource& source = order.round->source;
+  std::vector<LocalPart> parts;
+  for (const KeyInterval& run : order.share.runs) {
+    bool first = true;
+    for (View& view : context.depot.open(source.inventory, source.table->table, run)) {
+      const KeyInterval keys = catalog::trim(view.keys, order.share.keys);
+      if (keys.empty()) continue;
+      const bool whole = keys == view.layers.front().segment->label().keys;
+      parts.push_back(
+          {whole ? std::move(view) : view.narrow(keys), whole, false, std::exchange(first, false)});
+    }
+  }
+  return parts;
+}
+
+Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys) {
+  std::vector<SideViews> sides;
+  for (const exchange::PlacedSide& side : round.source.sides) {
+    sides.push_back({co_await context.depot.open_side(round.source.inventory, side.placement, keys),
+                     side.columns});
+  }
+  co_return sides;
+}
+
+void join_uncuttable(const Round& round, const Share& share, std::vector<PlannedPiece>& pieces) {
+  const std::optional<exchange::Placement>& table = round.source.table;
+  if (!table || !(table->whole_keys || table->one_part)) return;
+  const auto run_of = [&](const PlannedPiece& planned) {
+    return catalog::overlapping(share.runs, planned.piece.interval).data();
+  };
+  std::vector<PlannedPiece> joined;
+  for (PlannedPiece& next : pieces) {
+    const bool forbidden =
+        table->one_part || may_straddle(table->schema, next.piece.interval.begin);
+    if (joined.empty() || !forbidden || next.piece.seed || run_of(joined.back()) != run_of(next)) {
+      joined.push_back(std::move(next));
+      continue;
+    }
+    PlannedPiece& last = joined.back();
+    last.piece.interval.end = next.piece.interval.end;
+    last.cost += next.cost;
+    for (View& view : next.views) {
+      if (view.keys != last.views.back().keys) last.views.push_back(std::move(view));
+    }
+    for (const auto& [size, count] : next.chunks) {
+      last.chunks[size] += count;
+    }
+  }
+  for (PlannedPiece& planned : joined) {
+    planned.piece.keys = share.keys.intersect(planned.piece.interval);
+  }
+  pieces = std::move(joined);
+}
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,19 @@
+// How a holder reads scratch tables, as a round's source or as its sides. All of these throw
+// kScratchLost for what is gone. For the node's thread only.
+#pragma once
+
+#include "jobs/context.h"
+#include "jobs/pieces.h"
+
+namespace chunkwise::jobs {
+
+// The order's keys of its scratch table, in key order.
+std::vector<LocalPart> open_scratch(Context& context, const Order& order);
+
+// What the records in `keys` join.
+Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys);
+
+// Joins neighbouring `pieces` wherever the round's scratch table forbids a cut.
+void join_uncuttable(const Round& round, const Share& share, std::vector<PlannedPiece>& pieces);
+
+}  // namespace chunkwise::jobs

@@ -1,0 +1,188 @@
+#include "rows/deal.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "base/error.h"
+
+namespace chunkwise::rows {
+namespace {
+
+constexpr size_t kRowsPerSampledRow = 1024;
+
+double weight_of(std::span<const SampledKey> sample) {
+  return std::transform_reduce(sample.begin(), sample.end(), 0.0, std::plus(),
+                               [](const SampledKey& each) { return each.weight; });
+}
+
+// A key's first eight bytes. Where two keys' heads differ, they compare as the keys do.
+uint64_t head_of(std::string_view key) {
+  uint64_t head = 0;
+  key.copy(reinterpret_cast<char*>(&head), sizeof head);
+  return __builtin_bswap64(head);
+}
+
+class Router {
+ public:
+  Router(const Schema& schema, const ColumnBatch& rows, std::span<const Key> cuts)
+      : schema_(schema), rows_(rows), cuts_(cuts) {
+    for (const Key& cut : cuts) {
+      heads_.push_back(head_of(cut.bytes));
+    }
+  }
+
+  std::vector<uint32_t> route_all() {
+    std::vector<uint32_t> hands(rows_.size);
+    const ColumnType type = schema_.columns[schema_.key.front()].type;
+    const ColumnView& leading = rows_.columns[schema_.key.front()];
+    if (type == ColumnType::kInt || type == ColumnType::kTimestamp) {
+      const auto* values = static_cast<const uint64_t*>(leading.values);
+      for (size_t row = 0; row < hands.size(); ++row) {
+        hands[row] = route_by_head(values[row] ^ uint64_t{1} << 63, row);
+      }
+    } else {
+      for (size_t row = 0; row < hands.size(); ++row) {
+        hands[row] = route_by_head(head_of(key_of(row)), row);
+      }
+    }
+    return hands;
+  }
+
+ private:
+  std::string_view key_of(size_t row) {
+    if (std::exchange(keyed_row_, row) != row) {
+      key_.clear();
+      append_key(key_, schema_, rows_, row);
+    }
+    return key_;
+  }
+
+  uint32_t route_by_head(uint64_t head, size_t row) {
+    // A search without branches, since the rows are in no order that a processor could learn.
+    size_t below = 0;
+    for (size_t size = heads_.size(); size > 1; size -= size / 2) {
+      below += heads_[below + size / 2 - 1] < head ? size / 2 : 0;
+    }
+    below += heads_[below] < head ? 1 : 0;
+    if (below == heads_.size() || heads_[below] != head) return below;
+    const auto above =
+        std::ranges::upper_bound(cuts_.subspan(below), key_of(row), {},
+                                 [](const Key& cut) { return std::string_view(cut.bytes); });
+    return above - cuts_.begin();
+  }
+
+  const Schema& schema_;
+  const ColumnBatch& rows_;
+  std::span<const Key> cuts_;
+  std::vector<uint64_t> heads_;
+  Bytes key_;
+  size_t keyed_row_ = SIZE_MAX;
+};
+
+}  // namespace
+
+RecordBatch sample_rows(const Schema& schema, const RecordBatch& rows) {
+  const size_t count = (rows.size + kRowsPerSampledRow - 1) / kRowsPerSampledRow;
+  std::vector<uint32_t> chosen;
+  // Even steps could keep time with a pattern in the rows.
+  for (uint64_t i = 0, noise = rows.size; i < count; ++i) {
+    noise = noise * 6364136223846793005 + 1442695040888963407;
+    chosen.push_back((i * rows.size + (noise >> 32) % rows.size) / count);
+  }
+  RecordBatch sampled{.size = count};
+  for (const ColumnData& column : rows.columns) {
+    if (std::ranges::find(schema.key, column.index) == schema.key.end()) continue;
+    sampled.columns.push_back({column.index, column.type, column.nullable});
+    sampled.columns.back().append(column.view(), chosen);
+  }
+  return sampled;
+}
+
+void add_keys(Sample& sample, const Schema& schema, const RecordBatch& sampled, uint64_t bytes) {
+  const ColumnBatch view = sampled.view(schema);
+  for (size_t row = 0; row < sampled.size; ++row) {
+    sample.push_back({.weight = static_cast<double>(bytes) / static_cast<double>(sampled.size)});
+    append_key(sample.back().key.bytes, schema, view, row);
+  }
+}
+
+Sample thin(Sample sample, size_t most) {
+  std::ranges::sort(sample, {}, &SampledKey::key);
+  if (sample.size() <= most) return sample;
+  const double step = weight_of(sample) / static_cast<double>(most);
+  Sample kept;
+  double passed = step / 2;
+  for (SampledKey& each : sample) {
+    passed += each.weight;
+    if (passed < step) continue;
+    const double steps = std::floor(passed / step);
+    passed -= steps * step;
+    kept.push_back({std::move(each.key), steps * step});
+  }
+  return kept;
+}
+
+std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, bool whole_keys) {
+  std::ranges::sort(sample, {}, &SampledKey::key);
+  const double part = weight_of(sample) / static_cast<double>(parts);
+  std::vector<Key> cuts;
+  double passed = 0;
+  double next_cut = part;
+  for (auto rest = std::span(sample); !rest.empty();) {
+    const std::string_view leading = leading_prefix(schema, rest.front().key.bytes);
+    const auto same = rest.first(
+        std::ranges::find_if_not(
+            rest, [&](const SampledKey& each) { return each.key.bytes.starts_with(leading); }) -
+        rest.begin());
+    const bool hot = !whole_keys && weight_of(same) > part / 2;
+    for (const SampledKey& each : same) {
+      const bool first = &each == same.data();
+      if ((first || hot) && passed > 0 && passed + each.weight / 2 >= next_cut &&
+          cuts.size() + 1 < parts) {
+        Key cut = first ? Key{Bytes(leading)} : each.key;
+        if (cuts.empty() || cuts.back() < cut) cuts.push_back(std::move(cut));
+        next_cut = std::max(next_cut + part, passed + part / 2);
+      }
+      passed += each.weight;
+    }
+    rest = rest.subspan(same.size());
+  }
+  return cuts;
+}
+
+double heaviest_share(const Sample& sample, std::span<const Key> cuts) {
+  std::vector<double> weights(cuts.size() + 1);
+  for (const SampledKey& each : sample) {
+    weights[std::ranges::upper_bound(cuts, each.key) - cuts.begin()] += each.weight;
+  }
+  return std::ranges::max(weights) / weight_of(sample);
+}
+
+void deal(const Schema& schema, const RecordBatch& rows, std::span<const Key> cuts,
+          std::span<RecordBatch> hands) {
+  CW_CHECK(hands.size() == cuts.size() + 1);
+  const ColumnBatch view = rows.view(schema);
+  if (cuts.empty()) return hands.front().append(view, 0, rows.size);
+  const std::vector<uint32_t> routes = Router(schema, view, cuts).route_all();
+  std::vector<uint32_t> ends(hands.size());
+  for (const uint32_t hand : routes) {
+    ++ends[hand];
+  }
+  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), uint32_t{0});
+  std::vector<uint32_t> order(rows.size);
+  for (uint32_t row = 0; row < order.size(); ++row) {
+    order[ends[routes[row]]++] = row;
+  }
+  for (size_t hand = 0, begin = 0; hand < hands.size(); begin = ends[hand++]) {
+    const auto dealt = std::span(order).subspan(begin, ends[hand] - begin);
+    if (dealt.empty()) continue;
+    for (ColumnData& column : hands[hand].columns) {
+      column.append(view.columns[column.index], dealt);
+    }
+    hands[hand].size += dealt.size();
+  }
+}
+
+}  // namespace chunkwise::rows

@@ -1,0 +1,40 @@
+// Choosing places to cut rows that are in no order, and dealing them out between the cuts. Pure.
+#pragma once
+
+#include <vector>
+
+#include "base/key.h"
+#include "base/record_batch.h"
+
+namespace chunkwise::rows {
+
+struct SampledKey {
+  Key key;
+  double weight = 0;  // The bytes that it stands for.
+
+  CW_FIELDS(key, weight)
+};
+
+using Sample = std::vector<SampledKey>;
+
+// The key columns of about one row in a thousand, and of at least one unless there is none.
+RecordBatch sample_rows(const Schema& schema, const RecordBatch& rows);
+
+// Adds the keys of `sampled`, which stand for `bytes` in all.
+void add_keys(Sample& sample, const Schema& schema, const RecordBatch& sampled, uint64_t bytes);
+
+// A sorted sample of the same weight, with at most `most` keys.
+Sample thin(Sample sample, size_t most);
+
+// Up to `parts` - 1 rising keys that divide the sample evenly. A cut falls inside a value of the
+// leading key only if that value is over half a part, and never if `whole_keys`.
+std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, bool whole_keys);
+
+// The weight of the heaviest stretch between two of `cuts`, as a share of the whole.
+double heaviest_share(const Sample& sample, std::span<const Key> cuts);
+
+// Appends each row to `hands[i]`, where i cuts are at or below its key.
+void deal(const Schema& schema, const RecordBatch& rows, std::span<const Key> cuts,
+          std::span<RecordBatch> hands);
+
+}  // namespace chunkwise::rows

@@ -1,0 +1,202 @@
+#include "jobs/regrouping.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kLittleMemory = 1 << 20;
+
+void run_and_check(Regrouping& job) {
+  job.check(job.cluster.wait(job.cluster.start(0, {}, {.timeout = 5min})));
+}
+
+void expect_all_freed(Regrouping& job) {
+  job.cluster.simulator.run_for(15s);
+  EXPECT_EQ(job.bytes_kept(), 0);
+}
+
+TEST(Exchange, RegroupsInRecordOrderAndFreesEverything) {
+  Regrouping job({});
+  const ProbeCount spills("exchange.spilled");
+  job.at = [&](std::string_view) -> Task<> {
+    EXPECT_GT(job.bytes_kept(), 0);
+    co_return;
+  };
+  run_and_check(job);
+  EXPECT_EQ(job.attempts, 1);
+  EXPECT_EQ(job.placement.nodes.size(), job.cluster.size);
+  EXPECT_EQ(spills(), 0);
+  job.cluster.simulator.run_for(20ms);
+  EXPECT_EQ(job.bytes_kept(), 0);
+}
+
+TEST(Exchange, CutsAHotKeyUnlessToldNotTo) {
+  for (const bool whole_keys : {false, true}) {
+    Regrouping job({.nodes = 8});
+    job.whole_keys = whole_keys;
+    run_and_check(job);
+    const auto straddles = [&](const Key& cut) { return may_straddle(job.placement.schema, cut); };
+    EXPECT_EQ(std::ranges::any_of(job.placement.cuts, straddles), !whole_keys);
+    EXPECT_EQ(std::ranges::any_of(job.piece_starts, straddles), !whole_keys);
+  }
+}
+
+TEST(Exchange, SpillsPastItsAllowance) {
+  Regrouping job({.nodes = 3, .jobs = {.job_memory_bytes = kLittleMemory}});
+  const ProbeCount spills("exchange.spilled");
+  job.at = [&](std::string_view) -> Task<> {
+    for (size_t i = 0; i < job.cluster.size; ++i) {
+      EXPECT_LE(job.cluster.node(i).jobs.shelf().resident_bytes(), kLittleMemory / 4);
+    }
+    co_return;
+  };
+  run_and_check(job);
+  EXPECT_GT(spills(), 0);
+  expect_all_freed(job);
+}
+
+TEST(Exchange, AFullDiskFailsOnlyTheJob) {
+  Regrouping job({.nodes = 3, .jobs = {.job_memory_bytes = kLittleMemory}});
+  for (size_t i = 0; i < job.cluster.size; ++i) {
+    uint64_t used = 0;
+    for (const auto& [name, contents] : job.cluster.machine(i).copy_disk()) {
+      used += contents.size();
+    }
+    job.cluster.machine(i).disk_faults().capacity_bytes = used + used / 10 + 100'000;
+  }
+  const auto finished = job.cluster.wait(job.cluster.start(0, {}));
+  ASSERT_TRUE(finished.report.outcome.failure);
+  EXPECT_EQ(finished.report.outcome.failure->code, ErrorCode::kLimitExceeded);
+  expect_all_freed(job);
+  job.cluster.write(0, 1, 1);
+}
+
+TEST(Exchange, GoesThroughCellsInTwoHops) {
+  Regrouping job({.nodes = 16, .cell_size = 4, .ranges = 32});
+  ASSERT_GT(job.cluster.layout().cells().size(), 2);
+  const ProbeCount two_hops("exchange.two_hops");
+  // A node may reach another cell only through its counterpart there. So cut all other links
+  // while the rows move.
+  job.at = [&](std::string_view stage) -> Task<> {
+    job.cluster.simulator.heal();
+    if (stage != "written") co_return;
+    for (const auto& [from_cell, senders] : job.cluster.layout().cells()) {
+      for (const auto& [to_cell, receivers] : job.cluster.layout().cells()) {
+        for (size_t i = 0; from_cell != to_cell && i < senders.size(); ++i) {
+          for (size_t j = 0; j < receivers.size(); ++j) {
+            if (j == i % receivers.size() || i == j % senders.size()) continue;
+            job.cluster.simulator.cut(job.cluster.layout().node(senders[i])->address,
+                                      job.cluster.layout().node(receivers[j])->address);
+          }
+        }
+      }
+    }
+  };
+  run_and_check(job);
+  EXPECT_EQ(job.attempts, 1);
+  EXPECT_GT(two_hops(), 0);
+  EXPECT_GT(job.placement.nodes.size(), 8);
+  expect_all_freed(job);
+}
+
+// The hedge is cut differently and writes other rows, and the paused node's runs arrive as well.
+TEST(Exchange, CountsOnlyTheRunsOfAcceptedPieces) {
+  Regrouping job({});
+  const ProbeCount hedges("jobs.hedged_silent");
+  const auto running = job.cluster.start(0, {});
+  job.cluster.simulator.run_until([&] { return job.cluster.node(3).executor.pieces_started > 0; },
+                                  1min);
+  job.cluster.machine(3).pause();
+  job.cluster.simulator.run_until([&] { return hedges() > 0; }, 1min);
+  job.cluster.machine(3).resume();
+  job.check(job.cluster.wait(running));
+  EXPECT_EQ(job.attempts, 1);
+  expect_all_freed(job);
+}
+
+TEST(Exchange, SurvivesANodeLostAtAnyMoment) {
+  uint64_t started_again = 0;
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    const bool cells = seed % 2 == 1;
+    Regrouping job({.seed = seed,
+                    .nodes = cells ? 9U : 5U,
+                    .cell_size = cells ? 4U : 32U,
+                    .jobs = {.job_memory_bytes = kLittleMemory << seed % 3 * 2}});
+    Simulator& simulator = job.cluster.simulator;
+    simulator.network_faults().duplicate = 0.05;
+    const std::string_view fatal = std::array{"written", "gathered", "counted"}[seed / 2 % 3];
+    bool reached = false;
+    job.at = [&](std::string_view stage) -> Task<> {
+      reached = reached || stage == fatal;
+      co_return;
+    };
+    const auto running = job.cluster.start(0, {}, {.timeout = 5min});
+    ASSERT_TRUE(simulator.run_until([&] { return reached; }, 1min));
+    simulator.run_for(1us * simulator.random().below(15'000));
+    const size_t victim = 1 + simulator.random().below(job.cluster.size - 1);
+    job.cluster.machine(victim).kill();
+    if (seed % 4 < 2) {
+      job.cluster.machine(victim).start();
+      job.install(victim);
+    }
+    job.check(job.cluster.wait(running));
+    started_again += job.attempts > 1 ? 1 : 0;
+    expect_all_freed(job);
+  }
+  EXPECT_GT(started_again, 8);
+}
+
+TEST(Exchange, AsksAgainWhenMessagesAreLost) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    Regrouping job({.seed = seed, .nodes = 9, .cell_size = 4});
+    const ProbeCount repeats("exchange.step_asked_again");
+    job.at = [&](std::string_view stage) -> Task<> {
+      job.cluster.simulator.network_faults().drop = stage == "written" ? 0.03 : 0;
+      co_return;
+    };
+    run_and_check(job);
+    EXPECT_GT(repeats(), 0);
+  }
+}
+
+TEST(Exchange, FreesTheStateOfAJobThatLostItsDriver) {
+  Regrouping job({.jobs = {.job_memory_bytes = kLittleMemory}});
+  bool gathered = false;
+  job.at = [&](std::string_view stage) -> Task<> {
+    gathered = stage == "gathered";
+    if (gathered) co_await Scheduler::Sleep(Scheduler::current(), Scheduler::current().now() + 1h);
+  };
+  job.cluster.start(2, {}, {.timeout = 5min});
+  ASSERT_TRUE(job.cluster.simulator.run_until([&] { return gathered; }, 1min));
+  job.cluster.simulator.run_for(30s);
+  EXPECT_GT(job.bytes_kept(), 0);
+  job.cluster.machine(2).kill();
+  job.cluster.machine(2).start();
+  expect_all_freed(job);
+}
+
+TEST(Exchange, AJobCannotNameAnothersTablesOrRuns) {
+  JobCluster cluster({});
+  const Schema schema{.columns = {{"n"}}, .key = {0}};
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  rows.columns[0].append(int64_t{1});
+  rows.size = 1;
+  std::optional<RowRun> run;
+  ScratchId table;
+  cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
+    if (!run) {
+      const RowRun first = co_await link.space().write(RunRows::of(schema, rows));
+      table = (co_await link.space().gather({schema, {first}})).id;
+      run = co_await link.space().write(RunRows::of(schema, rows));
+      co_await cluster.machine(0).env().sleep(1min);
+    }
+    EXPECT_FALSE(co_await attempt(link.read_page({KeySet::all(), {0}, 1, false, {table}})));
+    EXPECT_FALSE(co_await attempt(link.space().gather({schema, {*run}})));
+  };
+  const auto first = cluster.start(0, {});
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return run.has_value(); }, 1min));
+  EXPECT_FALSE(cluster.wait(cluster.start(0, {})).report.outcome.failure);
+}
+
+}  // namespace
+}  // namespace chunkwise

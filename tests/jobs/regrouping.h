@@ -1,0 +1,220 @@
+// A job for the simulator that regroups the table, and joins what it made back to the table. Its
+// pieces fold, so which rows they write depends on where they were cut.
+#pragma once
+
+#include <ranges>
+
+#include "exchange/space.h"
+#include "jobs/job_cluster.h"
+
+namespace chunkwise {
+
+class Regrouping {
+ public:
+  static constexpr int64_t kAccounts = 1200;
+  static constexpr int64_t kRecordsPerAccount = 50;
+  static constexpr int64_t kHotGroup = 600;
+
+  // A third of the records are in one group.
+  static int64_t group_of(int64_t account, int64_t n) {
+    return n % 3 == 0 ? kHotGroup : (account * 7919 + n * 104'729) % 1000;
+  }
+
+  explicit Regrouping(JobCluster::Options options) : cluster(sized(options)) {
+    for (size_t i = 0; i < cluster.size; ++i) {
+      install(i);
+    }
+  }
+
+  // Needed again after a restart.
+  void install(size_t i) {
+    FakeExecutor& executor = cluster.node(i).executor;
+    executor.before_rounds = [this](JobLink& link) { return drive(link); };
+    executor.instead = [this, &env = cluster.machine(i).env()](PieceTask task) {
+      return run_piece(env, std::move(task));
+    };
+  }
+
+  void check(const JobCluster::Finished& job) const {
+    ASSERT_FALSE(job.report.outcome.failure) << job.report.outcome.failure->message;
+    std::multimap<int64_t, int64_t> by_group;
+    for (int64_t i = 0; i < kAccounts * kRecordsPerAccount; ++i) {
+      by_group.emplace(group_of(i / kRecordsPerAccount, i % kRecordsPerAccount), i);
+    }
+    EXPECT_TRUE(std::ranges::equal(regrouped, std::views::values(by_group)));
+    int64_t expected = 0;
+    for (int64_t account = 0; account < kAccounts; ++account) {
+      expected +=
+          kRecordsPerAccount * (account + 1) * static_cast<int64_t>(by_group.count(account));
+    }
+    EXPECT_EQ(joined, expected);
+  }
+
+  // Of all running nodes, in memory and on disk.
+  uint64_t bytes_kept() {
+    uint64_t bytes = 0;
+    for (size_t i = 0; i < cluster.size; ++i) {
+      if (!cluster.machine(i).running()) continue;
+      bytes += cluster.node(i).jobs.shelf().resident_bytes();
+      for (const auto& [name, contents] : cluster.machine(i).copy_disk()) {
+        if (name.starts_with("scratch/")) bytes += 1 + contents.size();
+      }
+    }
+    return bytes;
+  }
+
+  JobCluster cluster;
+  bool whole_keys = false;
+  std::function<Task<>(std::string_view stage)> at;  // Called as the job goes.
+  uint64_t attempts = 0;
+  exchange::Placement placement;  // Of the regrouped records.
+  std::vector<Key> piece_starts;  // In them.
+  std::vector<int64_t> regrouped;
+  int64_t joined = 0;
+
+ private:
+  // A piece's result.
+  struct Said {
+    std::optional<RowRun> run;
+    int64_t sum = 0;
+
+    CW_FIELDS(run, sum)
+  };
+
+  static JobCluster::Options sized(JobCluster::Options options) {
+    options.accounts = kAccounts;
+    options.records_per_account = kRecordsPerAccount;
+    return options;
+  }
+
+  static Schema records_schema() {
+    return {.columns = {{"group"}, {"position"}, {"record"}, {"note", ColumnType::kStr}},
+            .key = {0, 1}};
+  }
+  static Schema counts_schema() {
+    return {.columns = {{"group"}, {"position"}, {"count"}}, .key = {0, 1}};
+  }
+  static Schema totals_schema() { return {.columns = {{"group"}, {"count"}}, .key = {0}}; }
+
+  static void add(RecordBatch& rows, std::vector<Field> fields) {
+    for (ColumnData& column : rows.columns) {
+      column.append(fields[column.index]);
+    }
+    ++rows.size;
+  }
+
+  static int64_t number(const ColumnBatch& batch, ColumnIndex column, size_t row) {
+    const Field field = batch.columns[column].field(ColumnType::kInt, row);
+    return field.index() == 0 ? 0 : std::get<int64_t>(field);
+  }
+
+  Task<PieceResult> run_piece(Env& env, PieceTask task) {
+    const PieceCode& code = task.round->code;
+    const Schema schema = code.program == "regroup" ? records_schema() : counts_schema();
+    RecordBatch rows = RecordBatch::with_all_columns(schema);
+    std::map<int64_t, int64_t> counts;
+    Said said;
+    PieceResult result;
+    const auto source = jobs::open_views(task.views, {}, task.sides);
+    const auto cursor = source->scan(task.piece.keys, code.columns);
+    while (const ColumnBatch* batch = cursor->next()) {
+      for (size_t row = 0; row < batch->size; ++row, ++result.partial.records) {
+        const int64_t first = number(*batch, 0, row);
+        if (code.program == "regroup") {
+          const int64_t n = number(*batch, 1, row);
+          add(rows, {group_of(first, n), static_cast<int64_t>(rows.size),
+                     first * kRecordsPerAccount + n, std::string_view("a note of some length")});
+        } else if (code.program == "count") {
+          ++counts[first];
+        } else {
+          said.sum += (first + 1) * number(*batch, 3, row);
+        }
+      }
+    }
+    for (const auto& [group, count] : counts) {
+      add(rows, {group, static_cast<int64_t>(rows.size), count});
+    }
+    if (rows.size > 0) {
+      said.run = result.runs.emplace_back(RunRows::of(schema, rows)).describe(task.first_run);
+    }
+    if (code.program == "count") piece_starts.push_back(task.piece.interval.begin);
+    result.partial.body = encode(said);
+    const Duration time = 10us * result.partial.records;
+    result.nanoseconds = time.count();
+    co_await env.sleep(time);
+    co_return result;
+  }
+
+  static Task<std::vector<Said>> run(JobLink& link, PieceCode code, Source source) {
+    const RoundResult result = co_await link.run_round(
+        {.code = std::move(code), .keys = KeySet::all(), .merge = false, .source = source});
+    std::vector<Said> all;
+    for (const PartialResult& partial : result.partials) {
+      all.push_back(decode<Said>(partial.body));
+    }
+    co_return all;
+  }
+
+  Task<ScratchId> gather(JobLink& link, Schema schema, std::vector<Said> all) const {
+    GatherRequest request{.schema = std::move(schema), .position = 1, .whole_keys = whole_keys};
+    int64_t position = 0;
+    for (Said& said : all) {
+      if (!said.run) continue;
+      said.run->first_position = std::exchange(position, position + said.run->rows);
+      request.runs.push_back(*said.run);
+    }
+    co_return (co_await link.space().gather(std::move(request))).id;
+  }
+
+  static Task<RecordBatch> read_all(JobLink& link, Schema schema, ScratchId table, bool scattered) {
+    const std::vector<ColumnIndex> columns{0, 2};
+    RecordBatch all = RecordBatch::with_columns(schema, columns);
+    for (std::optional<Key> next = Key{}; next;) {
+      Page page =
+          co_await link.read_page({KeySet(KeyInterval{*next}), columns, 9000, scattered, {table}});
+      all.append(page.records.view(schema), 0, page.records.size);
+      next = page.resume;
+    }
+    co_return all;
+  }
+
+  Task<> reach(std::string_view stage) const {
+    if (at) co_await at(stage);
+  }
+
+  Task<> drive(JobLink& link) {
+    ++attempts;
+    std::vector<Said> said = co_await run(link, {"regroup", "", {0, 1}}, {});
+    co_await reach("written");
+    const ScratchId records = co_await gather(link, records_schema(), std::move(said));
+    placement = *link.space().place({records}).table;
+    co_await reach("gathered");
+    const RecordBatch read = co_await read_all(link, records_schema(), records, attempts % 2 == 0);
+    const auto* numbers = static_cast<const int64_t*>(read.columns[1].view().values);
+    regrouped.assign(numbers, numbers + read.size);
+
+    const ScratchId counts =
+        co_await gather(link, counts_schema(), co_await run(link, {"count", "", {0}}, {records}));
+    link.space().drop(records);
+    link.space().drop_runs();
+    co_await reach("counted");
+    const RecordBatch partial = co_await read_all(link, counts_schema(), counts, true);
+    std::map<int64_t, int64_t> totals;
+    for (size_t row = 0; row < partial.size; ++row) {
+      const ColumnBatch view = partial.view(counts_schema());
+      totals[number(view, 0, row)] += number(view, 2, row);
+    }
+    RecordBatch rows = RecordBatch::with_all_columns(totals_schema());
+    for (const auto& [group, count] : totals) {
+      add(rows, {group, count});
+    }
+    const RowRun uploaded = co_await link.space().write(RunRows::of(totals_schema(), rows));
+    const ScratchTable side = co_await link.space().gather({totals_schema(), {uploaded}});
+    joined = 0;
+    for (const Said& each : co_await run(link, {"join", "", {0, 3}}, {{}, {{side.id, {1}}}})) {
+      joined += each.sum;
+    }
+  }
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,120 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+
+#include "base/error.h"
+#include "rows/deal.h"
+#include "rows/sort.h"
+
+namespace chunkwise::rows {
+namespace {
+
+// Rows with distinct keys of random types, whose fields repeat and share long beginnings.
+struct RandomRows {
+  explicit RandomRows(uint64_t seed) : random(seed) {
+    for (ColumnIndex i = 0, count = 1 + random() % 3; i < count; ++i) {
+      schema.columns.push_back({"", static_cast<ColumnType>(random() % 7)});
+      schema.key.push_back(i);
+      spreads.push_back(uint64_t{1} << random() % 64);
+    }
+    rows = RecordBatch::with_all_columns(schema);
+    for (size_t tries = random() % (uint64_t{2} << random() % 13); tries > 0; --tries) {
+      add_row();
+    }
+  }
+
+  void add_row() {
+    std::vector<std::string> texts(schema.key.size());
+    std::vector<Field> fields;
+    for (const ColumnIndex i : schema.key) {
+      const auto number = static_cast<int64_t>(random() % spreads[i] - spreads[i] / 2);
+      fields.push_back(field_of(schema.columns[i].type, number, texts[i]));
+    }
+    const Key key = make_key(schema, fields);
+    if (!by_key.emplace(key, rows.size).second) return;
+    for (const ColumnIndex i : schema.key) {
+      rows.columns[i].append(fields[i]);
+    }
+    ++rows.size;
+  }
+
+  Field field_of(ColumnType type, int64_t number, std::string& text) {
+    if (type == ColumnType::kBool) return number % 2 == 0;
+    if (type == ColumnType::kFloat) return static_cast<double>(number) / 8;
+    if (!is_text(type)) return number;
+    if (type == ColumnType::kDecimal) return text = fmt::format("{}E{}", number, random() % 3);
+    text.assign(random() % 3 * 7, 'a');
+    for (auto rest = static_cast<uint64_t>(number) % 100'000; rest > 0; rest /= 3) {
+      text += "\0a\xff"[rest % 3];
+    }
+    return text;
+  }
+
+  std::mt19937_64 random;
+  Schema schema;
+  std::vector<uint64_t> spreads;
+  RecordBatch rows;
+  std::map<Key, uint32_t> by_key;
+};
+
+TEST(Rows, SortAsTheirEncodedKeysDo) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    const RandomRows made(seed);
+    std::vector<uint32_t> expected;
+    for (const auto& [key, row] : made.by_key) {
+      expected.push_back(row);
+    }
+    ASSERT_EQ(key_order(made.schema, made.rows.view(made.schema)), expected) << seed;
+  }
+}
+
+TEST(Rows, WithOneKeyAreRefused) {
+  const Schema schema{.columns = {{"", ColumnType::kFloat}}, .key = {0}};
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  rows.columns[0].append(0.0);
+  rows.columns[0].append(-0.0);
+  rows.size = 2;
+  EXPECT_THROW(key_order(schema, rows.view(schema)), Error);
+}
+
+TEST(Rows, AreDealtBetweenTheirCuts) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    RandomRows made(seed);
+    Sample sample;
+    add_keys(sample, made.schema, made.rows, made.rows.byte_size());
+    const bool whole_keys = seed % 2 == 0;
+    const auto cuts = choose_cuts(made.schema, thin(sample, 200), 1 + seed % 20, whole_keys);
+    std::vector hands(cuts.size() + 1, RecordBatch::with_all_columns(made.schema));
+    deal(made.schema, made.rows, cuts, hands);
+    for (size_t i = 0; i < hands.size(); ++i) {
+      ASSERT_FALSE(whole_keys && i > 0 && may_straddle(made.schema, cuts[i - 1]));
+      Sample dealt;
+      add_keys(dealt, made.schema, hands[i], 1);
+      for (const auto& [key, weight] : dealt) {
+        ASSERT_EQ(std::ranges::upper_bound(cuts, key) - cuts.begin(), i) << seed;
+        ASSERT_EQ(made.by_key.erase(key), 1);
+      }
+    }
+    ASSERT_TRUE(made.by_key.empty());
+  }
+}
+
+TEST(Rows, OnlyAHotKeyIsCut) {
+  const Schema schema{.columns = {{}, {}}, .key = {0, 1}};
+  constexpr int64_t kHot = 500;
+  Sample sample;
+  for (int64_t i = 0; i < 4000; ++i) {
+    const std::vector<Field> fields{i % 2 == 0 ? kHot : i / 4, i};
+    sample.push_back({make_key(schema, fields), 1});
+  }
+  const auto cuts = choose_cuts(schema, sample, 10, false);
+  EXPECT_LT(heaviest_share(sample, cuts), 0.12);
+  for (const Key& cut : cuts) {
+    EXPECT_TRUE(!may_straddle(schema, cut) || read_key_int(cut.bytes) == kHot);
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise::rows
