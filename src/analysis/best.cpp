@@ -142,7 +142,8 @@ bool Recogniser::is_best(Update& update) {
 void Recogniser::settle_creation(Update& update) const {
   const Term* first = update.test->parts[0];
   const bool starts_absent =
-      first->form == Form::kHas && terms_.entry_values(first->parts[0]).empty() &&
+      first->form == Form::kHas && !terms_.is_held(first->parts[0]) &&
+      terms_.entry_values(first->parts[0]).empty() &&
       terms_.loop().facts[first->parts[0]->variable()].value.items().size() <= 1;
   for (const Term* slot : update.slots) {
     for (const Term* step : slot->path()) {
@@ -158,6 +159,7 @@ void Recogniser::settle_creation(Update& update) const {
 
 // Whether every list at the slot is a heap to begin with. Raises the limit to the longest.
 bool Recogniser::holds_heaps(const Term* slot, Limit& limit) const {
+  if (terms_.is_held(slot)) return false;
   for (const uint32_t id : slot->type.objects) {
     const Object& object = terms_.heap()[id];
     if (object.kind != Kind::kList ||

@@ -48,33 +48,44 @@ void refill(const Value& entry, Builder& out, VariableIndex variable, Register v
                   {object, value});
 }
 
-}  // namespace
-
-bool is_bounded(const Loop& loop, const Inference& inference, VariableIndex variable,
-                bool follows_carry) {
+// Whether each object in the variable that gains items also loses them.
+bool stays_small(const Loop& loop, const Inference& inference, VariableIndex variable,
+                 bool follows_carry) {
   IndexSet grown;
   IndexSet emptied;
-  bool is_reset = false;
   for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
     const Behaviour& behaviour = inference.of(instruction);
-    if (instruction.op == Op::kStore && instruction.index == variable) {
-      is_reset |= instruction.arguments.empty() ||
-                  !std::ranges::all_of(behaviour.arguments[0].objects,
-                                       [&](uint32_t id) { return inference.heap[id].at_entry; });
-    }
     const bool at_constant = instruction.op == Op::kSetAttribute ||
                              (instruction.op == Op::kSetItem &&
                               (inference.heap.object_kinds(behaviour.mutated) & kDicts) == 0);
     if (!at_constant) grown.merge(behaviour.mutated | behaviour.filled);
     if (is_among(instruction.name, "clear popitem")) emptied.merge(behaviour.mutated);
   });
-  return is_reset || std::ranges::all_of(inference.reach[variable] & grown, [&](uint32_t id) {
-           const Object& object = inference.heap[id];
-           const bool is_within_emptied = inference.variables[variable].objects.intersects(emptied);
-           const bool is_record = object.is(kDicts) && object.rest.empty();
-           return is_within_emptied || is_record || object.bounded || emptied.contains(id) ||
-                  (object.loses_items && (follows_carry || object.is(kSequences)));
-         });
+  return std::ranges::all_of(inference.reach[variable] & grown, [&](uint32_t id) {
+    const Object& object = inference.heap[id];
+    const bool is_within_emptied = inference.variables[variable].objects.intersects(emptied);
+    const bool is_record = object.is(kDicts) && object.rest.empty();
+    return is_within_emptied || is_record || object.bounded || emptied.contains(id) ||
+           (object.loses_items && (follows_carry || object.is(kSequences)));
+  });
+}
+
+}  // namespace
+
+bool is_bounded(const Loop& loop, const Inference& inference, VariableIndex variable,
+                bool follows_carry) {
+  bool is_reset = false;
+  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
+    if (instruction.op != Op::kStore || instruction.index != variable) return;
+    is_reset |= instruction.arguments.empty() ||
+                !std::ranges::all_of(inference.of(instruction).arguments[0].objects,
+                                     [&](uint32_t id) { return inference.heap[id].at_entry; });
+  });
+  return is_reset || stays_small(loop, inference, variable, follows_carry);
+}
+
+bool is_bounded_cell(const Loop& loop, const Inference& inference, VariableIndex cell) {
+  return stays_small(loop, inference, cell, true);
 }
 
 bool never_forgets(const Loop& loop, const Inference& inference, VariableIndex variable,

@@ -12,6 +12,9 @@ namespace chunkwise::analysis {
 bool is_bounded(const Loop& loop, const Inference& inference, VariableIndex variable,
                 bool follows_carry);
 
+// The same for a cell, over the records of one key.
+bool is_bounded_cell(const Loop& loop, const Inference& inference, VariableIndex cell);
+
 // Whether the variable is only ever added to, so that a wrong start stays wrong. With
 // `counts_feedback`, an addend that depends on the variable itself may correct it.
 bool never_forgets(const Loop& loop, const Inference& inference, VariableIndex variable,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/carry.h"
+#include "analysis/logs.h"
 #include "analysis/normalize.h"
 #include "analysis/simplify.h"
 #include "analysis/taint.h"
@@ -30,7 +31,8 @@ Loop slice_for(Loop loop, const IndexSet& variables, const IndexSet& others) {
 
 class Classifier {
  public:
-  explicit Classifier(const Loop& loop) : loop_(loop), inference_(loop) {}
+  Classifier(const Loop& loop, const Preferences& preferences)
+      : loop_(loop), inference_(loop), preferences_(preferences) {}
 
   Classification run() {
     while (true) {
@@ -38,6 +40,8 @@ class Classifier {
       if (promote(result.split)) continue;
       if (result.split.entangled.empty()) {
         result.refusals = refusals_;
+        result.state = inference_.written - moved();
+        result.changed = changed_variables(inference_);
         return result;
       }
       demote(result.split.entangled);
@@ -141,7 +145,8 @@ class Classifier {
   // Moves one group of variables that depend on one another, and on none of the driver's.
   bool promote(const Split& split) {
     const IndexSet drivers = inference_.written - moved();
-    for (const VariableIndex variable : (split.logged | split.gated) - tried_) {
+    for (const VariableIndex variable :
+         (split.logged | split.gated | preferences_.cells) - tried_) {
       IndexSet sources;
       for (const VariableIndex other : inference_.written) {
         if (spread({other}).contains(variable)) sources.insert(other);
@@ -159,12 +164,14 @@ class Classifier {
     IndexSet others;
     bool is_read = false;
     for (const VariableIndex variable : group) {
-      const auto cell = find_cell(loop_, inference_, variable);
+      if (loop_.facts[variable].held) return false;
+      const auto cell = find_cell(loop_, inference_, variable, leading_key_registers(loop_));
       cell ? cells.push_back(*cell) : void(others.insert(variable));
       is_read |=
           influence_of(variable).stops || !(influence_of(variable).variables - group).empty();
     }
     if (!is_logged && !others.empty()) return false;
+    if (preferences_.one_piece) return carried_.merge(group);
     std::vector<Cell> earlier = cells_;
     const std::optional<Loop> totals =
         is_logged ? totals_of(with_cells(earlier), group) : std::nullopt;
@@ -173,11 +180,9 @@ class Classifier {
 
     for (const VariableIndex variable : others) {
       if (is_bounded(loop_, inference_, variable, !sources.empty())) continue;
-      const Schema& schema = loop_.program.schema;
-      refusals_[variable] = fmt::format(
-          "grows with the table, and is both read and written at keys other than `t.{}`; gather it "
-          "in one loop and read it in a second",
-          schema.columns[schema.key[0]].name);
+      refusals_[variable] =
+          "grows with the table, and its entries depend on one another, so they are updated in one "
+          "place; if you can, gather it in one loop and read it in a second";
       return false;
     }
     std::ranges::copy(cells, std::back_inserter(cells_));
@@ -200,6 +205,7 @@ class Classifier {
 
   const Loop& loop_;
   const Inference inference_;
+  const Preferences& preferences_;
   std::map<VariableIndex, Influence> influences_;
 
   std::vector<Cell> cells_;
@@ -229,15 +235,15 @@ std::optional<Loop> without_reads_of(const Loop& loop, VariableIndex list, const
 
 }  // namespace
 
-Classification classify(Loop loop) {
-  Classification best = Classifier(loop).run();
+Classification classify(Loop loop, const Preferences& preferences) {
+  Classification best = Classifier(loop, preferences).run();
   for (const VariableIndex list : IndexSet(best.split.logged)) {
     if (loop.facts[list].value.kind() != Kind::kList || !best.split.logged.contains(list)) continue;
     std::optional<Loop> rewritten = without_reads_of(loop, list, best.split.logged);
     if (!rewritten) continue;
     Loop& other = *rewritten;
     simplify(other);
-    Classification result = Classifier(other).run();
+    Classification result = Classifier(other, preferences).run();
     if (!(result.split.logged - best.split.logged).empty() || result.split.logged.contains(list))
       continue;
     best = std::move(result);

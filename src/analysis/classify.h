@@ -19,10 +19,17 @@ struct Classification {
   IndexSet rebound;
   std::optional<Loop> totals;  // With the first of the split's variables.
 
+  IndexSet state;  // The variables that the handlers may change, or that are held.
+  IndexSet changed;
   std::map<VariableIndex, std::string> refusals;  // Why each could not be moved.
 };
 
+struct Preferences {
+  bool one_piece = false;  // So that the carry may be of any size, and needs no guess.
+  IndexSet cells;          // Keyed if they can be, even if they have folds.
+};
+
 // `loop` is normalised.
-Classification classify(Loop loop);
+Classification classify(Loop loop, const Preferences& preferences = {});
 
 }  // namespace chunkwise::analysis

@@ -22,12 +22,11 @@ bool names_part(const Object& object, const Value* key) {
   return (kinds_of(key->kind()) & (kStr | kInt | kBool | kNone)) != 0;
 }
 
-bool is_callable(const Value& value) {
-  return value.text() == "class" || value.text().starts_with("operator.") ||
-         value.text().starts_with("functools.");
-}
-
 }  // namespace
+
+bool is_callable(std::string_view name) {
+  return name == "class" || name.starts_with("operator.") || name.starts_with("functools.");
+}
 
 Kinds kinds_of_column(const Column& column) {
   constexpr Kinds kByType[] = {kInt,    kFloat, kStr, kBool, kBytes, kinds_of(Kind::kTimestamp),
@@ -54,10 +53,37 @@ Abstract Heap::describe(const Value& value) {
   return result;
 }
 
+Abstract Heap::describe(const Type& type, bool at_entry) {
+  Abstract result;
+  for (const Shape& shape : type.shapes) {
+    if (shape.kind < Kind::kTuple || shape.kind == Kind::kRecord || shape.kind == Kind::kBuilt) {
+      result.kinds |= kinds_of(shape.kind);
+      continue;
+    }
+    const uint32_t id = add(shape.kind, shape.kind == Kind::kObject ? shape.number : 0);
+    result.objects.insert(id);
+    Object& object = objects_[id];
+    object.at_entry = at_entry;
+    if (shape.kind == Kind::kLibrary) object.name = shape.names.at(0);
+    if (shape.kind == Kind::kTuple) object.length = shape.number;
+    for (size_t i = 0; i < shape.parts.size(); ++i) {
+      const Abstract part = describe(shape.parts[i], at_entry);
+      if (shape.kind == Kind::kObject) {
+        object.parts.push_back({Value::str(shape.names.at(i)), part, true});
+      } else if (object.length != kAnyLength) {
+        object.parts.push_back({Value::integer(static_cast<int64_t>(i)), part, true});
+      } else {
+        (!object.is(kDicts) || i == 1 ? object.rest : i == 0 ? object.keys : object.factory) = part;
+      }
+    }
+  }
+  return result;
+}
+
 void Heap::absorb(Abstract& into, const Value& value) {
   const Kind kind = value.kind();
   if (kind < Kind::kTuple || kind == Kind::kRecord ||
-      (kind == Kind::kBuilt && !is_callable(value))) {
+      (kind == Kind::kBuilt && !is_callable(value.text()))) {
     into.kinds |= kinds_of(kind);
     return;
   }

@@ -51,6 +51,8 @@ constexpr Kind kIterator = Kind::kUnbound;
 constexpr Kind kRange = Kind::kInt;
 
 Kinds kinds_of_column(const Column& column);
+// Of a kBuilt with this name.
+bool is_callable(std::string_view name);
 
 struct Abstract {
   Kinds kinds = 0;
@@ -104,6 +106,8 @@ class Heap {
 
   uint32_t add(Kind kind, uint32_t index = 0);
   Abstract describe(const Value& value);
+  // Any value of this type, in new objects.
+  Abstract describe(const Type& type, bool at_entry);
 
   // `key` is null where it is not a constant.
   Abstract item(const Object& object, const Value* key) const;

@@ -6,6 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <initializer_list>
+#include <span>
 #include <utility>
 
 namespace chunkwise::analysis {
@@ -15,7 +16,8 @@ class IndexSet {
   static constexpr uint32_t kEnd = UINT32_MAX;
 
   IndexSet() = default;
-  IndexSet(std::initializer_list<uint32_t> indexes) {
+  IndexSet(std::initializer_list<uint32_t> indexes) : IndexSet(std::span(indexes)) {}
+  explicit IndexSet(std::span<const uint32_t> indexes) {
     for (const uint32_t index : indexes) {
       insert(index);
     }

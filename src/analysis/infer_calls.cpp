@@ -169,7 +169,7 @@ void Inferrer::render(const Abstract& value) {
   bool exact = (everything.kinds & kUnprintable) == 0;
   if ((everything.kinds & kRecord) != 0) {
     result_.reads_whole_records = true;
-    exact &= program.record_columns.size() == program.schema.columns.size();
+    exact &= program.record_columns.size() == program.record_schema().columns.size();
   }
   for (const uint32_t id : everything.objects) {
     const Object& object = heap_[id];
@@ -436,10 +436,10 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     return item;
   }
   if (name == "builtins.getattr" && first.only(kRecord) &&
-      loop_.program.record_columns.size() == loop_.program.schema.columns.size()) {
+      loop_.program.record_columns.size() == loop_.program.record_schema().columns.size()) {
     result_.reads_whole_records = true;
     Abstract value = call.at(2);
-    for (const Column& column : loop_.program.schema.columns) {
+    for (const Column& column : loop_.program.record_schema().columns) {
       value.kinds |= kinds_of_column(column);
     }
     return value;

@@ -248,8 +248,8 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
   Abstract result;
   bool safe = (owner.kinds & ~kRecord) == 0;
   if ((owner.kinds & kRecord) != 0) {
-    const auto column = program.schema.find(name);
-    if (column) result.kinds |= kinds_of_column(program.schema.columns[*column]);
+    const auto column = program.record_schema().find(name);
+    if (column) result.kinds |= kinds_of_column(program.record_schema().columns[*column]);
     if (!column) unknown();
   }
   if ((owner.kinds & ~(kRecord | kNone)) != 0) {

@@ -51,7 +51,14 @@ Inferrer::Inferrer(const Loop& loop, Inference& result)
 
 void Inferrer::run() {
   for (const VariableFacts& facts : loop_.facts) {
-    result_.variables.push_back(heap_.describe(facts.value));
+    result_.variables.push_back(heap_.describe(facts.container()));
+    if (!facts.held) continue;
+    const uint32_t id = *result_.variables.back().objects.begin();
+    const Abstract keys = heap_.describe(facts.held->key, true);
+    const Abstract values = heap_.describe(facts.held->value, true);
+    heap_[id].length = kAnyLength;
+    heap_[id].rest = values;
+    (heap_[id].is(kSets) ? heap_[id].rest : heap_[id].keys) = keys;
   }
   result_.registers.resize(loop_.body().registers);
   frames_[loop_.program.body].called = true;
@@ -96,6 +103,7 @@ void Inferrer::run_function(FunctionIndex index) {
 }
 
 void Inferrer::summarise() {
+  IndexSet loaded;
   for_each_instruction(loop_.body().body, [&](const Instruction& instruction) {
     Behaviour& behaviour = result_.behaviours[&instruction];
     if (behaviour.runs_job_code) {
@@ -118,11 +126,15 @@ void Inferrer::summarise() {
     }
     result_.mutated.merge(behaviour.mutated | behaviour.filled);
     result_.rebound.merge(behaviour.stores);
+    loaded.merge(behaviour.loads);
   });
   result_.written = result_.rebound;
   for (VariableIndex variable = 0; variable < result_.variables.size(); ++variable) {
     result_.reach.push_back(heap_.reach(result_.variables[variable]));
-    if (result_.reach.back().intersects(result_.mutated)) result_.written.insert(variable);
+    if (result_.reach.back().intersects(result_.mutated) ||
+        (loop_.facts[variable].held && loaded.contains(variable))) {
+      result_.written.insert(variable);
+    }
   }
 }
 
@@ -282,6 +294,12 @@ Abstract Inferrer::evaluate(const Instruction& instruction, const Call& call) {
       return render(call.at(0)), Abstract{kStr};
     case Op::kConcatenate:
       return cannot_raise(), Abstract{kStr};
+    case Op::kUnbox: {
+      const auto [known, is_new] = constants_.try_emplace(&instruction);
+      if (is_new)
+        known->second = heap_.describe(loop_.program.boxes[instruction.index].type, false);
+      return cannot_raise(), known->second;
+    }
     case Op::kCallLibrary:
       return call_library(instruction.name, call);
     case Op::kCallMethod:

@@ -47,9 +47,10 @@ struct Inference {
   std::vector<Abstract> variables;
   std::vector<IndexSet> reach;  // Objects.
 
-  IndexSet mutated;                  // Objects, the filled ones too.
-  IndexSet rebound;                  // Variables.
-  IndexSet written;                  // Those rebound, or that reach a mutated object.
+  IndexSet mutated;  // Objects, the filled ones too.
+  IndexSet rebound;  // Variables.
+  // Those rebound, or that reach a mutated object; and the held ones, which no piece has a copy of.
+  IndexSet written;
   IndexSet captured;                 // Those that a function other than the body uses.
   bool reads_whole_records = false;  // Other than by a named attribute.
 };

@@ -8,11 +8,20 @@
 
 namespace chunkwise::analysis {
 
-// None unless the variable is a dict or set that is keyed in this way.
-std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, VariableIndex variable);
+// The registers that always hold the record's leading key.
+IndexSet leading_key_registers(const Loop& loop);
+
+// None unless the variable is a dict or set that is keyed in this way, by the registers `keys`.
+std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, VariableIndex variable,
+                              const IndexSet& keys);
 
 // Rewrites the loop to use these cells, whose variables it adds. Sets its current_key and finish.
 void use_cells(Loop& loop, std::vector<Cell>& cells);
+
+// Makes the loop `leave` each leading key when its records or a stretch end, and `enter` the next.
+// Sets its current_key and finish.
+using KeyAction = std::function<void(Builder&, Register key)>;
+void follow_leading_key(Loop& loop, const KeyAction& leave, const KeyAction& enter);
 
 // Makes a cell that is not tied to the carry's key, so that other state may share its object. False
 // if the variable is not keyed, or is read after the loop.

@@ -180,6 +180,7 @@ bool test_before_lookups(Loop& loop, const Inference& inference) {
 
 bool freeze_defaultdicts(Loop& loop, const Inference& inference) {
   for (const VariableIndex variable : inference.written - inference.rebound - inference.captured) {
+    if (loop.facts[variable].held) continue;
     std::vector<Use> lookups;
     bool only_filled = true;
     bool is_read = false;

@@ -8,6 +8,8 @@ namespace chunkwise::analysis {
 
 Loop::Loop(const LoweredLoop& lowered)
     : program(lowered.program), facts(lowered.facts), homes(facts.size()), line(lowered.line) {
+  given_functions = program.functions.size();
+  given_variables = facts.size();
   for (VariableFacts& known : facts) {
     known.layout_seen &= known.used_after;
   }

@@ -62,7 +62,12 @@ struct Loop {
   std::vector<Deferral> deferrals;
   // Cells that are ordinary variables, each with the variable that holds its key.
   std::vector<std::pair<Cell, VariableIndex>> plain_cells;
+  std::vector<SideUse> sides;
   std::vector<Remark> remarks;
+  // How many functions the front end made, and how many variables the driver has.
+  size_t given_functions = 0;
+  size_t given_variables = 0;
+  int depth = 0;  // How many stages come before this one.
   SourceLine line;
   uint32_t labels = 0;  // Above every label in use.
 };

@@ -7,6 +7,7 @@
 
 #include "analysis/inferrer.h"
 #include "analysis/liveness.h"
+#include "analysis/sides.h"
 #include "analysis/simplify.h"
 #include "program/compare.h"
 
@@ -53,6 +54,7 @@ VariableIndex add_part(Loop& loop, VariableIndex parent, size_t position) {
                                   : fmt::format("{}[{}]", loop.name_of(parent), to_string(key)),
                         {});
   facts.value = whole.items()[position];
+  facts.may_hold = false;
   loop.facts[part] = std::move(facts);
   loop.homes[part] = Home{parent, key, attribute};
   return part;
@@ -201,7 +203,7 @@ void normalize(Loop& loop) {
         !split_records(loop, inference) && !freeze_defaultdicts(loop, inference) &&
         !test_before_lookups(loop, inference) && !freeze_keys(loop, inference) &&
         !spell_out_updates(loop, inference) && !test_for_none(loop, inference) &&
-        !recompute_memos(loop, inference)) {
+        !recompute_memos(loop, inference) && !read_held(loop, inference)) {
       return;
     }
   }

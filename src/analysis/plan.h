@@ -1,10 +1,12 @@
 // How one loop over the table is split: the analysis's input and its answer.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "program/packing.h"
 #include "program/program.h"
 
 namespace chunkwise {
@@ -15,6 +17,16 @@ struct BestOnly {
   VariableIndex limit = 0;
   bool greatest = true;
   bool sorts_all = false;  // So it raises if any two of them cannot be compared.
+};
+
+// A collection that is held in the cluster, as one program sees it.
+struct HeldShape {
+  Value empty;  // A container of its kind, with its factory and no entries.
+  Type key;
+  Type value;
+  RowFormat format;
+  std::vector<uint32_t> classes;  // The program's number for each class of the encoded objects.
+  uint64_t size = 0;
 };
 
 // What is known of a variable at loop entry. The defaults of the uses are the safe ones.
@@ -34,6 +46,15 @@ struct VariableFacts {
   // For a list that the loop only appends to.
   std::optional<BestOnly> best_only;
   bool exact_sum_only = false;  // Only math.fsum reads it.
+
+  // It is held in the cluster. Its `value` is then unbound, and it is not `opaque`.
+  std::optional<HeldShape> held;
+  bool may_hold = false;  // The pass may leave it held.
+  // Of a defaultdict: later code may notice the entries that this loop's lookups insert.
+  bool keys_seen = true;
+
+  // Of a held variable, without its entries.
+  const Value& container() const { return held ? held->empty : value; }
 };
 
 // The analyst's loop, meaning exactly what its source means. It has no sinks, and every role is
@@ -42,6 +63,11 @@ struct LoweredLoop {
   Program program;
   std::vector<VariableFacts> facts;  // By variable.
   SourceLine line;
+
+  // Set for a loop over a held collection that is in order. The program's schema is still that of
+  // the job's table, but kField 0 reads an entry's key and kField 1 its value, or a list's item.
+  // Each read makes a fresh copy, and there is no kRecord.
+  std::optional<HeldShape> source;
 };
 
 enum class Mode : uint8_t { kParallel, kPartly, kSequential };
@@ -59,6 +85,28 @@ struct Remark {
   SourceLine line;
   std::string text;
 };
+
+// Sinks whose handlers share their variables with no others. Their calls can be replayed by
+// themselves, and so in the cluster (analysis/routes.h).
+struct Log {
+  std::vector<SinkIndex> sinks;
+  std::vector<VariableIndex> variables;
+  bool is_folded = false;  // The analysis has a fold for all of it.
+  bool must_stay = false;  // The driver cannot replay it.
+  // Its one sink has no handler: each call is the last state of an entry of its one variable.
+  bool has_entries = false;
+  bool may_hold = false;  // Its first variable.
+};
+
+// The source is joined with these columns of a held variable, at its leading key.
+struct SideUse {
+  VariableIndex variable = 0;
+  std::vector<ColumnIndex> columns;
+};
+
+namespace analysis {
+struct Basis;
+}
 
 struct Plan {
   Mode mode = Mode::kSequential;
@@ -86,6 +134,20 @@ struct Plan {
   // The pieces only pick records: sink 0 logs each as its one operand, and has no real handler.
   // The driver then runs the analyst's own loop on them.
   bool filter = false;
+  // For when a filter picks too many: a plan whose logs, exits and all, stay in the cluster.
+  std::shared_ptr<const Plan> unfiltered;
+
+  // Held variables that the loop needs in the driver. With any, it must be planned again.
+  std::vector<VariableIndex> fill;
+  std::vector<SideUse> sides;
+  std::vector<Log> logs;  // Those that may stay in the cluster.
+  // Not zero if the source is out of the loop's order. Each call with a handler then has one more
+  // operand, its position: its row's times this, plus the number of calls that the row has made.
+  int64_t stride = 0;
+  // Each kAll call with a handler ends in the fields of its row's key.
+  bool traced = false;
+  bool whole_keys = false;  // The state of one leading key is too large to carry across a cut.
+  std::shared_ptr<const analysis::Basis> basis;  // What later stages are planned from.
 };
 
 Plan plan_loop(const LoweredLoop& loop);

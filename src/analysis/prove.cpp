@@ -122,7 +122,7 @@ class Prover {
         slot->type.objects, [&](uint32_t id) { return terms_.heap()[id].is_mutable; });
     if (!fits || !reads_itself ||
         (is_mutable && terms_.loop().facts[slot->variable()].elements_escape &&
-         !terms_.entry_values(slot).empty())) {
+         (terms_.is_held(slot) || !terms_.entry_values(slot).empty()))) {
       return {};
     }
     proof_.replaced.push_back(slot);

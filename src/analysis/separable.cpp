@@ -35,7 +35,8 @@ std::vector<VariableIndex> find_separable(const LoweredLoop& lowered) {
   std::vector<VariableIndex> built;
   for (const VariableIndex variable : inference.written) {
     const VariableFacts& facts = loop.facts[variable];
-    const std::optional<Cell> cell = find_cell(loop, inference, variable);
+    const std::optional<Cell> cell =
+        find_cell(loop, inference, variable, leading_key_registers(loop));
     const size_t factories = facts.value.kind() == Kind::kDefaultDict ? 1 : 0;
     if (!cell || variable >= lowered.facts.size() || facts.value.items().size() > factories ||
         !keeps_to_itself(inference, variable) || (facts.used_after && cell->position)) {

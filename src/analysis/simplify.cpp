@@ -131,8 +131,8 @@ class Propagator {
         break;
       case Op::kGetAttribute:
         if (maker != nullptr && maker->op == Op::kRecord) {
-          become(instruction,
-                 {.op = Op::kField, .index = loop_.program.schema.index_of(instruction.name)});
+          become(instruction, {.op = Op::kField,
+                               .index = loop_.program.record_schema().index_of(instruction.name)});
         }
         break;
       case Op::kUnpack:

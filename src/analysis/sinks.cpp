@@ -258,10 +258,9 @@ void note_logged(const Regions& found, Split& split) {
 }
 
 Split try_to_split(const Loop& loop, const Inference& inference, const IndexSet& driver_variables,
-                   const IndexSet& merged) {
+                   const IndexSet& merged, IndexSet logged = {}) {
   Terms terms(loop, inference);
   RegionFinder finder(terms, driver_variables, merged);
-  IndexSet logged;
   while (true) {
     Regions found = finder.find(logged);
     Split split{.loop = loop, .entangled = finder.taint().variables_reached() - driver_variables};
@@ -275,6 +274,10 @@ Split try_to_split(const Loop& loop, const Inference& inference, const IndexSet&
 }
 
 }  // namespace
+
+Split log_all(const Loop& loop, const Inference& inference, const IndexSet& driver_variables) {
+  return try_to_split(loop, inference, driver_variables, {}, driver_variables);
+}
 
 Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables) {
   // Statements that have no fold one by one may have one together: a push, and then a pop.

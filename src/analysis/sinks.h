@@ -22,4 +22,7 @@ struct Split {
 
 Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables);
 
+// With no folds: every call is logged.
+Split log_all(const Loop& loop, const Inference& inference, const IndexSet& driver_variables);
+
 }  // namespace chunkwise::analysis

@@ -124,7 +124,7 @@ bool Recogniser::is_sorted_top(Update& update) {
     const Object& object = terms_.heap()[id];
     return object.kind == Kind::kList && (object.length == 0 || tree->type.objects.contains(id));
   };
-  if (!std::ranges::all_of(slot->type.objects, starts_empty) ||
+  if (!std::ranges::all_of(slot->type.objects, starts_empty) || terms_.is_held(slot) ||
       std::ranges::any_of(terms_.entry_values(slot),
                           [](const Value* list) { return !list->items().empty(); })) {
     return false;

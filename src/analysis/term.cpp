@@ -266,7 +266,7 @@ const Term* Terms::project(const Instruction& code, const TermList& parts) {
     name = type.fields[position];
   }
   if (whole->is(Op::kRecord)) {
-    const auto column = loop_.program.schema.find(name);
+    const auto column = loop_.program.record_schema().find(name);
     return column ? make(Form::kOperation, {.op = Op::kField, .index = *column}, {}) : nullptr;
   }
   if (!whole->is(Op::kMakeObject)) return nullptr;

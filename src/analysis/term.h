@@ -91,6 +91,8 @@ class Terms {
   bool may_be_equal(const Term* parent, const Term* key, const Term* other_key) const;
   // What the slot holds at loop entry, for any keys.
   std::vector<const Value*> entry_values(const Term* slot) const;
+  // Then its entry values are unknown.
+  bool is_held(const Term* slot) const { return loop_.facts[slot->variable()].held.has_value(); }
 
   const Term* substitute(const Term* term, const TermList& from, const TermList& to);
   // Whether `term` is what `other` is, or what the piece computed for it.

@@ -122,8 +122,10 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     py::object value = field_to_python(column.type, batch_->columns[index], row_);
     if (!is_nan(value)) return value;
     const auto& whole = definitions_.records->eager();
+    const auto& of_records = definitions_.records->schema().columns;
     const auto is_read = [&](ColumnIndex c) { return batch_->columns[c].values != nullptr; };
-    if (std::ranges::find(whole, index) != whole.end() && std::ranges::all_of(whole, is_read)) {
+    if (std::ranges::find(whole, index) != whole.end() && of_records[index] == column &&
+        std::ranges::all_of(whole, is_read)) {
       return record().attr(column.name.c_str());
     }
     return nans_.try_emplace(index, std::move(value)).first->second;
@@ -190,6 +192,10 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         return give(field(step.index));
       case Op::kRecord:
         return give(record());
+      case Op::kUnbox: {
+        const auto bytes = py::handle(arguments[0]).cast<std::string_view>();
+        return give(to_python(program_.boxes[step.index].open(bytes), definitions_));
+      }
       case Op::kLoad:
         if (variables_[step.index]) return give(variables_[step.index]);
         return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");

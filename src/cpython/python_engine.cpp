@@ -19,7 +19,7 @@ bool is_tree(std::vector<const void*>& mutables) {
 PythonEngine::PythonEngine(const Program& program)
     : program_(program),
       carried_(program.carry()),
-      records_(program.schema, program.record_columns),
+      records_(program.record_schema(), program.record_columns),
       definitions_{.records = &records_},
       variables_(program.variables.size()),
       interpreter_(program, definitions_, variables_,

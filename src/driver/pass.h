@@ -10,6 +10,7 @@
 #include "analysis/plan.h"
 #include "base/job.h"
 #include "cpython/convert.h"
+#include "driver/held_collection.h"
 
 namespace chunkwise {
 
@@ -23,6 +24,8 @@ struct PassFailed {
   Caution next = Caution::kSequential;
   bool spoiled = false;
   std::string reason;
+  // If not empty, nothing else is wrong: plan the loop again with these held variables filled.
+  std::vector<VariableIndex> fill;
 };
 
 struct PassOutcome {
@@ -34,9 +37,10 @@ struct PassOutcome {
 
 // Runs `plan` over the records in `keys`. `variables` are the job's objects by index, null where
 // unbound; they are changed in place and rebound. Adds to `receipt`, and sets its mode, engine and
-// reason. Throws PassFailed, and the link's errors.
+// reason. For a loop over a held collection, `table` is that collection's. Throws PassFailed, and
+// the link's errors.
 PassOutcome run_pass(const Plan& plan, Caution caution, const KeySet& keys, TableLink& table,
-                     Definitions& definitions, std::vector<py::object>& variables,
+                     Definitions& definitions, std::vector<py::object>& variables, Holding& holding,
                      PassReceipt& receipt);
 
 }  // namespace chunkwise

@@ -167,11 +167,16 @@ std::vector<Link> Rounds::run_round(RoundRequest request) {
   const RoundResult result = request.keys.empty() ? RoundResult() : table_.run_round(request);
   add_to(receipt_.statistics, result.statistics, receipt_.rounds++ == 0);
   std::vector<Link> links;
+  Misfit misfit;
   for (const PartialResult& partial : result.partials) {
     Links body = load_links(partial.body, program_);
     if (body.failure) throw FoldFailed(body.failure->sink, body.failure->why.c_str());
     std::ranges::move(body.links, std::back_inserter(links));
+    for (const Sighting& sighting : body.misfit.sightings) {
+      misfit.add(sighting);
+    }
   }
+  if (!misfit.sightings.empty()) throw std::move(misfit);
   return links;
 }
 

@@ -19,6 +19,9 @@ class Rounds {
   // The carry at loop entry.
   const std::vector<Value>& entry() const { return entry_; }
 
+  // To be changed only before a run. With outputs or limits on rows, a run may throw Misfit.
+  RoundArguments& arguments() { return arguments_; }
+
   // A link for each piece, in a chain; none if there are no records. Throws PassFailed.
   std::vector<Link> run_apart();
   // One link for the whole pass, with pieces starting from `seeds`. Throws PassFailed.

@@ -154,8 +154,9 @@ class TableStream : public RecordStream {
       variables.push_back(place.get());
     }
     PassReceipt updated = receipt();
-    PassOutcome outcome =
-        run_pass(plan, caution, keys_, context_.table, loop.definitions, variables, updated);
+    Holding holding{&context_.table};
+    PassOutcome outcome = run_pass(plan, caution, keys_, context_.table, loop.definitions,
+                                   variables, holding, updated);
     // A few records taken by hand beforehand do not make it sequential.
     if (read_in_order_ > kFewRecords) {
       updated.mode = "partly";

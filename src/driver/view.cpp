@@ -61,8 +61,9 @@ class PutOffLoop {
       std::vector<py::object> variables = fresh_variables();
       if (collection) variables[variable] = py::reinterpret_borrow<py::object>(collection);
       try {
+        Holding nothing;
         const PassOutcome outcome = run_pass(plan_, caution, keys_.intersect(keys), context_.table,
-                                             definitions_, variables, updated);
+                                             definitions_, variables, nothing, updated);
         if (outcome.stop) give_up_model(kViews);
         updated.seconds += std::chrono::duration<double>(Clock::now() - start).count();
         context_.receipts[receipt_] = std::move(updated);

@@ -51,6 +51,7 @@ enum class Op : uint8_t {
   kMakeFunction,  // Function `index`, with the arguments as its captures.
   kFormat,        // format(a0, a1), after the conversion in `name`: "", "r", "s" or "a".
   kConcatenate,   // Of strs.
+  kUnbox,         // A fresh copy of the value that the bytes a0 encode, as box `index` describes.
 
   // The last keywords.size() arguments of a call are passed by keyword.
   kCallLibrary,   // `name`, such as "builtins.max" or "datetime.datetime.fromtimestamp".

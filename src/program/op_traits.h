@@ -17,6 +17,7 @@ enum class IndexUse : uint8_t {
   kClass,
   kFunction,
   kSink,
+  kBox,
   kNewLabel,
   kLabel,
 };

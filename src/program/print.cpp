@@ -28,6 +28,8 @@ std::string subject_of(const Program& program, const Instruction& instruction) {
       return fmt::format("f{}", index);
     case IndexUse::kSink:
       return fmt::format("s{}", index);
+    case IndexUse::kBox:
+      return index < program.boxes.size() ? to_string(program.boxes[index].type) : "?";
     case IndexUse::kCount:
       return std::to_string(index);
     case IndexUse::kNewLabel:

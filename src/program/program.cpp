@@ -6,6 +6,11 @@
 
 namespace chunkwise {
 
+Value Box::open(std::string_view bytes) const {
+  auto value = decode<Value>(bytes);
+  return classes.empty() ? value : renumber_classes(value, classes);
+}
+
 std::vector<VariableIndex> Program::carry() const {
   std::vector<VariableIndex> carried;
   for (VariableIndex i = 0; i < variables.size(); ++i) {

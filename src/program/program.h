@@ -97,13 +97,28 @@ struct Class {
   CW_FIELDS(name, kind, bases, fields, equality, order, frozen, methods, properties, constants)
 };
 
+// What a kUnbox may find.
+struct Box {
+  Type type;
+  // The program's number for each class of the encoded objects. Empty if they are the same.
+  std::vector<uint32_t> classes;
+
+  // Throws kCorrupt.
+  Value open(std::string_view bytes) const;
+
+  CW_FIELDS(type, classes)
+};
+
 struct Program {
-  Schema schema;
+  Schema schema;  // Of the table that it reads.
+  // That of the job's table, where the program reads a scratch table or a join.
+  std::optional<Schema> job_schema;
   std::vector<std::string> files;
   std::vector<Variable> variables;
   std::vector<Class> classes;
   std::vector<Function> functions;
   std::vector<Sink> sinks;
+  std::vector<Box> boxes;
   std::vector<ColumnIndex> record_columns;  // What kRecord fills in; the key's columns among them.
 
   FunctionIndex body = 0;  // Runs once for each record.
@@ -113,13 +128,15 @@ struct Program {
   // The kPerKey variable in which the body keeps the leading key of the previous record.
   std::optional<VariableIndex> current_key;
 
+  // That of records as values.
+  const Schema& record_schema() const { return job_schema ? *job_schema : schema; }
   // The kCarried and kPerKey variables, in order.
   std::vector<VariableIndex> carry() const;
   // The columns that pieces must be handed; sorted.
   std::vector<ColumnIndex> columns() const;
 
-  CW_FIELDS(schema, files, variables, classes, functions, sinks, record_columns, body, finish,
-            current_key)
+  CW_FIELDS(schema, job_schema, files, variables, classes, functions, sinks, boxes, record_columns,
+            body, finish, current_key)
 };
 
 // Throws kCorrupt unless every index, arity and label is in order. Engines rely on it.

@@ -61,21 +61,61 @@ bool outline_less(const Shape& left, const Shape& right) {
   return rank(left) < rank(right);
 }
 
-void widen_parts(Shape& shape, const Value& value) {
+// Whether `shape` is the outline of `value`, without making that.
+bool is_outline(const Shape& shape, const Value& value) {
+  if (shape.kind != value.kind() || shape.parts.size() != part_count(value)) return false;
+  const auto items = value.items();
+  switch (shape.kind) {
+    case Kind::kTuple:
+      return (shape.number == kAnyLength) == (items.size() > kMaxTuplePositions);
+    case Kind::kLibrary:
+    case Kind::kBuilt:
+      return shape.names[0] == value.text();
+    case Kind::kObject:
+      for (size_t i = 0; i < shape.names.size(); ++i) {
+        if (shape.names[i] != items[2 * i].text()) return false;
+      }
+      [[fallthrough]];
+    case Kind::kFunction:
+      return shape.number == value.number();
+    default:
+      return true;
+  }
+}
+
+// Calls `visit` on each item of `value` with the part of `shape` that describes it.
+template <class ShapeType, class Visitor>
+void for_each_part(ShapeType& shape, const Value& value, Visitor visit) {
   auto items = value.items();
   if (shape.parts.empty() || items.empty()) return;
   if (shape.kind == Kind::kObject) {
     for (size_t i = 0; i < shape.parts.size(); ++i)
-      widen(shape.parts[i], items[2 * i + 1]);
+      visit(shape.parts[i], items[2 * i + 1]);
     return;
   }
   size_t period = shape.parts.size();
   if (shape.kind == Kind::kDefaultDict) {
-    widen(shape.parts[--period], items.back());
+    visit(shape.parts[--period], items.back());
     items = items.first(items.size() - 1);
   }
   for (size_t i = 0; i < items.size(); ++i)
-    widen(shape.parts[i % period], items[i]);
+    visit(shape.parts[i % period], items[i]);
+}
+
+// The shape in `type` that has this outline, which is added if it is new.
+Shape& place_of(Type& type, const Shape& shape) {
+  auto place = std::ranges::lower_bound(type.shapes, shape, outline_less);
+  if (place == type.shapes.end() || outline_less(shape, *place)) {
+    place = type.shapes.insert(place, shape);
+  }
+  return *place;
+}
+
+uint32_t new_number(int64_t number, std::span<const uint32_t> classes) {
+  if (static_cast<uint64_t>(number) >= classes.size()) {
+    throw Error(ErrorCode::kCorrupt, "a held object is of no known class");
+  }
+  return classes[number];
 }
 
 std::string describe(const Shape& shape) {
@@ -114,12 +154,49 @@ void Type::load(Decoder& decoder) {
 }
 
 void widen(Type& type, const Value& value) {
-  Shape shape = outline(value);
-  auto place = std::ranges::lower_bound(type.shapes, shape, outline_less);
-  if (place == type.shapes.end() || outline_less(shape, *place)) {
-    place = type.shapes.insert(place, std::move(shape));
+  const auto known = std::ranges::find_if(
+      type.shapes, [&](const Shape& shape) { return is_outline(shape, value); });
+  for_each_part(known != type.shapes.end() ? *known : place_of(type, outline(value)), value,
+                [](Type& part, const Value& item) { widen(part, item); });
+}
+
+void widen(Type& type, const Type& other) {
+  for (const Shape& shape : other.shapes) {
+    Shape& place = place_of(type, shape);
+    for (size_t i = 0; i < shape.parts.size(); ++i)
+      widen(place.parts[i], shape.parts[i]);
   }
-  widen_parts(*place, value);
+}
+
+bool has_shape(const Type& type, const std::function<bool(const Shape&)>& test) {
+  return std::ranges::any_of(type.shapes, [&](const Shape& shape) {
+    return test(shape) || std::ranges::any_of(
+                              shape.parts, [&](const Type& part) { return has_shape(part, test); });
+  });
+}
+
+Type renumber_classes(const Type& type, std::span<const uint32_t> classes) {
+  Type result;
+  for (Shape shape : type.shapes) {
+    if (shape.kind == Kind::kObject) shape.number = new_number(shape.number, classes);
+    for (Type& part : shape.parts)
+      part = renumber_classes(part, classes);
+    widen(result, Type{{std::move(shape)}});
+  }
+  return result;
+}
+
+Value renumber_classes(const Value& value, std::span<const uint32_t> classes) {
+  if (value.items().empty() && value.kind() != Kind::kObject) return value;
+  std::vector<Value> items;
+  for (const Value& item : value.items())
+    items.push_back(renumber_classes(item, classes));
+  if (value.kind() == Kind::kBuilt) {
+    return Value::of_text(Kind::kBuilt, std::string(value.text()), std::move(items));
+  }
+  return Value::of_items(
+      value.kind(), std::move(items),
+      value.kind() == Kind::kObject ? new_number(value.number(), classes) : value.number());
 }
 
 Type type_of(const Value& value) {

@@ -2,6 +2,8 @@
 // vary with scalar values, nor with the lengths of containers other than short tuples.
 #pragma once
 
+#include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -42,6 +44,14 @@ Type type_of(const Value& value);
 
 // Makes `type` cover `value` too.
 void widen(Type& type, const Value& value);
+void widen(Type& type, const Type& other);
+
+// Whether `test` holds of a shape in `type`, at any depth.
+bool has_shape(const Type& type, const std::function<bool(const Shape&)>& test);
+
+// With `classes[n]` in place of each class number n.
+Type renumber_classes(const Type& type, std::span<const uint32_t> classes);
+Value renumber_classes(const Value& value, std::span<const uint32_t> classes);
 
 std::string to_string(const Type& type);
 

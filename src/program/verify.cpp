@@ -76,6 +76,8 @@ class FunctionVerifier {
         return instruction.index < program_.functions.size();
       case IndexUse::kSink:
         return instruction.index < program_.sinks.size();
+      case IndexUse::kBox:
+        return instruction.index < program_.boxes.size();
       case IndexUse::kNewLabel:
         return target == enclosing_.end();
       case IndexUse::kLabel:
@@ -92,6 +94,9 @@ class FunctionVerifier {
   bool arity_is_valid(const Instruction& instruction) const {
     const size_t count = instruction.arguments.size();
     switch (instruction.op) {
+      case Op::kRecord:
+        return std::ranges::mismatch(program_.record_schema().columns, program_.schema.columns)
+                   .in1 == program_.record_schema().columns.end();
       case Op::kMakeDict:
         return count % 2 == 0;
       case Op::kMakeObject:
@@ -116,11 +121,11 @@ class FunctionVerifier {
   std::vector<const Instruction*> enclosing_;
 };
 
-void verify_schema(const Program& program) {
-  const auto& columns = program.schema.columns;
+void verify_schema(const Schema& schema, std::span<const ColumnIndex> used) {
+  const auto& columns = schema.columns;
   const auto is_column = [&](ColumnIndex index) { return index < columns.size(); };
-  require(!program.schema.key.empty() && std::ranges::all_of(program.schema.key, is_column) &&
-              std::ranges::all_of(program.record_columns, is_column),
+  require(!schema.key.empty() && std::ranges::all_of(schema.key, is_column) &&
+              std::ranges::all_of(used, is_column),
           "a column is out of range");
   for (const Column& column : columns) {
     require(column.type <= ColumnType::kValue, "a column is of no known type");
@@ -140,7 +145,8 @@ void verify_sink(const Program& program, const Sink& sink) {
 }  // namespace
 
 void verify(const Program& program) {
-  verify_schema(program);
+  verify_schema(program.schema, {});
+  verify_schema(program.record_schema(), program.record_columns);
   const auto is_function = [&](FunctionIndex index) { return index < program.functions.size(); };
   for (const FunctionIndex entry : {program.body, program.finish.value_or(program.body)}) {
     require(is_function(entry) && program.functions[entry].captures == 0 &&

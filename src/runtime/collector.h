@@ -14,8 +14,10 @@ namespace chunkwise {
 struct SinkOptions {
   uint64_t limit = 1;    // For kFirst and kBest; at least 1.
   bool ordered = false;  // kSum: list the addends even if they are all ints.
+  // More calls than this are too many for the driver (runtime/outputs.h).
+  uint64_t most_rows = UINT64_MAX;
 
-  CW_FIELDS(limit, ordered)
+  CW_FIELDS(limit, ordered, most_rows)
 };
 
 class SinkFolder;

@@ -16,6 +16,11 @@ Links load_links(std::string_view bytes, const Program& program) {
   auto body = decode<Links>(bytes);
   const size_t carried = program.carry().size();
   bool sound = !body.failure || body.failure->sink < program.sinks.size();
+  for (const Sighting& sighting : body.misfit.sightings) {
+    sound = sound && sighting.sink < program.sinks.size() &&
+            sighting.arguments.size() ==
+                program.sinks[sighting.sink].keys + program.sinks[sighting.sink].operands;
+  }
   for (const Link& link : body.links) {
     if (link.end == LinkEnd::kUnread) continue;
     sound = sound && link.end < LinkEnd::kUnread && link.carry_in.size() == carried &&
@@ -108,13 +113,24 @@ Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bo
     throw Error(ErrorCode::kCorrupt, "a round's arguments do not fit its program");
   }
   std::vector<Link> links;
+  Misfit misfit;
   for (const std::string_view bytes : bodies) {
     Links body = load_links(bytes, program);
     if (body.failure) return Bytes(bytes);
     std::ranges::move(body.links, std::back_inserter(links));
+    for (const Sighting& sighting : body.misfit.sightings) {
+      misfit.add(sighting);
+    }
   }
+  if (!misfit.sightings.empty()) return encode(Links{.misfit = std::move(misfit)});
   try {
-    return encode(Links{fuse_where_possible(program, options, std::move(links))});
+    links = fuse_where_possible(program, options, std::move(links));
+    for (const Link& link : links) {
+      check_sizes(options, link.calls);
+    }
+    return encode(Links{std::move(links)});
+  } catch (Misfit& found) {
+    return encode(Links{.misfit = std::move(found)});
   } catch (const FoldFailed& failed) {
     return encode(Links{.failure = FoldFailure{failed.sink, failed.what()}});
   }

@@ -85,8 +85,9 @@ struct FoldFailure {
 struct Links {
   std::vector<Link> links;
   std::optional<FoldFailure> failure;
+  Misfit misfit;  // With any sighting, there are no links.
 
-  CW_FIELDS(links, failure)
+  CW_FIELDS(links, failure, misfit)
 };
 
 // Throws kCorrupt unless the bytes are links of `program`.

@@ -1,12 +1,18 @@
 #include "runtime/outputs.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
 
-#include "base/codec.h"
+#include "base/error.h"
 #include "program/compare.h"
 
 namespace chunkwise {
 namespace {
+
+// The driver adds this many listed addends in the time that it replays one call.
+constexpr uint64_t kAddendsPerRow = 64;
 
 template <class T>
 std::string_view bytes_of(const std::vector<T>& values) {
@@ -15,11 +21,8 @@ std::string_view bytes_of(const std::vector<T>& values) {
 
 template <class T>
 std::vector<T> pick(const std::vector<T>& values, std::span<const uint32_t> rows) {
-  std::vector<T> picked;
-  picked.reserve(rows.size());
-  for (const uint32_t row : rows) {
-    picked.push_back(values[row]);
-  }
+  std::vector<T> picked(rows.size());
+  std::ranges::transform(rows, picked.begin(), [&](uint32_t row) { return values[row]; });
   return picked;
 }
 
@@ -33,136 +36,173 @@ ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows) {
   return picked;
 }
 
+CallTable pick(const CallTable& table, std::span<const uint32_t> rows) {
+  CallTable picked{.ticks = pick(table.ticks, rows)};
+  for (const ValueColumn& column : table.keys) {
+    picked.keys.push_back(pick(column, rows));
+  }
+  for (const ValueColumn& column : table.operands) {
+    picked.operands.push_back(pick(column, rows));
+  }
+  return picked;
+}
+
+const ValueColumn& argument_of(const CallTable& calls, size_t index) {
+  const size_t keys = calls.keys.size();
+  return index < keys ? calls.keys[index] : calls.operands.at(index - keys);
+}
+
 // A call for each listed addend. Those after a group's first take new ticks from `next_tick`.
 CallTable spread_addends(CallTable table, uint64_t& next_tick) {
   if (table.addend_rows.empty()) return table;
-  CallTable spread;
+  CallTable spread = pick(table, table.addend_rows);
+  spread.operands[0] = std::move(table.addends);
   std::vector<bool> begun(table.size());
-  for (const uint32_t row : table.addend_rows) {
-    spread.ticks.push_back(begun[row] ? next_tick++ : table.ticks[row]);
-    begun[row] = true;
-  }
-  for (const ValueColumn& column : table.keys) {
-    spread.keys.push_back(pick(column, table.addend_rows));
-  }
-  spread.operands.push_back(std::move(table.addends));
-  for (const ValueColumn& column : std::span(table.operands).subspan(1)) {
-    spread.operands.push_back(pick(column, table.addend_rows));
+  for (size_t i = 0; i < spread.size(); ++i) {
+    if (begun[table.addend_rows[i]]) spread.ticks[i] = next_tick++;
+    begun[table.addend_rows[i]] = true;
   }
   return spread;
+}
+
+// Takes the calls that become rows out of `table`.
+CallTable take_rows(const Output& output, CallTable& table, uint64_t& next_tick) {
+  CallTable all = spread_addends(std::exchange(table, {}), next_tick);
+  if (!output.keeps_ends && !output.condition) return all;
+  std::vector<uint32_t> taken;
+  std::vector<uint32_t> kept;
+  for (uint32_t row = 0; row < all.size(); ++row) {
+    if (output.keeps_ends && (row == 0 || row + 1 == all.size())) {
+      kept.push_back(row);
+    } else if (!output.condition || argument_of(all, *output.condition).at(row).number() != 0) {
+      taken.push_back(row);
+    }
+  }
+  if (!kept.empty()) table = pick(all, kept);
+  return pick(all, taken);
+}
+
+Type type_of(const ValueColumn& column) {
+  const bool is_packed = column.integers() != nullptr || column.floats() != nullptr;
+  Type type;
+  for (size_t row = 0; row < (is_packed ? std::min<size_t>(column.size(), 1) : column.size());
+       ++row) {
+    widen(type, column.at(row));
+  }
+  return type;
+}
+
+Sighting sighting_of(SinkIndex sink, const CallTable& table) {
+  Sighting sighting{sink};
+  for (size_t i = 0; i < table.keys.size() + table.operands.size(); ++i) {
+    sighting.arguments.push_back(type_of(argument_of(table, i)));
+  }
+  if (!table.addend_rows.empty() || !table.rough.empty()) {
+    sighting.arguments[table.keys.size()] =
+        table.rough.empty() ? type_of(table.addends) : type_of(Value::real(0));
+  }
+  return sighting;
+}
+
+bool has_nan(const ValueColumn& column) {
+  if (column.integers() != nullptr) return false;
+  if (const auto* floats = column.floats()) {
+    return std::ranges::any_of(*floats, [](double value) { return std::isnan(value); });
+  }
+  for (size_t row = 0; row < column.size(); ++row) {
+    if (holds_nan(column.at(row))) return true;
+  }
+  return false;
 }
 
 class RowMaker {
  public:
   RowMaker(const Program& program, const Output& output, const CallTable& calls)
-      : program_(program), output_(output), calls_(calls) {}
+      : program_(program),
+        output_(output),
+        calls_(calls),
+        rows_(RecordBatch::with_all_columns(output.schema)) {}
 
-  RecordBatch make() const {
-    RecordBatch rows = RecordBatch::with_all_columns(output_.schema);
-    rows.size = calls_.size();
-    for (ColumnData& column : rows.columns) {
-      fill(column, output_.columns.at(column.index));
+  // Adds what its boxes hold to `boxes`.
+  RecordBatch make(std::map<ColumnIndex, Type>& boxes) {
+    rows_.size = calls_.size();
+    for (size_t i = 0; i < output_.arguments.size(); ++i) {
+      if (output_.arguments[i]) fill_argument(*output_.arguments[i], argument_of(calls_, i), boxes);
     }
-    return rows;
+    if (output_.group) fill_groups(*output_.group);
+    if (output_.ticks) fill_packed(rows_.columns.at(*output_.ticks), bytes_of(calls_.ticks));
+    if (output_.tag_column) {
+      fill_packed(rows_.columns.at(*output_.tag_column),
+                  bytes_of(std::vector<int64_t>(rows_.size, output_.tag)));
+    }
+    for (ColumnData& column : rows_.columns) {
+      while (column.values.size() < rows_.size * value_width(column.type)) {
+        column.append_blank();
+      }
+    }
+    return std::move(rows_);
   }
 
  private:
-  void fill(ColumnData& column, const OutputColumn& from) const {
-    switch (from.form) {
-      case OutputColumn::Form::kArgument:
-        return fill_arguments(column, argument(from.arguments.at(0)));
-      case OutputColumn::Form::kIdentity:
-        return fill_identities(column, from.arguments);
-      case OutputColumn::Form::kPosition:
-        return fill_packed(column, bytes_of(calls_.ticks));
-      case OutputColumn::Form::kConstant:
-        for (size_t row = 0; row < calls_.size(); ++row) {
-          append(column, from.constant);
-        }
-    }
-  }
-
-  const ValueColumn& argument(size_t index) const {
-    const size_t keys = calls_.keys.size();
-    return index < keys ? calls_.keys[index] : calls_.operands.at(index - keys);
-  }
-
   void fill_packed(ColumnData& column, std::string_view values) const {
     column.values = values;
     if (column.nullable) column.nulls.assign(calls_.size(), '\0');
   }
 
-  void fill_arguments(ColumnData& column, const ValueColumn& values) const {
+  bool try_packed(ColumnData& column, const ValueColumn& values) const {
     if (values.integers() != nullptr && column.type == ColumnType::kInt) {
-      return fill_packed(column, bytes_of(*values.integers()));
+      return fill_packed(column, bytes_of(*values.integers())), true;
     }
     if (values.floats() != nullptr && column.type == ColumnType::kFloat) {
-      return fill_packed(column, bytes_of(*values.floats()));
+      return fill_packed(column, bytes_of(*values.floats())), true;
     }
+    return false;
+  }
+
+  void fill_argument(Packing packing, const ValueColumn& values,
+                     std::map<ColumnIndex, Type>& boxes) {
+    if (has_nan(values)) throw FoldFailed(output_.sink, "it keeps a NaN");
+    if (packing.column && try_packed(rows_.columns.at(*packing.column), values)) return;
+    for_each_leaf(packing, [](Packing& leaf) {
+      if (leaf.boxed) leaf.boxed = Type();
+    });
     for (size_t row = 0; row < calls_.size(); ++row) {
-      append(column, values.at(row));
+      if (!pack(packing, values.at(row), rows_)) misfit();
+    }
+    for_each_leaf(packing, [&](Packing& leaf) {
+      if (leaf.boxed) boxes[*leaf.column] = std::move(*leaf.boxed);
+    });
+  }
+
+  void fill_groups(const GroupColumn& from) {
+    ColumnData& column = rows_.columns.at(0);
+    const ValueColumn& keys = argument_of(calls_, from.argument);
+    if (try_packed(column, keys)) return;
+    for (size_t row = 0; row < calls_.size(); ++row) {
+      const std::optional<Value> group = from.grouping.group_of(keys.at(row), program_.classes);
+      if (!group) throw FoldFailed(output_.sink, "only CPython can tell its keys apart");
+      if (!group->bound() && !from.is_lookup) misfit();
+      group->bound() ? column.append(group->as_field()) : column.append_blank();
     }
   }
 
-  void append(ColumnData& column, const Value& value) const {
-    if (!append_value(column, value)) {
-      throw FoldFailed(output_.sink, "its values are not all of one type");
-    }
-  }
-
-  void fill_identities(ColumnData& column, std::span<const uint32_t> arguments) const {
-    Bytes identity;
-    for (size_t row = 0; row < calls_.size(); ++row) {
-      identity.clear();
-      for (const uint32_t index : arguments) {
-        if (!append_identity(identity, argument(index).at(row), program_.classes)) {
-          throw FoldFailed(output_.sink, "only CPython can tell its keys apart");
-        }
-      }
-      column.append(std::string_view(identity));
-    }
-  }
+  [[noreturn]] void misfit() const { throw Misfit{{sighting_of(output_.sink, calls_)}}; }
 
   const Program& program_;
   const Output& output_;
   const CallTable& calls_;
+  RecordBatch rows_;
 };
-
-bool has_type(const Value& value, ColumnType type) {
-  switch (type) {
-    case ColumnType::kInt:
-      return value.kind() == Kind::kInt;
-    case ColumnType::kFloat:
-      return value.kind() == Kind::kFloat;
-    case ColumnType::kStr:
-      return value.kind() == Kind::kStr;
-    case ColumnType::kBool:
-      return value.kind() == Kind::kBool;
-    case ColumnType::kBytes:
-      return value.kind() == Kind::kBytes;
-    case ColumnType::kTimestamp:
-      return value.kind() == Kind::kTimestamp;
-    case ColumnType::kDecimal:
-      return value.kind() == Kind::kDecimal;
-    case ColumnType::kValue:
-      break;
-  }
-  return true;
-}
 
 }  // namespace
 
-bool append_value(ColumnData& column, const Value& value) {
-  if (column.nullable && value.kind() == Kind::kNone) {
-    column.append_blank();
-  } else if (!has_type(value, column.type)) {
-    return false;
-  } else if (column.type == ColumnType::kValue) {
-    column.append(std::string_view(encode(value)));
-  } else {
-    column.append(value.as_field());
+void Misfit::add(const Sighting& sighting) {
+  const auto known = std::ranges::find(sightings, sighting.sink, &Sighting::sink);
+  if (known == sightings.end()) return sightings.push_back(sighting);
+  known->arguments.resize(sighting.arguments.size());
+  for (size_t i = 0; i < sighting.arguments.size(); ++i) {
+    widen(known->arguments[i], sighting.arguments[i]);
   }
-  return true;
 }
 
 std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,
@@ -172,19 +212,51 @@ std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Ou
     if (table.size() > 0) next_tick = std::max(next_tick, table.ticks.back() + 1);
   }
   std::vector<WrittenRun> runs;
-  for (SinkIndex sink = 0; sink < calls.size(); ++sink) {
-    const auto first = std::ranges::find(outputs, sink, &Output::sink);
-    const size_t rows = std::max(calls[sink].size(), calls[sink].addend_rows.size());
-    if (first == outputs.end() || rows == 0 || rows < first->least_rows) continue;
-    const CallTable table = spread_addends(std::exchange(calls[sink], {}), next_tick);
-    for (uint32_t index = 0; index < outputs.size(); ++index) {
-      const Output& output = outputs[index];
-      if (output.sink != sink) continue;
-      runs.push_back(
-          {index, writer.write(output.schema, RowMaker(program, output, table).make()), next_tick});
+  Misfit misfit;
+  for (const Output& output : outputs) {
+    if (output.sink >= calls.size()) throw Error(ErrorCode::kCorrupt, "an output has no sink");
+    CallTable& table = calls[output.sink];
+    if (table.size() == 0 || table.size() < output.least_rows) continue;
+    const CallTable taken = take_rows(output, table, next_tick);
+    if (taken.size() == 0) continue;
+    WrittenRun& written = runs.emplace_back(WrittenRun{.sink = output.sink, .ticks = next_tick});
+    try {
+      written.run =
+          writer.write(output.schema, RowMaker(program, output, taken).make(written.boxes));
+    } catch (const Misfit& found) {
+      misfit.add(found.sightings.front());
     }
   }
+  if (!misfit.sightings.empty()) throw std::move(misfit);
   return runs;
+}
+
+CallTable sorted_by(const CallTable& table, const ValueColumn& positions) {
+  if (positions.integers() == nullptr) throw Error(ErrorCode::kCorrupt, "a position is no int");
+  const std::vector<int64_t>& ticks = *positions.integers();
+  std::vector<uint32_t> rows(ticks.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  std::ranges::sort(rows, {}, [&](uint32_t row) { return ticks[row]; });
+  CallTable sorted = pick(table, rows);
+  std::ranges::transform(rows, sorted.ticks.begin(), [&](uint32_t row) { return ticks[row]; });
+  return sorted;
+}
+
+void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls) {
+  const auto rows = [&](SinkIndex sink) {
+    return calls[sink].size() + calls[sink].addend_rows.size() / kAddendsPerRow;
+  };
+  bool is_over = false;
+  for (SinkIndex sink = 0; sink < calls.size(); ++sink) {
+    is_over = is_over || rows(sink) > options[sink].most_rows;
+  }
+  if (!is_over) return;
+  Misfit misfit;
+  for (SinkIndex sink = 0; sink < calls.size(); ++sink) {
+    // One that is well on its way would only cost another round.
+    if (rows(sink) > options[sink].most_rows / 4) misfit.add(sighting_of(sink, calls[sink]));
+  }
+  throw std::move(misfit);
 }
 
 }  // namespace chunkwise

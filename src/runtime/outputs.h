@@ -5,63 +5,84 @@
 // in their order, with the addend as its first operand; the first is at the group's position.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "base/scratch.h"
-#include "runtime/calls.h"
+#include "program/packing.h"
+#include "runtime/collector.h"
 
 namespace chunkwise {
 
-// Where one column of a row comes from.
-struct OutputColumn {
-  enum class Form : uint8_t {
-    // The one argument. It must have exactly the column's type, or the fold fails; a kValue column
-    // takes anything.
-    kArgument,
-    // Bytes: append_identity (program/compare.h) of each argument, or the fold fails.
-    kIdentity,
-    // The call's tick: an int that rises through the pass, and compares with the ticks of the calls
-    // that do reach the driver. Name the column as the gather's `position`.
-    kPosition,
-    kConstant,
-  };
+// Fills column 0 from the key in one argument.
+struct GroupColumn {
+  uint32_t argument = 0;
+  Grouping grouping;
+  bool is_lookup = false;  // A key that equals none of the column's type may then be in any group.
 
-  Form form = Form::kArgument;
-  std::vector<uint32_t> arguments;  // Of the call: its keys, then its operands.
-  Value constant;
-
-  CW_FIELDS(form, arguments, constant)
+  CW_FIELDS(argument, grouping, is_lookup)
 };
 
-// A sink may have several outputs, and the runs of outputs with one schema may be gathered
-// together.
+// The runs of outputs with one schema may be gathered together. A column that is not named is
+// blank.
 struct Output {
   SinkIndex sink = 0;
   Schema schema;
-  std::vector<OutputColumn> columns;  // One for each of the schema's.
-  // A link with fewer calls of the sink than this keeps them, and writes no run. The outputs of one
-  // sink agree on it.
-  uint64_t least_rows = 0;
+  std::vector<std::optional<Packing>> arguments;  // By the call's keys, then its operands.
+  std::optional<GroupColumn> group;
+  // Gets the call's tick, which rises through the pass. Name it as the gather's `position`.
+  std::optional<ColumnIndex> ticks;
+  std::optional<ColumnIndex> tag_column;
+  int64_t tag = 0;
+  std::optional<uint32_t> condition;  // An argument, without whose truth a call has no row.
 
-  CW_FIELDS(sink, schema, columns, least_rows)
+  // A link with fewer calls of the sink than this keeps them, and writes no run. Only for kAll,
+  // since a fold would join calls across the runs between them.
+  uint64_t least_rows = 0;
+  // A link keeps its first and last call, whose groups may go on in its neighbours.
+  bool keeps_ends = false;
+
+  CW_FIELDS(sink, schema, arguments, group, ticks, tag_column, tag, condition, least_rows,
+            keeps_ends)
 };
 
 // A run as a link names it. Its `first_position` moves with the link's ticks when links are fused.
 struct WrittenRun {
-  uint32_t output = 0;
+  SinkIndex sink = 0;
   RowRun run;
-  uint64_t ticks = 0;  // Above every position in the run, before `first_position` is added.
+  uint64_t ticks = 0;  // Above every tick in the run, before `first_position` is added.
+  std::map<ColumnIndex, Type> boxes;  // What its boxed columns hold.
 
-  CW_FIELDS(output, run, ticks)
+  CW_FIELDS(sink, run, ticks, boxes)
 };
 
-// Writes the runs of one link, and empties the tables of the sinks that they came from. The driver
-// can do the same with calls that reached it. Throws FoldFailed.
+// The types of the arguments in some of a sink's calls.
+struct Sighting {
+  SinkIndex sink = 0;
+  std::vector<Type> arguments;
+
+  CW_FIELDS(sink, arguments)
+};
+
+// These sinks have more calls than may go to the driver, or calls that do not fit their columns.
+struct Misfit {
+  std::vector<Sighting> sightings;
+
+  void add(const Sighting& sighting);
+
+  CW_FIELDS(sightings)
+};
+
+// Writes the runs of one link, and takes their calls out of its tables. The driver can do the same
+// with calls that reached it. Throws FoldFailed and Misfit.
 std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,
                                       std::span<CallTable> calls, RunWriter& writer);
 
-// Appends `value` to a column. False unless it has exactly the column's type.
-bool append_value(ColumnData& column, const Value& value);
+// The calls of a kAll sink, with `positions` for their ticks. Throws kCorrupt.
+CallTable sorted_by(const CallTable& table, const ValueColumn& positions);
+
+// Throws Misfit if a table is past its SinkOptions::most_rows.
+void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls);
 
 }  // namespace chunkwise

@@ -200,8 +200,8 @@ class PieceRunner {
             std::ranges::count(arguments_.outputs, sink, &Output::sink) > 0) {
           continue;
         }
-        streams_[sink] = seed_.starts.empty() ? make_rough_sums()
-                                              : make_summariser(seed_.starts.at(sink).rough);
+        streams_[sink] =
+            seed_.starts.empty() ? make_rough_sums() : make_summariser(seed_.starts.at(sink).rough);
       }
       streams_[sink]->add(addends);
       engine.drop_addends(sink);
@@ -238,6 +238,9 @@ class PieceRunner {
           make_summariser(guesses_for(table, seed_.starts.at(sink), sink))->finish(table);
         }
       }
+    }
+    for (const Link& link : links_) {
+      check_sizes(arguments_.inputs.sinks, link.calls);
     }
     return std::move(links_);
   }
@@ -284,6 +287,8 @@ PartialResult run_piece(const Program& program, const RoundArguments& arguments,
     body.links = runner.run();
   } catch (const FoldFailed& failed) {
     body.failure = FoldFailure{failed.sink, failed.what()};
+  } catch (Misfit& misfit) {
+    body.misfit = std::move(misfit);
   }
   return {piece.interval, runner.records_read(), encode(body)};
 }

@@ -12,6 +12,7 @@ import contextlib
 import dataclasses
 import decimal
 import io
+import itertools
 import math
 import os
 import pathlib
@@ -28,6 +29,7 @@ from canonical import canonical
 
 BUILD = pathlib.Path(os.environ.get("CHUNKWISE_BUILD", tables.ROOT / "build"))
 ANSWER_SECONDS = 300
+NEVER_HELD = 10**9  # A threshold for holding that no test's state reaches.
 
 
 @dataclasses.dataclass
@@ -110,8 +112,9 @@ def parameters_source(parameters):
 
 
 def split(source, table=None, function="job", parameters=None, **options):
-    """One run. Options: native, piece_records, seed, explain, python_minor."""
+    """One run. Options: native, piece_records, seed, explain, python_minor, threshold."""
     request = dict(native=True, piece_records=100, seed=1, explain=False, python_minor=0)
+    request.update(threshold=NEVER_HELD)
     request.update(
         options,
         source=textwrap.dedent(source),
@@ -155,16 +158,18 @@ def answer_of(run):
 def check(source, table=None, function="job", parameters=None, *, seed=1, cuts=None, **more):
     """Asserts CPython's answer in both engines, under each mean piece size in `cuts`.
 
-    Other keywords are parameters too. Returns the native run with the largest pieces.
+    Each runs with all state in the driver, and with some or all of it held in the cluster. Other
+    keywords are parameters too. Returns the native run with the largest pieces and nothing held.
     """
     source, table = textwrap.dedent(source), table or tables.transactions()
     parameters = {**(parameters or {}), **more}
     with job_module() as module:
         expected = reference(module, source, table, function, parameters)
         for size in sorted(cuts or (1, 7, max(8, len(table.rows) // 5))):
-            for native in (False, True):
-                seed += 1
-                options = dict(native=native, piece_records=size, seed=seed)
+            for native, held in itertools.product((False, True), (True, False)):
+                seed += not held
+                threshold = (0, 0, 20, 300)[(seed + size) % 4] if held else NEVER_HELD
+                options = dict(native=native, piece_records=size, seed=seed, threshold=threshold)
                 run = split(source, table, function, parameters, **options)
                 context = "\n".join([source, str(options), str(run.passes[:5]), *run.programs[:3]])
                 answer = answer_of(run)

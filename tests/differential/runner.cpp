@@ -9,6 +9,7 @@
 #include "cpython/embed.h"
 #include "cpython/scalars.h"
 #include "driver/driver.h"
+#include "driver/held_collection.h"
 #include "frontend/hooks.h"
 #include "random_link.h"
 
@@ -64,6 +65,7 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
   table.random.seed(request["seed"].cast<uint64_t>());
   // So that small tables have deferred lists too.
   JobTable::longest_built_list = 3 * request["piece_records"].cast<size_t>();
+  Holding::threshold = request["threshold"].cast<uint64_t>();
   RandomLink link(table, worker,
                   {request["piece_records"].cast<size_t>(), request["native"].cast<bool>()});
   py::dict reply = describe(run_job(job, link));

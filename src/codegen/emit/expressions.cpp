@@ -75,6 +75,9 @@ Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& argumen
       const Ref value = name.empty() ? coarsened_for(f, arguments[0], arguments[1]) : arguments[0];
       return apply(f, instruction, {value, arguments[1]});
     }
+    case Op::kUnbox:
+      return apply(f, instruction, arguments,
+                   f.knowledge.types.import(f.program.boxes[instruction.index].type, f.site));
     case Op::kMakeList:
       return emit_list(f, arguments);
     case Op::kMakeObject:

@@ -63,7 +63,7 @@ Ref item_at(Flow& f, Ref aggregate, size_t position) {
 Ref field_of_record(Flow& f, Ref record, const std::string& name) {
   const auto& columns = f.program.record_columns;
   for (size_t i = 0; i < columns.size(); ++i) {
-    if (f.program.schema.columns[columns[i]].name == name) return item_at(f, record, i);
+    if (f.program.record_schema().columns[columns[i]].name == name) return item_at(f, record, i);
   }
   f.give_up();
 }

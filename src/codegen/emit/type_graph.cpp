@@ -175,7 +175,7 @@ void TypeGraph::import_parts(const Shape& shape, NodeId id, Site site) {
     store(id, part, import(shape.parts[i], subsite(site, i)));
   }
   for (size_t i = 0; tag == Tag::kRecord && i < program_.record_columns.size(); ++i) {
-    const Column& column = program_.schema.columns[program_.record_columns[i]];
+    const Column& column = program_.record_schema().columns[program_.record_columns[i]];
     const Tags tags = codegen::tag_of(column.type);
     store(id, part_at(i), {column.nullable ? tags | Tag::kNone : tags});
   }

@@ -67,7 +67,7 @@ Cell Machine::to_cell(const Value& value) {
   if (tag == Tag::kObject) return object_to_cell(value);
   if (kTables.has(tag)) return fill_table(*this, tag, 0, value.items());
   if (tag != Tag::kRecord) return fill_sequence(*this, tag, value.number(), value.items());
-  if (value.items().size() != program_.schema.columns.size()) give_up();
+  if (value.items().size() != program_.record_schema().columns.size()) give_up();
   std::vector<Value> fields;
   for (const ColumnIndex column : program_.record_columns)
     fields.push_back(value.items()[column]);
@@ -129,7 +129,7 @@ Value Machine::to_value(Cell cell, int depth) const {
   }
   const std::span<const Cell> cells = sequence_of(cell).cells();
   if (cell.tag == Tag::kRecord) {
-    items.resize(program_.schema.columns.size());
+    items.resize(program_.record_schema().columns.size());
     for (size_t i = 0; i < cells.size(); ++i)
       items[program_.record_columns[i]] = to_value(cells[i]);
     return Value::of_items(Kind::kRecord, std::move(items));

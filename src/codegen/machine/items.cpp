@@ -51,6 +51,12 @@ Cell missing(const Call& call) {
   return insert(call.machine, table, call[1]) = value;
 }
 
+Cell unbox(const Call& call) {
+  if (call[0].tag != Tag::kBytes) give_up();
+  const Box& box = call.machine.program().boxes[call.operation.index];
+  return call.machine.to_cell(box.open(atom_of(call[0]).text));
+}
+
 Cell get_item(const Call& call) {
   if (is(call[0], kDicts)) {
     const Cell* value = find(call.machine, table_of(call[0]), call[1]);
@@ -96,7 +102,8 @@ Cell delete_item(const Call& call) {
 Cell field_of_record(const Call& call) {
   const Program& program = call.machine.program();
   for (size_t i = 0; i < program.record_columns.size(); ++i) {
-    if (program.schema.columns[program.record_columns[i]].name != call.operation.name) continue;
+    if (program.record_schema().columns[program.record_columns[i]].name != call.operation.name)
+      continue;
     if (const Cell field = sequence_of(call[0]).items[i]; field.bound()) return field;
   }
   give_up();
@@ -215,6 +222,7 @@ Cell any_or_all(const Call& call) {
 constexpr BuiltinEntry kBuiltins[] = {
     {Op::kGetItem, "", get_item},
     {Op::kSetItem, "", set_item},
+    {Op::kUnbox, "", unbox},
     {Op::kDeleteItem, "", delete_item},
     {Op::kGetAttribute, "", get_attribute},
     {Op::kCompare, "", compare},

@@ -1,0 +1,261 @@
+#include "analysis/layouts.h"
+
+#include <algorithm>
+
+#include "analysis/cell_writer.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+// The arguments of a Route::Base.
+constexpr uint32_t kBaseKey = 0;
+constexpr uint32_t kBaseValue = 1;
+constexpr uint32_t kBasePosition = 2;
+
+bool has_kind(const Type& type, Kind kind) {
+  return std::ranges::count(type.shapes, kind, &Shape::kind) != 0;
+}
+
+// What is likely, out of all that is possible. A wrong guess costs a round.
+Type likely(Type type) {
+  const bool has_float = has_kind(type, Kind::kFloat) || has_kind(type, Kind::kDecimal);
+  const bool has_int = has_kind(type, Kind::kInt);
+  std::erase_if(type.shapes, [&](const Shape& shape) {
+    return shape.kind == Kind::kBigInt || (shape.kind == Kind::kInt && has_float) ||
+           (shape.kind == Kind::kBool && has_int);
+  });
+  for (Shape& shape : type.shapes) {
+    for (size_t i = 0; shape.kind == Kind::kTuple && i < shape.parts.size(); ++i) {
+      shape.parts[i] = likely(shape.parts[i]);
+    }
+  }
+  return type;
+}
+
+bool is_any_set(const Shape& shape) {
+  return shape.kind == Kind::kSet || shape.kind == Kind::kFrozenSet;
+}
+
+// A total stands for its addends only in a slot that surely holds an int.
+bool needs_each_addend(const Sink& sink, const Function& handler) {
+  bool starts_sum = false;
+  for_each_instruction(handler.body, [&](const Instruction& instruction) {
+    starts_sum |= instruction.op == Op::kAddAll && instruction.arguments.size() == 1;
+  });
+  return sink.fold == Fold::kSum && (sink.peek || starts_sum);
+}
+
+void add_position(RowFormat& format) {
+  format.position = add_column(format.schema, ColumnType::kInt);
+  format.schema.columns.back().name = "position";
+  format.schema.key.push_back(format.position);
+}
+
+void add_group(RowFormat& format, Grouping grouping, std::string name) {
+  format.grouping = grouping;
+  format.schema.key = {add_column(format.schema, grouping.type)};
+  format.schema.columns.back().name = name == "..." ? "key" : std::move(name);
+}
+
+// The outputs share one schema, which grew as they were made.
+void share_schema(Route& route) {
+  for (Column& column : route.format.schema.columns) {
+    // A blank is no decimal.
+    column.nullable |= column.type == ColumnType::kDecimal &&
+                       route.outputs.size() + route.bases.size() > 1 &&
+                       route.way != Route::Way::kHeld;
+  }
+  for (Output& output : route.outputs) {
+    output.schema = route.format.schema;
+  }
+  for (Route::Base& base : route.bases) {
+    base.output.schema = route.format.schema;
+  }
+}
+
+}  // namespace
+
+Layouts::Layouts(const Basis& basis, const Log& log, const Sightings& seen)
+    : basis_(basis), loop_(*basis.split), log_(log) {
+  for (const SinkIndex sink : log.sinks) {
+    Call& call = calls_.emplace_back(Call{sink, basis.arguments[sink]});
+    const auto sighting = seen.find(sink);
+    for (size_t i = 0; i < call.arguments.size(); ++i) {
+      Type& type = call.arguments[i].type;
+      type = sighting != seen.end() ? sighting->second.at(i) : likely(type);
+    }
+    if (!basis.in_order) {
+      call.position = loop_.program.functions[loop_.program.sinks[sink].handler].parameters;
+    }
+  }
+}
+
+bool Layouts::is_possible() const {
+  const bool shows_sets = std::ranges::any_of(
+      log_.variables, [&](VariableIndex variable) { return loop_.facts[variable].layout_seen; });
+  return !calls_.empty() && std::ranges::none_of(calls_, [&](const Call& call) {
+    const Sink& sink = loop_.program.sinks[call.sink];
+    return sink.fold == Fold::kExactSum ||
+           (sink.fold == Fold::kSum && has_kind(call.arguments[sink.keys].type, Kind::kList)) ||
+           std::ranges::any_of(call.arguments, [&](const Argument& argument) {
+             return holds_code(argument.type) ||
+                    (shows_sets && has_shape(argument.type, is_any_set));
+           });
+  });
+}
+
+std::optional<Layouts::Call> Layouts::base_of(VariableIndex variable) const {
+  const VariableFacts& facts = loop_.facts[variable];
+  const Value& container = facts.container();
+  const auto entries = entries_of(container);
+  if (!facts.held && entries.empty()) return std::nullopt;
+  Call call{.arguments = {{}, {}, {type_of(Value::integer(0))}},
+            .position = kBasePosition,
+            .base = variable};
+  const bool is_list = container.kind() == Kind::kList;
+  if (is_list || is_set(container)) call.unused = {is_list ? kBaseKey : kBaseValue};
+  if (!is_list) call.key = kBaseKey;
+  if (facts.held) {
+    call.arguments[kBaseKey].type = facts.held->key;
+    call.arguments[kBaseValue].type = facts.held->value;
+  }
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const bool is_value = is_list || (!is_set(container) && i % 2 == 1);
+    widen(call.arguments[is_value ? kBaseValue : kBaseKey].type, entries[i]);
+  }
+  return call;
+}
+
+void Layouts::add_output(Route& route, const Call& call, Output output) const {
+  output.sink = call.sink;
+  output.arguments.resize(call.arguments.size());
+  if (call.position) {
+    output.arguments[*call.position] = Packing{route.format.position};
+  } else {
+    output.ticks = route.format.position;
+  }
+  if (call.base) {
+    return route.bases.push_back({*call.base, loop_.facts[*call.base].value, std::move(output)});
+  }
+  route.outputs.push_back(std::move(output));
+  const Sink& sink = loop_.program.sinks[call.sink];
+  if (needs_each_addend(sink, loop_.program.functions[sink.handler])) {
+    route.ordered_sums.push_back(call.sink);
+  }
+}
+
+void Layouts::add_calls(Route& route, const std::vector<Call>& calls) const {
+  Schema& schema = route.format.schema;
+  const Grouping grouping = route.format.grouping;
+  std::optional<ColumnIndex> tag_column;
+  if (calls.size() > 1) tag_column = add_column(schema, ColumnType::kInt);
+  const ColumnIndex first_free = schema.columns.size();
+  for (const Call& call : calls) {
+    Output output{.tag_column = tag_column, .tag = &call - calls.data()};
+    std::vector<ColumnIndex> spare;
+    for (ColumnIndex column = first_free; column < schema.columns.size(); ++column) {
+      spare.push_back(column);
+    }
+    for (uint32_t i = 0; i < call.arguments.size(); ++i) {
+      const Type& type = call.arguments[i].type;
+      std::optional<Packing>& packing = output.arguments.emplace_back();
+      if (i == call.position || std::ranges::count(call.unused, i) != 0) continue;
+      if (i == call.key && !grouping.by_identity &&
+          (!route.has_strays || Grouping::for_keys(type) == grouping)) {
+        packing = Packing{0};
+        continue;
+      }
+      if (i == call.key) output.group = {i, grouping, route.has_strays};
+      packing = add_packing(schema, type, spare);
+      if (packing->column) schema.columns[*packing->column].name = call.arguments[i].name;
+    }
+    add_output(route, call, std::move(output));
+  }
+  share_schema(route);
+}
+
+Route Layouts::by_position(Route::Way way) const {
+  Route route{way};
+  add_position(route.format);
+  add_calls(route, calls_);
+  return route;
+}
+
+Route Layouts::as_list(const std::vector<uint32_t>& items) const {
+  Route route{.way = Route::Way::kHeld, .empty = loop_.facts[log_.variables[0]].container()};
+  add_position(route.format);
+  std::vector<std::pair<Call, uint32_t>> calls;
+  for (size_t i = 0; i < calls_.size(); ++i) {
+    calls.emplace_back(calls_[i], items[i]);
+  }
+  if (auto base = base_of(log_.variables[0])) calls.emplace_back(std::move(*base), kBaseValue);
+  Type type;
+  for (const auto& [call, item] : calls) {
+    widen(type, call.arguments[item].type);
+  }
+  std::vector<ColumnIndex> spare;
+  route.format.value = add_packing(route.format.schema, type, spare);
+  for (const auto& [call, item] : calls) {
+    Output output;
+    output.arguments.resize(call.arguments.size());
+    output.arguments[item] = route.format.value;
+    add_output(route, call, std::move(output));
+  }
+  share_schema(route);
+  return route;
+}
+
+Route Layouts::by_key(Route route, std::optional<Grouping> joined) const {
+  std::vector<Call> calls = calls_;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    calls[i].key = route.keys[i];
+  }
+  for (const VariableIndex variable : route.cells) {
+    if (auto base = base_of(variable)) calls.push_back(std::move(*base));
+  }
+  Argument key;
+  for (const Call& call : calls) {
+    if (!call.key) continue;
+    widen(key.type, call.arguments[*call.key].type);
+    if (key.name == "...") key.name = call.arguments[*call.key].name;
+  }
+  const Schema& source = loop_.program.schema;
+  const Grouping grouping = joined.value_or(Grouping::for_keys(key.type));
+  route.is_at_leading_key = basis_.in_order &&
+                            grouping == Grouping{source.columns[source.key[0]].type, false} &&
+                            std::ranges::all_of(calls_, [&](const Call& call) {
+                              const auto argument = route.keys[&call - calls_.data()];
+                              return argument && call.arguments[*argument].is_leading_key;
+                            });
+  route.has_strays = joined && !joined->by_identity && Grouping::for_keys(key.type) != *joined;
+  add_group(route.format, grouping, key.name);
+  add_position(route.format);
+  add_calls(route, calls);
+  return route;
+}
+
+// The sink's arguments are the group, the position, the key unless that is the group, the value
+// unless it is a set's, and then perhaps whether there is an entry at all.
+Route Layouts::as_entries() const {
+  Route route{.way = Route::Way::kHeld, .empty = loop_.facts[log_.variables[0]].container()};
+  RowFormat& format = route.format;
+  add_group(format, basis_.grouping, loop_.program.schema.columns[0].name);
+  add_position(format);
+  format.schema.key.pop_back();
+  const std::vector<Argument>& arguments = calls_[0].arguments;
+  Output output{.arguments = {Packing{0}, Packing{format.position}}, .keeps_ends = true};
+  const auto add = [&] {
+    std::vector<ColumnIndex> spare;
+    const Type& type = arguments[output.arguments.size()].type;
+    return *output.arguments.emplace_back(add_packing(format.schema, type, spare));
+  };
+  format.key = format.grouping.by_identity ? add() : Packing{0};
+  if (!is_set(loop_.facts[log_.variables[0]].value)) format.value = add();
+  if (output.arguments.size() < arguments.size()) output.condition = output.arguments.size();
+  output.sink = calls_[0].sink;
+  route.outputs = {std::move(output)};
+  share_schema(route);
+  return route;
+}
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,44 @@
+// Chooses the columns for a log's rows.
+#pragma once
+
+#include "analysis/logs.h"
+#include "analysis/routes.h"
+
+namespace chunkwise::analysis {
+
+class Layouts {
+ public:
+  Layouts(const Basis& basis, const Log& log, const Sightings& seen);
+
+  // Whether rows can stand for the calls at all.
+  bool is_possible() const;
+
+  // For the ways whose rows are keyed by position.
+  Route by_position(Route::Way way) const;
+  // `items` are the appended arguments, by the log's sinks.
+  Route as_list(const std::vector<uint32_t>& items) const;
+  // `route` has its keys and cells. With `joined`, the rows are grouped as that side is.
+  Route by_key(Route route, std::optional<Grouping> joined) const;
+  Route as_entries() const;
+
+ private:
+  struct Call {
+    SinkIndex sink = 0;
+    std::vector<Argument> arguments;
+    std::optional<uint32_t> position;
+    std::optional<uint32_t> key;
+    std::optional<VariableIndex> base;
+    std::vector<uint32_t> unused;
+  };
+
+  std::optional<Call> base_of(VariableIndex variable) const;
+  void add_calls(Route& route, const std::vector<Call>& calls) const;
+  void add_output(Route& route, const Call& call, Output output) const;
+
+  const Basis& basis_;
+  const Loop& loop_;
+  const Log& log_;
+  std::vector<Call> calls_;
+};
+
+}  // namespace chunkwise::analysis

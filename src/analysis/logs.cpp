@@ -1,0 +1,225 @@
+#include "analysis/logs.h"
+
+#include <algorithm>
+
+#include "analysis/normalize.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+Type type_from(const Heap& heap, const Abstract& value, int depth = 0);
+
+Shape shape_from(const Heap& heap, const Object& object, int depth) {
+  Shape shape{.kind = object.kind == kRange ? Kind::kBuilt : object.kind};
+  const auto add = [&](const Abstract& part) {
+    shape.parts.push_back(type_from(heap, part, depth + 1));
+  };
+  if (object.kind == Kind::kObject) {
+    shape.number = object.index;
+    for (const Object::Part& part : object.parts) {
+      shape.names.emplace_back(part.key.text());
+      add(part.value);
+    }
+  } else if (object.kind == Kind::kTuple && object.length != kAnyLength &&
+             std::cmp_less_equal(object.length, kMaxTuplePositions)) {
+    for (shape.number = 0; shape.number < object.length; ++shape.number) {
+      const Value position = Value::integer(shape.number);
+      add(heap.item(object, &position));
+    }
+  } else if (object.is(kSequences | kSets | kDicts)) {
+    if (object.kind == Kind::kTuple) shape.number = kAnyLength;
+    if (object.is(kDicts)) add(object.keys);
+    add(heap.item(object, nullptr));
+    if (object.kind == Kind::kDefaultDict) add(object.factory);
+  } else if (object.kind != Kind::kFunction) {
+    shape.names.push_back(object.name);
+  }
+  return shape;
+}
+
+// It only steers plans and guesses, so it may leave out what lies very deep.
+Type type_from(const Heap& heap, const Abstract& value, int depth) {
+  constexpr int kMaxDepth = 5;
+  Type type;
+  for (int bit = 1; bit <= static_cast<int>(Kind::kBuilt); ++bit) {
+    const auto kind = static_cast<Kind>(bit);
+    if ((value.kinds & kinds_of(kind)) == 0) continue;
+    Shape shape{.kind = kind};
+    if (kind == Kind::kBuilt) shape.names.emplace_back();
+    widen(type, Type{{std::move(shape)}});
+  }
+  for (const uint32_t id : value.objects) {
+    if (depth == kMaxDepth || heap[id].kind == kIterator) continue;
+    widen(type, Type{{shape_from(heap, heap[id], depth)}});
+  }
+  return type;
+}
+
+// Follows copies back to where a register's value comes from.
+class Origins {
+ public:
+  explicit Origins(const Function& function)
+      : function_(function), definitions_(sole_definitions(function)) {}
+
+  std::optional<uint32_t> parameter(Register source) const {
+    source = origin(source);
+    return source < function_.parameters ? std::optional(source) : std::nullopt;
+  }
+
+  bool is_variable(Register source, VariableIndex variable) const {
+    const Instruction* definition = definitions_[origin(source)];
+    return definition != nullptr && definition->op == Op::kLoad && definition->index == variable;
+  }
+
+ private:
+  Register origin(Register source) const {
+    while (definitions_[source] != nullptr && definitions_[source]->op == Op::kMove) {
+      source = definitions_[source]->arguments[0];
+    }
+    return source;
+  }
+
+  const Function& function_;
+  std::vector<const Instruction*> definitions_;
+};
+
+// The state that the job's own functions use, which a handler may reach without naming it.
+IndexSet hidden_state(const Loop& loop, const IndexSet& state) {
+  IndexSet hidden;
+  for (FunctionIndex index = 0; index < loop.given_functions; ++index) {
+    if (index != loop.program.body) hidden.merge(variables_in(loop.program.functions[index]));
+  }
+  return hidden & state;
+}
+
+}  // namespace
+
+Arguments describe_arguments(const Loop& loop, const Inference& inference) {
+  Arguments arguments;
+  for (const Sink& sink : loop.program.sinks) {
+    arguments.emplace_back(sink.keys + sink.operands);
+  }
+  const auto definitions = sole_definitions(loop.body());
+  for_each_instruction(loop.body().body, [&](const Instruction& emit) {
+    for (size_t i = 0; emit.op == Op::kEmit && i < emit.arguments.size(); ++i) {
+      Argument& argument = arguments[emit.index][i];
+      widen(argument.type, type_from(inference.heap, inference.of(emit).arguments[i]));
+      const Instruction* source = definitions[emit.arguments[i]];
+      std::optional<ColumnIndex> column;
+      if (source != nullptr && source->op == Op::kField) column = source->index;
+      if (source != nullptr && source->op == Op::kLoad &&
+          source->index == loop.program.current_key) {
+        column = loop.program.schema.key[0];
+      }
+      argument.is_leading_key &= column == loop.program.schema.key[0];
+      if (column) argument.name = loop.program.schema.columns[*column].name;
+    }
+  });
+  return arguments;
+}
+
+IndexSet changed_variables(const Inference& inference) {
+  IndexSet changed = inference.rebound;
+  for (const VariableIndex variable : inference.written) {
+    if (inference.reach[variable].intersects(inference.mutated)) changed.insert(variable);
+  }
+  return changed;
+}
+
+bool holds_code(const Type& type) {
+  return has_shape(type, [](const Shape& shape) {
+    return shape.kind == Kind::kFunction ||
+           (shape.kind == Kind::kBuilt && is_callable(shape.names.at(0)));
+  });
+}
+
+IndexSet variables_in(const Function& function) {
+  IndexSet variables;
+  for_each_instruction(function.body, [&](const Instruction& instruction) {
+    if (instruction.op == Op::kLoad || instruction.op == Op::kStore ||
+        instruction.op == Op::kIsBound) {
+      variables.insert(instruction.index);
+    }
+  });
+  return variables;
+}
+
+std::vector<Log> find_logs(const Split& split, const IndexSet& state, const IndexSet& excluded) {
+  const Loop& loop = split.loop;
+  const IndexSet hidden = hidden_state(loop, state);
+  struct Part {
+    IndexSet sinks;
+    IndexSet variables;
+  };
+  std::vector<Part> parts;
+  for (SinkIndex sink = 0; sink < loop.program.sinks.size(); ++sink) {
+    const Function& handler = loop.program.functions[loop.program.sinks[sink].handler];
+    // That of a Log::has_entries takes nothing.
+    if (handler.parameters < loop.program.sinks[sink].keys) continue;
+    Part part{{sink}, (variables_in(handler) & state) | hidden};
+    std::erase_if(parts, [&](const Part& other) {
+      if (!other.variables.intersects(part.variables)) return false;
+      part.sinks.merge(other.sinks);
+      part.variables.merge(other.variables);
+      return true;
+    });
+    if (!part.variables.empty()) parts.push_back(std::move(part));
+  }
+  std::vector<Log> logs;
+  for (const auto& [sinks, variables] : parts) {
+    const auto is_held = [&](VariableIndex index) { return loop.facts[index].held.has_value(); };
+    const auto may_hold = [&](VariableIndex index) {
+      return loop.facts[index].may_hold || !loop.facts[index].used_after;
+    };
+    Log log{.sinks = {sinks.begin(), sinks.end()},
+            .variables = {variables.begin(), variables.end()},
+            .is_folded = !variables.intersects(split.logged)};
+    log.must_stay = std::ranges::any_of(variables, is_held) || (!log.is_folded && split.logs_stop);
+    log.may_hold = loop.facts[log.variables[0]].may_hold || is_held(log.variables[0]);
+    if (variables.intersects(excluded)) log.sinks.clear();
+    if (log.must_stay || !log.is_folded || std::ranges::all_of(variables, may_hold)) {
+      logs.push_back(std::move(log));
+    }
+  }
+  return logs;
+}
+
+Access access_of(const Function& handler, VariableIndex variable) {
+  const Origins origins(handler);
+  Access access;
+  for_each_instruction(handler.body, [&](const Instruction& instruction) {
+    for (size_t i = 0; instruction.op != Op::kMove && i < instruction.arguments.size(); ++i) {
+      if (!origins.is_variable(instruction.arguments[i], variable)) continue;
+      const Use use{&instruction, i};
+      const bool has_key = use.tests_membership() || use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
+                           use.is(Op::kDeleteItem) ||
+                           use.calls("get setdefault pop add discard remove");
+      const auto parameter =
+          has_key || use.calls("append") ? origins.parameter(use.key()) : std::nullopt;
+      if (!parameter) {
+        access.has_others = true;
+      } else if (!has_key) {
+        access.items.push_back(*parameter);
+      } else if (std::ranges::count(access.keys, *parameter) == 0) {
+        access.keys.push_back(*parameter);
+      }
+    }
+  });
+  return access;
+}
+
+std::optional<uint32_t> only_appends(const Function& handler, VariableIndex list) {
+  const Access access = access_of(handler, list);
+  const auto works = [](const Instruction& step) {
+    return step.op != Op::kMove && step.op != Op::kLoad && step.op != Op::kConstant;
+  };
+  const auto end = std::ranges::find(handler.body, Op::kReturn, &Instruction::op);
+  if (access.items.size() != 1 || std::count_if(handler.body.begin(), end, works) != 1 ||
+      std::ranges::any_of(handler.body,
+                          [](const Instruction& step) { return !step.blocks.empty(); })) {
+    return std::nullopt;
+  }
+  return access.items[0];
+}
+
+}  // namespace chunkwise::analysis

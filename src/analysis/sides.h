@@ -1,0 +1,34 @@
+// How a loop reads held collections: as its source, or as *sides*, whose entry for the row's
+// leading key arrives in further columns of the row.
+#pragma once
+
+#include "analysis/edit.h"
+#include "analysis/inference.h"
+
+namespace chunkwise::analysis {
+
+// Reads a packed value from the row. `classes` are as in a Box.
+Register read_packed(Loop& loop, const Packing& packing, const std::vector<uint32_t>& classes,
+                     Builder& out);
+
+// Makes the loop read its source's own columns: see LoweredLoop::source.
+void read_source(Loop& loop, const HeldShape& source);
+
+// One of normalize's rewrites. The size of a held variable that does not change is a constant, and
+// a lookup in it at the leading key reads a side.
+bool read_held(Loop& loop, const Inference& inference);
+
+// Turns the lookups at the registers `keys` into reads of a side, if the variable does not change.
+// The source's leading column has their groups; with `has_strays`, a key that equals no value of
+// that column's type may be in any group. Says whether there were any.
+bool use_side(Loop& loop, const Inference& inference, VariableIndex variable, const IndexSet& keys,
+              bool has_strays);
+
+bool is_of_side(const Loop& loop, ColumnIndex column);
+
+IndexSet held_among(const Loop& loop, const IndexSet& variables);
+
+// The held variables that are used other than one entry at a time.
+IndexSet held_as_wholes(const Loop& loop, const Inference& inference);
+
+}  // namespace chunkwise::analysis

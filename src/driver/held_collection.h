@@ -1,0 +1,60 @@
+// A dict, set or list that stays in the cluster, as the rows of a scratch table. It never changes:
+// a pass that changes it makes another. For the driver's thread only.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "analysis/plan.h"
+#include "cpython/convert.h"
+#include "driver/scratch_link.h"
+
+namespace chunkwise {
+
+struct HeldCollection {
+  using Ptr = std::shared_ptr<const HeldCollection>;
+
+  TableLink* job = nullptr;  // The link to the job's own table.
+  ScratchLink::Ptr table;
+  RowFormat format;
+  bool in_order = false;       // Positions rise with the table's key.
+  int64_t position_bound = 0;  // Above every position, and none is negative.
+
+  // A container of the same type, and with the same factory, whose few entries have between them
+  // every shape that the real ones have. It says nothing of values or lengths.
+  py::object specimen;
+  // The job's classes, as the encoded objects number them.
+  std::vector<py::object> classes;
+  const RecordClass* records = nullptr;
+
+  uint64_t size() const { return table->table().rows; }
+};
+
+// `empty` is a container of the collection's kind, and `program` made the rows.
+py::object make_specimen(const RowFormat& format, const Value& empty, const Program& program,
+                         Definitions& definitions);
+
+// For VariableFacts::held and LoweredLoop::source. It lists the classes that it needs in
+// `definitions`, as to_value does.
+HeldShape shape_of(const HeldCollection& held, Definitions& definitions);
+
+// The same collection in a table whose key order is its own: `held` itself if that is so already.
+// A loop over a collection reads this one, but only the other can be looked into by key.
+HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held);
+
+// Replaces what is in `container`, which has the specimen's type, with fresh copies of the entries.
+void fill(const HeldCollection& held, py::handle container);
+
+// What a pass needs to read and make held collections.
+struct Holding {
+  // State with more entries than this stays in the cluster if it can.
+  static inline uint64_t threshold = 200'000;
+
+  // The link to the job's own table. Without one, or without its scratch space, nothing is held.
+  TableLink* job = nullptr;
+  // Before the pass, the variables that have VariableFacts::held. Afterwards, also those that the
+  // pass has left held; their objects in the driver have not been changed.
+  std::map<VariableIndex, HeldCollection::Ptr> variables;
+};
+
+}  // namespace chunkwise

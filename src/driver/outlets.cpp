@@ -1,0 +1,237 @@
+#include "driver/outlets.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kMaxAdaptations = 12;
+constexpr int64_t kMaxPosition = int64_t{1} << 62;
+// A call without a fold runs the analyst's own code, which takes this many times as long.
+constexpr uint64_t kCostOfLoggedCall = 16;
+// A piece with this share of the calls that the driver takes expects there to be too many.
+constexpr uint64_t kExpectedPieces = 16;
+
+bool has_sink(const Log& log, SinkIndex sink) {
+  return std::ranges::count(log.sinks, sink) != 0;
+}
+
+bool has_parts(const std::optional<Packing>& packing) {
+  return packing && (packing->boxed || !packing->column);
+}
+
+ScratchId id_of(TableLink& table) {
+  const auto* const scratch = dynamic_cast<ScratchLink*>(&table);
+  return scratch != nullptr ? scratch->table().id : ScratchId();
+}
+
+// As the calls of a Route::Base.
+CallTable calls_of(const Value& container) {
+  auto items = container.items();
+  if (container.kind() == Kind::kDefaultDict) items = items.first(items.size() - 1);
+  const size_t stride = container.kind() == Kind::kList || container.kind() == Kind::kSet ? 1 : 2;
+  CallTable calls{.operands = std::vector<ValueColumn>(3)};
+  for (size_t i = 0; i < items.size(); i += stride) {
+    calls.operands[0].push_back(items[i]);
+    calls.operands[1].push_back(items[i + stride - 1]);
+    calls.operands[2].push_back(Value::integer(static_cast<int64_t>(calls.size())));
+    calls.ticks.push_back(calls.size());
+  }
+  return calls;
+}
+
+}  // namespace
+
+uint64_t most_rows_of(const Log& log) {
+  return Holding::threshold / (log.is_folded ? 1 : kCostOfLoggedCall);
+}
+
+std::vector<WrittenRun> copy_rows(const Program& program, const Output& output, TableLink& table,
+                                  Definitions& definitions, PassReceipt& receipt) {
+  std::vector<py::object> variables(program.variables.size());
+  Interpreter interpreter(program, definitions, variables);
+  const Narrowing all{KeySet::all()};
+  Rounds rounds(program, {}, Caution::kNone, all, table, interpreter, definitions, receipt);
+  rounds.arguments().outputs = {output};
+  Link link = rounds.run_fused({});
+  if (link.end == LinkEnd::kStop) throw CannotRegroup{"its entries cannot be copied"};
+  return std::move(link.runs);
+}
+
+Outlets::Outlets(const Plan& plan, TableLink& source, int64_t position_bound, PassContext& context)
+    : plan_(plan), source_(source), position_bound_(position_bound), context_(context) {
+  for (const Log& log : plan.logs) {
+    if (!context.may_regroup && log.must_stay) throw CannotRegroup{"its state must be regrouped"};
+    if (!context.may_regroup) continue;
+    Outlet& outlet = outlets_.emplace_back(Outlet{.log = &log, .is_forced = log.must_stay});
+    // A stage that follows an exchange is dear to run twice, and has no folds to spoil.
+    if (log.must_stay || plan.stride != 0) find_route(outlet);
+  }
+}
+
+void Outlets::find_route(Outlet& outlet) {
+  outlet.route = choose_route(plan_, *outlet.log, seen_);
+  outlet.is_limited = outlet.route && !outlet.is_forced;
+  context_.has_regrouped |= outlet.route.has_value();
+  if (!outlet.route && outlet.log->must_stay) {
+    throw CannotRegroup{"its state holds values that cannot be regrouped"};
+  }
+}
+
+Program Outlets::program() const {
+  Program program = plan_.program;
+  for (const Outlet& outlet : outlets_) {
+    if (!outlet.route) continue;
+    for (const Output& output : outlet.route->outputs) {
+      Sink& sink = program.sinks[output.sink];
+      // Which scores with parts fail to compare depends on which of them meet.
+      sink.keep_displaced |= sink.fold == Fold::kBest && has_parts(output.arguments[sink.keys]);
+    }
+  }
+  return program;
+}
+
+void Outlets::configure(RoundArguments& arguments) const {
+  std::vector<SinkOptions>& options = arguments.inputs.sinks;
+  if (plan_.unfiltered && context_.may_regroup) options[0].most_rows = most_rows_of({});
+  for (const Outlet& outlet : outlets_) {
+    for (const SinkIndex sink : outlet.log->sinks) {
+      if (outlet.is_limited) options[sink].most_rows = most_rows_of(*outlet.log);
+    }
+    if (!outlet.route) continue;
+    for (const SinkIndex sink : outlet.route->ordered_sums) {
+      options[sink].ordered = true;
+    }
+    for (Output output : outlet.route->outputs) {
+      if (!outlet.is_forced) output.least_rows = most_rows_of(*outlet.log) / kExpectedPieces;
+      arguments.outputs.push_back(std::move(output));
+    }
+  }
+}
+
+void Outlets::adapt(const Misfit& misfit) {
+  CW_PROBE("a log did not fit");
+  if (++adaptations_ > kMaxAdaptations) throw CannotRegroup{"its values keep changing their types"};
+  for (const auto& [sink, arguments] : misfit.sightings) {
+    std::vector<Type>& known = seen_[sink];
+    known.resize(arguments.size());
+    for (size_t i = 0; i < arguments.size(); ++i) {
+      widen(known[i], arguments[i]);
+    }
+  }
+  for (Outlet& outlet : outlets_) {
+    const auto is_own = [&](const Sighting& seen) { return has_sink(*outlet.log, seen.sink); };
+    if (std::ranges::none_of(misfit.sightings, is_own)) continue;
+    outlet.is_forced = true;
+    find_route(outlet);
+  }
+  context_.holding.job->scratch()->drop_runs();
+}
+
+// The calls that pieces kept become one more run.
+void Outlets::upload_rest(const Outlet& outlet, Link& link) const {
+  std::vector<Output> outputs = outlet.route->outputs;
+  for (Output& output : outputs) {
+    output.keeps_ends = false;
+  }
+  std::ranges::move(
+      write_outputs(plan_.program, outputs, link.calls, *context_.holding.job->scratch()),
+      std::back_inserter(link.runs));
+}
+
+std::vector<GatheredLog> Outlets::gather(Link& link) {
+  std::vector<Outlet*> leaving;
+  for (Outlet& outlet : outlets_) {
+    const auto has_left = [&] {
+      return std::ranges::any_of(
+          link.runs, [&](const WrittenRun& run) { return has_sink(*outlet.log, run.sink); });
+    };
+    if (!outlet.route || (!outlet.is_forced && !has_left())) continue;
+    if (!link.calls.empty()) upload_rest(outlet, link);
+    // With no calls a variable stays as it is; with no entries it is empty.
+    if (has_left() || outlet.log->has_entries) leaving.push_back(&outlet);
+  }
+  std::vector<GatheredLog> logs;
+  for (Outlet* outlet : leaving) {
+    std::vector<WrittenRun> runs;
+    std::ranges::copy_if(link.runs, std::back_inserter(runs),
+                         [&](const WrittenRun& run) { return has_sink(*outlet->log, run.sink); });
+    logs.push_back(gather(*outlet, std::move(runs)));
+  }
+  return logs;
+}
+
+GatheredLog Outlets::gather(Outlet& outlet, std::vector<WrittenRun> runs) {
+  GatheredLog gathered{outlet.log, std::move(*outlet.route)};
+  Route& route = gathered.route;
+  const int64_t stride = outlet.log->has_entries ? 1 : plan_.stride;
+  if (stride != 0 && position_bound_ > kMaxPosition / stride) {
+    throw CannotRegroup{"it makes too many changes for one record"};
+  }
+  int64_t own_bound = position_bound_ * stride;
+  for (WrittenRun& written : runs) {
+    if (stride != 0) written.run.first_position = 0;
+    if (stride == 0)
+      own_bound = std::max<int64_t>(own_bound, written.run.first_position + written.ticks);
+  }
+  std::vector<WrittenRun> all;
+  const auto add = [&](std::vector<WrittenRun> more, int64_t bound) {
+    for (WrittenRun& written : more) {
+      written.run.first_position += gathered.position_bound;
+      all.push_back(std::move(written));
+    }
+    gathered.position_bound += bound;
+  };
+  for (const Route::Base& base : route.bases) {
+    int64_t bound = 0;
+    std::vector<WrittenRun> written = write_base(base, bound);
+    add(std::move(written), bound);
+  }
+  add(std::move(runs), own_bound);
+  note_boxes(route, all);
+
+  GatherRequest request{.schema = route.format.schema,
+                        .position = route.format.position,
+                        .beside = outlet.log->has_entries ? id_of(source_) : neighbour_of(route),
+                        .whole_keys = route.whole_keys,
+                        .one_part = route.way == Route::Way::kOneOwner};
+  std::ranges::transform(all, std::back_inserter(request.runs), &WrittenRun::run);
+  gathered.table = ScratchLink::gather(*context_.holding.job, request);
+  gathered.in_key_order = route.format.schema.key[0] == route.format.position ||
+                          (route.is_at_leading_key && route.bases.empty());
+  return gathered;
+}
+
+std::vector<WrittenRun> Outlets::write_base(const Route::Base& base, int64_t& bound) {
+  std::vector<WrittenRun> runs;
+  try {
+    if (base.value.bound()) {
+      CallTable calls = calls_of(base.value);
+      bound = static_cast<int64_t>(calls.size());
+      runs = write_outputs(plan_.program, {&base.output, 1}, {&calls, 1},
+                           *context_.holding.job->scratch());
+    } else {
+      const HeldCollection& held = *context_.holding.variables.at(base.variable);
+      bound = held.position_bound;
+      runs = copy_rows(plan_copy(plan_, base.variable).program, base.output, *held.table,
+                       context_.definitions, context_.receipt);
+    }
+  } catch (const Misfit&) {
+    throw CannotRegroup{"its entries do not fit their columns"};
+  }
+  for (WrittenRun& written : runs) {
+    written.run.first_position = 0;
+  }
+  return runs;
+}
+
+// The table whose rows have the same keys, so that none need move.
+std::optional<ScratchId> Outlets::neighbour_of(const Route& route) const {
+  if (route.is_at_leading_key) return id_of(source_);
+  if (!route.beside) return std::nullopt;
+  return context_.holding.variables.at(*route.beside)->table->table().id;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,82 @@
+// Decides which of a plan's logs leave the pieces as rows, and gathers those into scratch tables.
+//
+// A log goes to the driver until it proves too large. Its columns are guessed, and widened when a
+// call does not fit. Either way the pieces report a Misfit, and the rounds are run again.
+#pragma once
+
+#include "analysis/routes.h"
+#include "driver/rounds.h"
+
+namespace chunkwise {
+
+// The loop must be run without keeping anything in the cluster.
+struct CannotRegroup {
+  std::string reason;
+};
+
+// What all the stages of one pass share.
+struct PassContext {
+  Caution caution = Caution::kNone;
+  Definitions& definitions;
+  Holding& holding;
+  PassReceipt& receipt;
+  bool may_regroup = false;
+  bool has_regrouped = false;
+  bool traces = false;    // Every plan is traced, to find the record behind a stop.
+  bool stopping = false;  // The driver will go on with the loop.
+};
+
+// A log as a scratch table.
+struct GatheredLog {
+  const Log* log = nullptr;
+  Route route;
+  ScratchLink::Ptr table;
+  int64_t position_bound = 0;
+  bool in_key_order = false;  // Positions rise with the table's key.
+};
+
+// The most calls of a log that go to the driver.
+uint64_t most_rows_of(const Log& log);
+
+class Outlets {
+ public:
+  // `position_bound` is that of the source's rows, if they are out of order.
+  Outlets(const Plan& plan, TableLink& source, int64_t position_bound, PassContext& context);
+
+  // The plan's, with folds that keep enough for any later stage.
+  Program program() const;
+  void configure(RoundArguments& arguments) const;
+  // Throws CannotRegroup.
+  void adapt(const Misfit& misfit);
+
+  // Takes the logs that have left out of the pass's link. Throws Misfit and CannotRegroup.
+  std::vector<GatheredLog> gather(Link& link);
+
+ private:
+  struct Outlet {
+    const Log* log = nullptr;
+    std::optional<Route> route;
+    bool is_forced = false;  // Or else it leaves only if some piece has many calls.
+    bool is_limited = true;
+  };
+
+  void find_route(Outlet& outlet);
+  void upload_rest(const Outlet& outlet, Link& link) const;
+  GatheredLog gather(Outlet& outlet, std::vector<WrittenRun> runs);
+  std::vector<WrittenRun> write_base(const Route::Base& base, int64_t& bound);
+  std::optional<ScratchId> neighbour_of(const Route& route) const;
+
+  const Plan& plan_;
+  TableLink& source_;
+  const int64_t position_bound_;
+  PassContext& context_;
+  std::vector<Outlet> outlets_;
+  Sightings seen_;
+  int adaptations_ = 0;
+};
+
+// Runs a program with no carry and one output over all of a table. Throws as Rounds does.
+std::vector<WrittenRun> copy_rows(const Program& program, const Output& output, TableLink& table,
+                                  Definitions& definitions, PassReceipt& receipt);
+
+}  // namespace chunkwise

@@ -1,0 +1,77 @@
+// How values lie in the columns of a scratch table. Scalars and short tuples of them get typed
+// columns, which native code reads directly; anything else is *boxed*: encoded, in a bytes column.
+// Pure.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/record_batch.h"
+#include "program/program.h"
+
+namespace chunkwise {
+
+// One value is in `column`, or is the tuple of `items`.
+struct Packing {
+  std::optional<ColumnIndex> column;
+  std::vector<Packing> items;
+  std::optional<Type> boxed;  // What the column's boxes hold.
+
+  void save(Encoder& encoder) const;
+  void load(Decoder& decoder);
+};
+
+ColumnIndex add_column(Schema& schema, ColumnType type, bool nullable = false);
+
+// Packs values of `type`. It takes what it can of the `spare` columns, and adds others to `schema`.
+Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& spare);
+
+// Calls `visit` on each part of the packing that is a column.
+template <class PackingType, class Visitor>
+void for_each_leaf(PackingType& packing, Visitor&& visit) {
+  if (packing.column) visit(packing);
+  for (auto& item : packing.items) {
+    for_each_leaf(item, visit);
+  }
+}
+
+// Covers every value that unpack() can give.
+Type type_of(const Packing& packing, const Schema& schema);
+
+// Appends `value` to a column. False unless it has exactly the column's type.
+bool append_value(ColumnData& column, const Value& value);
+
+// `rows` have all of the schema's columns. False if the value does not fit the typed ones. The
+// packing's boxes are widened to cover it.
+bool pack(Packing& packing, const Value& value, RecordBatch& rows);
+
+Value unpack(const Packing& packing, const Schema& schema, const ColumnBatch& batch, size_t row);
+
+// A *group* column holds keys so that equal ones are the same: the key itself, if all are ints,
+// strs, bytes, bools or timestamps, and otherwise its append_identity (program/compare.h).
+struct Grouping {
+  ColumnType type = ColumnType::kBytes;
+  bool by_identity = true;
+
+  static Grouping for_keys(const Type& type);
+  // What stands for `key` in the column. Unbound if no key of the column's type equals it, and none
+  // if only CPython can tell.
+  std::optional<Value> group_of(const Value& key, std::span<const Class> classes) const;
+
+  bool operator==(const Grouping&) const = default;
+  CW_FIELDS(type, by_identity)
+};
+
+// A dict, set or list as the rows of a scratch table. A dict or set has its group in column 0,
+// which is the table's key unless the rows have been put in order; a list's key is its position.
+struct RowFormat {
+  Schema schema;
+  Grouping grouping;
+  // An int that gives the collection's order. Positions are distinct, and may have gaps.
+  ColumnIndex position = 0;
+  std::optional<Packing> key;    // Of a dict or set.
+  std::optional<Packing> value;  // Of a dict or list.
+};
+
+}  // namespace chunkwise
