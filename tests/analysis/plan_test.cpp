@@ -119,7 +119,7 @@ TEST(Programs, KeepDisplacedEntriesOnlyIfTheHeapsLayoutIsSeen) {
 TEST(Reasons, NameTheLineAndTheVariable) {
   const Plan plan = plan_of(
       "last, n = {}, 0\n",
-      "if t.amount > b:\n n += t.ts - last.get(t.merchant, 0)\n last[t.merchant] = t.ts\n", "n");
+      "if t.amount > b:\n n += t.ts - last.get(t.merchant, 0)\n last[t.ts] = t.ts\n", "n");
   EXPECT_EQ(plan.mode, Mode::kPartly);
   EXPECT_THAT(plan.reason, HasSubstr("line 6: `last`"));
 }
