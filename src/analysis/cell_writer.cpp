@@ -53,6 +53,11 @@ std::span<const Value> entries_of(const Value& container) {
   return container.kind() == Kind::kDefaultDict ? items.first(items.size() - 1) : items;
 }
 
+Value emptied(const Value& container) {
+  const auto factory = container.items().subspan(entries_of(container).size());
+  return Value::of_items(container.kind(), {factory.begin(), factory.end()});
+}
+
 bool holds_mutable(const Value& value) {
   const Kinds mutables = kDicts | kinds_of(Kind::kList, Kind::kSet, Kind::kDeque, Kind::kObject);
   return std::ranges::any_of(value.items(), [&](const Value& item) {

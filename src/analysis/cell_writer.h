@@ -8,6 +8,7 @@ namespace chunkwise::analysis {
 bool is_set(const Value& container);
 // Without a defaultdict's factory.
 std::span<const Value> entries_of(const Value& container);
+Value emptied(const Value& container);
 bool holds_mutable(const Value& value);
 
 // Calls a defaultdict's factory, which the variable `holder` has.

@@ -269,6 +269,8 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
       heap_[method].name = "." + name;
       heap_.grow(heap_[method].factory, {0, {id}});
       result.objects.insert(method);
+    } else if (object.kind == Kind::kTuple && is_among(name, "year week weekday")) {
+      result.kinds |= kInt;  // Of what isocalendar() returns.
     } else if (name == "__name__" && object.is(kinds_of(Kind::kBuilt, Kind::kLibrary))) {
       result.kinds |= kStr;
     } else if (object.kind != Kind::kObject) {

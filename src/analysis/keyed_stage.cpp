@@ -110,9 +110,7 @@ class KeyedStage {
   void empty(VariableIndex variable) {
     VariableFacts& facts = loop_.facts[variable];
     entries_.push_back({{.container = variable}, facts});
-    const Value full = facts.container();
-    const auto factory = full.items().subspan(entries_of(full).size());
-    facts.value = Value::of_items(full.kind(), {factory.begin(), factory.end()});
+    facts.value = emptied(facts.container());
     facts.held.reset();
     facts.used_after = false;
   }

@@ -182,7 +182,8 @@ Route Layouts::by_position(Route::Way way) const {
 }
 
 Route Layouts::as_list(const std::vector<uint32_t>& items) const {
-  Route route{.way = Route::Way::kHeld, .empty = loop_.facts[log_.variables[0]].container()};
+  Route route{.way = Route::Way::kHeld,
+              .empty = emptied(loop_.facts[log_.variables[0]].container())};
   add_position(route.format);
   std::vector<std::pair<Call, uint32_t>> calls;
   for (size_t i = 0; i < calls_.size(); ++i) {
@@ -237,7 +238,8 @@ Route Layouts::by_key(Route route, std::optional<Grouping> joined) const {
 // The sink's arguments are the group, the position, the key unless that is the group, the value
 // unless it is a set's, and then perhaps whether there is an entry at all.
 Route Layouts::as_entries() const {
-  Route route{.way = Route::Way::kHeld, .empty = loop_.facts[log_.variables[0]].container()};
+  Route route{.way = Route::Way::kHeld,
+              .empty = emptied(loop_.facts[log_.variables[0]].container())};
   RowFormat& format = route.format;
   add_group(format, basis_.grouping, loop_.program.schema.columns[0].name);
   add_position(format);

@@ -49,7 +49,7 @@ struct VariableFacts {
 
   // It is held in the cluster. Its `value` is then unbound, and it is not `opaque`.
   std::optional<HeldShape> held;
-  bool may_hold = false;  // The pass may leave it held.
+  bool may_hold = false;  // The pass may leave it held, and nothing in it has another holder.
   // Of a defaultdict: later code may notice the entries that this loop's lookups insert.
   bool keys_seen = true;
 

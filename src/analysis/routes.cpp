@@ -64,7 +64,8 @@ class Router {
     const VariableFacts& facts = loop_.facts[variable];
     const bool has_entries = facts.value.bound() && !entries_of(facts.value).empty();
     return !has_entries ||
-           !(holds_nan(facts.value) || (facts.elements_escape && holds_mutable(facts.value)) ||
+           !(holds_nan(facts.value) ||
+             (facts.elements_escape && !facts.may_hold && holds_mutable(facts.value)) ||
              (facts.layout_seen && has_shape(type_of(facts.value), [](auto& shape) {
                 return (kinds_of(shape.kind) & kSets) != 0;
               })));

@@ -20,19 +20,13 @@ struct HeldCollection {
   bool in_order = false;       // Positions rise with the table's key.
   int64_t position_bound = 0;  // Above every position, and none is negative.
 
-  // A container of the same type, and with the same factory, whose few entries have between them
-  // every shape that the real ones have. It says nothing of values or lengths.
-  py::object specimen;
+  py::object specimen;  // An empty container of the same type, and with the same factory.
   // The job's classes, as the encoded objects number them.
   std::vector<py::object> classes;
   const RecordClass* records = nullptr;
 
   uint64_t size() const { return table->table().rows; }
 };
-
-// `empty` is a container of the collection's kind, and `program` made the rows.
-py::object make_specimen(const RowFormat& format, const Value& empty, const Program& program,
-                         Definitions& definitions);
 
 // For VariableFacts::held and LoweredLoop::source. It lists the classes that it needs in
 // `definitions`, as to_value does.

@@ -212,10 +212,7 @@ void Stage::hold(const GatheredLog& gathered) {
                      .classes = context_.definitions.classes,
                      .records = context_.definitions.records});
   if (!is_plain_data(held->format)) throw CannotRegroup{"its state holds a function or a class"};
-  if (log.may_hold) {
-    held->specimen =
-        make_specimen(held->format, gathered.route.empty, plan_.program, context_.definitions);
-  }
+  if (log.may_hold) held->specimen = to_python(gathered.route.empty, context_.definitions);
   made_.push_back({&log, std::move(held)});
 }
 

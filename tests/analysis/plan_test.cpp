@@ -117,9 +117,9 @@ TEST(Programs, KeepDisplacedEntriesOnlyIfTheHeapsLayoutIsSeen) {
 }
 
 TEST(Reasons, NameTheLineAndTheVariable) {
-  const Plan plan = plan_of(
-      "last, n = {}, 0\n",
-      "if t.amount > b:\n n += t.ts - last.get(t.merchant, 0)\n last[t.ts] = t.ts\n", "n");
+  const Plan plan =
+      plan_of("last, n = {}, 0\n",
+              "if t.amount > b:\n n += 1\n last[t.ts] = last.get(t.merchant, 0) + 1\n", "n");
   EXPECT_EQ(plan.mode, Mode::kPartly);
   EXPECT_THAT(plan.reason, HasSubstr("line 6: `last`"));
 }
