@@ -3,10 +3,13 @@
 import os
 import shutil
 import subprocess
+import sys
+import tempfile
 from collections.abc import Mapping
 from pathlib import Path
 
 from .errors import Error, InvalidInput, error_named_in
+from .progress import ProgressBar
 
 
 def find_program() -> str:
@@ -17,23 +20,40 @@ def find_program() -> str:
     )
     if program is None:
         raise InvalidInput(
-            "the chunkwise program was not found; run ./dev build, put it on PATH, or set "
+            "the chunkwise program was not found; install it, put it on PATH, or set "
             "CHUNKWISE_BIN"
         )
     return program
 
 
 def run_program(*arguments: object, environment: Mapping[str, str] | None = None) -> str:
-    """Returns what it printed. Raises the error that it reported."""
-    finished = subprocess.run(
-        [find_program(), *map(str, arguments)],
-        stdin=subprocess.DEVNULL,
-        capture_output=True,
-        text=True,
-        env={**os.environ, **(environment or {})},
-    )
-    if finished.returncode != 0:
-        raise error_named_in(finished.stderr.strip()) or Error(
-            f"chunkwise {arguments[0]} failed: {finished.stderr.strip()}"
-        )
-    return finished.stdout
+    """Returns what it printed, and passes its notes on. Raises the error that it reported."""
+    line = [find_program(), *map(str, arguments)]
+    variables = {**os.environ, "CHUNKWISE_PROGRESS": "lines", **(environment or {})}
+    complaint = ""
+    with tempfile.TemporaryFile("w+") as output, ProgressBar() as bar:
+        with subprocess.Popen(
+            line,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=subprocess.PIPE,
+            errors="replace",
+            env=variables,
+        ) as program:
+            try:
+                for said in program.stderr or ():
+                    if said.startswith("progress: "):
+                        _, fraction, text = said.strip().split(" ", 2)
+                        bar.show(text, float(fraction))
+                    elif said.startswith("note: "):
+                        print(said, end="", file=sys.stderr)
+                    else:
+                        complaint += said
+            except KeyboardInterrupt:  # A notebook interrupts only its own process.
+                program.terminate()
+                raise
+        output.seek(0)
+        if program.returncode == 0:
+            return output.read()
+    complaint = complaint.strip()
+    raise error_named_in(complaint) or Error(f"chunkwise {arguments[0]} failed: {complaint}")

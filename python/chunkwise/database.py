@@ -2,12 +2,15 @@
 
 import json
 import os
+import sys
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from types import TracebackType
 from typing import Any
 
+from . import loading
 from .errors import Denied, InvalidInput
+from .inference import infer_columns
 from .job import Function, Job, job_path
 from .records import Record
 from .table import Table, table_path
@@ -49,6 +52,32 @@ class Database:
 
         reply = self._transport.fail_over(send, timeout, CHANGE_SHARE, changes_data=True)
         return self._open(json.loads(reply))
+
+    def load(
+        self,
+        name: str,
+        source: Any,
+        key: str | Sequence[str] = (),
+        *,
+        types: Mapping[str, str] | None = None,
+        **reading: Any,
+    ) -> Table:
+        """`Table.load`, but a table that does not exist is made with the columns that `source`
+        has, which are shown on standard error. `types` overrides those of some."""
+        files = loading.files_in(source)
+        if loading.are_text(files):
+            table_path(name)
+            reading |= {"key": key, "types": types or {}}
+            loading.load_text_files(self._transport, name, files, reading)
+            return self.table(name)
+        table = next((table for table in self.tables() if table.name == name), None)
+        if table is None:
+            key = [key] if isinstance(key, str) else list(key)
+            table = self.create_table(name, infer_columns(source, key, types or {}), key)
+            shown = ", ".join(f"{column}: {kind}" for column, kind in table.columns.items())
+            print(f"created {name} ({shown})", file=sys.stderr)
+        table.load(source, **reading)
+        return table
 
     def table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> Table:
         return self._open(self._transport.get_json(table_path(name), timeout))

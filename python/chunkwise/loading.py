@@ -5,13 +5,15 @@ import itertools
 import json
 import os
 import re
-from collections.abc import Iterable, Iterator, Sequence
+import sys
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 from .batches import Columns, is_arrow, is_frame, pack_batch
 from .command import run_program
 from .errors import Error, InvalidInput
+from .progress import ProgressBar
 from .records import CONTENT_TYPE
 from .transport import Request, Transport
 from .writers import Ack, new_id
@@ -20,29 +22,81 @@ FIRST_PAGE_RECORDS = 1000
 MAX_PAGE_RECORDS = 500_000
 PAGE_BYTES = 32 << 20
 PAGES_IN_FLIGHT = 6
+PARQUET_BATCH_RECORDS = 250_000
+SAMPLE_RECORDS = 20_000
 ABANDON_TIMEOUT = 1.0
 STAGE_SHARE = 10.0  # Seconds. Staging a page again is costly, so a slow node gets longer.
 
 
-def load_text_files(transport: Transport, table: str, files: Sequence[str]) -> Ack:
-    """CSV and JSON Lines are read by the chunkwise program, so both read a file alike."""
+def files_in(source: Any) -> list[str]:
+    """Empty unless `source` is a path or a list of them."""
+    paths = [source] if isinstance(source, str | os.PathLike) else source
+    if isinstance(paths, Sequence) and paths and isinstance(paths[0], str | os.PathLike):
+        return [os.path.abspath(path) for path in paths]
+    return []
+
+
+def are_text(files: Sequence[str]) -> bool:
+    return bool(files) and not any(file.lower().endswith(".parquet") for file in files)
+
+
+def load_text_files(
+    transport: Transport, table: str, files: Sequence[str], reading: Mapping[str, Any]
+) -> Ack:
+    """CSV and JSON Lines are read by the chunkwise program, so both read a file alike. `reading`
+    has that program's options."""
     options, environment = transport.command_options()
-    paths = [os.path.abspath(file) for file in files]
-    printed = run_program("load", table, *paths, *options, environment=environment)
+    for name, value in reading.items():
+        if name == "types":
+            name, value = "type", [f"{column}={kind}" for column, kind in value.items()]
+        words = [value] if isinstance(value, str) else value
+        options += [f"--{name.replace('_', '-')}={word}" for word in words]
+    printed = run_program("load", table, *files, *options, environment=environment)
+    sys.stderr.writelines(re.findall(r"^created .*\n", printed, re.M))
     records, snapshot = re.findall(r"^loaded (\d+) records .* snapshot (\d+)$", printed, re.M)[-1]
     return Ack(int(snapshot), int(records))
 
 
-def read_parquet(files: Sequence[str]) -> Iterator[Any]:
+def open_parquet(file: str) -> Any:
     try:
         import pyarrow.parquet
     except ImportError:
         raise InvalidInput("reading Parquet needs pyarrow: pip install pyarrow") from None
+    try:
+        return pyarrow.parquet.ParquetFile(file)
+    except (OSError, pyarrow.ArrowException) as error:
+        raise InvalidInput(f"cannot read {file}: {error}") from error
+
+
+def read_parquet(files: Sequence[str], columns: Sequence[str] | None = None) -> Iterator[Any]:
     for file in files:
+        opened = open_parquet(file)
         try:
-            yield from pyarrow.parquet.ParquetFile(file).iter_batches()
-        except (OSError, pyarrow.ArrowException) as error:
+            yield from opened.iter_batches(PARQUET_BATCH_RECORDS, columns=columns)
+        except (OSError, sys.modules["pyarrow"].ArrowException) as error:
             raise InvalidInput(f"cannot read {file}: {error}") from error
+
+
+def count_records(source: Any) -> int | None:
+    if files := files_in(source):
+        return sum(int(open_parquet(file).metadata.num_rows) for file in files)
+    return len(source) if isinstance(source, Sized) else None
+
+
+def sample_keys(source: Any, key: Sequence[str], records: int) -> Any:
+    """The key columns of records drawn evenly from files, a DataFrame, an Arrow table or a list."""
+    step = max(1, records // SAMPLE_RECORDS)
+    if is_frame(source):
+        sample = source.iloc[::step]
+        return sample.loc[:, sample.columns.isin(key)]
+    if isinstance(source, list | tuple) and not files_in(source):
+        return [{name: row.get(name) for name in key} for row in source[::step]]
+    batches = [source] if is_arrow(source) else read_parquet(files_in(source), key)
+    return [
+        row
+        for batch in batches
+        for row in batch.select(list(key)).take(list(range(0, len(batch), step))).to_pylist()
+    ]
 
 
 def paginate(columns: Columns, sources: Iterable[Any]) -> Iterator[bytes]:
@@ -65,7 +119,13 @@ def paginate(columns: Columns, sources: Iterable[Any]) -> Iterator[bytes]:
         yield pack_batch(columns, [])
 
 
-def load_pages(transport: Transport, path: str, pages: Iterable[bytes], timeout: float) -> Ack:
+def load_pages(
+    transport: Transport,
+    path: str,
+    pages: Iterable[bytes],
+    timeout: float,
+    total: int | None = None,
+) -> Ack:
     """`timeout` is for each page, and for the commit."""
     load = new_id()
 
@@ -78,11 +138,13 @@ def load_pages(transport: Transport, path: str, pages: Iterable[bytes], timeout:
         return int(json.loads(reply)["records"])
 
     staged: list[Future[int]] = []
+    sent = 0
     try:
-        with ThreadPoolExecutor(PAGES_IN_FLIGHT) as pool:
+        with ThreadPoolExecutor(PAGES_IN_FLIGHT) as pool, ProgressBar() as bar:
             for number, page in enumerate(pages):
                 if number >= PAGES_IN_FLIGHT:
-                    staged[number - PAGES_IN_FLIGHT].result()
+                    sent += staged[number - PAGES_IN_FLIGHT].result()
+                    bar.show(f"loading: {sent} records", sent / total if total else None)
                 staged.append(pool.submit(stage, number, page))
         records = sum(future.result() for future in staged)
     except BaseException:

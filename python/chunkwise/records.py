@@ -85,6 +85,10 @@ def pack(count: int, columns: Sequence[PackedColumn]) -> bytes:
     return b"".join(parts)
 
 
+def count_in(page: bytes) -> int:
+    return int(struct.unpack_from("<I", page, len(MAGIC))[0])
+
+
 def unpack_columns(body: bytes) -> tuple[int, list[PackedColumn]]:
     """The number of records, and their columns."""
     if not body.startswith(MAGIC):

@@ -1,9 +1,10 @@
 """A table: write to it, read it, and run jobs on it. Thread-safe."""
 
 import base64
+import contextlib
+import itertools
 import json
 import math
-import os
 import urllib.parse
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
@@ -14,11 +15,12 @@ from .batches import is_arrow, is_frame, pack_batch
 from .columns import convert
 from .errors import InvalidInput
 from .job import JOB_TIMEOUT, Function, Job
-from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, unpack
+from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, count_in, unpack
 from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .writers import Ack, Writers
 
 PAGE_SHARE = 2.0  # Seconds.
+SPREAD_BYTES = 16 << 20  # A larger load first spreads an empty table over the nodes.
 
 
 def table_path(name: str) -> str:
@@ -56,18 +58,23 @@ class Table:
         key_columns = {name: self.columns[name] for name in self.key}
         return self._commit("delete", pack_batch(key_columns, keys), timeout)
 
-    def load(self, source: Any, *, timeout: float = 10 * DEFAULT_TIMEOUT) -> Ack:
+    def load(self, source: Any, *, timeout: float = 10 * DEFAULT_TIMEOUT, **reading: Any) -> Ack:
         """Adds any amount of data, all or nothing: one or more files (CSV, JSON Lines, Parquet),
-        or anything that `write` takes."""
-        if isinstance(source, str | os.PathLike):
-            source = [source]
-        sources: Iterable[Any] = [source]
-        if isinstance(source, Sequence) and source and isinstance(source[0], str | os.PathLike):
-            files = [os.fspath(file) for file in source]
-            if not any(file.lower().endswith(".parquet") for file in files):
-                return loading.load_text_files(self._transport, self.name, files)
-            sources = loading.read_parquet(files)
-        return self.load_pages(loading.paginate(self.columns, sources), timeout=timeout)
+        or anything that `write` takes. `reading` has options of `chunkwise load`, for text."""
+        files = loading.files_in(source)
+        if loading.are_text(files):
+            return loading.load_text_files(self._transport, self.name, files, reading)
+        if reading:
+            raise InvalidInput(f"{', '.join(reading)} is only for CSV and JSON files")
+        total = loading.count_records(source)
+        pages = loading.paginate(self.columns, loading.read_parquet(files) if files else [source])
+        first = next(pages)
+        can_sample = isinstance(source, list) or files or is_frame(source) or is_arrow(source)
+        if can_sample and total and (size := len(first) * total // count_in(first)) > SPREAD_BYTES:
+            with contextlib.suppress(InvalidInput):  # The load itself says which record it was.
+                self.presplit(loading.sample_keys(source, self.key, total), size)
+        pages = itertools.chain([first], pages)
+        return loading.load_pages(self._transport, self._path, pages, timeout, total)
 
     def load_pages(self, pages: Iterable[bytes], *, timeout: float = 10 * DEFAULT_TIMEOUT) -> Ack:
         """`load` for records that are already in the HTTP API's packed format."""

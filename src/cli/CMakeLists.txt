@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(chunkwise ${sources})
-target_link_libraries(chunkwise PRIVATE cw_server CLI11::CLI11 csv)
+target_link_libraries(chunkwise PRIVATE cw_server CLI11::CLI11 csv z zstd)
 set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS
                             CHUNKWISE_VERSION="${PROJECT_VERSION}")

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "cli/load/options.h"
 #include "server/api/client.h"
 #include "server/node.h"
 
@@ -97,14 +98,7 @@ void back_up(const Target& target, const std::filesystem::path& folder);
 void restore(const Target& target, const std::filesystem::path& folder,
              const std::vector<std::string>& tables);
 
-// load.cpp
-struct LoadOptions {
-  std::string table;
-  std::vector<std::filesystem::path> files;
-  std::vector<std::string> key;
-  std::vector<std::string> types;  // COLUMN=TYPE.
-};
-
+// load/loader.cpp
 void load_files(const Target& target, const LoadOptions& options);
 
 // run.cpp

@@ -98,6 +98,22 @@ class CommandLine {
     add_list(load, "--key", load_.key, "A new table's key columns")->delimiter(',');
     add_list(load, "--type", load_.types, "COLUMN=TYPE, in place of a new table's inferred type")
         ->delimiter(',');
+    add_list(load, "--ignore", load_.ignored, "Columns to leave out")->delimiter(',');
+    load.add_option("--line-column", load_.line_column,
+                    "Add a column with each record's line number; it can be the key");
+    load.add_flag("--dry-run", load_.dry_run,
+                  "Show how the files would be read, and write nothing");
+    add_list(load, "--columns", load_.columns, "The columns of files without a header")
+        ->delimiter(',');
+    load.add_option("--delimiter", load_.delimiter, "One character, or tab; found unless given");
+    load.add_option("--encoding", load_.encoding, "Such as windows-1252, if not UTF-8 or UTF-16");
+    load.add_option("--decimal", load_.decimal_mark,
+                    "The decimal mark, if the file does not show it")
+        ->check(CLI::IsMember({"point", "comma"}));
+    load.add_option("--dates", load_.dates, "Day or month first, if the file does not show it")
+        ->check(CLI::IsMember({"dmy", "mdy"}));
+    load.add_option("--totals", load_.totals, "What to do with rows that start with Total")
+        ->check(CLI::IsMember({"skip", "load"}));
   }
 
   CLI::App& add_job_command(const std::string& name, const std::string& help, bool explain) {

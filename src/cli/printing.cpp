@@ -42,7 +42,10 @@ void print_rows(const Json& objects, const std::vector<std::string>& members) {
 
 void ProgressLine::show(std::string_view text, std::optional<double> fraction) {
   constexpr int kWidth = 20;
-  if (isatty(STDERR_FILENO) == 0) return;
+  const char* setting = std::getenv("CHUNKWISE_PROGRESS");
+  const std::string_view choice = setting == nullptr ? "" : setting;
+  if (choice == "lines") return fmt::print(stderr, "progress: {} {}\n", fraction.value_or(0), text);
+  if (choice == "0" || (choice.empty() && isatty(STDERR_FILENO) == 0)) return;
   shown_ = true;
   fmt::print(stderr, "\r\x1b[K{}", text);
   if (!fraction) return;

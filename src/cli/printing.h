@@ -12,6 +12,7 @@ std::string text_of(const Json& json, bool keep_lines = false);
 void print_rows(const Json& objects, const std::vector<std::string>& members);
 
 // One line on standard error that is drawn again and again, if that is a terminal.
+// $CHUNKWISE_PROGRESS overrides: 0, 1, or "lines" for a program that draws its own.
 class ProgressLine {
  public:
   ProgressLine() = default;

@@ -1,7 +1,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/load/text_file.h"
 #include "cli/printing.h"
-#include "cli/row_file.h"
 #include "io/posix.h"
 
 namespace chunkwise {

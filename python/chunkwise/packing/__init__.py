@@ -4,6 +4,7 @@ Functions and classes travel as their own source, on their own line numbers. Eve
 they use travels as an expression for the value that it has now.
 
   sources.py   finds the syntax tree of a function or class
+  prompt.py    recovers what was typed at the interactive prompt
   snippets.py  cuts that definition out as a top-level statement
   scopes.py    says what its names mean now
   values.py    writes a value as an expression

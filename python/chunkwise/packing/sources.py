@@ -3,6 +3,7 @@
 import ast
 import functools
 import inspect
+import itertools
 import linecache
 import sys
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from ..errors import InvalidInput
+from .prompt import PROMPT_FILENAME, typed_statements
 
 COMMAND_FILENAME = "<string>"  # Of the program of `python -c`.
 
@@ -77,10 +79,18 @@ def _read(name: str) -> File | None:
     return _parse(name, "".join(linecache.getlines(name)))
 
 
+def _typed_files() -> Iterator[File]:
+    """Each statement typed at the prompt counts as a file, as it does for its line numbers."""
+    for number, text in typed_statements():
+        if file := _parse(f"<prompt {number}>", text):
+            yield file
+
+
 def _is_cell(name: str) -> bool:
     """A notebook registers each cell's text with linecache, with no time of change."""
     entry: Any = linecache.cache.get(name, ())
-    return len(entry) == 4 and entry[1] is None
+    in_older_ipython = name in getattr(linecache, "_ipython_cache", ())
+    return in_older_ipython or (len(entry) == 4 and entry[1] is None)
 
 
 def _is_current(file: File, code: CodeType) -> bool:
@@ -117,6 +127,9 @@ def _node_of(file: File, code: CodeType) -> FunctionNode | None:
 
 @functools.lru_cache(maxsize=4096)
 def _find_code(filename: str, code: CodeType) -> Definition:
+    for typed in _typed_files() if filename == PROMPT_FILENAME else ():
+        if _is_current(typed, code) and (node := _node_of(typed, code)):
+            return Definition(typed, node)
     for _ in range(2):
         file = _read(filename)
         if file and _is_current(file, code) and (node := _node_of(file, code)):
@@ -187,8 +200,9 @@ def find_class(kind: type) -> Definition | None:
     module_file = getattr(sys.modules.get(kind.__module__), "__file__", None)
     cells = [name for name in list(linecache.cache) if _is_cell(name)]
     fields = {*vars(kind), *inspect.get_annotations(kind), *getattr(kind, "__members__", ())}
-    for filename in [module_file] if module_file else [*reversed(cells), COMMAND_FILENAME]:
-        if file := _read(filename):
+    names = [module_file] if module_file else [*reversed(cells), COMMAND_FILENAME]
+    for file in itertools.chain(map(_read, names), () if module_file else _typed_files()):
+        if file:
             for name, node in reversed(list(_qualified_classes(file.tree))):
                 if name == kind.__qualname__ and _declared_names(node) <= fields:
                     return Definition(file, node)

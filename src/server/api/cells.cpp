@@ -72,7 +72,7 @@ std::string describe(const Cell& cell) {
   if (cell.kind == Kind::kNested) return "an array or object";
   if (cell.kind == Kind::kBare && cell.text.empty()) return "an empty field";
   if (!is_utf8(cell.text)) return "text that is not UTF-8";
-  const char* quote = cell.kind == Kind::kBare || cell.kind == Kind::kString ? "\"" : "";
+  const char* quote = cell.kind == Kind::kNumber || cell.kind == Kind::kBool ? "" : "\"";
   return fmt::format("{0}{1:.{2}}{0}", quote, cell.text, kQuotedBytes);
 }
 
@@ -99,6 +99,7 @@ std::string float_as_json(double number) {
 }  // namespace
 
 std::optional<Field> parse_cell(const Cell& cell, ColumnType type, Bytes& scratch) {
+  if (cell.kind == Kind::kTime && type == ColumnType::kTimestamp) return cell.microseconds;
   if (!kind_fits(cell, type)) return std::nullopt;
   const auto text_if = [](bool valid, std::string_view text) {
     return valid ? std::optional<Field>(text) : std::nullopt;

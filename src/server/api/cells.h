@@ -16,12 +16,15 @@ struct Cell {
     kNumber,
     kString,
     kNested,
+    kTime,        // Its text has been read into `microseconds`.
+    kUnreadable,  // As its column's type.
   };
 
   // None in an array, whose values are those of the key columns.
   std::optional<std::string_view> column;
   Kind kind = Kind::kBare;
   std::string_view text;
+  int64_t microseconds = 0;
 };
 
 using Row = std::span<const Cell>;

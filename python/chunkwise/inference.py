@@ -1,0 +1,84 @@
+"""The columns for a new table, from a DataFrame, an Arrow table, Parquet files or dicts."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import datetime
+from decimal import Decimal
+from typing import Any
+
+from . import loading
+from .batches import is_arrow, is_frame
+from .columns import plain
+from .errors import InvalidInput
+
+_BY_CLASS = {
+    bool: "bool",
+    int: "int",
+    float: "float",
+    str: "str",
+    bytes: "bytes",
+    datetime: "timestamp",
+    Decimal: "decimal",
+}
+_BY_DTYPE_KIND = {"b": "bool", "i": "int", "u": "int", "f": "float", "M": "timestamp"}
+_BY_ARROW_PREFIX = {
+    ("bool",): "bool",
+    ("int8", "int16", "int32", "int64", "uint"): "int",
+    ("float", "double"): "float",
+    ("string", "large_string", "null"): "str",
+    ("binary", "large_binary", "fixed_size_binary"): "bytes",
+    ("timestamp", "date"): "timestamp",
+    ("decimal",): "decimal",
+}
+
+Guess = tuple[str | None, bool]  # The type, and whether a value is missing.
+
+
+def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) -> dict[str, str]:
+    if files := loading.files_in(source):
+        # Finding out whether a value is missing would mean reading it all.
+        schema = loading.open_parquet(files[0]).schema_arrow
+        guesses = {field.name: (_of_arrow(field.type), field.nullable) for field in schema}
+    elif is_arrow(source):
+        pairs = zip(source.schema.names, source.columns)
+        guesses = {name: (_of_arrow(column.type), column.null_count > 0) for name, column in pairs}
+    elif is_frame(source):
+        named = [name for name in source.index.names if name and name not in source.columns]
+        frame = source.reset_index(named) if named else source
+        guesses = {name: _of_series(series) for name, series in frame.items()}
+    elif isinstance(source, Sequence) and all(isinstance(row, Mapping) for row in source):
+        names = dict.fromkeys(name for row in source for name in row)
+        guesses = {name: _of_values(row.get(name) for row in source) for name in names}
+    else:
+        raise InvalidInput(f"a {type(source).__name__} does not show its columns; use create_table")
+    columns = {}
+    for name, (kind, missing) in guesses.items():
+        if kind is None and name not in chosen:
+            raise InvalidInput(
+                f"no one type fits column {name!r}; convert it, or give it in types="
+            )
+        columns[name] = chosen.get(name) or f"{kind}{'?' if missing and name not in key else ''}"
+    return columns | dict(chosen)
+
+
+def _of_arrow(kind: Any) -> str | None:
+    name = str(kind.value_type if str(kind).startswith("dictionary") else kind)
+    return next(
+        (ours for theirs, ours in _BY_ARROW_PREFIX.items() if name.startswith(theirs)), None
+    )
+
+
+def _of_series(series: Any) -> Guess:
+    kind = _BY_DTYPE_KIND.get(series.dtype.kind) or _of_values(series.dropna())[0]
+    return kind, bool(series.isna().any())
+
+
+def _of_values(values: Iterable[Any]) -> Guess:
+    kinds: set[str | None] = set()
+    examples = {type(value): value for value in values}
+    for value in examples.values():
+        if value is not None:
+            fitting = (kind for cls, kind in _BY_CLASS.items() if isinstance(plain(value), cls))
+            kinds.add(next(fitting, None))
+    if "float" in kinds:
+        kinds.discard("int")
+    return "str" if not kinds else kinds.pop() if len(kinds) == 1 else None, type(None) in examples

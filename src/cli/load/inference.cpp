@@ -1,0 +1,268 @@
+#include "cli/load/inference.h"
+
+#include <absl/strings/match.h>
+#include <absl/time/time.h>
+
+#include <algorithm>
+
+namespace chunkwise {
+namespace {
+
+using enum Reading;
+
+// A column of which only one value in this many spoils a type was probably meant to have it.
+constexpr uint64_t kNearMiss = 3;
+
+std::string about(const SurveyedFile& file, const ColumnSurvey& column, const Sighting& seen,
+                  std::string_view remark) {
+  return fmt::format("{}, line {}: column '{}' has {}{}", file.rows.path().string(), seen.line,
+                     column.name, seen.text.empty() ? "a value" : '"' + seen.text + '"', remark);
+}
+
+Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Sighting& seen,
+            std::string_view remark) {
+  return {ErrorCode::kInvalidInput, "{}", about(file, column, seen, remark)};
+}
+
+// Of two rival readings, the one that a file's other columns prove, if they prove exactly one.
+std::optional<Reading> proven_in(const Survey& survey, Reading one, Reading other) {
+  std::set<Reading> proven;
+  for (const ColumnSurvey& column : survey.columns) {
+    if (column.fits(one) == column.fits(other)) continue;
+    const Reading reading = column.fits(one) ? one : other;
+    const bool is_number = one == kPoint;
+    if (is_number ? column.has_fraction.at(static_cast<size_t>(reading)) : !column.short_year) {
+      proven.insert(reading);
+    }
+  }
+  return proven.size() == 1 ? std::optional(*proven.begin()) : std::nullopt;
+}
+
+Reading likelier(const ColumnSurvey& column, Reading one, Reading other) {
+  const auto badness = [&](Reading reading) {
+    return std::pair(std::min(column.misfits(reading).count, ColumnSurvey::kMostMisfits),
+                     ~column.misfits(reading).line);
+  };
+  return badness(other) < badness(one) ? other : one;
+}
+
+bool is_number(ColumnType type) {
+  return type == ColumnType::kInt || type == ColumnType::kFloat || type == ColumnType::kDecimal;
+}
+
+std::string_view as_bool(std::string_view text) {
+  const auto is = [&](const char* word) { return absl::EqualsIgnoreCase(std::string(text), word); };
+  if (text.size() > 3) return text;
+  if (is("yes") || is("y") || is("t")) return "true";
+  return is("no") || is("n") || is("f") ? "false" : text;
+}
+
+}  // namespace
+
+void Spelling::apply(Cell& cell, Bytes& scratch) const {
+  if (cell.kind != Cell::Kind::kBare || (type == ColumnType::kStr && !is_date)) return;
+  const std::string_view text = cell.text = trim(cell.text);
+  if (type != ColumnType::kBytes && type != ColumnType::kStr && is_missing_marker(text)) {
+    cell.kind = Cell::Kind::kNull;
+  } else if (is_number(type)) {
+    const auto number = read_number(text, decimal_mark, scratch);
+    // Otherwise "1.5" among decimal commas would be read after all.
+    if (!number && !text.empty()) cell.kind = Cell::Kind::kUnreadable;
+    if (number) cell.text = number->plain;
+  } else if (type == ColumnType::kBool) {
+    cell.text = as_bool(text);
+  } else if (const auto moment = read_moment(text, order); moment && is_date) {
+    cell.text = scratch = absl::FormatTime("%E4Y-%m-%d", absl::FromUnixMicros(moment->microseconds),
+                                           absl::UTCTimeZone());
+  } else if (moment && type == ColumnType::kTimestamp) {
+    cell.kind = Cell::Kind::kTime;
+    cell.microseconds = moment->microseconds;
+  }
+}
+
+std::vector<Column> Inference::columns() {
+  std::vector<Column> columns;
+  for (const SurveyedFile& file : files_) {
+    for (const ColumnSurvey& column : file.survey.columns) {
+      if (std::ranges::count(columns, column.name, &Column::name) > 0) continue;
+      columns.push_back(infer_column(column.name));
+    }
+  }
+  for (const auto& [name, type] : chosen_) {
+    if (std::ranges::count(columns, name, &Column::name) > 0) continue;
+    throw Error(ErrorCode::kInvalidInput, "--type names the column '{}', which the files lack",
+                name);
+  }
+  return columns;
+}
+
+Column Inference::infer_column(const std::string& name) {
+  const auto chosen = chosen_.find(name);
+  std::set<ColumnType> types;
+  ColumnSurvey all;
+  uint64_t rows = 0;
+  for (const SurveyedFile& file : files_) {
+    rows += file.survey.rows;
+    const ColumnSurvey* column = file.survey.find(name);
+    if (column == nullptr) continue;
+    all.merge(*column);
+    if (column->values > 0 && chosen == chosen_.end()) types.insert(infer_type(file, *column));
+  }
+  if (types.contains(ColumnType::kFloat) && !all.long_whole) types.erase(ColumnType::kInt);
+  if (types.size() > 1 && !all.fits(kText)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the files disagree on the type of column '{0}'; choose one with --type {0}=TYPE",
+                name);
+  }
+  Column column{name, types.size() == 1 ? *types.begin() : ColumnType::kStr};
+  if (chosen != chosen_.end()) column = Column::parse(name, chosen->second);
+  column.nullable |= all.values + (column.type == ColumnType::kStr ? all.blanks : 0) < rows;
+  return column;
+}
+
+ColumnType Inference::infer_type(const SurveyedFile& file, const ColumnSurvey& column) {
+  if (const auto type = number_type(file, column)) return *type;
+  if (column.fits(kBool)) return ColumnType::kBool;
+  if (holds_dates(column)) return column.has_time ? ColumnType::kTimestamp : ColumnType::kStr;
+  if (!column.fits(kText)) {
+    const bool numbers = column.misfits(kText).count > column.misfits(kPoint).count;
+    const Sighting& odd =
+        column.fits(kPoint) ? column.misfits(kText) : column.misfits(numbers ? kPoint : kText);
+    throw fault(file, column, odd,
+                fmt::format(", so no one type fits it; choose one with --type "
+                            "{0}=TYPE, or say --ignore {0}",
+                            column.name));
+  }
+  note_near_miss(file, column);
+  return ColumnType::kStr;
+}
+
+std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
+                                                 const ColumnSurvey& column) {
+  if (column.identifier || column.currencies.size() > 1) return std::nullopt;
+  if (!column.fits(kPoint) && !column.fits(kComma)) return std::nullopt;
+  const Reading reading = decimal_mark(file, column) == '.' ? kPoint : kComma;
+  const auto index = static_cast<size_t>(reading);
+  if (!column.fits(reading)) return std::nullopt;
+  if (column.has_fraction.at(index)) {
+    return column.long_whole ? std::nullopt : std::optional(ColumnType::kFloat);
+  }
+  const bool commas =
+      options_.decimal_mark == "comma" || proven_in(file.survey, kPoint, kComma) == kComma;
+  if (column.has_odd_groups.at(index) && !commas) return std::nullopt;
+  return ColumnType::kInt;
+}
+
+void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& column) {
+  const auto note = [&](const Sighting& seen, std::string_view remark) {
+    notes_.push_back(about(file, column, seen, fmt::format("{}, so it stays text", remark)));
+  };
+  const Sighting& not_number = column.misfits(likelier(column, kPoint, kComma));
+  const Sighting& not_date = column.misfits(likelier(column, kDayFirst, kMonthFirst));
+  const auto is_rare = [&](const Sighting& seen) {
+    return seen.count <= ColumnSurvey::kMostMisfits && kNearMiss * seen.count <= column.values;
+  };
+  if (!not_number && column.currencies.size() > 1) {
+    notes_.push_back(
+        fmt::format("column '{}' has several currencies, so it stays text", column.name));
+  } else if (!not_number && (column.identifier || column.long_whole)) {
+    note(column.identifier ? column.identifier : column.long_whole,
+         ", whose digits a number would not keep");
+  } else if (!not_date && column.short_year) {
+    note(column.short_year, ", which is a date only with --dates dmy or --dates mdy");
+  } else if (not_number && is_rare(not_number)) {
+    note(not_number, ", which is not a number like the others");
+  } else if (not_date && is_rare(not_date)) {
+    note(not_date, ", which is not a date like the others");
+  }
+}
+
+bool Inference::holds_dates(const ColumnSurvey& column) const {
+  if (column.values == 0 || (column.short_year && options_.dates.empty())) return false;
+  return column.fits(kDayFirst) || column.fits(kMonthFirst);
+}
+
+char Inference::decimal_mark(const SurveyedFile& file, const ColumnSurvey& column) const {
+  if (!column.fits(kText)) return '.';  // JSON.
+  if (!options_.decimal_mark.empty()) return options_.decimal_mark == "comma" ? ',' : '.';
+  std::optional<Reading> reading = likelier(column, kPoint, kComma);
+  if (column.fits(kPoint) && column.fits(kComma) && column.two_numbers) {
+    reading = proven_in(file.survey, kPoint, kComma);
+    if (!reading && !column.has_comma && file.rows.header().dialect.delimiter != ';') return '.';
+  }
+  if (reading) return reading == kPoint ? '.' : ',';
+  throw fault(file, column, column.two_numbers,
+              fmt::format(", and nothing shows whether that marks thousands or decimals; say "
+                          "--decimal point, --decimal comma or --type {}=str",
+                          column.name));
+}
+
+DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& column) const {
+  std::optional<Reading> reading = likelier(column, kDayFirst, kMonthFirst);
+  const bool unclear = column.fits(kDayFirst) && column.fits(kMonthFirst) && column.two_dates;
+  if (unclear) reading = proven_in(file.survey, kDayFirst, kMonthFirst);
+  if (column.short_year) reading.reset();
+  if (!options_.dates.empty()) reading = options_.dates == "dmy" ? kDayFirst : kMonthFirst;
+  if (reading) return reading == kDayFirst ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
+  throw fault(file, column, column.short_year ? column.short_year : column.two_dates,
+              fmt::format(", and nothing shows whether the day or the month comes first; say "
+                          "--dates dmy, --dates mdy or --type {}=str",
+                          column.name));
+}
+
+std::vector<Spelling> Inference::spellings(const SurveyedFile& file, const Schema& schema) {
+  std::vector<Spelling> spellings;
+  for (const ColumnSurvey& column : file.survey.columns) {
+    if (column.not_utf8) {
+      throw fault(file, column, column.not_utf8,
+                  " that is not UTF-8; name the file's encoding, as in --encoding windows-1252");
+    }
+    const std::optional<ColumnIndex> index = schema.find(column.name);
+    if (!index) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "{0}: the table has no column '{1}'; add it with `chunkwise add-column`, or say "
+                  "--ignore {1}",
+                  file.rows.path().string(), column.name);
+    }
+    spellings.push_back(spell(file, column, schema.columns[*index].type));
+  }
+  return spellings;
+}
+
+Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, ColumnType type) {
+  Spelling spelling{column.name, type};
+  const bool chosen = chosen_.contains(column.name);
+  const auto note = [&](std::string_view remark) {
+    notes_.push_back(
+        fmt::format("{}: column '{}' {}", file.rows.path().string(), column.name, remark));
+  };
+  if (is_number(type)) {
+    spelling.decimal_mark = decimal_mark(file, column);
+    if (column.currencies.size() > 1 && !chosen) {
+      throw Error(ErrorCode::kInvalidInput, "{}: column '{}' has amounts in several currencies",
+                  file.rows.path().string(), column.name);
+    }
+    if (column.identifier && !chosen && type != ColumnType::kDecimal) {
+      notes_.push_back(
+          about(file, column, column.identifier,
+                fmt::format(", and the table keeps it as a number ({})", name_of(type))));
+    }
+    if (spelling.decimal_mark == ',' && column.has_comma) note("has decimal commas");
+    if (!column.currencies.empty()) note(fmt::format("is in {}", *column.currencies.begin()));
+  }
+  spelling.is_date = type == ColumnType::kStr && !chosen && holds_dates(column) &&
+                     !column.has_time && !column.all_iso;
+  if (type == ColumnType::kTimestamp || spelling.is_date) {
+    spelling.order = date_order(file, column);
+    const bool day_first = spelling.order == DateOrder::kDayFirst;
+    if (spelling.is_date && !column.fits(day_first ? kDayFirst : kMonthFirst)) {
+      throw fault(file, column, column.misfits(day_first ? kDayFirst : kMonthFirst),
+                  ", which is not a date in that order");
+    }
+    if (column.two_dates) note(day_first ? "has the day first" : "has the month first");
+    if (spelling.is_date) note("has dates, which are stored as text such as 2026-01-31");
+  }
+  return spelling;
+}
+
+}  // namespace chunkwise

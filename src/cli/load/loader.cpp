@@ -1,0 +1,349 @@
+// A load reads its files twice, each time on several threads: to survey them, and to send them.
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include <deque>
+#include <future>
+
+#include "base/checksum.h"
+#include "base/key.h"
+#include "cli/commands.h"
+#include "cli/load/inference.h"
+#include "cli/printing.h"
+#include "io/real/real_env.h"
+#include "server/api/packed.h"
+
+namespace chunkwise {
+namespace {
+
+// Less than this is one write; more takes the bulk path.
+constexpr size_t kMostWriteBytes = 16 << 20;
+constexpr size_t kMostWriteRecords = 400'000;
+constexpr size_t kMostWriteFields = 4'000'000;
+constexpr uint32_t kMostThreads = 12;
+constexpr size_t kMostKeysCompared = 2'000'000;
+
+std::string describe(const std::vector<Column>& columns) {
+  std::vector<std::string> parts;
+  parts.reserve(columns.size());
+  for (const Column& column : columns) {
+    parts.push_back(fmt::format("{}: {}", column.name, column.type_name()));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+// Runs `work` on each block of each file, on several threads, and `take` on the results in order.
+template <class Work, class Take>
+void map_blocks(std::vector<SurveyedFile>& files, const Work& work, const Take& take) {
+  using Value = std::invoke_result_t<Work, size_t, const TextBlock&, uint64_t>;
+  std::deque<std::pair<size_t, std::future<Value>>> running;
+  const auto take_oldest = [&] {
+    take(files[running.front().first], running.front().second.get());
+    running.pop_front();
+  };
+  uint64_t number = 0;
+  for (size_t index = 0; index < files.size(); ++index) {
+    const RowFile& file = files[index].rows;
+    file.for_each_block([&](TextBlock block) {
+      if (running.size() >= std::min(usable_cores() + 1, kMostThreads)) take_oldest();
+      running.emplace_back(index, std::async(std::launch::async,
+                                             [&, index, at = number++, block = std::move(block)] {
+                                               try {
+                                                 return work(index, block, at);
+                                               } catch (const Error& error) {
+                                                 throw files[index].rows.blame(error);
+                                               }
+                                             }));
+    });
+  }
+  while (!running.empty()) {
+    take_oldest();
+  }
+}
+
+// What is kept of a page once it has been sent.
+struct SentPage {
+  uint64_t records = 0;
+  std::vector<uint64_t> key_hashes;
+};
+
+SentPage summarize(const Schema& schema, const RecordBatch& records) {
+  SentPage page{records.size, std::vector<uint64_t>(records.size)};
+  const ColumnBatch view = records.view(schema);
+  Bytes key;
+  for (size_t row = 0; row < view.size; ++row) {
+    key.clear();
+    for (const ColumnIndex index : schema.key) {
+      const Column& column = schema.columns[index];
+      append_key_field(key, column, view.columns[index].field(column.type, row));
+    }
+    page.key_hashes[row] = checksum(key);
+  }
+  return page;
+}
+
+class Loader {
+ public:
+  Loader(const Target& target, const LoadOptions& options)
+      : target_(target), options_(options), client_(target.connect()) {}
+
+  void run() {
+    validate_table_name(options_.table);
+    find_table();
+    survey_files();
+    decide();
+    if (options_.dry_run) {
+      return fmt::print("would load {} records into {} ({})\n", rows_, options_.table,
+                        describe(schema_.columns));
+    }
+    const bool small = bytes_ <= kMostWriteBytes && rows_ <= kMostWriteRecords &&
+                       rows_ * schema_.columns.size() <= kMostWriteFields;
+    const Json ack = small ? write() : bulk_load();
+    bar_.clear();
+    note_repeated_keys();
+    fmt::print("loaded {} records into {} at snapshot {}\n", sent_, options_.table,
+               to_text(ack["snapshot"]));
+  }
+
+ private:
+  static void note(const std::string& text) { fmt::print(stderr, "note: {}\n", text_of(text)); }
+
+  void find_table() {
+    const Json listing = client_->get("/v1/tables");
+    for (const Json& table : listing["tables"]) {
+      if (table["name"] != options_.table) continue;
+      exists_ = true;
+      schema_ = schema_from_json(table["columns"], table["key"]);
+      key_ = table["key"];
+      for (const Column& column : schema_.columns) {
+        names_.add_known(column.name);
+      }
+    }
+    std::vector<std::string> key;
+    for (const std::string& name : options_.key) {
+      names_.add_known(key.emplace_back(names_.resolve(name, true)));
+    }
+    if (key.empty() && !exists_ && !options_.line_column.empty()) key = {options_.line_column};
+    if (exists_ && !key.empty() && key != key_) {
+      throw Error(ErrorCode::kInvalidInput, "the table '{}' exists with the key {}", options_.table,
+                  to_text(key_));
+    }
+    if (!exists_) key_ = key;
+  }
+
+  void survey_files() {
+    std::vector<std::string> in_header = key_;
+    std::erase(in_header, options_.line_column);
+    for (const std::filesystem::path& path : options_.files) {
+      files_.push_back({RowFile(path, options_, in_header, names_)});
+    }
+    map_blocks(
+        files_,
+        [&](size_t file, const TextBlock& block, uint64_t /*number*/) {
+          Survey survey{.lines = block.lines, .bytes = block.text.size(), .key = key_};
+          survey.left_out = files_[file].rows.read(
+              block, [&](std::span<Cell> row, uint64_t line) { survey.add(row, line); });
+          return survey;
+        },
+        [&](SurveyedFile& file, Survey survey) {
+          rows_ += survey.rows;
+          bytes_ += survey.bytes;
+          file.survey.merge(std::move(survey));
+          bar_.show(fmt::format("checking: {} records", rows_), std::nullopt);
+        });
+    bar_.clear();
+    for (size_t i = 1; i < files_.size(); ++i) {
+      files_[i].lines_before = files_[i - 1].lines_before + files_[i - 1].survey.lines;
+    }
+  }
+
+  void decide() {
+    std::map<std::string, std::string> chosen;
+    for (const std::string& assignment : options_.types) {
+      const std::pair<std::string, std::string> parts = absl::StrSplit(assignment, '=');
+      chosen[names_.resolve(parts.first, true)] = parts.second;
+    }
+    Inference inference(files_, options_, std::move(chosen));
+    if (!exists_) make_schema(inference.columns());
+    for (const SurveyedFile& file : files_) {
+      spellings_.push_back(inference.spellings(file, schema_));
+      note_shape(file);
+    }
+    std::ranges::for_each(inference.notes(), note);
+  }
+
+  static void note_shape(const SurveyedFile& file) {
+    const std::string path = file.rows.path().string();
+    if (file.rows.header().title_rows > 0) {
+      note(fmt::format("{}: the header is on line {}, and what is above it is left out", path,
+                       file.rows.header().line));
+    }
+    if (const auto renamed = file.rows.renamed(); !renamed.empty()) {
+      note(fmt::format("{}: read {}", path, fmt::join(renamed, ", ")));
+    }
+    if (const uint64_t count = file.survey.left_out) {
+      note(fmt::format("{}: rows of totals or repeated headers left out: {}", path, count));
+    }
+  }
+
+  void make_schema(std::vector<Column> columns) {
+    if (rows_ == 0) {
+      throw Error(ErrorCode::kInvalidInput, "the files hold no records to make the table '{}' from",
+                  options_.table);
+    }
+    if (key_.empty()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the new table '{}' needs a key; name the columns that tell its records apart "
+                  "with --key, or number them with --line-column NAME. It has {}",
+                  options_.table, describe(columns));
+    }
+    if (!options_.line_column.empty()) columns.push_back({options_.line_column, ColumnType::kInt});
+    // So that a missing key is reported with its line.
+    for (Column& column : columns) {
+      if (std::ranges::count(key_, column.name) > 0) column.nullable = false;
+    }
+    schema_ = Schema::make(std::move(columns), key_);
+  }
+
+  // Turns one file's rows into records.
+  LineSink adder(size_t file, RecordBuilder& records) const {
+    return [&, &spellings = spellings_[file], lines_before = files_[file].lines_before,
+            scratch = std::vector<Bytes>(spellings_[file].size() + 1),
+            numbered = std::vector<Cell>()](std::span<Cell> row, uint64_t line) mutable {
+      for (size_t i = 0; i < row.size(); ++i) {
+        if (row[i].kind != Cell::Kind::kBare) continue;
+        const bool in_place = i < spellings.size() && spellings[i].column == row[i].column;
+        const auto spelling = in_place
+                                  ? spellings.begin() + static_cast<ptrdiff_t>(i)
+                                  : std::ranges::find(spellings, row[i].column, &Spelling::column);
+        if (spelling != spellings.end()) spelling->apply(row[i], scratch[i]);
+      }
+      if (options_.line_column.empty()) return records.add(row);
+      numbered.assign(row.begin(), row.end());
+      scratch.back() = fmt::to_string(lines_before + line);
+      numbered.push_back({options_.line_column, Cell::Kind::kNumber, scratch.back()});
+      records.add(numbered);
+    };
+  }
+
+  // As late as possible, so that a fault in a small file leaves no empty table behind.
+  void create_table() {
+    if (std::exchange(exists_, true)) return;
+    Json request = {{"name", options_.table}, {"exist_ok", true}};
+    request.update(to_json(schema_));
+    client_->post("/v1/tables", request);
+    fmt::print("created {} ({})\n", options_.table, describe(schema_.columns));
+  }
+
+  Json write() {
+    RecordBuilder records(schema_, schema_.all_columns());
+    for (size_t file = 0; file < files_.size(); ++file) {
+      const RowFile& rows = files_[file].rows;
+      try {
+        rows.for_each_block(
+            [&](const TextBlock& block) { rows.read(block, adder(file, records)); });
+      } catch (const Error& error) {
+        throw rows.blame(error);
+      }
+    }
+    count(summarize(schema_, records.records()));
+    create_table();
+    return client_->write(table_path(options_.table, "write"), pack(schema_, records.records()),
+                          kPackedType);
+  }
+
+  Json bulk_load() {
+    create_table();
+    client_->send("POST", table_path(options_.table, fmt::format("presplit?bytes={}", bytes_)),
+                  pack(schema_, sample_keys()), kPackedType);
+    // If this fails too, the cluster drops the pages by itself after a while.
+    absl::Cleanup abandon = [this] {
+      capture([&] { client_->post(load_path("abandon"), Json::object()); });
+    };
+    uint64_t pages = 0;
+    map_blocks(files_, std::bind_front(&Loader::stage, this), [&](SurveyedFile&, SentPage page) {
+      ++pages;
+      count(std::move(page));
+      bar_.show(fmt::format("loading: {} records", sent_),
+                static_cast<double>(sent_) / static_cast<double>(rows_));
+    });
+    std::move(abandon).Cancel();
+    return client_->commit(load_path("commit", fmt::format("&pages={}", pages)));
+  }
+
+  SentPage stage(size_t file, const TextBlock& block, uint64_t number) const {
+    RecordBuilder page(schema_, schema_.all_columns());
+    files_[file].rows.read(block, adder(file, page));
+    target_.connect()->send("POST", load_path("stage", fmt::format("&page={}", number)),
+                            pack(schema_, page.records()), kPackedType);
+    return comparing_keys_ ? summarize(schema_, page.records()) : SentPage{page.records().size};
+  }
+
+  // A row that does not fit is left for the load itself, which can name its line.
+  RecordBatch sample_keys() const {
+    RecordBatch keys = RecordBatch::with_columns(schema_, schema_.key);
+    for (size_t file = 0; file < files_.size(); ++file) {
+      RecordBuilder builder(schema_, schema_.key);
+      const LineSink add = adder(file, builder);
+      const auto& sample = files_[file].survey.sample;
+      const bool fits = capture([&] {
+                          for (size_t i = 0; i < sample.size(); i += files_.size()) {
+                            std::vector<Cell> row;
+                            for (const Survey::OwnedCell& cell : sample[i].second) {
+                              row.push_back({cell.column, cell.kind, cell.text});
+                            }
+                            add(row, sample[i].first);
+                          }
+                        }).ok();
+      if (fits) keys.append(builder.records().view(schema_), 0, builder.records().size);
+    }
+    return keys;
+  }
+
+  void count(SentPage page) {
+    sent_ += page.records;
+    key_hashes_.insert(key_hashes_.end(), page.key_hashes.begin(), page.key_hashes.end());
+    comparing_keys_ = key_hashes_.size() < kMostKeysCompared;
+  }
+
+  void note_repeated_keys() {
+    key_hashes_.resize(std::min(key_hashes_.size(), kMostKeysCompared));
+    std::ranges::sort(key_hashes_);
+    const size_t repeats = std::ranges::unique(key_hashes_).size();
+    if (repeats == 0) return;
+    note(fmt::format("{} of {}{} records have the key ({}) of an earlier one, and replace it",
+                     repeats, key_hashes_.size() < sent_ ? "the first " : "", key_hashes_.size(),
+                     fmt::join(key_, ", ")));
+  }
+
+  std::string load_path(std::string_view action, std::string_view parameters = "") const {
+    return fmt::format("{}?load={}{}", table_path(options_.table, action), load_id_, parameters);
+  }
+
+  const Target& target_;
+  const LoadOptions& options_;
+  std::unique_ptr<ApiClient> client_;
+  bool exists_ = false;
+  Schema schema_;
+  std::vector<std::string> key_;
+  ColumnNames names_;
+  std::vector<SurveyedFile> files_;
+  std::vector<std::vector<Spelling>> spellings_;  // By file.
+  uint64_t rows_ = 0;
+  uint64_t bytes_ = 0;
+  uint64_t sent_ = 0;
+  std::vector<uint64_t> key_hashes_;
+  std::atomic<bool> comparing_keys_ = true;
+  uint64_t load_id_ = secure_random_number() | 1;
+  ProgressLine bar_;
+};
+
+}  // namespace
+
+void load_files(const Target& target, const LoadOptions& options) {
+  Loader(target, options).run();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,28 @@
+// What a user can say about a load. Plain values.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace chunkwise {
+
+struct LoadOptions {
+  std::string table;
+  std::vector<std::filesystem::path> files;
+  std::vector<std::string> key;
+  std::vector<std::string> types;  // COLUMN=TYPE.
+  std::vector<std::string> ignored;
+  std::string line_column;  // A new column for each record's line.
+  bool dry_run = false;
+
+  // Each of these is worked out from the file, or asked for, if it is empty.
+  std::vector<std::string> columns;  // For files without a header.
+  std::string delimiter;
+  std::string encoding;
+  std::string decimal_mark;  // "point" or "comma".
+  std::string dates;         // "dmy" or "mdy".
+  std::string totals;        // "skip" or "load".
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,167 @@
+#include "cli/load/spellings.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/error.h"
+#include "base/schema.h"
+#include "base/text.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr std::string_view kNoBreakSpace = "\u00A0";
+constexpr std::string_view kNarrowSpace = "\u202F";
+
+bool take_prefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+bool take_suffix(std::string_view& text, std::string_view suffix) {
+  if (!text.ends_with(suffix)) return false;
+  text.remove_suffix(suffix.size());
+  return true;
+}
+
+std::string_view take_digits(std::string_view& text) {
+  const auto digits = text.substr(0, std::ranges::find_if_not(text, is_digit) - text.begin());
+  text.remove_prefix(digits.size());
+  return digits;
+}
+
+bool take_minus(std::string_view& text) {
+  if (take_prefix(text, "-") || take_prefix(text, "\u2212") || take_suffix(text, "-")) return true;
+  if (text.size() < 2 || text.front() != '(' || text.back() != ')') return false;
+  text = text.substr(1, text.size() - 2);
+  return true;
+}
+
+std::string_view take_currency(std::string_view& text) {
+  for (const std::string_view sign : {"$", "€", "£", "¥"}) {
+    if (!take_prefix(text, sign) && !take_suffix(text, sign)) continue;
+    text = trim(text);
+    return sign;
+  }
+  return {};
+}
+
+char take_group_mark(std::string_view& text, char decimal_mark) {
+  const char other = decimal_mark == '.' ? ',' : '.';
+  if (take_prefix(text, {&other, 1})) return other;
+  if (take_prefix(text, "'") || take_prefix(text, "\u2019")) return '\'';
+  const bool space =
+      take_prefix(text, " ") || take_prefix(text, kNoBreakSpace) || take_prefix(text, kNarrowSpace);
+  return space ? ' ' : 0;
+}
+
+// Appends the digits before the decimal mark.
+bool take_whole_part(std::string_view& text, char decimal_mark, Number& number, std::string& out) {
+  const std::string_view first = take_digits(text);
+  out += first;
+  while (const char mark = take_group_mark(text, decimal_mark)) {
+    const std::string_view group = take_digits(text);
+    const char earlier = std::exchange(number.grouped_by, mark);
+    if (first.empty() || first.size() > 3 || first[0] == '0' || group.size() != 3) return false;
+    if (earlier != 0 && earlier != mark) return false;
+    out += group;
+  }
+  return true;
+}
+
+// Nearly all numbers are such, and need no copy.
+std::optional<Number> read_plain_number(std::string_view text, char decimal_mark) {
+  std::string_view rest = text;
+  take_prefix(rest, "-");
+  if (take_digits(rest).empty()) return std::nullopt;
+  if (rest.empty()) return Number{text, true};
+  if (decimal_mark != '.' || !take_prefix(rest, ".")) return std::nullopt;
+  take_digits(rest);
+  return rest.empty() ? std::optional(Number{text}) : std::nullopt;
+}
+
+}  // namespace
+
+std::string_view trim(std::string_view text) {
+  if (text.empty() || (is_digit(text.front()) && is_digit(text.back()))) return text;
+  for (size_t before = 0; before != text.size();) {
+    before = text.size();
+    for (const std::string_view space : {{" "}, {"\t"}, kNoBreakSpace, kNarrowSpace}) {
+      take_prefix(text, space);
+      take_suffix(text, space);
+    }
+  }
+  return text;
+}
+
+bool is_missing_marker(std::string_view text) {
+  constexpr std::array<std::string_view, 9> kMarkers = {"NULL", "null", "None", "NA", "N/A",
+                                                        "n/a",  "#N/A", "\\N",  "-"};
+  return text.size() <= 4 && !text.empty() && !is_digit(text.back()) &&
+         std::ranges::count(kMarkers, text) > 0;
+}
+
+std::optional<Number> read_number(std::string_view text, char decimal_mark, std::string& scratch) {
+  if (auto plain = read_plain_number(text, decimal_mark)) return plain;
+  for (const std::string_view word : {"NaN", "nan", "inf", "-inf", "Infinity", "-Infinity"}) {
+    if (text == word) return Number{text};
+  }
+  Number number;
+  bool negative = take_minus(text);
+  number.currency = take_currency(text);
+  if (!negative && !number.currency.empty()) negative = take_minus(text);
+  scratch = negative ? "-" : "";
+  if (!take_whole_part(text, decimal_mark, number, scratch)) return std::nullopt;
+  number.whole = text.empty();
+  if (take_prefix(text, {&decimal_mark, 1})) (scratch += '.') += take_digits(text);
+  if (std::ranges::none_of(scratch, is_digit)) return std::nullopt;
+  if (take_prefix(text, "e") || take_prefix(text, "E")) {
+    scratch += take_prefix(text, "-") ? "e-" : "e";
+    if (!scratch.ends_with('-')) take_prefix(text, "+");
+    const std::string_view exponent = take_digits(text);
+    if (exponent.empty()) return std::nullopt;
+    scratch += exponent;
+  }
+  number.plain = scratch;
+  return text.empty() ? std::optional(number) : std::nullopt;
+}
+
+std::string clean_name(std::string_view header) {
+  std::string name;
+  for (header = trim(header); !header.empty();) {
+    const bool sign = std::ranges::any_of(
+        std::array<std::string_view, 5>{kNoBreakSpace, kNarrowSpace, "€", "£", "¥"},
+        [&](std::string_view mark) { return take_prefix(header, mark); });
+    const char c = sign ? ' ' : header.front();
+    if (!sign) header.remove_prefix(1);
+    if (absl::ascii_isalnum(c) || !absl::ascii_isascii(c)) {
+      name += absl::ascii_tolower(c);
+    } else if (!name.empty() && !name.ends_with('_')) {
+      name += '_';
+    }
+  }
+  if (name.ends_with('_')) name.pop_back();
+  if (!name.empty() && is_digit(name.front())) name.insert(0, "c");
+  return !name.empty() && !is_column_name(name) ? name + '_' : name;
+}
+
+std::string fold_name(std::string_view header) {
+  std::string name = clean_name(header);
+  std::erase(name, '_');
+  return name;
+}
+
+bool is_column_name(const std::string& name) {
+  try {
+    Schema::make({{name}}, {name});
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace chunkwise

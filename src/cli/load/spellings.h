@@ -1,0 +1,45 @@
+// Numbers, dates and column names as people write them. Pure.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace chunkwise {
+
+std::string_view trim(std::string_view text);
+
+// Such as NULL or N/A. It means None only in a column that is not text.
+bool is_missing_marker(std::string_view text);
+
+struct Number {
+  std::string_view plain;  // Such as "-1234.5".
+  bool whole = false;
+  char grouped_by = 0;  // The mark between thousands, if any; any kind of space counts as ' '.
+  std::string_view currency;
+};
+
+// Reads "1,234.5", "1'234.5", "$12", "(12.50)" and "12.50-"; or with ',' as the mark, "1.234,5" and
+// "1 234,5". The result lies in `text` or in `scratch`.
+std::optional<Number> read_number(std::string_view text, char decimal_mark, std::string& scratch);
+
+enum class DateOrder : uint8_t { kDayFirst, kMonthFirst };
+
+struct Moment {
+  int64_t microseconds = 0;  // Since 1970. A time without an offset is UTC.
+  bool has_time = false;
+  bool year_first = false;
+  bool short_year = false;  // Of two digits, taken for 1969 to 2068.
+};
+
+// Reads "2026-01-31", "31.01.2026", "1/31/2026", "31 Jan 2026" and "January 31, 2026", each with an
+// optional time such as "14:05:09.25+01:00" or "2:05 PM". `order` decides only "1/2/2026".
+std::optional<Moment> read_moment(std::string_view text, DateOrder order);
+
+// "Amount (USD)" becomes "amount_usd".
+std::string clean_name(std::string_view header);
+// The same for two spellings of one name, such as "AccountID" and "account_id".
+std::string fold_name(std::string_view header);
+bool is_column_name(const std::string& name);
+
+}  // namespace chunkwise

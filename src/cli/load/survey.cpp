@@ -1,0 +1,190 @@
+#include "cli/load/survey.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/error.h"
+#include "base/key.h"
+#include "base/text.h"
+#include "cli/load/spellings.h"
+
+namespace chunkwise {
+namespace {
+
+using Kind = Cell::Kind;
+
+constexpr size_t kMostSampled = 40'000;
+constexpr size_t kQuotedBytes = 60;
+// Every whole number of this many digits is a float exactly.
+constexpr size_t kExactFloatDigits = 15;
+
+bool is_bool(std::string_view text) {
+  const absl::string_view word(text.data(), text.size());
+  return absl::EqualsIgnoreCase(word, "true") || absl::EqualsIgnoreCase(word, "false");
+}
+
+bool is_identifier(const Number& number) {
+  const std::string_view digits = number.plain.substr(number.plain.starts_with('-') ? 1 : 0);
+  if (digits.size() > 1 && digits[0] == '0' && is_digit(digits[1])) return true;
+  if (!number.whole || digits.size() <= kExactFloatDigits) return false;
+  int64_t value = 0;
+  return std::from_chars(number.plain.begin(), number.plain.end(), value).ec != std::errc();
+}
+
+}  // namespace
+
+void Sighting::add(std::string_view value, uint64_t at) {
+  if (count++ > 0) return;
+  line = at;
+  text = is_utf8(value) ? fmt::format("{:.{}}", value, kQuotedBytes) : "";
+}
+
+void Sighting::merge(const Sighting& later) {
+  if (count == 0) std::tie(line, text) = std::tie(later.line, later.text);
+  count += later.count;
+}
+
+void ColumnSurvey::judge(Reading reading, bool fits, std::string_view text, uint64_t line) {
+  if (!fits) misfits_.at(static_cast<size_t>(reading)).add(text, line);
+}
+
+void ColumnSurvey::add(const Cell& cell, uint64_t line) {
+  if (cell.kind == Kind::kNull) return;
+  const bool bare = cell.kind == Kind::kBare;
+  const std::string_view text = bare ? trim(cell.text) : cell.text;
+  if (bare && (text.empty() || is_missing_marker(text))) return void(++blanks);
+  ++values;
+  if (bare || cell.kind == Kind::kNumber) {
+    if (is_tried(Reading::kPoint) || is_tried(Reading::kComma)) add_number(text, line);
+  } else {
+    judge(Reading::kPoint, false, text, line);
+  }
+  if (bare) {
+    if (is_tried(Reading::kDayFirst) || is_tried(Reading::kMonthFirst)) add_date(text, line);
+    if (is_tried(Reading::kBool)) judge(Reading::kBool, is_bool(text), text, line);
+    if (!is_tried(Reading::kPoint) || !fits(Reading::kPoint)) {
+      if (!is_utf8(text)) not_utf8.add(text, line);
+    }
+    return;
+  }
+  for (const Reading reading : {Reading::kComma, Reading::kDayFirst, Reading::kMonthFirst}) {
+    judge(reading, false, text, line);
+  }
+  judge(Reading::kBool, cell.kind == Kind::kBool, text, line);
+  judge(Reading::kText, cell.kind == Kind::kString, text, line);
+}
+
+void ColumnSurvey::add_number(std::string_view text, uint64_t line) {
+  const bool marked = std::ranges::any_of(text, [](char c) { return c == '.' || c == ','; });
+  std::optional<Number> number;
+  size_t readings = 0;
+  for (const Reading reading : {Reading::kPoint, Reading::kComma}) {
+    if (marked && !is_tried(reading)) continue;
+    const auto index = static_cast<size_t>(reading);
+    if (marked || index == 0) number = read_number(text, index == 0 ? '.' : ',', scratch_);
+    judge(reading, number.has_value(), text, line);
+    if (!number) continue;
+    has_fraction.at(index) |= !number->whole;
+    has_odd_groups.at(index) |= number->grouped_by == '.' || number->grouped_by == ' ';
+    if (++readings > 1) continue;
+    if (is_identifier(*number)) identifier.add(text, line);
+    if (number->whole && number->plain.size() > kExactFloatDigits) long_whole.add(text, line);
+    if (!number->currency.empty()) currencies.insert(number->currency);
+  }
+  if (!marked) return;
+  has_comma |= text.find(',') != text.npos;
+  if (readings == 2) two_numbers.add(text, line);
+}
+
+void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
+  const auto day_first = read_moment(text, DateOrder::kDayFirst);
+  const bool settled = day_first && day_first->year_first;
+  const auto month_first = settled ? day_first : read_moment(text, DateOrder::kMonthFirst);
+  judge(Reading::kDayFirst, day_first.has_value(), text, line);
+  judge(Reading::kMonthFirst, month_first.has_value(), text, line);
+  const auto& moment = day_first ? day_first : month_first;
+  if (!moment) return;
+  has_time |= moment->has_time;
+  all_iso &= settled && text.size() >= std::string_view("2026-01-31").size() && text[4] == '-';
+  if (moment->short_year) short_year.add(text, line);
+  if (day_first && month_first && day_first->microseconds != month_first->microseconds) {
+    two_dates.add(text, line);
+  }
+}
+
+void ColumnSurvey::merge(const ColumnSurvey& later) {
+  values += later.values;
+  blanks += later.blanks;
+  for (const auto sighting :
+       {&ColumnSurvey::identifier, &ColumnSurvey::long_whole, &ColumnSurvey::two_numbers,
+        &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::not_utf8}) {
+    (this->*sighting).merge(later.*sighting);
+  }
+  for (size_t i = 0; i < misfits_.size(); ++i) {
+    misfits_.at(i).merge(later.misfits_.at(i));
+  }
+  for (size_t i = 0; i < has_fraction.size(); ++i) {
+    has_fraction.at(i) |= later.has_fraction.at(i);
+    has_odd_groups.at(i) |= later.has_odd_groups.at(i);
+  }
+  has_comma |= later.has_comma;
+  has_time |= later.has_time;
+  all_iso &= later.all_iso;
+  currencies.insert(later.currencies.begin(), later.currencies.end());
+}
+
+void Survey::add(Row row, uint64_t line) {
+  for (size_t place = 0; place < row.size(); ++place) {
+    column_for(row[place].column.value_or(""), place).add(row[place], line);
+  }
+  if (rows++ % stride != 0) return;
+  auto& cells = sample.emplace_back(line, std::vector<OwnedCell>()).second;
+  for (const Cell& cell : row) {
+    if (std::ranges::count(key, cell.column) == 0) continue;
+    cells.push_back({std::string(cell.column.value_or("")), cell.kind,
+                     std::string(cell.text.substr(0, kMaxKeyBytes))});
+  }
+  if (sample.size() > kMostSampled / 4) thin_sample();
+}
+
+void Survey::thin_sample() {
+  stride *= 2;
+  size_t index = 0;
+  std::erase_if(sample, [&](const auto&) { return index++ % 2 != 0; });
+}
+
+void Survey::merge(Survey later) {
+  rows += later.rows;
+  lines += later.lines;
+  bytes += later.bytes;
+  left_out += later.left_out;
+  for (size_t place = 0; place < later.columns.size(); ++place) {
+    column_for(later.columns[place].name, place).merge(later.columns[place]);
+  }
+  while (stride != later.stride) {
+    (stride < later.stride ? *this : later).thin_sample();
+  }
+  std::ranges::move(later.sample, std::back_inserter(sample));
+  if (sample.size() > kMostSampled) thin_sample();
+}
+
+const ColumnSurvey* Survey::find(std::string_view name) const {
+  const auto found = std::ranges::find(columns, name, &ColumnSurvey::name);
+  return found == columns.end() ? nullptr : &*found;
+}
+
+ColumnSurvey& Survey::column_for(std::string_view name, size_t place_in_row) {
+  if (place_in_row < columns.size() && columns[place_in_row].name == name)
+    return columns[place_in_row];
+  const auto known = std::ranges::find(columns, name, &ColumnSurvey::name);
+  if (known != columns.end()) return *known;
+  if (columns.size() == kMaxColumns) {
+    throw Error(ErrorCode::kInvalidInput, "there are over {} columns", kMaxColumns);
+  }
+  columns.emplace_back().name = name;
+  return columns.back();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,87 @@
+// A first look at every row of a file: which readings fit all of a column's values, and a sample.
+// Surveys of blocks merge into that of the file. Plain values.
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "server/api/cells.h"
+
+namespace chunkwise {
+
+// The first value of some kind, and how many there are.
+struct Sighting {
+  uint64_t count = 0;
+  uint64_t line = 0;
+  std::string text;
+
+  void add(std::string_view value, uint64_t at);
+  void merge(const Sighting& later);
+  explicit operator bool() const { return count > 0; }
+};
+
+enum class Reading : uint8_t { kPoint, kComma, kBool, kDayFirst, kMonthFirst, kText };
+
+struct ColumnSurvey {
+  // After this many misfits a reading is given up, and its count is only a least.
+  static constexpr uint64_t kMostMisfits = 20;
+
+  void add(const Cell& cell, uint64_t line);
+  void merge(const ColumnSurvey& later);
+  const Sighting& misfits(Reading reading) const { return misfits_.at(size_t(reading)); }
+  bool fits(Reading reading) const { return !misfits(reading); }
+
+  std::string name;
+  uint64_t values = 0;
+  uint64_t blanks = 0;   // Empty fields and markers such as N/A: text in a column of text.
+  Sighting identifier;   // Digits that a number would not keep: leading zeros, or too many.
+  Sighting long_whole;   // An int that a float might not keep.
+  Sighting two_numbers;  // It is another number under each decimal mark.
+  Sighting two_dates;
+  Sighting short_year;
+  Sighting not_utf8;
+  bool has_comma = false;
+  std::array<bool, 2> has_fraction{};    // Under kPoint and kComma.
+  std::array<bool, 2> has_odd_groups{};  // By dots or spaces, as addresses and phone numbers have.
+  bool has_time = false;
+  bool all_iso = true;
+  std::set<std::string_view> currencies;
+
+ private:
+  bool is_tried(Reading reading) const { return misfits(reading).count <= kMostMisfits; }
+  void judge(Reading reading, bool fits, std::string_view text, uint64_t line);
+  void add_number(std::string_view text, uint64_t line);
+  void add_date(std::string_view text, uint64_t line);
+
+  std::array<Sighting, 6> misfits_;
+  std::string scratch_;
+};
+
+struct Survey {
+  struct OwnedCell {
+    std::string column;
+    Cell::Kind kind;
+    std::string text;
+  };
+
+  // Throws kInvalidInput.
+  void add(Row row, uint64_t line);
+  void merge(Survey later);
+  const ColumnSurvey* find(std::string_view name) const;
+
+  uint64_t rows = 0;
+  uint64_t lines = 0;
+  uint64_t bytes = 0;
+  uint64_t left_out = 0;
+  std::vector<ColumnSurvey> columns;
+  // Of the cells in `key`, from every `stride`th row or so.
+  std::vector<std::string> key;
+  std::vector<std::pair<uint64_t, std::vector<OwnedCell>>> sample;
+  uint64_t stride = 1;
+
+ private:
+  ColumnSurvey& column_for(std::string_view name, size_t place_in_row);
+  void thin_sample();
+};
+
+}  // namespace chunkwise
