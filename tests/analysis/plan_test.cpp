@@ -121,7 +121,7 @@ TEST(Reasons, NameTheLineAndTheVariable) {
       plan_of("last, n = {}, 0\n",
               "if t.amount > b:\n n += 1\n last[t.ts] = last.get(t.merchant, 0) + 1\n", "n");
   EXPECT_EQ(plan.mode, Mode::kPartly);
-  EXPECT_THAT(plan.reason, HasSubstr("line 6: `last`"));
+  EXPECT_THAT(plan.reason, HasSubstr("line 7: `last`"));
 }
 
 }  // namespace
