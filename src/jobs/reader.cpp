@@ -13,6 +13,14 @@ constexpr Duration kObstacleLifetime = 2s;
 constexpr uint64_t kSeniorRounds = 4;
 constexpr Duration kMostSeniority = 1s;
 
+// A node's heads have its own place in their cells. So it talks to one node of each, which talks to
+// it in turn, where random heads would in time connect every node to every other.
+uint64_t place_in_cell(const ClusterView& view) {
+  const auto cell = view.layout().cells().find(view.cell());
+  if (cell == view.layout().cells().end()) return 0;
+  return std::ranges::lower_bound(cell->second, view.self()) - cell->second.begin();
+}
+
 // Pieces begin at keys of the round, so a seed moves up to the first such key.
 std::map<Key, Bytes> place_seeds(std::map<Key, Bytes> seeds, const KeySet& keys) {
   std::map<Key, Bytes> placed;
@@ -61,7 +69,7 @@ Reader::Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, 
       spans_(spans),
       point_(std::move(point)),
       user_(std::move(user)),
-      lot_(context.env.random().below(UINT32_MAX)) {
+      lot_(place_in_cell(context.view)) {
   begin_attempt();
 }
 

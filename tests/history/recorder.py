@@ -5,7 +5,7 @@ import random
 import threading
 import time
 import traceback
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from .record import COLUMNS, KEY, TABLE, Failure, Log
@@ -86,6 +86,13 @@ def _watch_layout(client, stop):
         _note_layout(client)
 
 
+def _survivors(cluster, folder):
+    """Whoever makes the faults lists machines that are gone for good in the file `destroyed`."""
+    path = Path(folder) / "destroyed"
+    gone = path.read_text().split() if path.exists() else []
+    return replace(cluster, addresses=[one for one in cluster.addresses if one not in gone])
+
+
 def _closing_round(client):
     """Every node must take a write and run a job again. Then the whole table is read, and every
     range must get all its copies back."""
@@ -160,5 +167,5 @@ def record(cluster, folder, options, disturb=None):
     for process in processes:
         if process.exitcode:
             log.note("crash", message=f"a client process ended with status {process.exitcode}")
-    _closing_round(client)
+    _closing_round(Client(_survivors(cluster, folder), log, options, began))
     log.close()
