@@ -61,7 +61,7 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
     if (value) result.merge(*value);
     safe &= !now_->may_raise;
   }
-  cannot_raise(safe);
+  cannot_raise(safe && call.keywords.empty());
   return result;
 }
 

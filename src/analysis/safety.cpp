@@ -6,6 +6,7 @@
 
 #include "analysis/edit.h"
 #include "analysis/inferrer.h"
+#include "analysis/taint.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -104,6 +105,14 @@ class SafetyProof {
            });
   }
 
+  bool is_within_list(const Instruction& access, const Abstract& list) const {
+    const Instruction* index = definitions_[access.arguments[1]];
+    return is_only(list, Kind::kList) && index != nullptr && index->op == Op::kConstant &&
+           std::ranges::all_of(list.objects, [&](uint32_t id) {
+             return inference_.heap.always_has(inference_.heap[id], index->constant);
+           });
+  }
+
   bool is_safe_call(const Instruction& call, std::span<const Abstract> arguments) const {
     if (arguments.empty() || !call.keywords.empty()) return false;
     const Abstract& first = arguments.front();
@@ -128,6 +137,13 @@ class SafetyProof {
         const Kind kind = instruction.name == "+" ? Kind::kList : Kind::kSet;
         return is_among(instruction.name, "+ |") && is_only(arguments[0], kind) &&
                is_only(arguments[1], kind) && !behaviour.runs_job_code;
+      }
+      case Op::kSetItem:
+        return is_within_list(instruction, arguments[0]);
+      case Op::kFormat: {
+        const Instruction* format = definitions_[instruction.arguments[1]];
+        return arguments[0].only(kNone | kBool | kInt | kFloat | kStr) && format != nullptr &&
+               format->constant == Value::str("");
       }
       case Op::kCallLibrary:
         return is_safe_call(instruction, arguments);
@@ -215,9 +231,44 @@ class SafetyProof {
   std::map<Register, std::pair<Path, bool>> tests_;
 };
 
+// The inference takes a sum of ints to fit a float. One that doubles at each turn soon does not.
+bool may_double(const Loop& loop, const Inference& inference) {
+  const Taint taint(loop, inference, inference.written);
+  const auto definitions = sole_definitions(loop.body());
+  const auto visit = [&](const auto& self, const Block& block, bool in_loop) -> bool {
+    return std::ranges::any_of(block, [&](const Instruction& step) {
+      const auto may_grow = [&](size_t i) {
+        const Instruction* source = definitions[step.arguments[i]];
+        const bool is_given =
+            source != nullptr && (source->op == Op::kField || source->op == Op::kConstant);
+        return (inference.of(step).arguments[i].kinds & kInt) != 0 && !is_given &&
+               (in_loop || taint.registers().contains(step.arguments[i]));
+      };
+      const bool adds =
+          (step.op == Op::kBinary || step.op == Op::kInPlace) && is_among(step.name, "+ -");
+      return (adds && may_grow(0) && may_grow(1)) ||
+             std::ranges::any_of(step.blocks, [&](const Block& inner) {
+               return self(self, inner, in_loop || is_loop(step));
+             });
+    });
+  };
+  return visit(visit, loop.body().body, false);
+}
+
+// It raises when it is hashed or compared, which the inference takes to be safe.
+bool holds_signalling_nan(const Value& value) {
+  return (value.kind() == Kind::kDecimal && value.text().find("sNaN") != std::string_view::npos) ||
+         std::ranges::any_of(value.items(), holds_signalling_nan);
+}
+
 }  // namespace
 
 bool always_finishes(const Loop& loop, const Inference& inference) {
+  bool signals = std::ranges::any_of(loop.facts, holds_signalling_nan, &VariableFacts::value);
+  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
+    signals |= holds_signalling_nan(instruction.constant);
+  });
+  if (signals || may_double(loop, inference)) return false;
   return std::ranges::all_of(loop.program.functions, [&](const Function& function) {
     State state = Facts{};
     return SafetyProof(loop, inference, function).holds_for(function.body, state);

@@ -81,8 +81,9 @@ struct RoundResult {
   // In key order and disjoint. Gaps between them hold none of the round's keys.
   std::vector<PartialResult> partials;
   RoundStatistics statistics;
+  uint64_t table_records = 0;  // A rough figure for the job's whole table.
 
-  CW_FIELDS(partials, statistics)
+  CW_FIELDS(partials, statistics, table_records)
 };
 
 struct PageRequest {

@@ -100,6 +100,11 @@ Task<> HeadRole::prepare(TableId table, Epoch snapshot) {
   co_await catalog->prepare(snapshot);
 }
 
+uint64_t HeadRole::estimate_records(TableId table) {
+  const double here = catalog_of(table)->get().root().cost;
+  return static_cast<uint64_t>(here) * context_.view.layout().cells().size();
+}
+
 Route HeadRole::route_to_holders(const Order& order) {
   return {.plan = [this, &order](const auto& runs,
                                  const auto& avoid) { return plan(order, runs, avoid); },

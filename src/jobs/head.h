@@ -32,6 +32,9 @@ class HeadRole {
   // Gets the catalog ready for a job's first round.
   Task<> prepare(TableId table, Epoch snapshot);
 
+  // Takes the other cells to be like this one.
+  uint64_t estimate_records(TableId table);
+
  private:
   Task<Answer> serve(Order order);
   Assignments plan(const Order& order, const std::vector<KeyInterval>& runs,

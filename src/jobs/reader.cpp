@@ -102,6 +102,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                           request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
   RoundResult result = result_of(co_await gather_all(order, route_to_heads(order)));
+  result.table_records = head_.estimate_records(point_.table.id);
   result.statistics.compile_seconds = compile_seconds;
   result.statistics.not_native = order.round->machine_code.reason;
   plan_seconds_ += result.statistics.plan_seconds;

@@ -38,6 +38,7 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
   }
   opened.table.skip_outside({});
   result.statistics.pieces = result.partials.size();
+  result.table_records = table_.rows_in(KeySet::all()).size();
   if (request.merge) merge_at_random(code, result.partials);
   return result;
 }
