@@ -1,4 +1,5 @@
-// Times the compiler and both engines on one core, on each loop of the jobs in a source file.
+// Times the compiler and both engines on one core, on each loop of the jobs in a source file. The
+// engines read stored segments, so their times include checksums and decoding.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -15,12 +16,11 @@
 #include "cpython/embed.h"
 #include "cpython/python_engine.h"
 #include "frontend/lower_source.h"
+#include "generator/stored_pieces.h"
 #include "generator/txns.h"
 
 namespace chunkwise {
 namespace {
-
-constexpr uint64_t kPageRecords = 8192;
 
 struct Options {
   std::string source = "bench/workload/jobs.py";
@@ -36,10 +36,11 @@ struct Options {
                                     "follow_the_money(source=1, floor=170.0, depth=4)",
                                     "account_rank(rounds=0, floor=450.0, k=20)"};
   uint64_t records = 8'000'000;
-  uint64_t piece_records = 250'000;
+  uint64_t piece_records = 500'000;
   std::string cpu_level = host_cpu_level();
   int repeats = 7;
   bool listing = false;
+  bool python = false;
 };
 
 template <class Action>
@@ -54,19 +55,12 @@ double least_seconds(int repeats, Action action) {
   return least.count();
 }
 
-// Gives each text one entry, as storage does.
-void merge_repeats(ColumnData& column, size_t rows) {
-  const ColumnData old = column;
-  const ColumnView view = old.view();
-  std::map<std::string_view, uint32_t> codes;
-  column.offsets = {0};
-  column.text.clear();
-  for (size_t row = 0; row < rows; ++row) {
-    const std::string_view text = view.entry(static_cast<const uint32_t*>(view.values)[row]);
-    const auto [entry, added] = codes.try_emplace(text, codes.size());
-    if (added) column.offsets.push_back(column.text.append(text).size());
-    std::memcpy(&column.values[row * sizeof(uint32_t)], &entry->second, sizeof(uint32_t));
-  }
+std::span<const StoredPiece> pieces_for(const Program& program, const Options& options) {
+  static std::map<bool, std::vector<StoredPiece>> tables;
+  const bool with_raw = std::ranges::count(program.columns(), Txns::schema().index_of("raw")) > 0;
+  if (!tables.contains(with_raw))
+    tables[with_raw] = store_pieces(options.records, options.piece_records, with_raw);
+  return tables[with_raw];
 }
 
 // The limits of top-k sinks are computed in the driver, which is not here.
@@ -77,30 +71,39 @@ EngineInputs inputs_of(const Plan& plan) {
   return inputs;
 }
 
-// In nanoseconds a record, or NaN if the engine gave a record up.
-double time_engine(Engine& engine, const Plan& plan, std::span<const ColumnBatch> pages,
-                   const Options& options, int repeats) {
+// False if the engine gave a record up. Without an engine it only scans.
+bool run_piece(Engine* engine, const Plan& plan, const StoredPiece& piece) {
   std::vector<Value> carry;
   for (const VariableIndex index : plan.program.carry())
     carry.push_back(plan.values[index]);
-  const size_t per_piece = std::max<size_t>(1, options.piece_records / kPageRecords);
-  bool finished = true;
+  if (engine != nullptr && !engine->start(carry)) return false;
+  const auto cursor = piece.source->scan(KeySet({KeyInterval{}}), plan.program.columns());
+  if (engine == nullptr || engine->reads_decimal_words()) cursor->allow_decimal_words();
+  while (const ColumnBatch* batch = cursor->next()) {
+    if (engine == nullptr) continue;
+    if (engine->run(*batch, 0, batch->size) != batch->size) return false;
+    for (SinkIndex sink = 0; sink < plan.program.sinks.size(); ++sink) {
+      if (!engine->float_addends(sink).values.empty()) engine->drop_addends(sink);
+    }
+  }
+  return engine == nullptr || engine->take();
+}
+
+// In nanoseconds a record, or NaN if the engine gave a record up.
+double time_engine(Engine* engine, const Plan& plan, std::span<const StoredPiece> pieces,
+                   int repeats) {
   // Each piece counts with its best time, which leaves out most of what other processes cost it.
-  std::vector<double> best((pages.size() + per_piece - 1) / per_piece, INFINITY);
+  std::vector<double> best(pieces.size(), INFINITY);
+  bool finished = true;
   for (size_t turn = 0; turn < repeats * best.size() && finished; ++turn) {
     const size_t piece = turn % best.size();
-    const auto rest = pages.subspan(piece * per_piece);
-    const double seconds = least_seconds(1, [&] {
-      finished = engine.start(carry);
-      for (const ColumnBatch& page : rest.first(std::min(per_piece, rest.size()))) {
-        finished = finished && engine.run(page, 0, page.size) == page.size;
-      }
-      finished = finished && engine.take();
-    });
-    best[piece] = std::min(best[piece], seconds);
+    const auto run = [&] { finished = run_piece(engine, plan, pieces[piece]); };
+    best[piece] = std::min(best[piece], least_seconds(1, run));
   }
-  const double seconds = std::accumulate(best.begin(), best.end(), 0.0);
-  return finished ? 1e9 * seconds / static_cast<double>(pages.size() * kPageRecords) : NAN;
+  double records = 0;
+  for (const StoredPiece& piece : pieces)
+    records += static_cast<double>(piece.records);
+  return finished ? 1e9 * std::accumulate(best.begin(), best.end(), 0.0) / records : NAN;
 }
 
 void measure(const std::string& name, const Plan& plan, const Options& options) {
@@ -113,18 +116,7 @@ void measure(const std::string& name, const Plan& plan, const Options& options) 
                                          [&] { compiled = compile(bytes, options.cpu_level); });
   if (compiled.object.empty()) return fmt::print("{:28} {}\n", name, compiled.reason);
 
-  const Txns table(options.records, 1);
-  std::vector<RecordBatch> records;
-  for (uint64_t first = 0; first + kPageRecords <= options.records; first += kPageRecords) {
-    records.push_back(table.page(first, first + kPageRecords, program.columns()));
-    for (ColumnData& column : records.back().columns) {
-      if (is_text(column.type)) merge_repeats(column, kPageRecords);
-    }
-  }
-  std::vector<ColumnBatch> pages;
-  for (const RecordBatch& page : records)
-    pages.push_back(page.view(Txns::schema()));
-
+  const std::span<const StoredPiece> pieces = pieces_for(program, options);
   const EngineInputs inputs = inputs_of(plan);
   PythonEngine python(program);
   python.set_inputs(inputs);
@@ -133,20 +125,18 @@ void measure(const std::string& name, const Plan& plan, const Options& options) 
   const NativeCode code(program, compiled.object);
   const uint64_t calls_before = probe_counts()["codegen.library_call"];
   const double native =
-      time_engine(*code.make_engine(inputs, python), plan, pages, options, options.repeats);
+      time_engine(code.make_engine(inputs, python).get(), plan, pieces, options.repeats);
   const uint64_t calls = (probe_counts()["codegen.library_call"] - calls_before) / options.repeats;
-  fmt::print("{:28} {:10.1f} {:8.2f} {:10.2f} {:10.1f} {:14}\n", name, 1e3 * compiling,
-             1e3 * loading, native,
-             time_engine(python, plan, std::span(pages).first(std::min<size_t>(pages.size(), 30)),
-                         options, 1),
-             calls);
+  fmt::print("{:28} {:10.1f} {:8.2f} {:8.2f} {:10.2f} {:10.1f} {:14}\n", name, 1e3 * compiling,
+             1e3 * loading, time_engine(nullptr, plan, pieces, options.repeats), native,
+             options.python ? time_engine(&python, plan, pieces.first(1), 1) : 0, calls);
 }
 
 void run(const Options& options) {
   start_python();
   std::ostringstream source;
   source << std::ifstream(options.source).rdbuf();
-  fmt::print("{:28} compile ms  load ms  native ns  Python ns  library calls\n", "loop");
+  fmt::print("{:28} compile ms  load ms  scan ns  native ns  Python ns  library calls\n", "loop");
   for (const std::string& call : options.calls) {
     const std::string name = call.substr(0, call.find('('));
     const std::string parameters = name == call ? "{}" : "dict" + call.substr(name.size());
@@ -173,6 +163,7 @@ int main(int argc, char** argv) {
   app.add_option("--piece-records", options.piece_records);
   app.add_option("--cpu-level", options.cpu_level);
   app.add_option("--repeats", options.repeats);
+  app.add_flag("--python", options.python, "Also time the Python engine");
   app.add_flag("--listing", options.listing,
                "Print each piece program, its LLVM IR and its assembly");
   CLI11_PARSE(app, argc, argv);

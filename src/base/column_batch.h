@@ -26,6 +26,9 @@ struct ColumnView {
   const uint32_t* offsets = nullptr;
   const char* text = nullptr;
   uint32_t dictionary_size = 0;
+  // A decimal column's values are int64_t words (decimal_word.h), and there is no dictionary. Only
+  // a cursor that has been allowed to gives such a view, and field() cannot read it.
+  bool decimal_words = false;
   // Within one cursor, batches with the same non-zero id have the same dictionary.
   uint64_t dictionary_id = 0;
 

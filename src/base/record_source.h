@@ -16,6 +16,9 @@ class BatchCursor {
   // The next non-empty batch, valid until the next call, or null at the end. Throws kCorrupt.
   virtual const ColumnBatch* next() = 0;
 
+  // From now on, columns of decimals outside the key may come as words, which is much quicker.
+  virtual void allow_decimal_words() {}
+
   // The key of a record in the current batch, whichever columns were asked for.
   virtual Key key_at(size_t row) = 0;
 };

@@ -1,8 +1,20 @@
 #include "codegen/abi.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "base/decimal_word.h"
 
 namespace chunkwise::codegen {
+
+const std::array<double, 256> kDecimalDivisors = [] {
+  std::array<double, 256> divisors{};
+  divisors.fill(NAN);
+  double power = 1;
+  for (int places = 0; places <= 22; ++places, power *= 10)
+    divisors[decimal_word(0, -places)] = power;
+  return divisors;
+}();
 
 Tag tag_of(ColumnType type) {
   constexpr Tag kTags[] = {Tag::kInt,   Tag::kFloat,     Tag::kStr,    Tag::kBool,

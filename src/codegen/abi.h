@@ -3,22 +3,22 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/column_batch.h"
 #include "codegen/cell.h"
+#include "codegen/row_bits.h"
 #include "program/program.h"
 
 namespace chunkwise::codegen {
 
 struct Session;
 
-// Rows are filtered and then run in blocks whose columns stay in the first-level cache.
-inline constexpr size_t kBlockRows = 2048;
-inline constexpr int kFilterLanes = 8;
 inline constexpr size_t kMaxSinks = 256;
 inline constexpr size_t kMaxKeyIndexes = 512;
 inline constexpr size_t kMaxEntryTables = 256;
+inline constexpr size_t kMaxTallyArrays = 32;
 
 // How a sink's fold is carried out.
 enum class Strategy : uint8_t {
@@ -41,15 +41,17 @@ Strategy strategy_of(const Sink& sink);
 // How many cells of state each group has.
 uint32_t state_width(const Sink& sink);
 
-inline constexpr Tags kLeads = Tag::kInt | Tag::kFloat | kTimes;
-// A lead from inside a tuple has this tag in place of its own.
-constexpr Tag tuple_lead_tag(Tag tag) {
-  return static_cast<Tag>(static_cast<uint64_t>(tag) + 48);
+inline constexpr Tags kLeads = Tag::kInt | Tag::kFloat | kTimes | Tag::kDecimal | Tag::kStr;
+// The word of a lead is in its order: a Decimal's is a double, and a str's is its first bytes.
+inline constexpr Tags kFloatLeads = Tag::kFloat | Tag::kDecimal;
+// A lead is kept in a cell with a tag that no value has.
+constexpr Tag lead_tag(Tag tag, bool inside_tuple) {
+  return static_cast<Tag>(static_cast<uint64_t>(tag) + (inside_tuple ? 128 : 64));
 }
 
 // Whether a sum's addends are listed as bare words.
 inline bool lists_words(Tags addends) {
-  return addends.count() == 1 && addends.within(kNumbers);
+  return addends.count() == 1 && addends.within(kNumbers | Tag::kDecimal);
 }
 
 // The part of a sink that compiled code updates itself.
@@ -77,12 +79,21 @@ struct KeyIndexState {
 
 inline constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
 
+// Decimals with coefficients up to this are equal only if their nearest doubles are.
+inline constexpr int64_t kMaxDistinctCoefficient = 999'999'999'999'999;
+// By the low byte of a Decimal's word: the power of ten that divides its coefficient if a double
+// holds that exactly, and otherwise NaN.
+extern const std::array<double, 256> kDecimalDivisors;
+
 struct Frame {
   Session* session = nullptr;
   Cell* variables = nullptr;
   const Cell* constants = nullptr;
   const ColumnView* columns = nullptr;
-  int64_t* const* texts = nullptr;  // Words, by column and code; zero until first read.
+  int64_t* const* texts = nullptr;           // Words, by column and code; zero until first read.
+  const int64_t* const* decimals = nullptr;  // Words, by column and row.
+  // How many coefficients, from the least, the job's context leaves as they are: all or none.
+  uint64_t decimal_room = 0;
   // The row at a position is `base` plus the position, or with a filter, plus its `selection`.
   int64_t base = 0;
   const uint16_t* selection = nullptr;
@@ -91,8 +102,14 @@ struct Frame {
   // If not zero, the filter first runs on this many groups of rows. It writes a bit for each row,
   // clear if the row can have no effect, and then has `selection` and `end` set from them.
   int64_t filter_groups = 0;
-  std::array<uint8_t, kBlockRows / kFilterLanes> filter_bits{};
+  RowBits filter_bits;
+  // If not zero, only the tally loop runs, on this many groups. It clears the `filter_bits` of the
+  // rows whose only effects it has written down here.
+  int64_t tally_groups = 0;
+  RowBits* tally_bits = nullptr;  // By TallyPlan.
+  RowWords* tally_words = nullptr;
   std::array<Cell*, kMaxEntryTables> entry_tables{};  // By code; unbound until first asked for.
+  std::array<double, 256> decimal_divisors = kDecimalDivisors;
   std::array<SinkState, kMaxSinks> sinks;
   std::array<KeyIndexState, kMaxKeyIndexes> indexes;
 };
@@ -120,6 +137,17 @@ struct EntryTablePlan {
   CW_FIELDS(operation, column, argument)
 };
 
+// A call of a sum or a set, whose words the tally loop puts in some of the frame's `tally_words`.
+struct TallyPlan {
+  SinkIndex sink = 0;
+  uint32_t key_index = 0;
+  std::vector<uint32_t> key_arrays;
+  std::optional<int64_t> literal_addend;
+  std::optional<uint32_t> addend_array;
+
+  CW_FIELDS(sink, key_index, key_arrays, literal_addend, addend_array)
+};
+
 // A CompiledProgram's `object`.
 struct Manifest {
   Bytes machine_code;                   // An ELF object.
@@ -129,10 +157,12 @@ struct Manifest {
   std::vector<uint64_t> addend_tags;    // By sink.
   std::vector<KeyIndexPlan> indexes;
   std::vector<EntryTablePlan> entry_tables;
+  std::vector<TallyPlan> tallies;
   bool has_filter = false;
+  bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, indexes, entry_tables,
-            has_filter)
+            tallies, has_filter, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

@@ -3,13 +3,17 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/decimal_word.h"
 #include "codegen/loader.h"
+#include "codegen/machine/builtins.h"
 #include "codegen/machine/session.h"
 #include "runtime/progress.h"
 
 namespace chunkwise {
 namespace codegen {
 namespace {
+
+constexpr size_t kLeastTalliedRows = 64;
 
 struct Entries {
   Kernel body = nullptr;
@@ -32,6 +36,9 @@ class NativeEngine : public Engine {
     session_.dictionaries.begin_cursor();
     if (session_.machine.heap().collection_due()) session_.collect_garbage();
     try {
+      if (session_.manifest.computes_decimals && context_is_roomy(session_.machine)) {
+        session_.frame.decimal_room = 2 * kMaxCoefficient + 1;
+      }
       for (size_t i = 0; i < carry_.size(); ++i) {
         session_.variables[carry_[i]] = session_.machine.to_cell(carry[i]);
       }
@@ -41,18 +48,21 @@ class NativeEngine : public Engine {
     return std::ranges::all_of(carry_, [&](VariableIndex variable) { return fits(variable); });
   }
 
+  bool reads_decimal_words() const override { return true; }
+
   size_t run(const ColumnBatch& batch, size_t begin, size_t end) override {
-    session_.dictionaries.begin_batch(batch);
-    Frame& frame = session_.frame;
-    Selection& selection = session_.selection;
+    try {
+      session_.dictionaries.begin_batch(batch, begin, end);
+    } catch (const Raised&) {
+      return begin;
+    }
     for (size_t base = begin; base < end; base += kBlockRows) {
-      frame.base = static_cast<int64_t>(base);
-      selection.begin_block(frame, std::min(kBlockRows, end - base), session_.manifest.has_filter);
-      int64_t position = 0;
-      do {
-        position = call(entries_.body, position, selection.size());
-        if (position < 0) return base + frame.selection[~position];
-      } while (position < selection.size());
+      session_.frame.base = static_cast<int64_t>(base);
+      const size_t rows = std::min(kBlockRows, end - base);
+      const bool tallied = rows >= kLeastTalliedRows && session_.tallies->wanted(busy_rows_, rows);
+      const int64_t reached = tallied ? tally_block(rows) : run_block(rows);
+      if (reached < 0) return base + session_.frame.selection[~reached];
+      settle();
     }
     return end;
   }
@@ -64,6 +74,7 @@ class NativeEngine : public Engine {
 
   std::optional<Stretch> take() override {
     if (entries_.finish != nullptr && call(entries_.finish, 0, 1) < 0) return std::nullopt;
+    settle();
     Stretch stretch;
     try {
       for (NativeSink& sink : session_.sinks)
@@ -82,6 +93,52 @@ class NativeEngine : public Engine {
   }
 
  private:
+  // Like a Kernel, these return ~position for one that they cannot do.
+  int64_t run_block(size_t rows) {
+    Selection& selection = session_.selection;
+    selection.begin_block(session_.frame, rows, session_.manifest.has_filter);
+    // The first call runs the filter, which narrows the selection.
+    const int64_t reached = call(entries_.body, 0, selection.size());
+    busy_rows_ = selection.size();
+    return run_positions(reached, selection.size());
+  }
+
+  int64_t run_positions(int64_t position, int64_t end) {
+    while (position >= 0 && position < end)
+      position = call(entries_.body, position, end);
+    return position;
+  }
+
+  int64_t tally_block(size_t rows) {
+    Frame& frame = session_.frame;
+    Tallies& tallies = *session_.tallies;
+    session_.selection.begin_block(frame, rows, false);
+    frame.tally_groups = static_cast<int64_t>(rows / kFilterLanes);
+    const int64_t failure = call(entries_.body, 0, 0);
+    frame.tally_groups = 0;
+    if (failure < 0) return failure;
+    const bool any_left = tallies.prepare(rows);
+    busy_rows_ = tallies.calls();
+    const int64_t size = session_.selection.narrow(frame);
+    if (!any_left) return run_positions(0, size);
+    for (int64_t position = 0; position < size;) {
+      const uint16_t* const selected = frame.selection;
+      int64_t end = position + 1;
+      while (end < size && selected[end] == selected[end - 1] + 1)
+        ++end;
+      tallies.advance(selected[position], selected[end - 1] + 1);
+      position = run_positions(position, end);
+      if (position < 0) return position;
+    }
+    tallies.advance(rows, rows);
+    return size;
+  }
+
+  void settle() {
+    for (NativeSink& sink : session_.sinks)
+      sink.addends().settle();
+  }
+
   // UBSan would look for a signature in front of the kernel.
   [[clang::no_sanitize("function")]] int64_t call(Kernel kernel, int64_t begin, int64_t end) {
     if (session_.machine.heap().collection_due()) session_.collect_garbage();
@@ -89,14 +146,13 @@ class NativeEngine : public Engine {
     const int64_t reached = kernel(&session_.frame, begin);
     note_progress();
     if (session_.fold_failure) std::rethrow_exception(session_.fold_failure);
-    for (NativeSink& sink : session_.sinks)
-      sink.addends().settle();
     return reached;
   }
 
   const Entries entries_;
   const std::vector<VariableIndex> carry_;
   Session session_;
+  size_t busy_rows_ = kBlockRows;  // How many of the last block's rows did anything.
 };
 
 }  // namespace

@@ -41,6 +41,8 @@ class JoinedViews final : public RecordSource {
       return nullptr;
     }
 
+    void allow_decimal_words() override { decimal_words_ = true; }
+
     Key key_at(size_t row) override { return cursor_->key_at(row); }
 
    private:
@@ -52,6 +54,7 @@ class JoinedViews final : public RecordSource {
         if (!keys_.overlaps(view.keys)) continue;
         scanner_ = std::make_unique<Scanner>(view, source_.bounds_);
         cursor_ = scanner_->scan(keys_.intersect(view.keys), columns_);
+        if (decimal_words_) cursor_->allow_decimal_words();
       }
       return cursor_ != nullptr;
     }
@@ -74,6 +77,7 @@ class JoinedViews final : public RecordSource {
     KeySet keys_;
     std::vector<ColumnIndex> columns_;
     size_t next_view_ = 0;
+    bool decimal_words_ = false;
     std::unique_ptr<Scanner> scanner_;
     std::unique_ptr<BatchCursor> cursor_;
     ColumnBatch batch_;

@@ -37,6 +37,9 @@ class Engine {
   // that follow come from a new cursor.
   virtual bool start(std::span<const Value> carry) = 0;
 
+  // Whether run() takes ColumnView::decimal_words.
+  virtual bool reads_decimal_words() const { return false; }
+
   // Runs the body on rows [begin, end). Returns `end`, or the first row that it could not finish
   // exactly, for whatever reason; then only start() may follow. Throws FoldFailed.
   virtual size_t run(const ColumnBatch& batch, size_t begin, size_t end) = 0;

@@ -168,6 +168,7 @@ class PieceRunner {
     Progress progress{.end = until};
     const KeySet keys = piece_.keys.intersect(KeyInterval{*position_, until});
     const auto cursor = source_.scan(keys, columns_);
+    if (engine != nullptr && engine->reads_decimal_words()) cursor->allow_decimal_words();
     while (const ColumnBatch* batch = cursor->next()) {
       if (program_.current_key && progress.records == 0) {
         const ColumnIndex leading = program_.schema.key.front();

@@ -9,7 +9,9 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "base/decimal_word.h"
 #include "base/error.h"
+#include "base/probe.h"
 #include "storage/packed_array.h"
 
 namespace chunkwise {
@@ -178,14 +180,43 @@ void append_dictionary(Bytes& out, ColumnBlock& block, const Dictionary& diction
   out.resize(padded(out.size()));
 }
 
-}  // namespace
+// False, with nothing written, unless every field is short and its text can be written again.
+bool encode_decimal_words(Bytes& out, ColumnBlock& block, const ColumnView& view, size_t records) {
+  std::vector<int64_t> parsed(records, decimal_word(0, 0));
+  for (size_t row = 0; row < records; ++row) {
+    if (is_none(view, row)) continue;
+    parsed[row] = parse_plain_decimal(view.entry(static_cast<const uint32_t*>(view.values)[row]));
+    if (parsed[row] == 0) return false;
+  }
+  std::vector<int64_t> copy;
+  const std::span<const int64_t> filled =
+      fill_nones<int64_t>({parsed.data(), view.nulls}, records, copy);
+  std::vector<int64_t> words(filled.begin(), filled.end());
+  if (words[0] == 0) std::ranges::fill(words, decimal_word(0, 0));  // All are None.
+  const auto scale = static_cast<uint8_t>(words[0]);
+  if (std::ranges::all_of(words,
+                          [&](int64_t word) { return static_cast<uint8_t>(word) == scale; })) {
+    block.decimal_scale = scale;
+    std::ranges::transform(words, words.begin(), coefficient_of);
+  }
+  block.values = pack<int64_t>(out, words);
+  return true;
+}
 
-ColumnBlock encode_column(Bytes& out, const Column& column, const ColumnView& view, size_t records,
-                          bool compress) {
+struct Liberties {
+  bool compress = false;
+  bool decimal_words = false;
+};
+
+ColumnBlock encode(Bytes& out, const Column& column, const ColumnView& view, size_t records,
+                   Liberties may) {
   CW_CHECK(records > 0);
   ColumnBlock block{.offset = out.size()};
   Dictionary dictionary;
-  if (is_text(column.type)) {
+  if (column.type == ColumnType::kDecimal && may.decimal_words &&
+      encode_decimal_words(out, block, view, records)) {
+    CW_PROBE("storage.decimal_words");
+  } else if (is_text(column.type)) {
     dictionary = build_dictionary(view, records);
     block.values = pack<uint32_t>(out, dictionary.codes);
     set_text_bounds(block, column, dictionary);
@@ -200,10 +231,22 @@ ColumnBlock encode_column(Bytes& out, const Column& column, const ColumnView& vi
     block.nulls = pack(out, std::span(view.nulls, records));
     block.all_none = block.nulls.width == 0 && block.nulls.base != 0;
   }
-  if (is_text(column.type)) append_dictionary(out, block, dictionary, compress);
+  if (!dictionary.entries.empty()) append_dictionary(out, block, dictionary, may.compress);
   block.size = out.size() - block.offset;
   block.checksum = checksum(std::string_view(out).substr(block.offset));
   return block;
+}
+
+}  // namespace
+
+ColumnBlock encode_column(Bytes& out, const Column& column, const ColumnView& view, size_t records,
+                          bool compress) {
+  return encode(out, column, view, records, {.compress = compress, .decimal_words = true});
+}
+
+ColumnBlock encode_key_column(Bytes& out, const Column& column, const ColumnView& view,
+                              size_t records) {
+  return encode(out, column, view, records, {});
 }
 
 }  // namespace chunkwise

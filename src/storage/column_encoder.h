@@ -9,4 +9,8 @@ namespace chunkwise {
 ColumnBlock encode_column(Bytes& out, const Column& column, const ColumnView& view, size_t records,
                           bool compress);
 
+// The same for a column of the key, which is left so that a search can read any row in place.
+ColumnBlock encode_key_column(Bytes& out, const Column& column, const ColumnView& view,
+                              size_t records);
+
 }  // namespace chunkwise

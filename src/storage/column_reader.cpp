@@ -3,8 +3,11 @@
 #include <zstd.h>
 
 #include <array>
+#include <numeric>
 
+#include "base/decimal_word.h"
 #include "base/error.h"
+#include "base/vector_clones.h"
 
 namespace chunkwise {
 namespace {
@@ -12,6 +15,14 @@ namespace {
 size_t offsets_size(const ColumnBlock& block) {
   if (block.dictionary_size == 0) return 0;
   return padded((size_t{block.dictionary_size} + 1) * sizeof(uint32_t));
+}
+
+CW_VECTOR_CLONES void append_scale(const int64_t* coefficients, size_t count, uint8_t scale,
+                                   int64_t* words) {
+  // They may be one array.
+#pragma clang loop vectorize(assume_safety)
+  for (size_t i = 0; i < count; ++i)
+    words[i] = coefficients[i] << kDecimalScaleBits | scale;
 }
 
 }  // namespace
@@ -42,7 +53,10 @@ void ColumnReader::open(const Segment& segment, size_t block, ColumnIndex index,
   }
   const char* bytes = absent ? reinterpret_cast<const char*>(kEmptyEntry.data())
                              : segment.column_bytes(block, index).data();
-  parts_ = ColumnParts(bytes, *wanted, segment.blocks()[block].records);
+  records_ = segment.blocks()[block].records;
+  parts_ = ColumnParts(bytes, *wanted, records_);
+  decimal_words_ = column.type == ColumnType::kDecimal && wanted->dictionary_size == 0;
+  decimals_written_ = false;
   value_width_ = value_width(column.type);
   nullable_ = column.nullable;
   if (wanted->compressed_bytes != 0) decompress(*wanted);
@@ -60,6 +74,32 @@ void ColumnReader::decompress(const ColumnBlock& block) {
   parts_.text = text;
 }
 
+ColumnView ColumnReader::read_decimal_words(size_t begin, size_t end) {
+  const size_t count = end - begin;
+  const int64_t* words = parts_.values.read<int64_t>(begin, count, values_);
+  if (block_->decimal_scale != 0) {
+    int64_t* scaled = values_.get<int64_t>(count);
+    append_scale(words, count, block_->decimal_scale, scaled);
+    words = scaled;
+  }
+  return {.values = words,
+          .nulls = nullable_ ? parts_.nulls.read<uint8_t>(begin, count, nulls_) : nullptr,
+          .decimal_words = true};
+}
+
+void ColumnReader::write_decimals() {
+  const auto* words = static_cast<const int64_t*>(read_decimal_words(0, records_).values);
+  char* const text = text_.get<char>(records_ * kMaxPlainDecimalBytes);
+  auto* const offsets = offsets_.get<uint32_t>(records_ + 1);
+  offsets[0] = 0;
+  for (size_t row = 0; row < records_; ++row) {
+    offsets[row + 1] = write_plain_decimal(words[row], text + offsets[row]) - text;
+  }
+  parts_.offsets = offsets;
+  parts_.text = text;
+  decimals_written_ = true;
+}
+
 ColumnView ColumnReader::read(size_t begin, size_t end) {
   const size_t count = end - begin;
   ColumnView view;
@@ -67,11 +107,14 @@ ColumnView ColumnReader::read(size_t begin, size_t end) {
     view.values = parts_.values.read<int64_t>(begin, count, values_);
   } else if (value_width_ == sizeof(uint8_t)) {
     view.values = parts_.values.read<uint8_t>(begin, count, values_);
+  } else if (decimal_words_) {
+    if (!decimals_written_) write_decimals();
+    auto* const codes = values_.get<uint32_t>(count);
+    std::iota(codes, codes + count, begin);
+    view = {codes, nullptr, parts_.offsets, parts_.text, static_cast<uint32_t>(records_)};
   } else {
-    view.values = parts_.values.read<uint32_t>(begin, count, values_);
-    view.offsets = parts_.offsets;
-    view.text = parts_.text;
-    view.dictionary_size = block_->dictionary_size;
+    view = {parts_.values.read<uint32_t>(begin, count, values_), nullptr, parts_.offsets,
+            parts_.text, block_->dictionary_size};
   }
   if (nullable_) view.nulls = parts_.nulls.read<uint8_t>(begin, count, nulls_);
   return view;

@@ -28,17 +28,27 @@ class ColumnReader {
   // Valid until the next call; the dictionary is valid until another block is opened.
   ColumnView read(size_t begin, size_t end);
 
+  bool has_decimal_words() const { return decimal_words_; }
+  // If it has them.
+  ColumnView read_decimal_words(size_t begin, size_t end);
+
   bool sorted_dictionary() const { return block_->sorted_dictionary; }
 
  private:
   void decompress(const ColumnBlock& block);
 
+  void write_decimals();
+
   const ColumnBlock* block_ = nullptr;
   size_t value_width_ = 0;
+  size_t records_ = 0;
   bool nullable_ = false;
+  bool decimal_words_ = false;
+  bool decimals_written_ = false;  // As text, an entry for each row.
   ColumnParts parts_;
   Scratch values_;
   Scratch nulls_;
+  Scratch offsets_;
   Scratch text_;
 };
 

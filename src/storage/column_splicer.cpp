@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "storage/vector_clones.h"
+#include "base/vector_clones.h"
 
 namespace chunkwise {
 namespace {
@@ -57,15 +57,23 @@ CW_VECTOR_CLONES void concatenate(const BatchPlan& plan, const void* const* star
 
 ColumnView ColumnSplicer::assemble(const BatchPlan& plan) {
   if (sources_.size() < plan.spans.size()) sources_.resize(plan.spans.size());
+  bool words = plan.decimal_words;
   for (const Run& span : plan.spans) {
     if (span.size() == 0) continue;
     const BlockIndex& block = *plan.stack[span.depth].index;
+    ColumnReader& reader = sources_[span.depth].reader;
+    reader.open(block.segment(), block.number(), index_, column_);
+    words &= reader.has_decimal_words();
+  }
+  for (const Run& span : plan.spans) {
+    if (span.size() == 0) continue;
     Source& source = sources_[span.depth];
-    source.reader.open(block.segment(), block.number(), index_, column_);
-    source.view = source.reader.read(span.begin, span.end);
+    source.view = words ? source.reader.read_decimal_words(span.begin, span.end)
+                        : source.reader.read(span.begin, span.end);
   }
   ColumnView out = sources_[plan.main_depth].view;
-  if (is_text(column_.type)) {
+  const bool has_codes = is_text(column_.type) && !words;
+  if (has_codes) {
     for (const Run& span : plan.spans) {
       if (span.size() == 0 || span.depth == plan.main_depth) continue;
       recode(sources_[span.depth], span.size(), sources_[plan.main_depth], out);
@@ -75,7 +83,7 @@ ColumnView ColumnSplicer::assemble(const BatchPlan& plan) {
   if (plan.runs.size() == 1) return out;
 
   if (column_.nullable) out.nulls = copy_runs<uint8_t>(plan, &ColumnView::nulls, nulls_);
-  if (is_text(column_.type)) {
+  if (has_codes) {
     out.values = copy_runs<uint32_t>(plan, &ColumnView::values, values_);
   } else if (column_.type == ColumnType::kBool) {
     out.values = copy_runs<uint8_t>(plan, &ColumnView::values, values_);

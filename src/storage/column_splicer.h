@@ -12,6 +12,7 @@ struct BatchPlan {
   std::vector<Run> spans;   // By depth: the rows to decode, which hold all of that depth's runs.
   uint32_t main_depth = 0;  // Of the longest span.
   size_t records = 0;
+  bool decimal_words = false;  // Whether they are allowed.
 };
 
 class ColumnSplicer {

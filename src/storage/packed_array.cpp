@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/vector_clones.h"
+#include "base/vector_clones.h"
 
 namespace chunkwise {
 namespace {

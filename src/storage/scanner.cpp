@@ -37,6 +37,8 @@ class ViewCursor final : public BatchCursor {
     return &batch_;
   }
 
+  void allow_decimal_words() override { plan_.decimal_words = true; }
+
   Key key_at(size_t row) override {
     CW_CHECK(row < plan_.records);
     auto run = plan_.runs.begin();

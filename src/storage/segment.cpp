@@ -40,6 +40,7 @@ bool fits(const Packing& packing, size_t widest) {
 }
 
 void check_layout(const ColumnBlock& column, ColumnType type, size_t records, size_t image_size) {
+  if (type == ColumnType::kDecimal && column.dictionary_size == 0) type = ColumnType::kInt;
   require(fits(column.values, value_width(type)) && fits(column.nulls, 1), "a column's packing");
   require(is_text(type) == (column.dictionary_size != 0), "a column's dictionary");
   require(column.size == ColumnParts::size_of(column, records) && column.offset % 8 == 0 &&
@@ -57,7 +58,9 @@ void check_layout(const Block& block, const Schema& schema, size_t image_size) {
   check_layout(block.columns[count + 1], ColumnType::kBool, block.records, image_size);
   require(schema.key.size() <= kMaxKeyColumns, "its key");
   for (const ColumnIndex index : schema.key) {
-    require(index < count && block.columns[index].compressed_bytes == 0, "a key column");
+    require(index < count && block.columns[index].compressed_bytes == 0 &&
+                is_text(schema.columns[index].type) == (block.columns[index].dictionary_size != 0),
+            "a key column");
   }
 }
 

@@ -39,13 +39,16 @@ struct ColumnBlock {
   uint32_t text_bytes = 0;
   uint32_t compressed_bytes = 0;  // Of the text; 0 if it is stored plain.
   bool sorted_dictionary = false;
+  // Decimals may be stored as words (base/decimal_word.h), with no dictionary. If they all have one
+  // low byte, it is here and the values are their coefficients; otherwise this is zero.
+  uint8_t decimal_scale = 0;
   // Bounds on the fields that are not None, encoded as keys. None where there is no short bound.
   std::optional<Key> low;
   std::optional<Key> high;
   bool all_none = false;
 
   CW_FIELDS(offset, size, checksum, values, nulls, dictionary_size, text_bytes, compressed_bytes,
-            sorted_dictionary, low, high, all_none)
+            sorted_dictionary, decimal_scale, low, high, all_none)
 };
 
 // The bits of a version's mark.

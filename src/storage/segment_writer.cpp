@@ -88,14 +88,16 @@ void SegmentWriter::finish_block() {
   if (epochs_.empty()) return;
   const Schema& schema = footer_.label.schema;
   block_.records = static_cast<uint32_t>(epochs_.size());
-  const auto encode = [&](const Column& column, const ColumnView& view, bool compress) {
+  const auto encode = [&](const Column& column, const ColumnView& view, bool in_key) {
     Bytes& out = columns_[block_.columns.size()];
-    block_.columns.push_back(encode_column(out, column, view, block_.records, compress));
+    block_.columns.push_back(
+        in_key ? encode_key_column(out, column, view, block_.records)
+               : encode_column(out, column, view, block_.records, options_.compress));
   };
   block_.columns.reserve(columns_.size());
   for (ColumnData& data : records_.columns) {
     const bool in_key = std::ranges::find(schema.key, data.index) != schema.key.end();
-    encode(schema.columns[data.index], data.view(), options_.compress && !in_key);
+    encode(schema.columns[data.index], data.view(), in_key);
     block_.plain_bytes += data.values.size() + data.nulls.size() + block_.columns.back().text_bytes;
     data.clear();
   }

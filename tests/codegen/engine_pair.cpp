@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <ranges>
 
 #include "base/codec.h"
 #include "codegen/compile.h"
 #include "cpython/embed.h"
 #include "frontend/lower_source.h"
-#include "runtime/totals.h"
+#include "program/decimal.h"
 
 namespace chunkwise {
 namespace {
@@ -58,7 +60,10 @@ std::string to_string(const ValueColumn& column) {
   for (size_t row = 0; row < column.size(); ++row) {
     const Value value = column.at(row);
     // One Decimal can be written in several ways.
-    text += to_string(value.kind() == Kind::kDecimal ? add_exactly(value, value) : value) + " ";
+    const auto parts = value.kind() == Kind::kDecimal ? split_decimal(value.text()) : std::nullopt;
+    text +=
+        parts ? fmt::format("{}{}e{} ", parts->negative ? "-" : "", parts->digits, parts->exponent)
+              : to_string(value) + " ";
   }
   return text;
 }
@@ -75,6 +80,17 @@ void expect_same_calls(const CallTable& native, const CallTable& python) {
   EXPECT_EQ(to_string(native.addends), to_string(python.addends));
   EXPECT_GE(native.magnitude, python.magnitude);
   EXPECT_GE(native.has_bools, python.has_bools);
+}
+
+// The sink of each call, in the order of the replay.
+std::vector<size_t> order_of_sinks(const Stretch& stretch) {
+  std::map<uint64_t, size_t> by_tick;
+  for (size_t sink = 0; sink < stretch.calls.size(); ++sink) {
+    for (const uint64_t tick : stretch.calls[sink].ticks)
+      by_tick[tick] = sink;
+  }
+  const auto sinks = std::views::values(by_tick);
+  return {sinks.begin(), sinks.end()};
 }
 
 }  // namespace
@@ -95,6 +111,23 @@ void TestTable::add(const std::vector<Field>& fields) {
     records.columns[1 + i].append(fields[i]);
 }
 
+void TestTable::merge_repeated_texts() {
+  for (ColumnData& column : records.columns) {
+    if (!is_text(column.type)) continue;
+    const ColumnData old = column;
+    const ColumnView view = old.view();
+    std::map<std::string_view, uint32_t> codes;
+    column.offsets = {0};
+    column.text.clear();
+    for (size_t row = 0; row < records.size; ++row) {
+      const std::string_view text = view.entry(static_cast<const uint32_t*>(view.values)[row]);
+      const auto [entry, added] = codes.try_emplace(text, codes.size());
+      if (added) column.offsets.push_back(column.text.append(text).size());
+      std::memcpy(&column.values[row * sizeof(uint32_t)], &entry->second, sizeof(uint32_t));
+    }
+  }
+}
+
 TestLoop::TestLoop(const std::string& body, const Schema& schema) {
   start_python();
   LoweredLoop lowered = lower_source(kPreamble + body + "\n", "job", "{}", schema).at(0);
@@ -107,12 +140,16 @@ TestLoop::TestLoop(const std::string& body, const Schema& schema) {
   }
 }
 
-void TestLoop::add_sink(Sink sink, SinkOptions options) {
+void TestLoop::add_sink(Sink sink, SinkOptions options, std::string_view function) {
+  bool called = false;
   for_each_instruction(program.functions[program.body].body, [&](Instruction& instruction) {
-    if (instruction.name != "math.ulp") return;
+    if (instruction.name != function) return;
+    called = true;
     sink.operands = instruction.arguments.size() - sink.keys;
     instruction = {.op = Op::kEmit, .arguments = instruction.arguments};
+    instruction.index = program.sinks.size();
   });
+  if (!called) return;
   if (options.limit > 1) sink.limit = program.body;
   program.sinks.push_back(sink);
   inputs.sinks.push_back(options);
@@ -191,6 +228,7 @@ void EnginePair::compare_stretch() {
     verify(native->calls[sink], loop_.program.sinks[sink]);
     expect_same_calls(native->calls[sink], python->calls[sink]);
   }
+  EXPECT_EQ(order_of_sinks(*native), order_of_sinks(*python));
 }
 
 }  // namespace chunkwise

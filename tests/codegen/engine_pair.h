@@ -18,6 +18,8 @@ struct TestTable {
   // `columns` are "name type". A key column comes before them.
   explicit TestTable(const std::vector<std::string>& columns);
   void add(const std::vector<Field>& fields);
+  // Gives each text one entry, as storage does.
+  void merge_repeated_texts();
 };
 
 // The first loop of `def job(txns): body`. Variables with capitalised names are constants.
@@ -27,8 +29,8 @@ struct TestLoop {
 
   TestLoop(const std::string& body, const Schema& schema);
 
-  // Turns each call of `math.ulp` into a call of `sink`.
-  void add_sink(Sink sink, SinkOptions options = {});
+  // Turns each call of `function` into a call of `sink`, which is left out if there is none.
+  void add_sink(Sink sink, SinkOptions options = {}, std::string_view function = "math.ulp");
 };
 
 class EnginePair {

@@ -299,6 +299,48 @@ TEST(NativeExpressions, Decimals) {
   check_all({"int(Decimal(i).scaleb(k - 6))", "round(Decimal(i).scaleb(k - 6))"});
 }
 
+TEST(NativeExpressions, DecimalsAtTheEdgesOfTheirWords) {
+  const std::vector<std::string_view> edges = {"0",
+                                               "0.00",
+                                               "-0.00",
+                                               "1.50",
+                                               "1.5",
+                                               "-1.50",
+                                               "0.10",
+                                               "1E+3",
+                                               "1000",
+                                               "1E-40",
+                                               "1E+40",
+                                               "1E-22",
+                                               "1E-23",
+                                               "999999999999999",
+                                               "1000000000000001",
+                                               "9007199254740993",
+                                               "9999999999999999",
+                                               "-9999999999999999",
+                                               "99999999999999.99",
+                                               "99999999999999.98",
+                                               "0.30000000000000004",
+                                               "0.3",
+                                               "Infinity",
+                                               "4294967296"};
+  TestTable table({"a decimal", "b decimal?", "i int"});
+  for (size_t row = 0; row < edges.size() * edges.size(); ++row) {
+    table.add({edges[row % edges.size()], row % 97 == 0 ? Field() : edges[row / edges.size()],
+               kInts[row % kInts.size()]});
+  }
+  for (const char* expression :
+       {"t.a + t.b", "t.a - t.b", "t.a * t.b", "t.a + t.i", "t.i - t.a", "t.a * t.i",
+        "t.a * (t.i > 0)", "(t.a < t.b, t.a == t.b, t.a >= t.b)",
+        "(t.a < t.i, t.i == t.a, t.a >= 1000)", "(-t.a, abs(t.a), float(t.a), not t.b)",
+        "max(t.a, 0) + 1", "Decimal(str(t.a))"}) {
+    SCOPED_TRACE(expression);
+    EnginePair pair({fmt::format(kLoop, "pass", expression), table.schema}, table,
+                    host_cpu_level());
+    EXPECT_LE(pair.compare_rows(), table.records.size / 8);
+  }
+}
+
 TEST(NativeExpressions, Containers) {
   check_all({"[1, 2, 3][k]",
              "(s, u, i)[k]",

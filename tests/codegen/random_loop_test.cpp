@@ -1,19 +1,18 @@
 // Random loops whose variables change type and share containers, against CPython.
 #include <gtest/gtest.h>
 
-#include <map>
 #include <random>
 
 #include "codegen/compile.h"
 #include "engine_pair.h"
+#include "grammar.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr size_t kRows = 40;
 
-// A capital letter after `$` stands for one of that letter's forms. The first few are the leaves.
-const std::map<char, std::pair<size_t, std::vector<std::string_view>>> kGrammar = {
+const Grammar kGrammar = {
     {'N',
      {9,
       {"t.k",
@@ -110,17 +109,6 @@ const std::map<char, std::pair<size_t, std::vector<std::string_view>>> kGrammar 
        "while len(q) > 2 and $B: q.pop()",
        "if $B: continue"}}}};
 
-std::string expand(char symbol, int depth, std::mt19937_64& random) {
-  const auto& [leaves, forms] = kGrammar.at(symbol);
-  const bool leaf = leaves > 0 && random() % 3 >= static_cast<size_t>(std::max(depth, 0));
-  const std::string_view form = forms[random() % (leaf ? leaves : forms.size())];
-  std::string text;
-  for (size_t i = 0; i < form.size(); ++i) {
-    text += form[i] == '$' ? expand(form[++i], depth - 1, random) : std::string(1, form[i]);
-  }
-  return text;
-}
-
 std::string random_loop(uint64_t seed) {
   std::mt19937_64 random(seed);
   std::string body = R"(
@@ -134,9 +122,9 @@ std::string random_loop(uint64_t seed) {
     for t in txns:)";
   for (size_t statements = 2 + random() % 4; statements > 0; --statements) {
     body += "\n        try:\n            ";
-    if (random() % 3 == 0) body += "if " + expand('B', 2, random) + ":\n                ";
+    if (random() % 3 == 0) body += "if " + expand(kGrammar, 'B', 2, random) + ":\n                ";
     body +=
-        expand('X', 3, random) + "\n        except Exception as error:" +
+        expand(kGrammar, 'X', 3, random) + "\n        except Exception as error:" +
         "\n            out.append((isinstance(error, LookupError), isinstance(error, TypeError)))";
   }
   return body + "\n    return n, v, p, w, a, q, s, out, box, d, c, o, g";

@@ -57,7 +57,8 @@ void check_keys(const std::string& operands, Sink sink, SinkOptions options = {}
 TEST(NativeSinks, Sums) {
   for (const char* operands : {"1", "t.x, t.s", "t.big", "max(0, t.x - 20)"})
     check_keys(operands, {.fold = Fold::kSum});
-  for (const char* addend : {"t.k > 3", "t.price", "t.m or 0", "t.s", "0 if t.row >= 0 else 0.5"}) {
+  for (const char* addend : {"t.k > 3", "t.price", "Decimal(t.k).scaleb(-2)", "Decimal(t.big)",
+                             "t.m or 0", "t.s", "0 if t.row >= 0 else 0.5"}) {
     check(fmt::format("math.ulp(t.s, {})", addend), {.fold = Fold::kSum, .keys = 1});
   }
   check("math.ulp(t.s, t.k)", {.fold = Fold::kSum, .keys = 1}, {.ordered = true});
@@ -75,6 +76,10 @@ TEST(NativeSinks, Best) {
   check_keys("t.k % 9, t.row", {.fold = Fold::kBest});
   check_keys("(t.k % 9, t.s), t.row", {.fold = Fold::kBest, .greatest = false, .later_wins = true});
   check_keys("(t.x, t.price)", {.fold = Fold::kBest});
+  check_keys("t.price * t.k, t.row", {.fold = Fold::kBest, .greatest = false});
+  check_keys("(t.price * t.k, t.row)", {.fold = Fold::kBest}, {.limit = 3});
+  check_keys("t.s * 3 + str(t.big), t.row", {.fold = Fold::kBest});
+  check_keys("(f'{t.s}12345{t.k}', t.row)", {.fold = Fold::kBest, .greatest = false}, {.limit = 4});
   check_keys("(t.k % 50, t.row)", {.fold = Fold::kBest}, {.limit = 3});
   check_keys("t.row // 3, [t.s]", {.fold = Fold::kBest, .later_wins = true}, {.limit = 4});
   check("math.ulp((t.row, t.k if t.row < 5000 else t.x))", {.fold = Fold::kBest}, {.limit = 4});

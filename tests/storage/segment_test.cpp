@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
+#include "base/decimal_word.h"
 #include "io/error_code.h"
 #include "storage/model.h"
 #include "storage/version_merge.h"
@@ -68,6 +69,30 @@ TEST(Segment, DamageAfterAScanIsFoundByTheNext) {
   ASSERT_EQ(scan_records(view).size(), 100);
   image->contents[view.layers[0].segment->blocks()[3].columns[1].offset] ^= 1;
   EXPECT_EQ(error_code_of([&] { scan_records(view); }), ErrorCode::kCorrupt);
+}
+
+TEST(Segment, ShortDecimalsAreStoredAsWordsAndKeepTheirText) {
+  // A block of each: one exponent, several, only None, and a text that no word gives back.
+  const std::vector<Field> fields = {"1.50",  "-0.07", Field(), "1.50", "12",  Field(),
+                                     Field(), Field(), Field(), "1.50", "1e3", "-0"};
+  const View view = numbered("decimal?", 12, 3, [&](int64_t id) { return fields[id]; });
+  for (const bool allowed : {false, true}) {
+    Scanner scanner(view);
+    const auto cursor = scanner.scan(KeySet::all(), std::array<ColumnIndex, 1>{1});
+    if (allowed) cursor->allow_decimal_words();
+    for (size_t id = 0; id < fields.size(); id += 3) {
+      const ColumnView column = cursor->next()->columns[1];
+      ASSERT_EQ(column.decimal_words, allowed && id < 9);
+      for (size_t row = 0; row < 3; ++row) {
+        const auto* text = std::get_if<std::string_view>(&fields[id + row]);
+        if (column.decimal_words && text != nullptr) {
+          EXPECT_EQ(static_cast<const int64_t*>(column.values)[row], parse_plain_decimal(*text));
+        } else {
+          EXPECT_EQ(column.field(ColumnType::kDecimal, row), fields[id + row]);
+        }
+      }
+    }
+  }
 }
 
 TEST(Segment, ALaterFormatIsRefusedByName) {

@@ -14,6 +14,7 @@ bool can_hoist(const Instruction& operation, const Refs& arguments, StaticType r
     return !arguments[0]->tags().has(Tag::kDefaultDict) && !arguments[1]->tags().has(Tag::kSlice);
   }
   if (operation.op == Op::kGetAttribute || operation.op == Op::kCompare) return true;
+  if (operation.op == Op::kBinary) return result.tags == Tag::kDecimal && operation.name != "**";
   if (operation.op == Op::kCallMethod) {
     if (operation.name == "get") return true;
     return arguments[0]->is(kTimes) ||

@@ -96,6 +96,7 @@ Ref narrowed_binary(Flow& f, std::string_view name, Ref left, Ref right) {
     f.raise(Failure::kTypeError);
   }
   if (const Ref result = emit_time_binary(f, name, left, right)) return result;
+  if (const Ref result = emit_decimal_binary(f, name, left, right)) return result;
   return apply(f, operation(Op::kBinary, name), {left, right});
 }
 
@@ -155,6 +156,7 @@ Ref emit_unary(Flow& f, std::string_view name, Ref value) {
     if (one->is(Tag::kNone)) f.raise(Failure::kTypeError);
     if (one->is(Tag::kFloat) && name != "~")
       return name == "+" ? one : f.real(f.CreateFNeg(one->payload));
+    if (const Ref result = emit_decimal_unary(f, operation(Op::kUnary, name), one)) return result;
     if (!one->is(kIntegers)) return apply(f, operation(Op::kUnary, name), {one});
     if (name == "-")
       return checked(f, llvm::Intrinsic::ssub_with_overflow, f.word(0), f.as_word(one));

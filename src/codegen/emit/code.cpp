@@ -50,6 +50,13 @@ llvm::BasicBlock* Code::new_block() {
   return llvm::BasicBlock::Create(getContext(), "", function_);
 }
 
+llvm::BasicBlock* Code::next_block() {
+  llvm::BasicBlock* next = new_block();
+  CreateBr(next);
+  SetInsertPoint(next);
+  return next;
+}
+
 void Code::branch(Wire condition, llvm::BasicBlock* then, llvm::BasicBlock* otherwise, Odds odds) {
   llvm::MDBuilder weights(getContext());
   llvm::BranchInst* branch = CreateCondBr(condition, then, otherwise);
@@ -140,9 +147,7 @@ void Code::report_on_failure(Wire position) {
 
 void Code::end_prologue() {
   prologue_ = GetInsertBlock();
-  llvm::BasicBlock* next = new_block();
-  CreateBr(next);
-  SetInsertPoint(next);
+  next_block();
 }
 
 }  // namespace chunkwise::codegen

@@ -28,6 +28,8 @@ class Code : public llvm::IRBuilder<> {
   llvm::Function& function() const { return *function_; }
   Wire frame() const { return function_->getArg(0); }
   llvm::BasicBlock* new_block();
+  // Goes on in a new block.
+  llvm::BasicBlock* next_block();
   void branch(Wire condition, llvm::BasicBlock* then, llvm::BasicBlock* otherwise,
               Odds odds = Odds::kEven);
 

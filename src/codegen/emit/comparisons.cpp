@@ -97,7 +97,9 @@ Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (left->is(kTimes) && left->tags() == right->tags() && left->tags().count() == 1) {
     return f.CreateICmp(relation.on_words, left->payload, right->payload);
   }
-  return by_machine(f, relation.name, left, right);
+  const auto otherwise = [&] { return f.boolean(by_machine(f, relation.name, left, right)); };
+  const Wire order = emit_decimal_order(f, relation.on_floats, left, right, otherwise);
+  return order != nullptr ? order : otherwise()->payload;
 }
 
 Wire relate(Flow& f, const Relation& relation, Ref left, Ref right) {
@@ -164,6 +166,8 @@ Wire emit_truth(Flow& f, Ref value) {
   if (value->is(Tag::kNone | kInstants | Tag::kDate | Tag::kRecord | Tag::kFunction))
     return present;
   if (value->is(kNumbers)) return f.CreateFCmpUNE(f.as_double(value), f.number(0));
+  if (const Ref truth = emit_decimal_unary(f, operation(Op::kUnary, "bool"), value))
+    return truth->payload;
   if (value->is(kSized) && (!value->spread || value->is_spread(kSized)))
     return f.CreateIsNotNull(f.size_of(value));
   if (value->tags().has(Tag::kNone) && value->tags().count() <= kMostTagsToSplit) {

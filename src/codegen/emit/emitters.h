@@ -36,8 +36,6 @@ Ref emit_exception_test(Flow& f, Ref exception, Ref type);
 
 // fields.cpp
 Ref emit_field(Flow& f, ColumnIndex column);
-// Of every column that has been read, some way past `row`.
-void emit_prefetches(Flow& f, Wire row);
 
 // apply.cpp: calls the machine. The first form works out the result's type, and what is stored
 // where.
@@ -55,6 +53,14 @@ Ref emit_unary(Flow& f, std::string_view name, Ref value);
 // Python's // and % on words.
 Wire floor_quotient(Flow& f, Wire dividend, Wire divisor);
 Wire floor_remainder(Flow& f, Wire dividend, Wire divisor);
+
+// decimals.cpp: null if it is not one that is done inline. `otherwise` is for unusual values.
+Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right);
+Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value);
+Wire emit_decimal_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref right,
+                        Flow::Path otherwise);
+// The double nearest to a Decimal or an int, if no other value of its length shares it; else NaN.
+Wire decimal_as_double(Flow& f, Ref number);
 
 // comparisons.cpp
 Wire emit_truth(Flow& f, Ref value);

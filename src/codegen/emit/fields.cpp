@@ -6,32 +6,29 @@
 namespace chunkwise::codegen {
 namespace {
 
-Wire load_element(Flow& f, ColumnIndex column, size_t array_offset, llvm::Type* type) {
-  Wire& array = f.reads.arrays.try_emplace({column, array_offset}, RowReads::Array{nullptr, type})
-                    .first->second.start;
-  if (array == nullptr) {
-    array = f.hoist([&] {
-      return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, columns)),
-                            column * sizeof(ColumnView) + array_offset);
-    });
+// In place of a member of ColumnView: the words that the engine keeps for a column of Decimals.
+constexpr size_t kDecimalWords = sizeof(ColumnView);
+
+Wire load_array(Flow& f, ColumnIndex column, size_t member) {
+  if (member == kDecimalWords) {
+    return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, decimals)),
+                          column * sizeof(int64_t*));
   }
+  return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, columns)),
+                        column * sizeof(ColumnView) + member);
+}
+
+Wire load_element(Flow& f, ColumnIndex column, size_t member, llvm::Type* type) {
+  Wire& array = f.reads.arrays[{column, member}];
+  if (array == nullptr) array = f.hoist([&] { return load_array(f, column, member); });
   llvm::LoadInst* load = f.CreateLoad(type, f.CreateGEP(type, array, f.reads.row));
   load->setMetadata(llvm::LLVMContext::MD_invariant_load, llvm::MDNode::get(f.getContext(), {}));
   f.reads.columns[load] = array;
+  if (column == f.program.schema.key.front()) f.reads.leading_keys.insert(load);
   return load;
 }
 
 }  // namespace
-
-void emit_prefetches(Flow& f, Wire row) {
-  constexpr int64_t kRowsAhead = 256;
-  for (const auto& [source, array] : f.reads.arrays) {
-    const Wire address =
-        f.CreateGEP(array.element, array.start, f.CreateAdd(row, f.word(kRowsAhead)));
-    f.CreateIntrinsic(llvm::Intrinsic::prefetch, f.getPtrTy(),
-                      {address, f.getInt32(0), f.getInt32(3), f.getInt32(1)});
-  }
-}
 
 Ref emit_field(Flow& f, ColumnIndex index) {
   if (f.reads.row == nullptr) throw Unsupported("a record is read outside the loop");
@@ -42,7 +39,9 @@ Ref emit_field(Flow& f, ColumnIndex index) {
     is_none = f.CreateIsNotNull(load_element(f, index, offsetof(ColumnView, nulls), f.getInt8Ty()));
   }
   Wire payload = nullptr;
-  if (is_text(column.type)) {
+  if (tag == Tag::kDecimal) {
+    payload = load_element(f, index, kDecimalWords, f.getInt64Ty());
+  } else if (is_text(column.type)) {
     Wire code = f.CreateZExt(load_element(f, index, offsetof(ColumnView, values), f.getInt32Ty()),
                              f.getInt64Ty());
     if (is_none != nullptr) code = f.CreateSelect(is_none, f.word(0), code);

@@ -1,12 +1,12 @@
 #include "codegen/emit/filter.h"
 
-#include <llvm/ADT/PostOrderIterator.h>
 #include <llvm/IR/CFG.h>
 
 #include <algorithm>
+#include <ranges>
 
-#include "codegen/emit/emitters.h"
-#include "codegen/emit/lanes.h"
+#include "codegen/emit/row_before.h"
+#include "codegen/emit/texts.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -16,94 +16,74 @@ using llvm::BasicBlock;
 // More than this would cost more time to compile than it is likely to save.
 constexpr size_t kMaxBlocks = 120;
 
-class FilterEmitter {
+// Finds the rows that the body must run on.
+class RowSorter {
  public:
-  FilterEmitter(Flow& f, const RowLoop& loop) : f_(f), loop_(loop) { find_quiet_blocks(); }
+  // Says whether it has dealt with the call that starts at a block, for these rows.
+  using Visit = llvm::function_ref<bool(BasicBlock&, Reach, Lanes&)>;
 
-  bool could_drop() const { return quiet_.contains(loop_.start); }
+  RowSorter(Flow& f, const RowLoop& loop) : f_(f), loop_(loop), paths_(f, loop) {
+    find_quiet_blocks();
+  }
 
-  // A mask of the rows from `row` on that may have an effect.
-  Wire emit(Wire row) {
-    Lanes lanes(f_, row, paths_);
+  bool could_spare() const { return quiet_.contains(loop_.start); }
+
+  // Null if that is all of them.
+  Wire emit(VectorLoop vector_loop, Visit visit = {}) {
+    lagged_ = emit_lagged_carry(f_, loop_, vector_loop);
+    const bool lags_text = std::ranges::any_of(lagged_, [&](const auto& entry) {
+      return as_text_read(after(*llvm::cast<llvm::PHINode>(entry.first))).has_value();
+    });
+    Lanes lanes(f_, vector_loop, paths_, {.texts = visit || lags_text, .thresholds = true});
+    for (const auto& [phi, value] : lagged_)
+      lanes.assume(phi, value.before);
+    const auto is_quiet = [&](BasicBlock* block) { return quiet_.contains(block); };
     Wire passes = lanes.none();
-    for (BasicBlock* block : order_) {
-      if (!quiet_.contains(block)) continue;
-      Reach& reach = paths_.blocks[block] = {block == loop_.start ? lanes.all() : lanes.none()};
-      for (BasicBlock* from : predecessors(block)) {
-        const Reach edge = paths_.edges[{from, block}];
-        if (edge.rows != nullptr)
-          reach = {f_.either(reach.rows, edge.rows), reach.exact && edge.exact};
-      }
-      if (block != loop_.latch) passes = f_.either(passes, follow(lanes, *block));
+    for (BasicBlock* block : paths_.order() | std::views::filter(is_quiet)) {
+      const Reach reach = paths_.enter(lanes, *block);
+      if (block == loop_.latch || reach.rows == lanes.none()) continue;
+      const bool goes_on = !visit || visit(*block, reach, lanes);
+      passes = f_.either(passes, goes_on ? paths_.leave(lanes, *block, is_quiet) : reach.rows);
     }
+    const Wire finishing = paths_.of(loop_.latch).rows;
     const Wire changes = carry_may_change(lanes);
-    if (changes == lanes.all()) return changes;
-    return f_.either(f_.either(passes, lanes.in_doubt()),
-                     f_.both(paths_.blocks[loop_.latch].rows, changes));
+    if (finishing == lanes.none() || changes == lanes.all()) return nullptr;
+    passes = f_.either(f_.either(passes, lanes.in_doubt()), f_.both(finishing, changes));
+    return passes == lanes.all() ? nullptr : passes;
   }
 
  private:
-  // Sends a block's rows along its edges, and returns those that go on to an effect.
-  Wire follow(Lanes& lanes, BasicBlock& block) {
-    const Reach reach = paths_.blocks[&block];
-    auto* branch = llvm::cast<llvm::BranchInst>(block.getTerminator());
-    if (reach.rows == lanes.none()) return reach.rows;
-    Wire taken = branch->isConditional() ? lanes.widen(branch->getCondition()) : lanes.all();
-    // In a row that never gets here the condition may be poison.
-    if (taken != nullptr && !llvm::isa<llvm::Constant>(taken)) taken = f_.CreateFreeze(taken);
-    Wire leaving = lanes.none();
-    for (unsigned i = 0; i < branch->getNumSuccessors(); ++i) {
-      const Wire rows =
-          taken == nullptr ? reach.rows : f_.both(reach.rows, i == 0 ? taken : f_.CreateNot(taken));
-      if (!quiet_.contains(branch->getSuccessor(i))) {
-        leaving = f_.either(leaving, rows);
-      } else if (rows != lanes.none()) {
-        paths_.edges[{&block, branch->getSuccessor(i)}] = {rows, reach.exact && taken != nullptr};
-      }
-    }
-    return leaving;
-  }
+  Wire after(llvm::PHINode& phi) const { return phi.getIncomingValueForBlock(loop_.latch); }
 
   // A block is quiet if it has no effect, and the latch can be reached through such blocks alone.
   void find_quiet_blocks() {
-    llvm::SmallPtrSet<BasicBlock*, 32> seen = {loop_.head};
-    for (BasicBlock* block : llvm::post_order_ext(loop_.start, seen))
-      order_.push_back(block);
-    std::set<BasicBlock*> later;
-    std::set<BasicBlock*> inner_heads;
-    for (BasicBlock* block : order_) {
-      later.insert(block);
-      for (BasicBlock* next : successors(block)) {
-        if (!later.contains(next) || next == block) inner_heads.insert(next);
-      }
-    }
-    for (BasicBlock* block : order_) {
+    for (BasicBlock* block : llvm::reverse(paths_.order())) {
       const bool leads_on =
           block == loop_.latch ||
           llvm::any_of(successors(block), [&](BasicBlock* next) { return quiet_.contains(next); });
       const bool acts =
           llvm::any_of(*block, [](const llvm::Instruction& i) { return i.mayHaveSideEffects(); });
-      if (leads_on && !acts && !inner_heads.contains(block)) quiet_.insert(block);
+      if (leads_on && !acts && !paths_.starts_inner_loop(block)) quiet_.insert(block);
     }
-    std::ranges::reverse(order_);
-    paths_.in_loop.insert(seen.begin(), seen.end());
     if (quiet_.size() > kMaxBlocks) quiet_.clear();
   }
 
   Wire carry_may_change(Lanes& lanes) {
     Wire changes = lanes.none();
     for (llvm::PHINode& before : loop_.head->phis()) {
-      const Wire after = before.getIncomingValueForBlock(loop_.latch);
+      if (llvm::is_contained(loop_.counters, &before)) continue;
       differences_.clear();
-      if (after != loop_.next_position)
-        changes = f_.either(changes, may_differ(lanes, after, &before));
+      const auto lagged = lagged_.find(&before);
+      changes =
+          f_.either(changes, lagged != lagged_.end() ? f_.CreateNot(lagged->second.steady)
+                                                     : may_differ(lanes, after(before), &before));
     }
     return changes;
   }
 
-  Wire may_differ(Lanes& lanes, Wire after, Wire before) {
-    if (after == before) return lanes.none();
-    auto* phi = llvm::dyn_cast<llvm::PHINode>(after);
+  Wire may_differ(Lanes& lanes, Wire value, Wire before) {
+    if (value == before) return lanes.none();
+    auto* phi = llvm::dyn_cast<llvm::PHINode>(value);
     if (phi == nullptr || !quiet_.contains(phi->getParent())) return lanes.all();
     if (const auto known = differences_.find(phi); known != differences_.end())
       return known->second;
@@ -121,47 +101,140 @@ class FilterEmitter {
 
   Flow& f_;
   const RowLoop& loop_;
-  std::vector<BasicBlock*> order_;  // Every block before those that it leads to.
-  std::set<BasicBlock*> quiet_;
   Paths paths_;
+  std::set<BasicBlock*> quiet_;
+  std::map<Wire, LaggedValue> lagged_;
   std::map<Wire, Wire> differences_;
 };
 
-}  // namespace
+void store_bits(Flow& f, Wire mask, Wire bits, Wire group) {
+  f.store(f.CreateBitCast(mask, f.getInt8Ty()), f.element(bits, group, 1));
+}
 
-bool emit_filter(Flow& f, const RowLoop& loop) {
-  FilterEmitter filter(f, loop);
-  if (!filter.could_drop()) return false;
+// A loop over as many groups of rows as the frame's member says, which sets the frame's
+// filter_bits to what `turn` returns. It ends with `finish`. If `turn` returns null, nothing leads
+// to its blocks, and they are removed.
+bool emit_vector_loop(Flow& f, size_t groups_member,
+                      llvm::function_ref<Wire(VectorLoop, Wire group)> turn,
+                      llvm::function_ref<void(BasicBlock* rest)> finish) {
   BasicBlock* rest = f.prologue()->getSingleSuccessor();
   BasicBlock* test = f.new_block();
+  BasicBlock* preheader = f.new_block();
   BasicBlock* scan = f.new_block();
   BasicBlock* done = f.new_block();
 
   f.SetInsertPoint(test);
-  const Wire groups = f.load_word(f.frame(), offsetof(Frame, filter_groups));
+  const Wire groups = f.load_word(f.frame(), groups_member);
+  f.branch(f.CreateIsNull(groups), rest, preheader);
+  f.SetInsertPoint(preheader);
   const Wire base = f.load_word(f.frame(), offsetof(Frame, base));
-  f.branch(f.CreateIsNull(groups), rest, scan);
+  f.CreateBr(scan);
 
   f.SetInsertPoint(scan);
   llvm::PHINode* group = f.CreatePHI(f.getInt64Ty(), 2);
   const Wire row = f.CreateAdd(base, f.CreateMul(group, f.word(kFilterLanes)));
-  emit_prefetches(f, row);
-  const Wire passes = filter.emit(row);
-  f.store(f.CreateBitCast(passes, f.getInt8Ty()),
-          f.element(f.at(f.frame(), offsetof(Frame, filter_bits)), group, 1));
+  const Wire passes = turn({preheader, row}, group);
+  if (passes != nullptr)
+    store_bits(f, passes, f.at(f.frame(), offsetof(Frame, filter_bits)), group);
   const Wire next = f.CreateAdd(group, f.word(1));
-  group->addIncoming(f.word(0), test);
+  group->addIncoming(f.word(0), preheader);
   group->addIncoming(next, scan);
   f.branch(f.CreateICmpULT(next, groups), scan, done, Odds::kLikely);
 
   f.SetInsertPoint(done);
-  f.call("select_rows", {f.frame()});
-  f.CreateBr(rest);
-  // Otherwise nothing leads to the new blocks, and they are removed.
-  const bool useful =
-      !llvm::isa<llvm::Constant>(passes) || !llvm::cast<llvm::Constant>(passes)->isAllOnesValue();
-  if (useful) f.prologue()->getTerminator()->setSuccessor(0, test);
-  return useful;
+  finish(rest);
+  if (passes != nullptr) f.prologue()->getTerminator()->setSuccessor(0, test);
+  return passes != nullptr;
+}
+
+// Writes down, for each call, the rows that make it and its words in every row.
+class TallyWriter {
+ public:
+  TallyWriter(Flow& f, Wire group)
+      : f_(f),
+        group_(group),
+        bits_(f.hoist([&] { return f.load_pointer(f.frame(), offsetof(Frame, tally_bits)); })),
+        words_(f.hoist([&] { return f.load_pointer(f.frame(), offsetof(Frame, tally_words)); })) {}
+
+  bool write(const TallySite& site, Reach reach, Lanes& lanes) {
+    const auto widens = [&](Wire word) { return word == nullptr || lanes.widen(word) != nullptr; };
+    if (!reach.exact || !std::ranges::all_of(site.key_words, widens) || !widens(site.addend) ||
+        arrays_.size() + site.key_words.size() >= kMaxTallyArrays) {
+      return false;
+    }
+    store_bits(f_, reach.rows, f_.at(bits_, plans.size() * sizeof(RowBits)), group_);
+    TallyPlan& plan = plans.emplace_back(site.sink, site.key_index);
+    for (const Wire word : site.key_words)
+      plan.key_arrays.push_back(array_of(lanes.widen(word)));
+    if (const auto* literal = llvm::dyn_cast_or_null<llvm::ConstantInt>(site.addend)) {
+      plan.literal_addend = literal->getSExtValue();
+    } else if (site.addend != nullptr) {
+      plan.addend_array = array_of(lanes.widen(site.addend));
+    }
+    return true;
+  }
+
+  std::vector<TallyPlan> plans;
+
+ private:
+  uint32_t array_of(Wire lanes) {
+    const auto [place, added] = arrays_.try_emplace(lanes, arrays_.size());
+    if (added) {
+      const Wire array = f_.at(words_, place->second * sizeof(RowWords));
+      f_.store(f_.CreateFreeze(lanes), f_.element(array, group_, kFilterLanes * sizeof(int64_t)));
+    }
+    return place->second;
+  }
+
+  Flow& f_;
+  const Wire group_;
+  const Wire bits_;
+  const Wire words_;
+  std::map<Wire, uint32_t> arrays_;
+};
+
+Wire write_tallies(Flow& f, RowSorter& sorter, VectorLoop vector_loop, Wire group) {
+  TallyWriter writer(f, group);
+  const Wire passes = sorter.emit(vector_loop, [&](BasicBlock& block, Reach reach, Lanes& lanes) {
+    const auto site = std::ranges::find(f.tally_sites, &block, &TallySite::entry);
+    return site == f.tally_sites.end() || writer.write(*site, reach, lanes);
+  });
+  if (passes == nullptr || writer.plans.empty()) return nullptr;
+  f.manifest.tallies = std::move(writer.plans);
+  return passes;
+}
+
+}  // namespace
+
+bool emit_filter(Flow& f, const RowLoop& loop) {
+  RowSorter sorter(f, loop);
+  const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
+  const auto select = [&](BasicBlock* rest) {
+    f.call("select_rows", {f.frame()});
+    f.CreateBr(rest);
+  };
+  return sorter.could_spare() && emit_vector_loop(f, offsetof(Frame, filter_groups), turn, select);
+}
+
+bool emit_tally_loop(Flow& f, const RowLoop& loop) {
+  if (f.tally_sites.empty()) return false;
+  // For as long as the body is read, its calls are jumped over.
+  std::vector<BasicBlock*> calls;
+  for (const TallySite& site : f.tally_sites) {
+    calls.push_back(site.entry->getSingleSuccessor());
+    site.entry->getTerminator()->setSuccessor(0, site.exit);
+  }
+  RowSorter sorter(f, loop);
+  const auto turn = [&](VectorLoop vector_loop, Wire group) {
+    return write_tallies(f, sorter, vector_loop, group);
+  };
+  const auto leave = [&](BasicBlock*) { f.CreateRet(f.word(0)); };
+  const bool emitted =
+      sorter.could_spare() && emit_vector_loop(f, offsetof(Frame, tally_groups), turn, leave);
+  for (size_t i = 0; i < calls.size(); ++i) {
+    f.tally_sites[i].entry->getTerminator()->setSuccessor(0, calls[i]);
+  }
+  return emitted;
 }
 
 }  // namespace chunkwise::codegen

@@ -1,8 +1,12 @@
-// Finds the rows on which the body can have no effect, several at a time and without a branch.
+// The vector loops in front of the body. They read the body's own LLVM IR, and work on several rows
+// at a time without a branch.
 //
-// It reads the body's own LLVM IR. A row is dropped only if every path that it may take is free of
-// effects and leaves the carry as it was. The body still runs in full on the others, so the filter
-// is free to pass too many.
+// The filter finds the rows on which the body can have no effect: every path that they may take is
+// free of effects and leaves the carry as it was. The body still runs in full on the others, so the
+// filter is free to pass too many.
+//
+// The tally loop does the same with calls of sums and sets counted as no effect. It writes down
+// their words, for machine/tallies.h to apply.
 #pragma once
 
 #include "codegen/emit/flow.h"
@@ -10,14 +14,15 @@
 namespace chunkwise::codegen {
 
 struct RowLoop {
-  llvm::BasicBlock* head = nullptr;   // Its phis are the position and the carry.
+  llvm::BasicBlock* head = nullptr;   // Its phis are the carry and the counters.
   llvm::BasicBlock* start = nullptr;  // Of the body.
   llvm::BasicBlock* latch = nullptr;
-  Wire next_position = nullptr;
+  std::vector<Wire> counters;  // The position, and the lengths of the lists of addends.
 };
 
-// Puts the filter between the prologue and the loop. False, with nothing emitted, if it could drop
-// no row.
+// Each puts its loop between the prologue and the body's. False, with nothing emitted, if it could
+// spare the body no row.
 bool emit_filter(Flow& f, const RowLoop& loop);
+bool emit_tally_loop(Flow& f, const RowLoop& loop);
 
 }  // namespace chunkwise::codegen

@@ -7,6 +7,7 @@
 #include <llvm/ADT/STLFunctionalExtras.h>
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "codegen/emit/liveness.h"
@@ -70,18 +71,25 @@ class Join {
 struct RowReads {
   Wire row = nullptr;
   // The arrays that are read, by column and member of ColumnView.
-  struct Array {
-    Wire start = nullptr;
-    llvm::Type* element = nullptr;
-  };
-  std::map<std::pair<ColumnIndex, size_t>, Array> arrays;
+  std::map<std::pair<ColumnIndex, size_t>, Wire> arrays;
   std::map<Wire, Wire> columns;  // A load of the row's element, and its array.
+  std::set<Wire> leading_keys;   // Those of the first key column.
   // A load by a dictionary code: the array, and the index.
   std::map<Wire, std::pair<Wire, Wire>> gathers;
   // The word of an invariant that a text field is compared with, and its tag in the prologue.
   std::map<Wire, Wire> texts;
   // A load from the frame for which an old value only passes more rows, and its offset.
   std::map<Wire, size_t> thresholds;
+};
+
+// A call of a sum or a set. Its code is all that lies between two blocks.
+struct TallySite {
+  llvm::BasicBlock* entry = nullptr;
+  llvm::BasicBlock* exit = nullptr;
+  SinkIndex sink = 0;
+  uint32_t key_index = 0;
+  std::vector<Wire> key_words;
+  Wire addend = nullptr;
 };
 
 class Flow : public Operands {
@@ -96,6 +104,7 @@ class Flow : public Operands {
   // inlined. Null if unset.
   Refs slots;
   RowReads reads;
+  std::vector<TallySite> tally_sites;
   std::vector<FunctionIndex> inlining;
   std::vector<const Block*> blocks;  // Those being emitted, in all of them.
 

@@ -50,6 +50,14 @@ void store_carry(Flow& f) {
   }
 }
 
+// After any record it equals the leading key. Saying so shows the vector loops what it will be.
+void restate_current_key(Flow& f) {
+  const ColumnIndex leading = f.program.schema.key.front();
+  if (f.program.current_key && kExactWords.has(tag_of(f.program.schema.columns[leading].type))) {
+    f.slots[*f.program.current_key] = emit_field(f, leading);
+  }
+}
+
 void emit_body(Flow& f) {
   load_variables(f);
   const Wire base = f.load_word(f.frame(), offsetof(Frame, base));
@@ -64,6 +72,9 @@ void emit_body(Flow& f) {
   loop.latch = f.loop(kRowLoop, {}, [&](Join& again) {
     loop.head = f.GetInsertBlock();
     position = f.slots[counter]->payload;
+    for (const Ref slot : std::span(f.slots).subspan(f.program.variables.size())) {
+      loop.counters.push_back(slot->payload);
+    }
     f.report_on_failure(position);
     const auto leave = [&] {
       store_carry(f);
@@ -79,16 +90,14 @@ void emit_body(Flow& f) {
     f.reads.row = f.CreateAdd(base, selected);
     f.site = kRowLoop;
     emit_function(f, f.program.body, {});
-    loop.next_position = f.CreateAdd(position, f.word(1));
-    f.slots[counter] = f.integer(loop.next_position);
+    restate_current_key(f);
+    f.slots[counter] = f.integer(f.CreateAdd(position, f.word(1)));
     again.arrive();
   });
   if (f.types.changed) return;
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
   f.manifest.has_filter = emit_filter(f, loop);
-  if (!f.manifest.has_filter) selected->replaceAllUsesWith(position);
-  f.SetInsertPoint(loop.start->getTerminator());
-  if (!f.manifest.has_filter) emit_prefetches(f, f.reads.row);
+  if (!emit_tally_loop(f, loop) && !f.manifest.has_filter) selected->replaceAllUsesWith(position);
   expand_text_reads(f);
 }
 

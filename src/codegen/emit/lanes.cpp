@@ -10,15 +10,12 @@ namespace {
 // Adding this to a whole double in [0, 2^52) puts its value in the low bits.
 constexpr double kWholeShift = 0x1p52;
 
-llvm::VectorType* lanes_of(llvm::Type* type) {
-  return llvm::FixedVectorType::get(type, kFilterLanes);
-}
-
 }  // namespace
 
-Lanes::Lanes(Flow& f, Wire first_row, Paths& paths)
+Lanes::Lanes(Flow& f, VectorLoop loop, Paths& paths, Sources sources)
     : f_(f),
-      first_row_(first_row),
+      loop_(loop),
+      sources_(sources),
       paths_(paths),
       all_(f.CreateVectorSplat(kFilterLanes, f.getTrue())),
       none_(f.CreateVectorSplat(kFilterLanes, f.getFalse())),
@@ -27,14 +24,14 @@ Lanes::Lanes(Flow& f, Wire first_row, Paths& paths)
 void Lanes::doubt_unless(llvm::Instruction& where, Wire holds) {
   // In a row that never gets here it may be poison.
   const Wire fails = f_.CreateNot(f_.CreateFreeze(holds));
-  doubt_ = f_.either(doubt_, f_.both(paths_.blocks.at(where.getParent()).rows, fails));
+  doubt_ = f_.either(doubt_, f_.both(paths_.of(where.getParent()).rows, fails));
 }
 
 Wire Lanes::widen(Wire value) {
   if (const auto known = widened_.find(value); known != widened_.end()) return known->second;
   if (value->getType()->isPointerTy() || depth_ >= kMaxDepth) return nullptr;
   auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
-  if (instruction == nullptr || !paths_.in_loop.contains(instruction->getParent())) {
+  if (instruction == nullptr || !paths_.in_loop(instruction->getParent())) {
     return widened_[value] =
                value->getType()->isStructTy() ? nullptr : f_.CreateVectorSplat(kFilterLanes, value);
   }
@@ -48,7 +45,7 @@ Wire Lanes::widen_load(llvm::LoadInst& load) {
   llvm::Type* type = load.getType();
   const RowReads& reads = f_.reads;
   if (const auto column = reads.columns.find(&load); column != reads.columns.end()) {
-    return f_.CreateAlignedLoad(lanes_of(type), f_.CreateGEP(type, column->second, first_row_),
+    return f_.CreateAlignedLoad(lanes_of(type), f_.CreateGEP(type, column->second, loop_.first_row),
                                 llvm::Align(1));
   }
   if (const auto gather = reads.gathers.find(&load); gather != reads.gathers.end()) {
@@ -56,7 +53,8 @@ Wire Lanes::widen_load(llvm::LoadInst& load) {
     return f_.CreateMaskedGather(lanes_of(type), f_.CreateGEP(type, array, widen(index)),
                                  load.getAlign());
   }
-  if (const auto threshold = reads.thresholds.find(&load); threshold != reads.thresholds.end()) {
+  if (const auto threshold = reads.thresholds.find(&load);
+      sources_.thresholds && threshold != reads.thresholds.end()) {
     return f_.CreateVectorSplat(
         kFilterLanes, f_.hoist([&] { return f_.load_word(f_.frame(), threshold->second); }));
   }
@@ -64,6 +62,7 @@ Wire Lanes::widen_load(llvm::LoadInst& load) {
 }
 
 Wire Lanes::merge(llvm::PHINode& phi, llvm::function_ref<Wire(Wire)> lanes_for) {
+  if (paths_.starts_inner_loop(phi.getParent()) || paths_.is_head(phi.getParent())) return nullptr;
   Wire merged = nullptr;
   for (unsigned i = 0; i < phi.getNumIncomingValues(); ++i) {
     const Reach edge = paths_.into(phi, i);
@@ -91,6 +90,22 @@ Wire Lanes::widen_division(llvm::Instruction& division, Wire dividend, Wire divi
   if (division.getOpcode() == llvm::Instruction::SRem)
     result = f_.CreateFSub(a, f_.CreateFMul(result, b));
   return f_.CreateXor(f_.CreateBitCast(f_.CreateFAdd(result, shift), limit->getType()), shift_bits);
+}
+
+// Rows whose entries have no atom yet are in doubt.
+Wire Lanes::widen_text_read(llvm::CallInst& placeholder) {
+  const TextRead read = *as_text_read(&placeholder);
+  const Wire codes = sources_.texts ? widen(read.code) : nullptr;
+  if (codes == nullptr) return nullptr;
+  llvm::BasicBlock* const turn = f_.GetInsertBlock();
+  f_.SetInsertPoint(loop_.preheader->getTerminator());
+  const Wire table = f_.at(f_.call("intern_entries", {f_.frame(), read.column}), 0);
+  f_.SetInsertPoint(turn);
+  llvm::Type* word = f_.getInt64Ty();
+  const Wire atoms =
+      f_.CreateMaskedGather(lanes_of(word), f_.CreateGEP(word, table, codes), llvm::Align(8));
+  doubt_unless(placeholder, f_.CreateIsNotNull(atoms));
+  return atoms;
 }
 
 // A text field is compared with a constant by its code. If the dictionary repeats that text, the
@@ -121,6 +136,9 @@ Wire Lanes::widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands) {
   switch (const llvm::Intrinsic::ID id = call.getIntrinsicID()) {
     case llvm::Intrinsic::fabs:
     case llvm::Intrinsic::sqrt:
+    case llvm::Intrinsic::floor:
+    case llvm::Intrinsic::ceil:
+    case llvm::Intrinsic::rint:
       return f_.CreateUnaryIntrinsic(id, operands[0]);
     case llvm::Intrinsic::abs:
       return f_.CreateBinaryIntrinsic(id, operands[0], f_.getFalse());
@@ -142,6 +160,7 @@ Wire Lanes::widen_instruction(llvm::Instruction& instruction) {
     if (const Wire same = widen_text_equality(*compare)) return same;
   }
   auto* call = llvm::dyn_cast<llvm::CallInst>(&instruction);
+  if (as_text_read(&instruction)) return widen_text_read(*call);
   llvm::SmallVector<Wire> operands;
   for (const Wire operand : call != nullptr ? call->args() : instruction.operands()) {
     operands.push_back(widen(operand));

@@ -8,30 +8,30 @@
 #include <optional>
 #include <set>
 
-#include "codegen/emit/flow.h"
+#include "codegen/emit/paths.h"
 
 namespace chunkwise::codegen {
 
-// The rows that may come along an edge or to a block. If `exact`, they all do.
-struct Reach {
-  Wire rows = nullptr;  // Null for an edge that only rows with effects take.
-  bool exact = true;
+struct VectorLoop {
+  llvm::BasicBlock* preheader = nullptr;
+  Wire first_row = nullptr;  // Of the current turn.
 };
 
-// What the filter has worked out so far.
-struct Paths {
-  std::set<llvm::BasicBlock*> in_loop;
-  std::map<llvm::BasicBlock*, Reach> blocks;
-  std::map<std::pair<llvm::BasicBlock*, llvm::BasicBlock*>, Reach> edges;
-
-  Reach into(const llvm::PHINode& phi, unsigned incoming) {
-    return edges[{phi.getIncomingBlock(incoming), const_cast<llvm::BasicBlock*>(phi.getParent())}];
-  }
-};
+inline llvm::VectorType* lanes_of(llvm::Type* type) {
+  return llvm::FixedVectorType::get(type, kFilterLanes);
+}
 
 class Lanes {
  public:
-  Lanes(Flow& f, Wire first_row, Paths& paths);
+  // What it may read, beyond columns and tables of dictionary entries.
+  struct Sources {
+    bool texts = false;       // The atoms of text fields.
+    bool thresholds = false;  // They may have risen by the time that the body gets to a row.
+  };
+
+  Lanes(Flow& f, VectorLoop loop, Paths& paths, Sources sources);
+
+  void assume(Wire value, Wire lanes) { widened_[value] = lanes; }
 
   Wire all() const { return all_; }
   Wire none() const { return none_; }
@@ -57,6 +57,7 @@ class Lanes {
   Wire widen_load(llvm::LoadInst& load);
   Wire widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands);
   Wire widen_division(llvm::Instruction& division, Wire dividend, Wire divisor);
+  Wire widen_text_read(llvm::CallInst& placeholder);
   Wire widen_text_equality(llvm::CmpInst& compare);
   // `lanes_for` gives an incoming value's vector, or null.
   Wire merge(llvm::PHINode& phi, llvm::function_ref<Wire(Wire)> lanes_for);
@@ -73,7 +74,8 @@ class Lanes {
   static constexpr int kMaxDepth = 100;
 
   Flow& f_;
-  Wire first_row_;
+  const VectorLoop loop_;
+  const Sources sources_;
   Paths& paths_;
   Wire all_;
   Wire none_;

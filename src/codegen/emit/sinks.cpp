@@ -3,6 +3,7 @@
 
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/unsupported.h"
+#include "codegen/machine/objects.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -43,8 +44,7 @@ class SinkEmitter {
       case Strategy::kSum:
         return add();
       case Strategy::kDistinct:
-        find_group(arguments_);
-        return;
+        return tally(arguments_, nullptr);
       case Strategy::kFirstFew:
         return keep_first_few();
       case Strategy::kLast:
@@ -99,8 +99,17 @@ class SinkEmitter {
     return place->second;
   }
 
+  KeyWords describe_keys() {
+    KeyWords keys{.indexable = f_.getTrue()};
+    for (const Ref key : keys_)
+      describe(key, keys);
+    return keys;
+  }
+
   // `opening` is what a new group is opened with.
-  Wire find_group(const Refs& opening) {
+  Wire find_group(const Refs& opening) { return find_group(opening, describe_keys()); }
+
+  Wire find_group(const Refs& opening, const KeyWords& keys) {
     const Wire count = f_.getInt64(opening.size());
     if (keys_.empty()) {
       f_.when(
@@ -112,9 +121,6 @@ class SinkEmitter {
           Odds::kUnlikely);
       return f_.word(0);
     }
-    KeyWords keys{.indexable = f_.getTrue()};
-    for (const Ref key : keys_)
-      describe(key, keys);
     const size_t index = index_for(keys);
     return probe(index, keys.words, [&](Wire entry) {
       for (size_t i = 0; i < keys.words.size(); ++i)
@@ -173,10 +179,23 @@ class SinkEmitter {
     known = known | addend->tags();
     Refs opening = arguments_;
     opening.erase(opening.begin() + sink_.keys);
+    if (lists_words(known)) return tally(opening, f_.as_word(addend));
     const Wire group = find_group(opening);
-    if (lists_words(known)) return list_word(group, f_.as_word(addend));
     f_.call_checked("list_addend",
                     {f_.frame(), f_.word(index_), group, addend->tag, f_.as_word(addend)});
+  }
+
+  // Finds the group and lists the addend, if there is one, in code that the tally loop can skip.
+  void tally(const Refs& opening, Wire addend) {
+    const KeyWords keys = describe_keys();
+    TallySite site{f_.next_block(), nullptr, index_, 0, keys.words, addend};
+    f_.next_block();
+    const Wire group = find_group(opening, keys);
+    if (addend != nullptr) list_word(group, addend);
+    site.exit = f_.next_block();
+    if (!keys_.empty()) site.key_index = index_for(keys);
+    // The key () has no words, but a group that must be looked up.
+    if (keys.words.empty() == keys_.empty()) f_.tally_sites.push_back(std::move(site));
   }
 
   // Adding to the group's total here would be slower: later loads wait for a store whose address
@@ -226,6 +245,12 @@ class SinkEmitter {
     }
   }
 
+  Wire lead_word(Ref lead) {
+    if (lead->is(Tag::kDecimal)) return decimal_as_double(f_, lead);
+    return lead->is(Tag::kStr) ? f_.load_word(lead->payload, offsetof(Object, number))
+                               : lead->payload;
+  }
+
   // Whether the call is sure to lose to the one whose lead is at `threshold`.
   Wire loses(Wire threshold) {
     const bool tuple = operands_[0]->is_spread(Tag::kTuple) && !operands_[0]->items.empty();
@@ -237,19 +262,19 @@ class SinkEmitter {
       f_.reads.thresholds[tag] = offset_in_frame(index_, offsetof(SinkState, threshold));
       f_.reads.thresholds[word] = f_.reads.thresholds[tag] + offsetof(Cell, word);
     }
-    const bool ties_lose = !tuple && !sink_.later_wins;
     Wire worse = f_.getFalse();
     for (Tags rest = lead->tags() & kLeads; !rest.empty(); rest = rest - rest.first()) {
-      Wire mine =
-          rest.first() == Tag::kFloat ? f_.narrow(lead, Tag::kFloat)->payload : f_.as_word(lead);
+      // Only what is sure to be a str has first bytes to read.
+      if (rest.first() == Tag::kStr && !lead->is(Tag::kStr)) continue;
+      const bool ties_lose = !tuple && !sink_.later_wins && rest.first() != Tag::kStr;
+      Wire mine = lead_word(f_.narrow(lead, rest.first()));
       Wire best = f_.CreateBitCast(word, mine->getType());
       if (!sink_.greatest) std::swap(mine, best);
       const Wire below =
-          rest.first() == Tag::kFloat
+          kFloatLeads.has(rest.first())
               ? (ties_lose ? f_.CreateFCmpOLE(mine, best) : f_.CreateFCmpOLT(mine, best))
               : (ties_lose ? f_.CreateICmpSLE(mine, best) : f_.CreateICmpSLT(mine, best));
-      const Wire alike =
-          f_.CreateICmpEQ(tag, f_.word(tuple ? tuple_lead_tag(rest.first()) : rest.first()));
+      const Wire alike = f_.CreateICmpEQ(tag, f_.word(lead_tag(rest.first(), tuple)));
       worse = f_.either(worse, f_.both(f_.both(f_.has_tag(lead, rest.first()), alike), below));
     }
     return worse;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/vector_clones.h"
 #include "codegen/machine/column_builder.h"
 #include "codegen/machine/decimals.h"
 #include "runtime/group_index.h"
@@ -14,6 +15,22 @@ namespace {
 
 // A magnitude is a bound, so its own rounding must not lower it.
 constexpr double kRoundingAllowance = 1 + 1e-6;
+
+CW_VECTOR_CLONES double bound_on_sizes(const int64_t* words, size_t count) {
+  uint64_t size_bits = 0;
+  uint64_t sizes = 0;
+  for (size_t i = 0; i < count; ++i) {
+    const uint64_t size = words[i] < 0 ? -static_cast<uint64_t>(words[i]) : words[i];
+    size_bits |= size;
+    sizes += size;
+  }
+  const double bound = static_cast<double>(size_bits) * static_cast<double>(count);
+  return bound < 0x1p63 ? static_cast<double>(sizes) : bound;
+}
+
+CW_VECTOR_CLONES int64_t sum_of(const int64_t* words, size_t count) {
+  return std::accumulate(words, words + count, int64_t{0});
+}
 
 // One group's exact sum of numbers or timedeltas. It stays in a word for as long as that fits.
 class ExactTotal {
@@ -57,6 +74,12 @@ void Addends::list(uint32_t group, Cell addend) {
   cells_.push_back(is(addend, kCompounds) ? machine_.snapshot(addend) : addend);
 }
 
+void Addends::mark() const {
+  machine_.heap().mark(cells_);
+  if (tags_ == Tag::kDecimal)
+    machine_.heap().mark(Tag::kDecimal, {words_.data(), state_.addend_count});
+}
+
 void Addends::clear() {
   state_.addend_count = 0;
   cells_.clear();
@@ -67,15 +90,7 @@ void Addends::clear() {
 
 void Addends::add_up_words() {
   const std::span<const int64_t> words(words_.data(), std::exchange(state_.addend_count, 0));
-  uint64_t size_bits = 0;
-  uint64_t sizes = 0;
-  for (const int64_t word : words) {
-    const uint64_t size = word < 0 ? -static_cast<uint64_t>(word) : word;
-    size_bits |= size;
-    sizes += size;
-  }
-  const double bound = static_cast<double>(size_bits) * static_cast<double>(words.size());
-  magnitude_ += bound < 0x1p63 ? static_cast<double>(sizes) : bound;
+  magnitude_ += bound_on_sizes(words.data(), words.size());
   totals_.resize(state_.groups);
   if (magnitude_ >= 0x1p62) {
     wide_totals_.resize(state_.groups);
@@ -84,7 +99,7 @@ void Addends::add_up_words() {
     return;
   }
   if (state_.groups == 1) {
-    totals_[0] += std::accumulate(words.begin(), words.end(), int64_t{0});
+    totals_[0] += sum_of(words.data(), words.size());
     return;
   }
   // The addresses of several totals are found before the first is stored to.
@@ -112,11 +127,35 @@ void Addends::fill_totals(CallTable& table) {
   table.has_bools = totals_words() && tags_ == Tag::kBool && table.size() > 0;
 }
 
+// The usual sum of money: short Decimals with one exponent, whose coefficients cannot overflow.
+bool Addends::total_like_decimals(CallTable& table) {
+  if (tags_ != Tag::kDecimal || ordered_ || state_.addend_count == 0) return false;
+  const int64_t model = words_[0];
+  int64_t differences = ~model & 1;
+  uint64_t sizes = 0;
+  std::vector<uint64_t> totals(table.size());
+  for (size_t i = 0; i < state_.addend_count && sizes < INT64_MAX; ++i) {
+    differences |= words_[i] ^ model;
+    sizes += std::abs(coefficient_of(words_[i]));
+    totals[rows_[i]] += coefficient_of(words_[i]);
+  }
+  if (static_cast<uint8_t>(differences) != 0 || sizes >= INT64_MAX) return false;
+  ValueColumn column;
+  for (const uint64_t total : totals) {
+    const SmallDecimal sum{static_cast<int64_t>(total), exponent_of(model)};
+    column.push_back(Value::of_text(Kind::kDecimal, to_string(sum)));
+  }
+  table.operands[0] = std::move(column);
+  table.magnitude =
+      static_cast<double>(sizes) * std::pow(10.0, exponent_of(model)) * kRoundingAllowance;
+  return true;
+}
+
 // For addends that were listed because of their static type, but whose order does not matter.
 bool Addends::total_cells(CallTable& table) {
   Tags tags;
-  for (const Cell addend : cells_)
-    tags = tags | addend.tag;
+  for (size_t i = 0; i < state_.addend_count && tags_ != Tag::kFloat; ++i)
+    tags = tags | listed_at(i).tag;
   constexpr Tags kExact = kIntegers | Tag::kDecimal | Tag::kBigInt | Tag::kTimedelta;
   if (ordered_ || tags.empty() || !tags.within(kExact)) return false;
   std::vector<ExactTotal> totals(table.size());
@@ -125,15 +164,15 @@ bool Addends::total_cells(CallTable& table) {
   double scale = 1;
   ValueColumn column;
   try {
-    for (size_t i = 0; i < cells_.size(); ++i) {
-      if (const std::optional<SmallDecimal> small = small_decimal(cells_[i])) {
+    for (size_t i = 0; i < state_.addend_count; ++i) {
+      if (const std::optional<SmallDecimal> small = small_decimal(listed_at(i))) {
         if (std::exchange(exponent, small->exponent) != small->exponent)
           scale = std::pow(10.0, exponent);
         magnitude += std::fabs(static_cast<double>(small->coefficient)) * scale;
-        totals[rows_[i]].add(*small, cells_[i].tag == Tag::kDecimal);
+        totals[rows_[i]].add(*small, listed_at(i).tag == Tag::kDecimal);
         continue;
       }
-      const Value addend = machine_.to_value(cells_[i]);
+      const Value addend = machine_.to_value(listed_at(i));
       const std::optional<double> size = magnitude_of(addend);
       if (!size) return false;
       magnitude += *size;
@@ -164,13 +203,13 @@ ValueColumn Addends::listed() const {
   }
   ColumnBuilder column;
   for (size_t i = 0; i < state_.addend_count; ++i) {
-    column.push_back(machine_, lists_words(tags_) ? Cell{tags_.first(), words_[i]} : cells_[i]);
+    column.push_back(machine_, listed_at(i));
   }
   return column.take();
 }
 
 void Addends::fill(CallTable& table) {
-  if (total_cells(table)) return;
+  if (total_like_decimals(table) || total_cells(table)) return;
   fill_totals(table);
   table.addend_rows.assign(rows_.data(), rows_.data() + state_.addend_count);
   table.addends = listed();

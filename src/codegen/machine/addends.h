@@ -26,15 +26,21 @@ class Addends {
   // None unless all are floats.
   FloatAddends floats() const;
 
+  bool needs_order() const { return lists_words(tags_) && !totals_words(); }
+
   // `table` has its ticks.
   void fill(CallTable& table);
   void clear();
-  void mark() const { machine_.heap().mark(cells_); }
+  void mark() const;
 
  private:
-  bool totals_words() const { return lists_words(tags_) && tags_ != Tag::kFloat && !ordered_; }
+  bool totals_words() const { return lists_words(tags_) && tags_.within(kIntegers) && !ordered_; }
+  Cell listed_at(size_t i) const {
+    return lists_words(tags_) ? Cell{tags_.first(), words_[i]} : cells_[i];
+  }
   void add_up_words();
   void fill_totals(CallTable& table);
+  bool total_like_decimals(CallTable& table);
   bool total_cells(CallTable& table);
   ValueColumn listed() const;
 

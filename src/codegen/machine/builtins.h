@@ -49,6 +49,8 @@ bool returns_fresh(const Instruction& operation);
 Cell add(Machine& machine, Cell left, Cell right);
 Cell subtract(Machine& machine, Cell left, Cell right);
 Cell decimal_arithmetic(const Call& call);
+// Whether the decimal context leaves every short Decimal as it is, and cancels to a positive zero.
+bool context_is_roomy(Machine& machine);
 bool contains(Machine& machine, Cell container, Cell item);
 
 // Passes a value through, and raises a kFailed.

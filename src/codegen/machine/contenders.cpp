@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/decimal_word.h"
+
 namespace chunkwise::codegen {
 namespace {
 
@@ -13,7 +15,21 @@ constexpr size_t kLeastBetweenDrops = 1024;
 Cell lead_of(Cell operand) {
   const bool tuple = is(operand, kTuples) && sequence_of(operand).size > 0;
   const Cell lead = tuple ? sequence_of(operand).items[0] : operand;
-  return is(lead, kLeads) ? Cell{tuple ? tuple_lead_tag(lead.tag) : lead.tag, lead.word} : Cell();
+  if (!is(lead, kLeads)) return {};
+  const Tag tag = lead_tag(lead.tag, tuple);
+  if (lead.tag == Tag::kStr) return {tag, atom_of(lead).number};
+  if (lead.tag != Tag::kDecimal) return {tag, lead.word};
+  const int64_t coefficient = coefficient_of(lead.word);
+  const double value = static_cast<double>(coefficient) / kDecimalDivisors[lead.word & UINT8_MAX];
+  const bool usable = !std::isnan(value) && std::abs(coefficient) <= kMaxDistinctCoefficient;
+  return usable ? Cell{tag, Cell::real(value).word} : Cell();
+}
+
+bool is_better_lead(const Sink& sink, Cell lead, Cell other) {
+  if (!lead.bound() || lead.tag != other.tag) return false;
+  if (!sink.greatest) std::swap(lead, other);
+  const bool floats = kFloatLeads.has(static_cast<Tag>(static_cast<uint64_t>(lead.tag) % 64));
+  return floats ? lead.as_float() > other.as_float() : lead.word > other.word;
 }
 
 bool plainly_alike(Cell left, Cell right, bool strictly) {
@@ -29,12 +45,6 @@ bool plainly_alike(Cell left, Cell right, bool strictly) {
                             [&](Cell a, Cell b) { return plainly_alike(a, b, strictly); });
 }
 
-bool Contenders::is_better(Cell lead, Cell other) const {
-  if (!sink_.greatest) std::swap(lead, other);
-  const bool floats = lead.tag == Tag::kFloat || lead.tag == tuple_lead_tag(Tag::kFloat);
-  return floats ? lead.as_float() > other.as_float() : lead.word > other.word;
-}
-
 Cell Contenders::threshold(uint32_t group) const {
   return leads_[group].size() == limit_ ? leads_[group][0] : Cell();
 }
@@ -42,7 +52,7 @@ Cell Contenders::threshold(uint32_t group) const {
 void Contenders::note_lead(uint32_t group, Cell lead) {
   std::vector<Cell>& best = leads_[group];
   if (!lead.bound() || (!best.empty() && best[0].tag != lead.tag)) return;
-  const auto better = [&](Cell a, Cell b) { return is_better(a, b); };
+  const auto better = [&](Cell a, Cell b) { return is_better_lead(sink_, a, b); };
   best.push_back(lead);
   std::ranges::push_heap(best, better);
   if (best.size() <= limit_) return;
@@ -76,7 +86,7 @@ void Contenders::drop_displaced() {
   for (size_t i = 0; i < waiting_.size(); ++i) {
     const Waiting& call = waiting_[i];
     const Cell bar = threshold(call.group);
-    if (call.lead.bound() && bar.tag == call.lead.tag && is_better(bar, call.lead)) continue;
+    if (is_better_lead(sink_, bar, call.lead)) continue;
     for (size_t j = 0; j < width; ++j)
       arguments_[kept * width + j] = arguments_[i * width + j];
     waiting_[kept++] = call;

@@ -15,6 +15,8 @@ namespace chunkwise::codegen {
 
 // A first operand's lead, tagged as compiled code expects; unbound if it has none.
 Cell lead_of(Cell operand);
+// False unless both are of one kind.
+bool is_better_lead(const Sink& sink, Cell lead, Cell other);
 
 // Whether the two are totally ordered, and whatever one compares with, so does the other. With
 // `strictly`, they must also be identical if they are equal.
@@ -38,7 +40,6 @@ class Contenders {
     Cell lead;  // Unbound for a call that must be kept.
   };
 
-  bool is_better(Cell lead, Cell other) const;
   Cell threshold(uint32_t group) const;
   void note_lead(uint32_t group, Cell lead);
   void drop_displaced();

@@ -8,23 +8,7 @@
 namespace chunkwise::codegen {
 namespace {
 
-// Whether the context leaves every such Decimal as it is, and cancels to a positive zero.
-bool context_is_roomy(Machine& machine) {
-  static const Instruction kAdd{.op = Op::kBinary, .name = "+"};
-  const auto adds_up = [&](SmallDecimal left, SmallDecimal right) {
-    const Cell operands[] = {pack_decimal(left), pack_decimal(right)};
-    return machine.evaluate({machine, kAdd, operands}) == pack_decimal(*add_decimals(left, right));
-  };
-  std::optional<bool>& roomy = machine.decimal_context.is_roomy;
-  if (!roomy) {
-    roomy = adds_up({kMaxCoefficient - 1, kMaxDecimalExponent}, {1, kMaxDecimalExponent}) &&
-            adds_up({2, -kMaxDecimalExponent}, {-1, -kMaxDecimalExponent}) &&
-            adds_up({1, 0}, {-1, 0});
-  }
-  return *roomy;
-}
-
-// Whether it also rounds half to even, without raising.
+// Whether the context is roomy and also rounds half to even, without raising.
 bool context_is_usual(Machine& machine) {
   static const Instruction kQuantize{.op = Op::kCallMethod, .name = "quantize"};
   const auto rounds_to_two = [&](int64_t tenths) {
@@ -148,6 +132,10 @@ Cell to_integer(const Call& call) {
 }
 
 Cell make_decimal(const Call& call) {
+  if (call.takes(1) && call[0].tag == Tag::kStr) {
+    const int64_t word = parse_plain_decimal(atom_of(call[0]).text);
+    return word != 0 ? Cell{Tag::kDecimal, word} : kDeclined;
+  }
   return call.takes(1) && call[0].tag == Tag::kInt ? pack_decimal({call[0].word, 0}) : kDeclined;
 }
 
@@ -165,6 +153,21 @@ constexpr BuiltinEntry kBuiltins[] = {
 };
 
 }  // namespace
+
+bool context_is_roomy(Machine& machine) {
+  static const Instruction kAdd{.op = Op::kBinary, .name = "+"};
+  const auto adds_up = [&](SmallDecimal left, SmallDecimal right) {
+    const Cell operands[] = {pack_decimal(left), pack_decimal(right)};
+    return machine.evaluate({machine, kAdd, operands}) == pack_decimal(*add_decimals(left, right));
+  };
+  std::optional<bool>& roomy = machine.decimal_context.is_roomy;
+  if (!roomy) {
+    roomy = adds_up({kMaxCoefficient - 1, kMaxDecimalExponent}, {1, kMaxDecimalExponent}) &&
+            adds_up({2, -kMaxDecimalExponent}, {-1, -kMaxDecimalExponent}) &&
+            adds_up({1, 0}, {-1, 0});
+  }
+  return *roomy;
+}
 
 Cell decimal_arithmetic(const Call& call) {
   return arithmetic(call);

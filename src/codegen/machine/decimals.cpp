@@ -10,14 +10,12 @@
 namespace chunkwise::codegen {
 
 Cell pack_decimal(SmallDecimal number) {
-  if (number.coefficient > kMaxCoefficient || number.coefficient < -kMaxCoefficient ||
-      std::abs(number.exponent) > kMaxDecimalExponent) {
-    return {};
-  }
-  return {Tag::kDecimal, number.coefficient * 256 + static_cast<uint8_t>(2 * number.exponent + 1)};
+  const int64_t word = decimal_word(number.coefficient, number.exponent);
+  return word != 0 ? Cell{Tag::kDecimal, word} : Cell();
 }
 
 Cell pack_decimal(std::string_view text) {
+  if (const int64_t word = parse_plain_decimal(text)) return {Tag::kDecimal, word};
   const std::optional<DecimalParts> parts = split_decimal(text);
   if (!parts || parts->digits.size() > 18 || (parts->negative && parts->digits.empty())) return {};
   int64_t size = 0;

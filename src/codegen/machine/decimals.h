@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/decimal_word.h"
 #include "codegen/machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -19,7 +20,7 @@ struct SmallDecimal {
 inline std::optional<SmallDecimal> small_decimal(Cell number) {
   if (is(number, kIntegers)) return SmallDecimal{number.word, 0};
   if (number.tag != Tag::kDecimal || is_object(number)) return std::nullopt;
-  return SmallDecimal{number.word >> 8, static_cast<int8_t>(number.word) >> 1};
+  return SmallDecimal{coefficient_of(number.word), exponent_of(number.word)};
 }
 
 // Unbound if it does not fit a word. A negative zero does not.
@@ -34,8 +35,5 @@ bool align(SmallDecimal& left, SmallDecimal& right);
 
 // As str() writes it.
 std::string to_string(SmallDecimal number);
-
-inline constexpr int64_t kMaxCoefficient = 9'999'999'999'999'999;
-inline constexpr int kMaxDecimalExponent = 40;
 
 }  // namespace chunkwise::codegen

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/decimal_word.h"
+
 namespace chunkwise::codegen {
 namespace {
 
@@ -26,11 +28,13 @@ Dictionaries::Dictionaries(Machine& machine, const Manifest& manifest, Frame& fr
       frame_(frame),
       dictionaries_(machine.program().schema.columns.size()),
       word_arrays_(dictionaries_.size()),
+      decimal_arrays_(dictionaries_.size()),
       tables_(manifest.entry_tables.size()) {
   for (const ColumnIndex column : machine.program().columns()) {
     if (is_text(machine.program().schema.columns[column].type)) text_columns_.push_back(column);
   }
   frame.texts = word_arrays_.data();
+  frame.decimals = decimal_arrays_.data();
 }
 
 Tag Dictionaries::tag_of_column(ColumnIndex column) const {
@@ -54,20 +58,42 @@ void Dictionaries::begin_cursor() {
     dictionaries_[column].id = 0;
 }
 
-void Dictionaries::begin_batch(const ColumnBatch& batch) {
+void Dictionaries::begin_batch(const ColumnBatch& batch, size_t begin, size_t end) {
   frame_.columns = batch.columns.data();
   for (const ColumnIndex column : text_columns_) {
     const ColumnView& view = batch.columns[column];
-    if (view.dictionary_id != 0 && view.dictionary_id == dictionaries_[column].id) continue;
-    dictionaries_[column].id = view.dictionary_id;
-    // Compiled code reads a None as code 0, which an empty dictionary lacks.
-    reset(column, std::max(view.dictionary_size, 1U));
+    if (view.decimal_words) {
+      decimal_arrays_[column] = static_cast<const int64_t*>(view.values);
+      continue;
+    }
+    if (view.dictionary_id == 0 || view.dictionary_id != dictionaries_[column].id) {
+      dictionaries_[column].id = view.dictionary_id;
+      // Compiled code reads a None as code 0, which an empty dictionary lacks.
+      reset(column, std::max(view.dictionary_size, 1U));
+    }
+    if (tag_of_column(column) == Tag::kDecimal) read_decimals(column, begin, end);
   }
 }
 
+void Dictionaries::read_decimals(ColumnIndex column, size_t begin, size_t end) {
+  const ColumnView& view = frame_.columns[column];
+  std::vector<int64_t>& words = dictionaries_[column].row_words;
+  words.resize(end);
+  for (size_t row = begin; row < end; ++row) {
+    const bool none = view.nulls != nullptr && view.nulls[row] != 0;
+    const uint32_t code = static_cast<const uint32_t*>(view.values)[row];
+    words[row] = none ? decimal_word(0, 0) : read(column, code).word;
+  }
+  decimal_arrays_[column] = words.data();
+}
+
 void Dictionaries::prepare_sweep() {
-  for (const ColumnIndex column : text_columns_)
-    reset(column, dictionaries_[column].words.size());
+  for (const ColumnIndex column : text_columns_) {
+    machine_.heap().mark(tag_of_column(column), dictionaries_[column].words);
+    dictionaries_[column].searches.clear();
+  }
+  for (const std::vector<Cell>& table : tables_)
+    machine_.heap().mark(table);
 }
 
 Cell Dictionaries::read(ColumnIndex column, uint32_t code) {
@@ -78,6 +104,12 @@ Cell Dictionaries::read(ColumnIndex column, uint32_t code) {
     word = machine_.heap().text(tag, view.dictionary_size > 0 ? view.entry(code) : "").word;
   }
   return {tag, word};
+}
+
+void Dictionaries::intern_if_few(ColumnIndex column) {
+  const size_t entries = dictionaries_[column].words.size();
+  for (uint32_t code = 0; code < entries && entries <= kLargeDictionary; ++code)
+    read(column, code);
 }
 
 Codes Dictionaries::codes_of(ColumnIndex column, Cell text) {

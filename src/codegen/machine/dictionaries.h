@@ -23,10 +23,13 @@ class Dictionaries {
   Dictionaries(Machine& machine, const Manifest& manifest, Frame& frame);
 
   void begin_cursor();
-  void begin_batch(const ColumnBatch& batch);
+  // Only rows [begin, end) will be read.
+  void begin_batch(const ColumnBatch& batch, size_t begin, size_t end);
   void prepare_sweep();
 
   Cell read(ColumnIndex column, uint32_t code);
+  // Reads every entry, unless that would cost much beside a batch.
+  void intern_if_few(ColumnIndex column);
   Codes codes_of(ColumnIndex column, Cell text);
   // Fills in the field among `arguments`, and runs the table's operation.
   Cell apply(size_t table, uint32_t code, std::span<Cell> arguments);
@@ -35,10 +38,12 @@ class Dictionaries {
   struct Dictionary {
     uint64_t id = 0;
     std::vector<int64_t> words;
+    std::vector<int64_t> row_words;  // Of Decimals that come as text.
     std::vector<std::pair<Cell, Codes>> searches;
   };
 
   void reset(ColumnIndex column, size_t entries);
+  void read_decimals(ColumnIndex column, size_t begin, size_t end);
   Tag tag_of_column(ColumnIndex column) const;
   Cell apply_in_place(const EntryTablePlan& plan, std::string_view text, std::span<Cell> arguments);
 
@@ -46,8 +51,9 @@ class Dictionaries {
   const Manifest& manifest_;
   Frame& frame_;
   std::vector<ColumnIndex> text_columns_;
-  std::vector<Dictionary> dictionaries_;  // By column.
-  std::vector<int64_t*> word_arrays_;     // Likewise.
+  std::vector<Dictionary> dictionaries_;        // By column.
+  std::vector<int64_t*> word_arrays_;           // Likewise.
+  std::vector<const int64_t*> decimal_arrays_;  // Likewise.
   std::vector<std::vector<Cell>> tables_;
 };
 

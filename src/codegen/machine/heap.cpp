@@ -20,6 +20,15 @@ size_t footprint(const Table& table) {
   return sizeof table + table.entries.capacity() * sizeof(Table::Entry);
 }
 
+// As a number that is lower only if the text is.
+int64_t first_bytes(std::string_view text) {
+  uint64_t bytes = 0;
+  for (size_t i = 0; i < std::min<size_t>(text.size(), 7); ++i) {
+    bytes |= uint64_t{static_cast<uint8_t>(text[i])} << (48 - 8 * i);
+  }
+  return static_cast<int64_t>(bytes);
+}
+
 }  // namespace
 
 int64_t count_code_points(std::string_view text) {
@@ -66,6 +75,7 @@ Cell Heap::text(Tag tag, std::string_view text) {
   const auto [atom, added] = atoms_.intern(tag, text);
   if (added) {
     atom.size = tag == Tag::kStr ? count_code_points(text) : std::ssize(text);
+    atom.number = first_bytes(text);
     charge(2 * sizeof(Atom) + text.size());
   }
   return cell_of(tag, atom);
@@ -134,7 +144,15 @@ void Heap::reserve_front(Sequence& sequence) {
   move_items(sequence, sequence.size + 2 * room, room);
 }
 
+void Heap::mark(Tag tag, std::span<const int64_t> words) {
+  root_bytes_ += words.size_bytes();
+  for (const int64_t word : words) {
+    if (word != 0 && is_object({tag, word})) object_of({tag, word}).marked = true;
+  }
+}
+
 void Heap::mark(std::span<const Cell> roots) {
+  root_bytes_ += roots.size_bytes();
   std::vector<Cell> pending;
   const auto visit = [&](Cell cell) {
     if (!is_object(cell) || std::exchange(object_of(cell).marked, true)) return;
@@ -157,7 +175,7 @@ void Heap::mark(std::span<const Cell> roots) {
 }
 
 void Heap::sweep() {
-  size_t live = atoms_.sweep();
+  size_t live = std::exchange(root_bytes_, 0) + atoms_.sweep();
   live += sequences_.sweep([](std::unique_ptr<Sequence>& spare) {
     if (spare->capacity() > 2 * int64_t{kLargestSpareBuffer}) spare = std::make_unique<Sequence>();
   });

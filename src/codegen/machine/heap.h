@@ -36,6 +36,8 @@ class Heap {
 
   bool collection_due() const { return allocated_ > allowance_; }
   void mark(std::span<const Cell> roots);
+  // The words of atoms with one tag, or zeros.
+  void mark(Tag tag, std::span<const int64_t> words);
   // Frees what mark() has not reached since the last sweep.
   void sweep();
 
@@ -52,10 +54,12 @@ class Heap {
 
   void move_items(Sequence& sequence, int64_t capacity, int64_t offset);
 
-  static constexpr size_t kLeastAllowance = size_t{2} << 20;
+  // Objects are reused while they are still in the second-level cache.
+  static constexpr size_t kLeastAllowance = size_t{128} << 10;
 
   int64_t& alarm_;
-  size_t allocated_ = 0;  // Bytes since the last sweep.
+  size_t allocated_ = 0;   // Bytes since the last sweep.
+  size_t root_bytes_ = 0;  // Likewise. Marking them takes time too.
   size_t allowance_ = kLeastAllowance;
   Pool<Sequence> sequences_;
   Pool<Table> tables_;

@@ -133,7 +133,12 @@ int64_t list_addend(Frame* frame, uint64_t sink, uint64_t group, Tag tag, int64_
 }
 
 int64_t select_rows(Frame* frame) {
-  return frame->end = frame->session->selection.fill(*frame);
+  return frame->end = frame->session->selection.apply_filter(*frame);
+}
+
+int64_t intern_entries(Frame* frame, uint64_t column) {
+  guarded_word(frame, [&](Session& s) { s.dictionaries.intern_if_few(column); });
+  return reinterpret_cast<int64_t>(frame->texts[column]);
 }
 
 int64_t grow_addends(Frame* frame, uint64_t sink) {
@@ -187,6 +192,7 @@ std::vector<Helper> all_helpers() {
       helper("offer", offer),
       helper("list_addend", list_addend),
       helper("select_rows", select_rows),
+      helper("intern_entries", intern_entries),
       helper("grow_addends", grow_addends),
       helper("round_to_digits", round_to_digits, Effects::kNone),
       binary("float_modulo", float_modulo),

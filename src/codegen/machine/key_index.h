@@ -2,6 +2,7 @@
 // the free entry where the probe ends.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "codegen/abi.h"
@@ -15,6 +16,10 @@ class KeyIndex {
   // Takes the entry that compiled code has filled in. Entries may move.
   void commit(uint64_t* entry, uint32_t group);
   void clear();
+
+  // The group of each row, whose words are in `keys`. It marks the rows with new keys as `missing`.
+  void find_all(const int64_t* const* keys, std::span<const uint16_t> rows, uint32_t* groups,
+                RowBits& missing) const;
 
  private:
   void allocate(size_t slots);

@@ -10,6 +10,17 @@ namespace chunkwise::codegen {
 namespace {
 
 constexpr int kMemoBits = 13;
+constexpr int64_t kMostRememberedBytes = 256;
+// A builtin whose memo misses most of a trial goes without it for a while.
+constexpr uint32_t kTrialCalls = 1024;
+constexpr uint32_t kCallsWithoutMemo = 32 * kTrialCalls;
+
+bool is_small(Cell cell) {
+  if (!is_object(cell)) return true;
+  if (is(cell, kAtoms)) return std::ssize(atom_of(cell).bytes) <= kMostRememberedBytes;
+  return is(cell, kSequences) && sequence_of(cell).size <= kMostRememberedBytes / 16 &&
+         std::ranges::all_of(sequence_of(cell).cells(), is_small);
+}
 
 // How many mutable objects lie on the longest path down from `cell`. Gives up on a set that
 // CPython would see in another order.
@@ -92,6 +103,7 @@ Cell Machine::memoised(const Call& call, Compute compute) {
     const Cell result = compute();
     if (mutable_depth(result) > (result.tag == Tag::kList ? 1 : 0)) return result;
     if (result.tag == Tag::kIterator) return result;
+    if (memo.operation == nullptr) used_memos_.push_back(&memo);
     memo = {&call.operation, arguments, result};
   }
   // The caller may change a list, such as split() returns.
@@ -130,15 +142,29 @@ Cell Machine::run(const Operation& operation, std::span<const Cell> arguments) {
   return evaluate(call);
 }
 
+Cell Machine::run_on_text(Operation& operation, std::span<const Cell> arguments) {
+  if (operation.calls_without_memo > 0) {
+    --operation.calls_without_memo;
+    return run(operation, arguments);
+  }
+  if (++operation.calls == kTrialCalls) {
+    if (operation.misses > kTrialCalls * 2 / 3) operation.calls_without_memo = kCallsWithoutMemo;
+    operation.calls = operation.misses = 0;
+  }
+  return memoised({*this, *operation.instruction, arguments}, [&] {
+    ++operation.misses;
+    return run(operation, arguments);
+  });
+}
+
 Cell Machine::apply(uint32_t operation_index, std::span<const Cell> arguments) {
-  const Operation& operation = operations_[operation_index];
+  Operation& operation = operations_[operation_index];
   // In the prologue, one hoisted operation may be given the failure of another.
   for (const Cell argument : arguments) {
     if (is(argument, Tag::kFailed | Tag::kUnbound)) return Cell::failed(Failure::kGiveUp);
   }
   if (operation.on_text && !arguments.empty() && is(arguments[0], Tag::kStr | Tag::kBuilt)) {
-    return memoised({*this, *operation.instruction, arguments},
-                    [&] { return run(operation, arguments); });
+    return run_on_text(operation, arguments);
   }
   return run(operation, arguments);
 }
@@ -169,7 +195,15 @@ Cell Machine::snapshot(Cell cell, bool must_be_tree) {
 }
 
 void Machine::prepare_sweep() {
-  std::ranges::fill(memos_, Memo());
+  std::erase_if(used_memos_, [&](Memo* memo) {
+    if (!std::ranges::all_of(memo->arguments, is_small) || !is_small(memo->result)) {
+      *memo = Memo();
+      return true;
+    }
+    heap_.mark(memo->arguments);
+    heap_.mark({&memo->result, 1});
+    return false;
+  });
   for (const auto& [name, member] : enum_members_)
     heap_.mark({&member, 1});
 }

@@ -69,7 +69,7 @@ class Machine {
   // A cell that later changes to `cell` leave as it is.
   Cell snapshot(Cell cell, bool must_be_tree = false);
 
-  // Marks what the machine itself holds, and forgets what it only remembers.
+  // Marks what the machine itself holds and remembers, and forgets whatever of that is large.
   void prepare_sweep();
 
   // What CPython has answered about the job's decimal context.
@@ -84,7 +84,10 @@ class Machine {
   struct Operation {
     const Instruction* instruction = nullptr;
     std::vector<Builtin> builtins;
-    bool on_text = false;  // Worth remembering even when a builtin does it.
+    bool on_text = false;  // Worth remembering even when a builtin does it, if arguments repeat.
+    uint32_t calls = 0;    // Since its memo was last judged.
+    uint32_t misses = 0;
+    uint32_t calls_without_memo = 0;  // Still to come.
   };
   struct Memo {
     static constexpr size_t kMaxArguments = 4;
@@ -95,6 +98,7 @@ class Machine {
 
   static Operation resolve(const Instruction& instruction);
   Cell run(const Operation& operation, std::span<const Cell> arguments);
+  Cell run_on_text(Operation& operation, std::span<const Cell> arguments);
   Cell ask_library(const Call& call);
   template <class Compute>
   Cell memoised(const Call& call, Compute compute);
@@ -106,6 +110,7 @@ class Machine {
   std::vector<Operation> operations_;
   std::map<std::string, std::pair<Instruction, Operation>, std::less<>> library_calls_;
   std::vector<Memo> memos_;  // Direct-mapped.
+  std::vector<Memo*> used_memos_;
   std::map<std::pair<int64_t, std::string>, Cell> enum_members_;
 };
 

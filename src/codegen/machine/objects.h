@@ -24,7 +24,7 @@ struct Raised {
 
 struct Object {
   int64_t size = 0;     // What len() gives.
-  int64_t number = 0;   // A class, a function, a deque's maxlen, or which view or iterator.
+  int64_t number = 0;   // A class, function, maxlen, kind of view or iterator, or first bytes.
   int64_t version = 0;  // Counts the changes that CPython forbids during iteration.
   bool marked = false;
 };
@@ -95,9 +95,9 @@ inline bool is(Cell cell, Tags tags) {
   return tags.has(cell.tag);
 }
 
-// Whether its word is an address. A Decimal's may not be.
+// Whether its word is an address. A Decimal's may not be, and a lead's is not.
 inline bool is_object(Cell cell) {
-  return is(cell, kAtoms | kCompounds) && cell.word % 2 == 0;
+  return cell.tag < Tag::kFailed && is(cell, kAtoms | kCompounds) && cell.word % 2 == 0;
 }
 
 }  // namespace chunkwise::codegen

@@ -2,14 +2,15 @@
 
 #include <cstring>
 #include <numeric>
-#include <utility>
+
+#include "base/probe.h"
 
 namespace chunkwise::codegen {
 namespace {
 
 constexpr int kBlocksWithoutFilter = 15;
 
-using Lanes = uint16_t __attribute__((vector_size(2 * kFilterLanes)));
+using GroupRows = uint16_t __attribute__((vector_size(2 * kFilterLanes)));
 
 // For each byte, which of its bits are set.
 struct BitPositions {
@@ -29,6 +30,18 @@ constexpr BitPositions kBits;
 
 }  // namespace
 
+size_t list_rows(const RowBits& bits, size_t groups, RowList& rows) {
+  size_t count = 0;
+  GroupRows offset{};
+  for (size_t group = 0; group < groups; ++group, offset += kFilterLanes) {
+    const uint8_t byte = bits.group(group);
+    const GroupRows positions = std::bit_cast<GroupRows>(kBits.positions[byte]) + offset;
+    std::memcpy(&rows[count], &positions, sizeof positions);
+    count += kBits.counts[byte];
+  }
+  return count;
+}
+
 Selection::Selection() {
   std::iota(every_row_.begin(), every_row_.end(), 0);
 }
@@ -39,25 +52,24 @@ void Selection::begin_block(Frame& frame, size_t rows, bool has_filter) {
   frame.filter_groups = has_filter && unfiltered_blocks_-- <= 0 ? size_ / kFilterLanes : 0;
 }
 
-int64_t Selection::fill(Frame& frame) {
-  const int64_t groups = std::exchange(frame.filter_groups, 0);
-  int64_t count = 0;
-  Lanes offset{};
-  for (int64_t group = 0; group < groups; ++group, offset += kFilterLanes) {
-    const uint8_t bits = frame.filter_bits[group];
-    const Lanes positions = std::bit_cast<Lanes>(kBits.positions[bits]) + offset;
-    std::memcpy(&survivors_[count], &positions, sizeof positions);
-    count += kBits.counts[bits];
-  }
+int64_t Selection::narrow(Frame& frame) {
+  const int64_t groups = size_ / kFilterLanes;
+  auto count = static_cast<int64_t>(list_rows(frame.filter_bits, groups, survivors_));
   for (int64_t row = groups * kFilterLanes; row < size_; ++row)
     survivors_[count++] = row;
   frame.selection = survivors_.data();
+  return size_ = count;
+}
 
+int64_t Selection::apply_filter(Frame& frame) {
+  frame.filter_groups = 0;
+  const int64_t rows = size_;
   // A stretch's first block passes whole while tables fill; two such blocks in a row are a trend.
-  const bool useless = count > size_ - size_ / 16;
+  const bool useless = narrow(frame) > rows - rows / 16;
   unfiltered_blocks_ = useless && was_useless_ ? kBlocksWithoutFilter : 0;
   was_useless_ = useless;
-  return size_ = count;
+  if (size_ < rows / 8) CW_PROBE("codegen.sparse_block");
+  return size_;
 }
 
 }  // namespace chunkwise::codegen

@@ -1,12 +1,14 @@
-// Which rows of a block the body runs on: those whose bits the filter has set, or all of them.
+// Which rows of a block the body runs on: those whose bits a vector loop has set, or all of them.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "codegen/abi.h"
 
 namespace chunkwise::codegen {
+
+// Lists the rows of the first `groups` whose bits are set, and returns how many they are.
+size_t list_rows(const RowBits& bits, size_t groups, RowList& rows);
 
 class Selection {
  public:
@@ -14,14 +16,17 @@ class Selection {
 
   // Selects every row, and asks for the filter unless it has lately passed nearly everything.
   void begin_block(Frame& frame, size_t rows, bool has_filter);
-  // Narrows the selection to the frame's filter_bits, and returns its size.
-  int64_t fill(Frame& frame);
+  // Narrows the selection to the frame's filter_bits and the rows after the last whole group, and
+  // returns its size.
+  int64_t narrow(Frame& frame);
+  // The same for the filter's bits, which also says whether the filter pays.
+  int64_t apply_filter(Frame& frame);
 
   int64_t size() const { return size_; }
 
  private:
-  std::array<uint16_t, kBlockRows> every_row_{};
-  std::array<uint16_t, kBlockRows + kFilterLanes> survivors_{};
+  RowList every_row_{};
+  RowList survivors_{};
   int64_t size_ = 0;
   int64_t unfiltered_blocks_ = 0;
   bool was_useless_ = false;

@@ -43,6 +43,7 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
   for (size_t i = 0; i < manifest.indexes.size(); ++i) {
     indexes.emplace_back(frame.indexes[i], manifest.indexes[i].words);
   }
+  tallies.emplace(*this);
   frame.session = this;
   frame.variables = variables.data();
   frame.constants = constants.data();

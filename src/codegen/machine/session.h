@@ -10,6 +10,7 @@
 #include "codegen/machine/machine.h"
 #include "codegen/machine/selection.h"
 #include "codegen/machine/sink.h"
+#include "codegen/machine/tallies.h"
 
 namespace chunkwise::codegen {
 
@@ -33,6 +34,7 @@ struct Session {
   std::vector<Cell> constants;
   std::deque<NativeSink> sinks;
   std::deque<KeyIndex> indexes;
+  std::optional<Tallies> tallies;
   std::exception_ptr fold_failure;  // Why the code stopped, if a sink threw FoldFailed.
 };
 

@@ -134,8 +134,12 @@ void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
   if (!plain && !collector_) hand_over_to_collector();
   if (collector_) collect(arguments);
   if (!first) {
-    // The lead that is kept stays a safe threshold: the best can only have improved.
-    if (!plain) return;
+    if (!plain) {
+      // The lead of any earlier call is a safe threshold.
+      const Cell lead = lead_of(operands[0]);
+      if (is_better_lead(sink_, lead, state[0])) state[0] = lead;
+      return;
+    }
     const std::partial_ordering ordering = order(machine_, operands[0], state[1]);
     if (ordering == 0 ? !sink_.later_wins : (ordering > 0) != sink_.greatest) return;
   }

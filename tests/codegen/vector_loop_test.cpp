@@ -1,0 +1,135 @@
+// Random loops of the kinds that the filter and the tally loop take, against the Python engine.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/probe.h"
+#include "codegen/compile.h"
+#include "engine_pair.h"
+#include "grammar.h"
+
+namespace chunkwise {
+namespace {
+
+// `user` and `name` come in runs. Odd values are rare, so that most blocks are tallied.
+const TestTable& table() {
+  static const TestTable kTable = [] {
+    TestTable table({"user int", "name str", "k int", "x float", "s str", "u str?", "m int?",
+                     "b bool", "rare bool", "price decimal"});
+    std::mt19937_64 random(5);
+    const auto below = [&](int limit) { return static_cast<int64_t>(random() % limit); };
+    const std::vector<std::string_view> words = {"a", "b c", "", "é", "web"};
+    int64_t user = 0;
+    for (size_t row = 0; row < 10'003; ++row) {
+      user += below(300) == 0 ? 1 : 0;
+      const std::string name = "user " + std::to_string(user);
+      const std::string price = below(900) == 0 ? (below(2) == 0 ? "-0.0" : "1.5E+20")
+                                                : fmt::format("{}.{:02}", below(90), below(100));
+      table.add({user, name, below(500) == 0 ? int64_t{1} << 55 : below(30) - 5,
+                 below(500) == 0 ? -0.0 : static_cast<double>(below(8000)) / 100, words[below(5)],
+                 below(4) == 0 ? Field() : words[below(3)], below(4) == 0 ? Field() : below(3),
+                 below(2) == 0, below(400) == 0, price});
+    }
+    table.merge_repeated_texts();
+    return table;
+  }();
+  return kTable;
+}
+
+// The functions of `math` stand for sinks.
+const Grammar kGrammar = {
+    {'I',
+     {5,
+      {"t.k", "2", "(t.m or 0)", "t.user", "len(t.s)", "($I + $I)", "($I % 7)", "min($I, 9)",
+       "int($F / 9)", "($I if $B else $I)", "run", "round($F)"}}},
+    {'F',
+     {2, {"t.x", "0.5", "($F * $F)", "($F - $I % 50)", "float(t.price)", "($F if $B else $F)"}}},
+    {'D', {2, {"t.price", "RATE", "($D + $D)", "(t.price * RATE)", "abs($D - $D)", "(-$D)"}}},
+    {'B',
+     {4,
+      {"t.b", "t.rare", "t.x > 20", "t.s == 'web'", "t.u is None", "$I < $I", "($B and $B)",
+       "($B or $B)", "(not $B)", "$D >= 40", "t.s != t.u", "t.user != last", "flag", "run > 1",
+       "t.name == name", "t.s.startswith('b')", "math.log1p(t.x) > 3"}}},
+    {'K',
+     {4,
+      {"t.k", "t.s", "t.u", "t.m", "$I", "$B", "($K, $K)", "t.s.upper()", "t.name",
+       "('low' if $B else t.s)", "t.x // 9"}}},
+    {'X',
+     {7,
+      {"math.ulp($K, 1)",
+       "math.ulp($K, $I)",
+       "math.erf($K, $F)",
+       "math.erfc($F)",
+       "math.gamma($I)",
+       "math.lgamma($K)",
+       "math.frexp($K, $D)",
+       "if $B: $Y",
+       "if $B: $Y",
+       "if $B: $Y\n$Telse: $Y",
+       "if t.rare: math.modf(t.row, run, last, flag)",
+       "if $B: continue",
+       "run = run + 1 if $B else 0",
+       "if t.user != last: run = 0\n$Tlast = t.user",
+       "if t.name != name: math.modf(t.row, run, last, flag)\n$Tname = t.name",
+       "flag = $B",
+       "flag = t.rare",
+       "if t.rare: run += 1",
+       "math.isqrt($I)",
+       "while t.rare and run < 3: run += 1"}}},
+    {'Y',
+     {0,
+      {"math.ulp($K, 1)", "math.erf($K, $F)", "math.erfc($F)", "math.gamma(int($B))", "run = 0",
+       "math.lgamma($K)", "math.frexp($K, $D)", "flag = True"}}},
+    {'T', {0, {"        "}}}};
+
+TestLoop loop_with_sinks(const std::string& statements, bool ordered) {
+  TestLoop loop(
+      "    RATE = Decimal('0.03')\n    run, last, name, flag = 0, None, None, False\n"
+      "    for t in txns:" +
+          statements + "\n    return run, last, name, flag",
+      table().schema);
+  loop.add_sink({.fold = Fold::kSum, .keys = 1}, {.ordered = ordered}, "math.ulp");
+  loop.add_sink({.fold = Fold::kSum, .keys = 1}, {}, "math.erf");
+  loop.add_sink({.fold = Fold::kSum}, {}, "math.erfc");
+  loop.add_sink({.fold = Fold::kSum}, {}, "math.gamma");
+  loop.add_sink({.fold = Fold::kFirst, .keys = 1}, {}, "math.lgamma");
+  loop.add_sink({.fold = Fold::kSum, .keys = 1}, {.ordered = true}, "math.frexp");
+  loop.add_sink({.fold = Fold::kAll}, {}, "math.modf");
+  loop.add_sink({.fold = Fold::kBest}, {}, "math.isqrt");
+  return loop;
+}
+
+TEST(NativeVectorLoops, RandomLoops) {
+  const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
+  const size_t loops = wanted != nullptr ? std::stoul(wanted) : 150;
+  const uint64_t tallied_before = probe_counts()["codegen.tallied_block"];
+  for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    std::string statements;
+    for (size_t count = 1 + random() % 4; count > 0; --count) {
+      statements += "\n        " + expand(kGrammar, 'X', 3, random);
+    }
+    SCOPED_TRACE(std::to_string(seed) + statements);
+    const std::string cpu_level = std::min<std::string>(
+        host_cpu_level(), std::array{"x86-64", "x86-64-v3", "x86-64-v4", "x86-64-v4"}[seed % 4]);
+    EnginePair(loop_with_sinks(statements, seed % 5 == 0), table(), cpu_level).compare_stretch();
+  }
+  EXPECT_GT(probe_counts()["codegen.tallied_block"] - tallied_before, loops / 2);
+}
+
+// In how many blocks the filter passes few rows.
+uint64_t sparse_blocks(const std::string& statements) {
+  const uint64_t before = probe_counts()["codegen.sparse_block"];
+  EnginePair(loop_with_sinks(statements, false), table(), host_cpu_level()).compare_stretch();
+  return probe_counts()["codegen.sparse_block"] - before;
+}
+
+TEST(NativeVectorLoops, TheFilterSeesACarryThatFollowsFromTheRowBefore) {
+  EXPECT_GE(sparse_blocks("\n        run = run + 1 if t.rare else 0\n        math.isqrt(run)"), 4);
+  EXPECT_GE(sparse_blocks("\n        if t.name != name: run += 1\n        name = t.name"), 4);
+  EXPECT_EQ(sparse_blocks("\n        run += 1\n        math.isqrt(run)"), 0);
+}
+
+}  // namespace
+}  // namespace chunkwise
