@@ -46,6 +46,7 @@ struct JobRequest {
 struct PassReceipt {
   std::string filename;
   uint32_t line = 0;
+  std::string source;  // The held collection that it read; empty for the table.
   std::string mode;    // "parallel", "partly" or "sequential".
   std::string engine;  // "native" or "python".
   std::string reason;
@@ -54,7 +55,7 @@ struct PassReceipt {
   double seconds = 0;
   RoundStatistics statistics;  // Of all its rounds.
 
-  CW_FIELDS(filename, line, mode, engine, reason, records, rounds, seconds, statistics)
+  CW_FIELDS(filename, line, source, mode, engine, reason, records, rounds, seconds, statistics)
 };
 
 // What became of one large dict, set or list.

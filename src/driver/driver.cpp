@@ -74,6 +74,7 @@ class Job {
         CW_PROBE("driver.start_over");
       } catch (const ModelUnfaithful& unfaithful) {
         CW_CHECK(banned_models_.insert(unfaithful.model).second);
+        if (unfaithful.note) notes_.push_back(*unfaithful.note);
       }
     }
   }
@@ -113,6 +114,7 @@ class Job {
     std::optional<StreamContext> context;
     const JobTable table([&] { return open_stream(*context); }, table_.schema(), source_,
                          banned_models_);
+    current_run().notes = notes_;
     try {
       const py::dict globals = world.run_units(source_);
       const py::object function = world.function(globals);
@@ -154,6 +156,7 @@ class Job {
   Setbacks setbacks_;
   Explanation explanation_;
   Names banned_models_;
+  std::vector<CollectionNote> notes_;  // On why the job was started again.
 };
 
 }  // namespace

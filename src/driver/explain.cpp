@@ -13,6 +13,7 @@ constexpr std::string_view kLegend =
 std::string summary(const PassReceipt& pass) {
   std::string text = pass.mode == "partly" ? "partly parallel" : pass.mode;
   if (pass.mode != "sequential") text += pass.engine == "native" ? ", native code" : ", in Python";
+  if (!pass.source.empty()) text += fmt::format(", over `{}`", pass.source);
   return pass.reason.empty() ? text : text + ": " + pass.reason;
 }
 
@@ -77,6 +78,9 @@ std::string Explanation::render(const JobRequest& request, const JobOutcome& out
     std::vector<std::string>& notes = files[pass->filename][pass->line].notes;
     std::erase(notes, summary(*pass));
     notes.insert(notes.begin(), summary(*pass));
+  }
+  for (const CollectionNote& note : outcome.collections) {
+    files[note.filename][note.line].note(fmt::format("`{}` {}", note.name, note.text));
   }
   std::string text;
   for (const auto& [filename, marks] : files) {

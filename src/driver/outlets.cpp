@@ -49,10 +49,11 @@ uint64_t most_rows_of(const Log& log) {
 }
 
 std::vector<WrittenRun> copy_rows(const Program& program, const Output& output, TableLink& table,
-                                  Definitions& definitions, PassReceipt& receipt) {
+                                  Definitions& definitions, PassReceipt& receipt,
+                                  const KeySet& keys) {
   std::vector<py::object> variables(program.variables.size());
   Interpreter interpreter(program, definitions, variables);
-  const Narrowing all{KeySet::all()};
+  const Narrowing all{keys};
   Rounds rounds(program, {}, Caution::kNone, all, table, interpreter, definitions, receipt);
   rounds.arguments().outputs = {output};
   Link link = rounds.run_fused({});

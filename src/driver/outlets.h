@@ -75,8 +75,9 @@ class Outlets {
   int adaptations_ = 0;
 };
 
-// Runs a program with no carry and one output over all of a table. Throws as Rounds does.
+// Runs a program with no carry and one output over a table. Throws as Rounds does.
 std::vector<WrittenRun> copy_rows(const Program& program, const Output& output, TableLink& table,
-                                  Definitions& definitions, PassReceipt& receipt);
+                                  Definitions& definitions, PassReceipt& receipt,
+                                  const KeySet& keys = KeySet::all());
 
 }  // namespace chunkwise

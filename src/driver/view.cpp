@@ -137,7 +137,10 @@ class View : public Remote {
     return values;
   }
 
-  void fill(py::handle collection) override { loop_->build(variable_, collection); }
+  py::object fill(py::handle collection) override {
+    loop_->build(variable_, collection);
+    return py::reinterpret_borrow<py::object>(collection);
+  }
 
   uint64_t fill_cost() const override { return 1'000'000; }
 

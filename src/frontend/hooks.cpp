@@ -44,19 +44,11 @@ PyObject* hook_take(PyObject* /*module*/, PyObject* /*nothing*/) {
   return for_python([] { return std::move(current_run().offered); });
 }
 
-// Lets the model's result be left in the cluster under `name`, unless that is None.
-HoldingCall holding(py::handle model, py::handle name) {
-  if (name.is_none()) return {};
-  return {model.attr("__code__"),
-          py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame())),
-          name.cast<std::string>()};
-}
-
 PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   return for_python([&] {
     CW_CHECK(count == 5);
     const Scoped held(current_run().holding,
-                      holding(Models::get().helper("to_list"), arguments[4]));
+                      HoldingCall::of(Models::get().helper("to_list"), arguments[4]));
     const bool may_escape = arguments[3] == Py_True && current_run().source.is_spread();
     return defer_list(arguments[0], arguments[1], {arguments[2] == Py_True, may_escape});
   });
@@ -134,16 +126,12 @@ class HookedCall {
         (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
       name_.clear();
     }
-    for (PyObject* argument : arguments) {
-      arguments_.append(argument);
-    }
-    for (Py_ssize_t i = 0; names != nullptr && i < PyTuple_GET_SIZE(names); ++i) {
-      keywords_[PyTuple_GET_ITEM(names, i)] = *(arguments.data() + arguments.size() + i);
-    }
+    std::tie(arguments_, keywords_) = unpack_call(arguments, names);
   }
 
   // `use` is what the source does with the result; see rewrite.h.
   py::object run(py::handle use) {
+    if (py::object result = run_in_cluster(use)) return result;
     if (use.ptr() != Py_True) fill_what_no_model_reads();
     if (py::object result = run_for_use(use)) return result;
     if (const Model* model = find(name_, receiver_ ? 1 : 0)) {
@@ -170,13 +158,34 @@ class HookedCall {
     return Models::get().find(name, arguments_.size() + extra, names, Where::kDriver);
   }
 
+  // Null unless it is one of the functions that work on collections in the cluster, and knowing the
+  // use of its result does not help more.
+  py::object run_in_cluster(py::handle use) {
+    const py::object source = arguments_[0];
+    const bool is_head =
+        PyLong_CheckExact(use.ptr()) && !current_run().banned.contains("<sorted head>");
+    if (is_head || (use.ptr() == Py_Ellipsis && run_for_use(use)) || !draws_on_table(source) ||
+        current_run().banned.contains(kStandIns)) {
+      return {};
+    }
+    const std::string result = held_as_.is_none() ? "a list" : held_as_.cast<std::string>();
+    py::list arguments = arguments_.attr("copy")();
+    arguments[0] = py::handle(without_shell(source.ptr()));
+    const py::object value = faithfully(name_ != "builtins.sorted", [&] {
+      return call_in_cluster(find(name_, receiver_ ? 1 : 0) != nullptr ? name_ : "", function_,
+                             arguments, keywords_, result);
+    });
+    return value && held_as_.is_none() ? real_object(value, "a use that needs all of it") : value;
+  }
+
   void fill_what_no_model_reads() {
     const bool modelled = find(name_, receiver_ ? 1 : 0) != nullptr;
     bool draws = false;
     for (size_t i = 0; i < arguments_.size(); ++i) {
       const py::object argument = arguments_[i];
-      if (is_stand_in(argument) && !(modelled && model_reads(name_, i, argument))) {
-        arguments_[i] = real_object(argument, "a call");
+      if (is_stand_in(argument)) {
+        const bool has_key = keywords_.contains("key") || arguments_.size() > 2;
+        arguments_[i] = argument_for_model(modelled ? name_ : "", i, argument, has_key);
       }
       draws |= draws_on_table(py::object(arguments_[i])) || NativeType<Table>::is(argument.ptr());
     }
@@ -224,12 +233,17 @@ class HookedCall {
   py::object consume(const Model& model) const {
     const Scoped held(
         current_run().holding,
-        holding(model.function, returns_what_it_gathers(model) ? held_as_ : py::none()));
+        HoldingCall::of(model.function, returns_what_it_gathers(model) ? held_as_ : py::none()));
+    return faithfully(model.errors_differ,
+                      [&] { return model.function(*arguments_, **keywords_); });
+  }
+
+  py::object faithfully(bool errors_differ, const std::function<py::object()>& run_model) const {
     try {
-      return model.function(*arguments_, **keywords_);
+      return run_model();
     } catch (const py::error_already_set& error) {
       const bool gave_up = error.matches(Models::get().helper("Unfaithful"));
-      if (job_interrupted() || !(gave_up || model.errors_differ || is_converted_stop(error))) throw;
+      if (job_interrupted() || !(gave_up || errors_differ || is_converted_stop(error))) throw;
       give_up_model(PyUnicode_Check(function_.ptr()) ? kComprehensions : name_);
     }
   }

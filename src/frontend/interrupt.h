@@ -5,7 +5,10 @@
 #include <pybind11/pybind11.h>
 
 #include <exception>
+#include <optional>
 #include <string>
+
+#include "base/job.h"
 
 namespace chunkwise {
 
@@ -14,6 +17,7 @@ namespace py = pybind11;
 // The job must run again from the top, with the real function in place of this model.
 struct ModelUnfaithful {
   std::string model;
+  std::optional<CollectionNote> note;  // For the receipt.
 };
 
 // Keeps the first reason, and leaves a Python error set.

@@ -62,8 +62,8 @@ void refuse_finalisers(const Nest& nest, const LiveLoop& loop) {
 }  // namespace
 
 Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
-                 Assumptions& assumptions)
-    : nest_(nest), source_(source), assumptions_(assumptions) {
+                 const std::optional<EntrySource>& entries, Assumptions& assumptions)
+    : nest_(nest), source_(source), entries_(entries), assumptions_(assumptions) {
   program_.schema = records.schema();
   result_.definitions.records = &records;
   result_.definitions.add_class = [this](py::handle type) { return class_index(type); };
@@ -94,6 +94,7 @@ Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& r
 
 std::optional<LiveLoop> Lowerer::run() {
   lower_body();
+  if (entries_) use_own_entry();
   describe_variables();
   check_assumptions();
   if (!outdated_) check_receivers();
@@ -121,7 +122,7 @@ void Lowerer::lower_body() {
   result_.definitions.functions.emplace_back();
   Emitter emitter("body", line_);
   const Scoped output(out_, &emitter);
-  lower_turn(0, {.form = Form::kRecord});
+  entries_ ? lower_entry() : lower_turn(0, {.form = Form::kRecord});
   const bool falls_through = emitter.reachable();
   program_.functions[0] = emitter.finish(0, 0);
   if (!outdated_) require_progress(program_.functions[0], falls_through);
@@ -138,7 +139,9 @@ void Lowerer::lower_turn(size_t level, const Operand& item) {
     activation.on_yield = [this, level](const Operand& value) { lower_turn(level + 1, value); };
   }
   const Label turn = out_->new_label();
-  const Jump again = level == 0 ? out_->exit(Op::kReturn) : out_->exit(Op::kLeave, turn);
+  const Jump again = level == 0 && !(entries_ && entries_->write_back)
+                         ? out_->exit(Op::kReturn)
+                         : out_->exit(Op::kLeave, turn);
   out_->block(turn, [&] {
     assign(activation.loop->at("target"), item);
     loop_body(*activation.loop, {.leave = {Op::kStop}, .again = again});
@@ -236,7 +239,8 @@ SourcePosition position_of(const Nest& nest, const JobSource& source) {
 }
 
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
-                                              const RecordClass& records) {
+                                              const RecordClass& records,
+                                              const std::optional<EntrySource>& entries) {
   if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
   if (nest.empty() || yields_in(*nest.back().loop)) {
     return NotLowered{
@@ -251,7 +255,8 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
   Assumptions assumptions;
   try {
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-      if (auto loop = Lowerer(nest, source, records, assumptions).run()) return std::move(*loop);
+      if (auto loop = Lowerer(nest, source, records, entries, assumptions).run())
+        return std::move(*loop);
       CW_PROBE("frontend.another_attempt");
     }
   } catch (const Unsupported& unsupported) {

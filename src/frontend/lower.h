@@ -11,6 +11,7 @@
 #include "cpython/convert.h"
 #include "frontend/hooks.h"
 #include "frontend/place.h"
+#include "frontend/remote/held_entries.h"
 #include "frontend/remote/spot.h"
 
 namespace chunkwise {
@@ -32,6 +33,12 @@ struct LiveLoop {
 
   std::map<VariableIndex, StandInSpot> spots;     // Of the collections that a stand-in may replace.
   std::map<VariableIndex, py::object> stand_ins;  // The variables that hold one, or a view of one.
+
+  // For a loop over a held collection: the body's register for the entry's value, if it has one;
+  // whether the loop assigns that entry; and the variable for EntrySource::write_back.
+  Register entry_value = kNoRegister;
+  bool sets_entries = false;
+  std::optional<VariableIndex> new_entries;
 };
 
 // Why the loop must run in the driver.
@@ -52,6 +59,7 @@ SourcePosition position_of(const Nest& nest, const JobSource& source);
 
 // Runs none of the job's code and changes none of its objects.
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
-                                              const RecordClass& records);
+                                              const RecordClass& records,
+                                              const std::optional<EntrySource>& entries = {});
 
 }  // namespace chunkwise

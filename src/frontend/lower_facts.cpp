@@ -13,33 +13,6 @@
 namespace chunkwise {
 namespace {
 
-// Whether anything mutable in `root` has a holder besides its parent. Reference counts answer
-// exactly what an escape analysis could only estimate.
-bool has_other_holders(PyObject* root, Py_ssize_t holders,
-                       const std::vector<const void*>& mutables) {
-  struct Search {
-    std::set<const void*> mutables;
-    bool shared_above = false;
-
-    int visit(PyObject* object, Py_ssize_t expected) {
-      const bool is_mutable = mutables.contains(object);
-      const bool wraps = PyTuple_Check(object) || PyDict_CheckExact(object) ||
-                         is_job_class(py::type::handle_of(object));
-      if (!is_mutable && !wraps) return 0;
-      const Scoped shared(shared_above, shared_above || Py_REFCNT(object) > expected);
-      if (is_mutable && shared_above) return 1;
-      // An enum's members refer to each other through their class, which is not followed.
-      const auto each = [](PyObject* inner, void* self) {
-        return static_cast<Search*>(self)->visit(inner, 1);
-      };
-      return PyObject_IS_GC(object) != 0 ? Py_TYPE(object)->tp_traverse(object, each, this) : 0;
-    }
-  };
-  if (mutables.empty()) return false;
-  if (mutables.size() == 1 && mutables.front() == root) return Py_REFCNT(root) > holders;
-  return Search{{mutables.begin(), mutables.end()}}.visit(root, holders) != 0;
-}
-
 bool is_class_value(const Value& value) {
   return value.kind() == Kind::kBuilt && value.text() == kClassValue;
 }
@@ -76,6 +49,9 @@ void Lowerer::describe_variables() {
       }
     });
   }
+  for (const auto& [index, spot] : result_.spots) {
+    facts[index].keys_seen = spot.uses().searched || spot.uses().whole;
+  }
   // The driver runs code that was not lowered, which may look at anything.
   if (stops_for_code_ || raise_reads_state_) return;
   ClassFlow flow(result_.lowered);
@@ -109,12 +85,30 @@ void Lowerer::describe_value(VariableIndex index) {
   // Its holders are the place and `object`.
   facts.elements_escape = !facts.opaque.empty() || result_.places[index].is_fixed() ||
                           has_other_holders(object.ptr(), 2, mutables);
+  facts.may_hold = index == result_.new_entries;
+  if (const auto spot = result_.spots.find(index);
+      spot != result_.spots.end() && facts.opaque.empty()) {
+    facts.may_hold = !has_other_holders(object.ptr(), spot->second.holders() + 1, mutables);
+  }
   mutables_.push_back(std::move(mutables));
 }
 
 void Lowerer::describe_stand_in(VariableIndex index, py::object object) {
   result_.lowered.facts.resize(origins_.size());
-  result_.lowered.facts[index].opaque = "a collection that is not in the driver";
+  if (index == unused_dict_) {
+    result_.lowered.facts[index].value = Value::none();
+    mutables_.emplace_back();
+    return;
+  }
+  const HeldEntries::Ptr entries =
+      StandIn::of(object) != nullptr ? HeldEntries::of(object) : nullptr;
+  // Its classes' methods may add variables.
+  const auto shape = entries ? std::optional(entries->shape(result_.definitions)) : std::nullopt;
+  result_.lowered.facts.resize(origins_.size());
+  VariableFacts& facts = result_.lowered.facts[index];
+  facts.held = shape;
+  facts.may_hold = shape.has_value();
+  if (!shape) facts.opaque = "a collection that is not in the driver";
   mutables_.push_back({object.ptr()});
   result_.stand_ins[index] = std::move(object);
 }

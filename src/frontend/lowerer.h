@@ -28,7 +28,7 @@ struct Assumptions {
 class Lowerer {
  public:
   Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
-          Assumptions& assumptions);
+          const std::optional<EntrySource>& entries, Assumptions& assumptions);
 
   // None if another attempt is needed. Throws Unsupported.
   std::optional<LiveLoop> run();
@@ -60,6 +60,10 @@ class Lowerer {
   void check_assumptions();
   void check_receivers();
   bool may_be_out_of_step(size_t last_inner) const;
+
+  // lower_entries.cpp
+  void lower_entry();
+  void use_own_entry();
 
   // lower_facts.cpp: the variables' values and uses.
   void describe_variables();
@@ -224,6 +228,7 @@ class Lowerer {
 
   const Nest& nest_;
   const JobSource& source_;
+  const std::optional<EntrySource>& entries_;
   Assumptions& assumptions_;
   bool outdated_ = false;
 
@@ -236,6 +241,10 @@ class Lowerer {
   std::set<Place> settled_;       // Places whose values were relied on.
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
+
+  Register entry_key_ = kNoRegister;
+  Register entry_now_ = kNoRegister;  // The entry's value, as the turn has set it.
+  std::optional<VariableIndex> unused_dict_;
 
   std::map<VariableIndex, BestOnly> best_only_;
   bool raise_reads_state_ = false;

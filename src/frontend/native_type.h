@@ -1,6 +1,7 @@
 // Python classes whose instances hold one C++ object, without the cost of pybind11's dispatch.
 #pragma once
 
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -47,6 +48,20 @@ class NativeType {
     return reinterpret_cast<PyTypeObject*>(owned(PyType_FromSpec(&spec)).release().ptr());
   }
 };
+
+// The positional and the keyword arguments of a vector call.
+inline std::pair<py::list, py::dict> unpack_call(std::span<PyObject* const> arguments,
+                                                 PyObject* names) {
+  py::list positional;
+  for (PyObject* argument : arguments) {
+    positional.append(argument);
+  }
+  py::dict keywords;
+  for (Py_ssize_t i = 0; names != nullptr && i < PyTuple_GET_SIZE(names); ++i) {
+    keywords[PyTuple_GET_ITEM(names, i)] = *(arguments.data() + arguments.size() + i);
+  }
+  return {positional, keywords};
+}
 
 template <class Function>
 PyMethodDef method(const char* name, Function* function, int flags) {

@@ -33,7 +33,15 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
   }
   for (const VariableFacts& facts : loop.facts) {
     variables_.push_back(facts.shares_with.empty() ? make() : unknown_);
-    seed(variables_.back(), facts.value);
+    seed(variables_.back(), facts.held ? facts.held->empty : facts.value);
+    if (!facts.held) continue;
+    const bool is_set = facts.held->empty.kind() == Kind::kSet;
+    seed(part(variables_.back(), is_set ? 0 : 1), facts.held->key);
+    seed(items(variables_.back()), facts.held->value);
+  }
+  if (loop.source) {
+    seed(fields_.emplace_back(make()), loop.source->key);
+    seed(fields_.emplace_back(make()), loop.source->value);
   }
   for (FunctionIndex f = 0; f < program_.functions.size(); ++f) {
     for_each_instruction(program_.functions[f].body,
@@ -179,6 +187,21 @@ void ClassFlow::seed(Id id, const Value& value) {
   }
 }
 
+void ClassFlow::seed(Id id, const Type& type) {
+  for (const Shape& shape : type.shapes) {
+    const bool is_named = shape.kind == Kind::kLibrary || shape.kind == Kind::kBuilt;
+    seed(id, is_named ? Value::of_text(shape.kind, shape.names.at(0))
+                      : Value::of_items(shape.kind, {}, shape.number));
+    const bool is_dict = shape.kind >= Kind::kDict && shape.kind <= Kind::kDefaultDict;
+    for (size_t i = 0; i < shape.parts.size(); ++i) {
+      seed(shape.kind == Kind::kObject ? attribute(shape.names.at(i))
+           : is_dict && i == 2         ? id
+                                       : part(id, is_dict && i == 0 ? 1 : 0),
+           shape.parts[i]);
+    }
+  }
+}
+
 void ClassFlow::lose_track(Id result, std::span<const Id> arguments) {
   unite(result, unknown_);
   for (const Id argument : arguments) {
@@ -204,6 +227,9 @@ void ClassFlow::visit(FunctionIndex function, const Instruction& instruction) {
   std::vector<Id> arguments;
   for (const Register argument : instruction.arguments) {
     arguments.push_back(register_set(function, argument));
+  }
+  if (instruction.op == Op::kField && !fields_.empty()) {
+    return unite(result, fields_.at(instruction.index));
   }
   switch (instruction.op) {
     case Op::kConstant:

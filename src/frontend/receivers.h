@@ -60,6 +60,7 @@ class ClassFlow {
   Id register_set(FunctionIndex function, Register reg);
 
   void seed(Id id, const Value& value);
+  void seed(Id id, const Type& type);
   void add_instance(Id id, uint32_t type);
   bool holds_order(Id id, std::set<Id>& visited);
   void add_scalar(Id id);
@@ -74,6 +75,7 @@ class ClassFlow {
   std::vector<Set> sets_;
   Id unknown_ = 0;  // What passed through code that is not followed. It holds its own items.
   std::vector<Id> variables_;
+  std::vector<Id> fields_;   // Of a loop over a held collection.
   std::vector<Id> results_;  // By function.
   std::map<std::pair<FunctionIndex, Register>, Id> registers_;
   std::map<std::string, Id> attributes_;

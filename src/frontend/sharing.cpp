@@ -5,6 +5,7 @@
 #include <set>
 
 #include "frontend/classes.h"
+#include "frontend/scoped.h"
 
 namespace chunkwise {
 namespace {
@@ -89,6 +90,32 @@ std::map<const void*, size_t> harmless_paths(const LiveLoop& loop,
 }
 
 }  // namespace
+
+// Reference counts answer exactly what an escape analysis could only estimate.
+bool has_other_holders(PyObject* root, Py_ssize_t holders,
+                       const std::vector<const void*>& mutables) {
+  struct Search {
+    std::set<const void*> mutables;
+    bool shared_above = false;
+
+    int visit(PyObject* object, Py_ssize_t expected) {
+      const bool is_mutable = mutables.contains(object);
+      const bool wraps = PyTuple_Check(object) || PyDict_CheckExact(object) ||
+                         is_job_class(py::type::handle_of(object));
+      if (!is_mutable && !wraps) return 0;
+      const Scoped shared(shared_above, shared_above || Py_REFCNT(object) > expected);
+      if (is_mutable && shared_above) return 1;
+      // An enum's members refer to each other through their class, which is not followed.
+      const auto each = [](PyObject* inner, void* self) {
+        return static_cast<Search*>(self)->visit(inner, 1);
+      };
+      return PyObject_IS_GC(object) != 0 ? Py_TYPE(object)->tp_traverse(object, each, this) : 0;
+    }
+  };
+  if (mutables.empty()) return false;
+  if (mutables.size() == 1 && mutables.front() == root) return Py_REFCNT(root) > holders;
+  return Search{{mutables.begin(), mutables.end()}}.visit(root, holders) != 0;
+}
 
 bool attribute_is_only_looked_at(const Program& program, const std::string& name) {
   return is_only_looked_at(program, [&](const Instruction& instruction) {

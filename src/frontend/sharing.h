@@ -15,4 +15,9 @@ void find_sharing(LiveLoop& loop, std::span<const std::vector<const void*>> muta
 
 bool attribute_is_only_looked_at(const Program& program, const std::string& name);
 
+// Whether anything mutable in `root`, which is expected to have `holders`, has a holder besides its
+// parent. `mutables` are as to_value lists them.
+bool has_other_holders(PyObject* root, Py_ssize_t holders,
+                       const std::vector<const void*>& mutables);
+
 }  // namespace chunkwise

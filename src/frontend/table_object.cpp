@@ -157,6 +157,13 @@ TableRun& current_run() {
   return *the_run();
 }
 
+HoldingCall HoldingCall::of(py::handle model, py::handle name) {
+  if (name.is_none()) return {};
+  return {model.attr("__code__"),
+          py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame())),
+          name.cast<std::string>()};
+}
+
 TableRun* running() {
   return the_run().get();
 }

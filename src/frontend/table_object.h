@@ -15,6 +15,9 @@ class StandIn;
 
 // The call of a model whose result may be left in the cluster.
 struct HoldingCall {
+  // For a call from the running frame. With None for a name, nothing may be left there.
+  static HoldingCall of(py::handle model, py::handle name);
+
   py::object code;    // The model's.
   py::object caller;  // The job's frame.
   std::string name;   // Of the result, for messages.
@@ -36,6 +39,7 @@ struct TableRun {
 
   std::unordered_set<StandIn*> stand_ins;  // The living ones.
   HoldingCall holding;
+  bool holds_any_size = false;
   std::vector<CollectionNote> notes;
 };
 

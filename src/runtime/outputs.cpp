@@ -130,6 +130,9 @@ class RowMaker {
       if (output_.arguments[i]) fill_argument(*output_.arguments[i], argument_of(calls_, i), boxes);
     }
     if (output_.group) fill_groups(*output_.group);
+    if (output_.order && !output_.order->fill(output_.schema, rows_)) {
+      throw FoldFailed(output_.sink, "its sort keys hold a NaN or are too long");
+    }
     if (output_.ticks) fill_packed(rows_.columns.at(*output_.ticks), bytes_of(calls_.ticks));
     if (output_.tag_column) {
       fill_packed(rows_.columns.at(*output_.tag_column),

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/scratch.h"
-#include "program/packing.h"
+#include "program/sort_key.h"
 #include "runtime/collector.h"
 
 namespace chunkwise {
@@ -31,6 +31,7 @@ struct Output {
   Schema schema;
   std::vector<std::optional<Packing>> arguments;  // By the call's keys, then its operands.
   std::optional<GroupColumn> group;
+  std::optional<SortColumn> order;
   // Gets the call's tick, which rises through the pass. Name it as the gather's `position`.
   std::optional<ColumnIndex> ticks;
   std::optional<ColumnIndex> tag_column;
@@ -43,7 +44,7 @@ struct Output {
   // A link keeps its first and last call, whose groups may go on in its neighbours.
   bool keeps_ends = false;
 
-  CW_FIELDS(sink, schema, arguments, group, ticks, tag_column, tag, condition, least_rows,
+  CW_FIELDS(sink, schema, arguments, group, order, ticks, tag_column, tag, condition, least_rows,
             keeps_ends)
 };
 

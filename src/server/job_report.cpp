@@ -13,6 +13,7 @@ constexpr std::array<std::string_view, 6> kStateNames = {"queued", "running", "d
 Json describe_pass(const PassReceipt& pass) {
   return {{"filename", pass.filename},
           {"line", pass.line},
+          {"source", pass.source},
           {"mode", pass.mode},
           {"engine", pass.engine},
           {"reason", pass.reason},
@@ -94,13 +95,21 @@ Json describe_receipt(const JobReport& report, Epoch snapshot) {
   for (const PassReceipt& pass : report.outcome.passes) {
     passes.push_back(describe_pass(pass));
   }
+  Json collections = Json::array();
+  for (const CollectionNote& note : report.outcome.collections) {
+    collections.push_back({{"filename", note.filename},
+                           {"line", note.line},
+                           {"name", note.name},
+                           {"text", note.text}});
+  }
   return {{"snapshot", snapshot.value},
           {"seconds",
            {{"queue", report.queue_seconds},
             {"plan", report.plan_seconds},
             {"compile", report.compile_seconds},
             {"total", report.total_seconds}}},
-          {"passes", passes}};
+          {"passes", passes},
+          {"collections", collections}};
 }
 
 Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot) {

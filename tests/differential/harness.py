@@ -41,6 +41,7 @@ class Run:
     passes: list
     programs: list
     probes: dict
+    collections: list  # What became of each large one.
     exception: tuple = None  # type, message, traceback
     failure: tuple = None  # the error's name, message
 

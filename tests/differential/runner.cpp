@@ -39,12 +39,17 @@ std::unique_ptr<MemoryTable> make_table(const py::dict& table) {
 py::dict describe(const JobOutcome& outcome) {
   py::list passes;
   for (const PassReceipt& pass : outcome.passes) {
-    passes.append(py::dict("line"_a = pass.line, "mode"_a = pass.mode, "engine"_a = pass.engine,
-                           "reason"_a = pass.reason, "records"_a = pass.records,
-                           "rounds"_a = pass.rounds, "pieces"_a = pass.statistics.pieces));
+    passes.append(py::dict("line"_a = pass.line, "source"_a = pass.source, "mode"_a = pass.mode,
+                           "engine"_a = pass.engine, "reason"_a = pass.reason,
+                           "records"_a = pass.records, "rounds"_a = pass.rounds,
+                           "pieces"_a = pass.statistics.pieces));
   }
-  py::dict reply("value"_a = py::bytes(outcome.value), "printed"_a = outcome.printed,
-                 "passes"_a = passes, "probes"_a = probe_counts());
+  py::list collections;
+  for (const CollectionNote& note : outcome.collections) {
+    collections.append(note.name + " " + note.text);
+  }
+  py::dict reply("collections"_a = collections, "value"_a = py::bytes(outcome.value),
+                 "printed"_a = outcome.printed, "passes"_a = passes, "probes"_a = probe_counts());
   if (const auto& raised = outcome.exception) {
     reply["exception"] = py::make_tuple(raised->type, raised->message, raised->traceback);
   }

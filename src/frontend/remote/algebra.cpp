@@ -1,22 +1,147 @@
+// Copies, slices and the methods; sorting.cpp and set_algebra.cpp have the rest.
 #include "frontend/remote/algebra.h"
 
+#include "base/probe.h"
+#include "frontend/models.h"
+#include "frontend/remote/held_entries.h"
+#include "frontend/remote/operators.h"
+#include "frontend/remote/set_algebra.h"
+#include "frontend/remote/sorting.h"
+#include "frontend/scoped.h"
 #include "frontend/sequence_uses.h"
+#include "frontend/table_object.h"
+#include "program/sort_key.h"
 
 namespace chunkwise {
+namespace {
+
+// A longer slice stays in the cluster.
+constexpr Py_ssize_t kLongestFetchedSlice = 20'000;
+
+py::object slice_of(py::handle list, py::handle slice) {
+  StandIn& self = *StandIn::of(list);
+  Py_ssize_t start = 0;
+  Py_ssize_t stop = 0;
+  Py_ssize_t step = 0;
+  if (PySlice_Unpack(slice.ptr(), &start, &stop, &step) != 0) throw py::error_already_set();
+  if (self.is_filled()) return {};
+  const Py_ssize_t count =
+      PySlice_AdjustIndices(static_cast<Py_ssize_t>(*self.size()), &start, &stop, step);
+  if (count > std::min<Py_ssize_t>(kLongestFetchedSlice, JobTable::longest_built_list)) {
+    const HeldEntries::Ptr entries = step == 1 ? HeldEntries::of(list) : nullptr;
+    if (entries) return StandIn::make(py::list(), entries->slice(start, stop), self.name());
+  }
+  py::list items;
+  for (Py_ssize_t i = 0; i < count; ++i) {
+    items.append(start + i * step);
+  }
+  self.prefetch(items);
+  for (Py_ssize_t i = 0; i < count; ++i) {
+    items[i] = list[py::object(items[i])];
+  }
+  return items;
+}
+
+// `empty` is a new container of the same sort.
+py::object copy_into(py::object empty, py::handle stand_in, const std::string& name) {
+  if (PySet_Check(empty.ptr())) return set_of_keys(stand_in, name);
+  const HeldEntries::Ptr entries = HeldEntries::of(stand_in);
+  if (!entries) return {};
+  CW_PROBE("frontend.held_copy");
+  HeldEntries::Ptr copy = entries->copy(empty);
+  return StandIn::make(std::move(empty), std::move(copy), name);
+}
+
+py::object most_common(py::handle counter, py::handle limit) {
+  const py::object items = counter.attr("items")();
+  const py::object count = library_object("operator.itemgetter")(1);
+  if (limit.is_none()) return sort_anywhere(items, count, true, StandIn::of(counter)->name());
+  if (!PyLong_CheckExact(limit.ptr())) return {};
+  try {
+    return Models::get().helper("select")(library_object("heapq.nlargest"), limit, items, count);
+  } catch (const py::error_already_set&) {
+    if (job_interrupted()) throw;
+    return {};
+  }
+}
+
+py::object set_method(py::handle receiver, std::string_view name, py::handle other) {
+  const auto operation = set_operator_of(name);
+  return operation && is_any_set(receiver) && is_any_set(other)
+             ? operation_in_cluster(*operation, receiver, other)
+             : py::object();
+}
+
+}  // namespace
+
+HeldEntries::Ptr HeldEntries::of(py::handle object) {
+  StandIn* const owner = stand_in_behind(object);
+  if (owner == nullptr || owner->is_written()) return nullptr;
+  Ptr entries = std::dynamic_pointer_cast<HeldEntries>(owner->remote());
+  if (!entries || !entries->is_intact()) return nullptr;
+  if (entries->take_back()) owner->replace(entries);
+  return entries;
+}
+
+py::object gather_held(const char* model, const std::string& name, const py::tuple& arguments) {
+  const py::object function = Models::get().helper(model);
+  const Scoped held(current_run().holding, HoldingCall::of(function, py::str(name)));
+  return function(*arguments);
+}
 
 py::object item_in_cluster(py::handle stand_in, py::handle index) {
-  const StandIn* self = StandIn::of(stand_in);
-  const bool past_end =
-      self != nullptr && PyList_Check(self->original().ptr()) && PyLong_CheckExact(index.ptr());
-  return past_end ? py::object(self->original()[index]) : py::object();
+  if (!is_held_list(stand_in)) return {};
+  if (PySlice_Check(index.ptr())) return slice_of(stand_in, index);
+  // The original is empty.
+  return PyLong_CheckExact(index.ptr()) ? StandIn::of(stand_in)->original()[index] : py::object();
 }
 
-py::object method_in_cluster(py::handle /*stand_in*/, std::string_view /*name*/,
-                             std::span<PyObject* const> /*arguments*/, PyObject* /*names*/) {
-  return {};
+py::object method_in_cluster(py::handle stand_in, std::string_view name, const py::list& arguments,
+                             const py::dict& keywords) {
+  if (!streams_entries(stand_in)) return {};
+  const StandIn& self = *StandIn::of(stand_in);
+  if (name == "sort") {
+    const auto options = arguments.empty() ? sort_options(keywords) : std::nullopt;
+    return options && sort_in_place(stand_in, *options) ? py::object(py::none()) : py::object();
+  }
+  if (!keywords.empty() || arguments.size() > 1) return {};
+  if (name == "most_common") {
+    return most_common(stand_in, arguments.empty() ? py::none() : py::object(arguments[0]));
+  }
+  if (!arguments.empty()) return set_method(stand_in, name, arguments[0]);
+  if (name == "copy") return copy_into(self.original().attr("copy")(), stand_in, self.name());
+  const HeldEntries::Ptr entries = name == "total" ? HeldEntries::of(stand_in) : nullptr;
+  if (!entries || !is_plain_type(entries->value_type())) return {};
+  return Models::get().helper("add_up")(stand_in.attr("values")());
 }
 
-bool model_reads(const std::string& name, size_t index, py::handle stand_in) {
+py::object call_in_cluster(const std::string& name, py::handle function, const py::list& arguments,
+                           const py::dict& keywords, const std::string& result) {
+  if (arguments.size() != 1) return {};
+  const py::object source = arguments[0];
+  PyObject* const receiver =
+      PyCFunction_Check(function.ptr()) ? PyCFunction_GET_SELF(function.ptr()) : nullptr;
+  if (receiver != nullptr && is_any_set(receiver) && is_stand_in(source) && keywords.empty()) {
+    return set_method(receiver, function.attr("__name__").cast<std::string>(), source);
+  }
+  if (name == "builtins.sorted") {
+    const auto options = sort_options(keywords);
+    return options ? sort_anywhere(source, options->key, options->reverse, result) : py::object();
+  }
+  if (takes_ranks(name)) return statistic_by_rank(function, source, keywords);
+  const StandIn* whole = StandIn::of(source);
+  if (whole == nullptr || !keywords.empty()) return {};
+  PyObject* const original = whole->original().ptr();
+  const bool copies =
+      PyList_Check(original)
+          ? name == "builtins.list"
+          : name == "builtins.set" || (PyDict_Check(original) &&
+                                       (name == "builtins.dict" || name == "collections.Counter"));
+  return copies ? copy_into(function(), source, result) : py::object();
+}
+
+py::object argument_for_model(const std::string& name, size_t index, py::handle stand_in,
+                              bool has_key_function) {
   // These copy a dict or a set in their own ways.
   static const Names copiers = {"builtins.dict",
                                 "builtins.set",
@@ -27,16 +152,18 @@ bool model_reads(const std::string& name, size_t index, py::handle stand_in) {
                                 "collections.Counter",
                                 "collections.OrderedDict",
                                 "collections.Counter.update"};
+  static const Names orderers = {"builtins.sorted", "builtins.min", "builtins.max",
+                                 "heapq.nlargest", "heapq.nsmallest"};
   const StandIn* whole = StandIn::of(stand_in);
   const bool is_keyed = whole != nullptr && !PyList_Check(whole->original().ptr());
-  const bool second = reads_second_argument(name.substr(name.rfind('.') + 1));
-  return streams_entries(stand_in) && !(is_keyed && copiers.contains(name)) &&
-         (name == "itertools.chain" || index == (second ? 1 : 0));
-}
-
-py::object operation_in_cluster(std::string_view /*operation*/, py::handle /*left*/,
-                                py::handle /*right*/) {
-  return {};
+  const size_t iterable = reads_second_argument(name.substr(name.rfind('.') + 1)) ? 1 : 0;
+  if (name.empty() || !streams_entries(stand_in) || (is_keyed && copiers.contains(name)) ||
+      (name != "itertools.chain" && index != iterable)) {
+    return real_object(stand_in, "a call");
+  }
+  return orderers.contains(name) && !has_key_function
+             ? in_any_order_if_sortable(stand_in)
+             : py::reinterpret_borrow<py::object>(stand_in);
 }
 
 }  // namespace chunkwise

@@ -12,14 +12,22 @@ namespace chunkwise {
 // A list's slice, or the IndexError for an index past its end.
 py::object item_in_cluster(py::handle stand_in, py::handle index);
 
-// `arguments` and `names` are as for a vector call.
-py::object method_in_cluster(py::handle stand_in, std::string_view name,
-                             std::span<PyObject* const> arguments, PyObject* names);
+py::object method_in_cluster(py::handle stand_in, std::string_view name, const py::list& arguments,
+                             const py::dict& keywords);
 
-// Whether the model of the function `name` may be given this stand-in as its argument `index`.
-bool model_reads(const std::string& name, size_t index, py::handle stand_in);
+// `name` is the library's for `function`, and the first argument draws on the table. The result may
+// be a stand-in, which messages call `result`.
+py::object call_in_cluster(const std::string& name, py::handle function, const py::list& arguments,
+                           const py::dict& keywords, const std::string& result);
+
+// What the model of `name` is to be given for the stand-in that is its argument `index`.
+py::object argument_for_model(const std::string& name, size_t index, py::handle stand_in,
+                              bool has_key_function);
 
 // `operation` is a class name in `ast`, such as "BitAnd" or "Eq". Either side may be real.
 py::object operation_in_cluster(std::string_view operation, py::handle left, py::handle right);
+
+// Calls a model that gathers and returns a collection, which may be left in the cluster as `name`.
+py::object gather_held(const char* model, const std::string& name, const py::tuple& arguments);
 
 }  // namespace chunkwise

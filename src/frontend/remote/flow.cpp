@@ -235,9 +235,9 @@ class CollectionFlow::Tracer {
     if (has_star(call.list("args")) || compares) return false;
     if (name == "len" || name == "bool") {
       hooks.try_emplace(&call.at("func"), FlowHook::kCallee);
-    } else if (unit_.modelled_->contains(name)) {
+    } else if (unit_.modelled_->contains(name) || set_operator_of(name)) {
       takers.insert(&call);
-      if (collects(name)) reach(call, kStandIn);
+      if (collects(name) || set_operator_of(name)) reach(call, kStandIn);
     } else {
       return false;
     }

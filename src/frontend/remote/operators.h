@@ -30,6 +30,13 @@ inline const std::array<Operator, 6>& operators() {
   return all;
 }
 
+// The operator that does what this method of sets does.
+inline std::optional<std::string_view> set_operator_of(std::string_view method) {
+  if (method == "intersection") return "BitAnd";
+  if (method == "union") return "BitOr";
+  return method == "difference" ? std::optional<std::string_view>("Sub") : std::nullopt;
+}
+
 inline std::optional<size_t> operator_named(std::string_view name) {
   const auto found = std::ranges::find(operators(), name, &Operator::name);
   return found == operators().end() ? std::nullopt : std::optional(found - operators().begin());

@@ -15,6 +15,16 @@ namespace chunkwise {
 // What a loop takes from each entry. A set's members and a list's items are its keys.
 enum class EntryPart : uint8_t { kKeys, kValues, kItems };
 
+// The keys, values or items of a stand-in.
+struct StandInView {
+  static constexpr const char* kName = "chunkwise.collection_view";
+  static std::vector<PyType_Slot> slots();
+
+  py::object owner;
+  EntryPart part = EntryPart::kKeys;
+  bool any_order = false;  // Only the models get such a one.
+};
+
 class Remote {
  public:
   // What one fetch costs, in entries that could be filled in that time.
@@ -27,8 +37,9 @@ class Remote {
   // is needed and the others are guesses. None if the collection must be filled instead.
   virtual std::optional<std::vector<py::object>> fetch(std::span<const py::object> keys) = 0;
 
-  // Makes the empty original what it would be in CPython.
-  virtual void fill(py::handle collection) = 0;
+  // Makes the empty original what it would be in CPython, and returns it. If the job has never had
+  // the original, it may return another object.
+  virtual py::object fill(py::handle collection) = 0;
 
   // In entries. The collection is filled once its fetches have cost as much.
   virtual uint64_t fill_cost() const = 0;
@@ -36,11 +47,9 @@ class Remote {
   // None if only filling can tell.
   virtual std::optional<uint64_t> size() { return std::nullopt; }
 
-  // Whether loops over it can be passes, and the stream for one. `owner` is its stand-in.
+  // Whether loops over it can be passes, and the stream for one.
   virtual bool can_stream() const { return false; }
-  virtual std::unique_ptr<RecordStream> open(py::handle /*owner*/, EntryPart /*part*/) {
-    return nullptr;
-  }
+  virtual std::unique_ptr<RecordStream> open(const StandInView& /*view*/) { return nullptr; }
 };
 
 }  // namespace chunkwise

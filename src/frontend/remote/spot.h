@@ -19,6 +19,8 @@ class StandInSpot {
   // inside it may still have other holders.
   static std::optional<StandInSpot> find(const Place& place, const std::string& name);
 
+  const std::string& name() const { return name_; }
+  Py_ssize_t holders() const { return std::ssize(holders_); }
   const CollectionUses& uses() const { return uses_; }
   // A guess, which only chooses how it is kept.
   bool seems_only_looked_up() const { return !seems_whole_; }

@@ -66,7 +66,7 @@ py::handle StandIn::fill(std::string_view why) {
                  position_of({}, current_run().source).line, name_, why);
   };
   try {
-    std::shared_ptr(remote_)->fill(original_);
+    original_ = std::shared_ptr(remote_)->fill(original_);
     apply_overlay();
   } catch (const std::bad_alloc&) {
     throw too_large();
@@ -74,7 +74,7 @@ py::handle StandIn::fill(std::string_view why) {
     if (error.matches(PyExc_MemoryError)) throw too_large();
     if (job_interrupted()) throw;
     // Half of it is there, and the job would not have raised here.
-    give_up_model(kStandIns);
+    give_up_holding(name_, "bringing it to the driver raised an exception");
   }
   note_collection(name_, fmt::format("is brought to the driver for {}", why));
   replace(nullptr);
@@ -117,7 +117,10 @@ std::optional<py::object> StandIn::find(py::handle key) {
   PyObject* value = PyDict_GetItemWithError(known_.ptr(), key.ptr());
   if (value == nullptr) {
     if (PyErr_Occurred() != nullptr) throw py::error_already_set();
-    if (!fetch(key)) return std::nullopt;
+    const bool fetched =
+        fetch(PyList_Check(original_.ptr()) ? ahead_.indexes_near(key, *remote_->size(), known_)
+                                            : ahead_.keys_like(key, known_));
+    if (!fetched) return std::nullopt;
     value = PyDict_GetItem(known_.ptr(), key.ptr());
   }
   if (value == absent().ptr()) return py::object();
@@ -125,11 +128,16 @@ std::optional<py::object> StandIn::find(py::handle key) {
   return borrowed(value);
 }
 
+void StandIn::prefetch(py::handle keys) {
+  std::vector<py::object> unknown;
+  for (py::handle key : py::set(borrowed(keys))) {
+    if (is_plain_key(key) && !known_.contains(key)) unknown.push_back(borrowed(key));
+  }
+  if (remote_ && !unknown.empty()) fetch(unknown);
+}
+
 // Fetches are paid for until they have cost what filling would have: at most twice the best.
-bool StandIn::fetch(py::handle key) {
-  const std::vector<py::object> keys = PyList_Check(original_.ptr())
-                                           ? ahead_.indexes_near(key, *remote_->size(), known_)
-                                           : ahead_.keys_like(key, known_);
+bool StandIn::fetch(std::span<const py::object> keys) {
   spent_ += Remote::kTripCost + 2 * keys.size();
   const bool worthwhile = ++trips_ <= kFreeTrips || spent_ < remote_->fill_cost();
   const auto values = worthwhile ? std::shared_ptr(remote_)->fetch(keys) : std::nullopt;
@@ -180,7 +188,9 @@ py::object real_object(py::handle object, std::string_view why) {
   if (!NativeType<StandInView>::is(object.ptr())) return borrowed(object);
   static constexpr std::array kMethods = {"keys", "values", "items"};
   const StandInView& view = NativeType<StandInView>::of(object.ptr());
-  return real_object(view.owner, why).attr(kMethods.at(static_cast<size_t>(view.part)))();
+  py::object whole = real_object(view.owner, why);
+  return PyDict_Check(whole.ptr()) ? whole.attr(kMethods.at(static_cast<size_t>(view.part)))()
+                                   : whole;
 }
 
 void note_collection(const std::string& name, std::string text) {
@@ -189,6 +199,14 @@ void note_collection(const std::string& name, std::string text) {
   if (run.notes.size() == kMaxNotes) return;
   SourcePosition position = position_of({}, run.source);
   run.notes.push_back({std::move(position.filename), position.line, name, std::move(text)});
+}
+
+void give_up_holding(const std::string& name, std::string_view why) {
+  CW_PROBE("frontend.holding_given_up");
+  SourcePosition position = position_of({}, current_run().source);
+  throw ModelUnfaithful{kStandIns,
+                        CollectionNote{std::move(position.filename), position.line, name,
+                                       fmt::format("cannot stay in the cluster: {}", why)}};
 }
 
 bool streams_entries(py::handle object) {

@@ -51,6 +51,8 @@ class StandIn {
   // The value at a key or index, or null. None, here and below, if it has had to be filled.
   std::optional<py::object> find(py::handle key);
   std::optional<uint64_t> size();
+  // Fetches the keys or indexes that are about to be looked up.
+  void prefetch(py::handle keys);
   // These follow a `find` of the same key.
   void put(py::handle key, py::handle value);
   void erase(py::handle key);
@@ -59,7 +61,7 @@ class StandIn {
   StandIn(py::object original, std::string name)
       : original_(std::move(original)), name_(std::move(name)) {}
 
-  bool fetch(py::handle key);
+  bool fetch(std::span<const py::object> keys);
   void apply_overlay();
 
   py::object original_;
@@ -75,15 +77,6 @@ class StandIn {
   LookAhead ahead_;
   uint64_t trips_ = 0;
   uint64_t spent_ = 0;
-};
-
-// The keys, values or items of a dict's stand-in.
-struct StandInView {
-  static constexpr const char* kName = "chunkwise.collection_view";
-  static std::vector<PyType_Slot> slots();
-
-  py::object owner;
-  EntryPart part = EntryPart::kKeys;
 };
 
 inline bool is_stand_in(py::handle object) {
@@ -102,6 +95,9 @@ py::object real_object(py::handle object, std::string_view why);
 
 // For the receipt, at the line that is running.
 void note_collection(const std::string& name, std::string text);
+
+// Starts the job again with no stand-ins. `why` is a clause about the collection `name`.
+[[noreturn]] void give_up_holding(const std::string& name, std::string_view why);
 
 // Whether a loop over the object can be a pass.
 bool streams_entries(py::handle object);

@@ -100,10 +100,11 @@ Py_ssize_t length(PyObject* self) {
   });
 }
 
-py::object iterate_part(PyObject* self, py::handle iterable, EntryPart part) {
-  if (state(self).has_groups() && part == EntryPart::kKeys) return py::iter(state(self).original());
-  if (streams_entries(self)) {
-    if (auto stream = std::shared_ptr(state(self).remote())->open(self, part)) {
+py::object iterate_part(py::handle iterable, const StandInView& view) {
+  const StandIn& owner = state(view.owner.ptr());
+  if (owner.has_groups() && view.part == EntryPart::kKeys) return py::iter(owner.original());
+  if (streams_entries(view.owner)) {
+    if (auto stream = std::shared_ptr(owner.remote())->open(view)) {
       return iterator_over(std::move(stream));
     }
   }
@@ -111,7 +112,7 @@ py::object iterate_part(PyObject* self, py::handle iterable, EntryPart part) {
 }
 
 PyObject* iterate(PyObject* self) {
-  return for_python([&] { return iterate_part(self, self, EntryPart::kKeys); });
+  return for_python([&] { return iterate_part(self, {borrowed(self)}); });
 }
 
 // Null unless the stand-in can serve this call of a dict's method.
@@ -143,9 +144,10 @@ py::object call_on_set(PyObject* self, std::string_view name, Stack arguments) {
   return py::none();
 }
 
-constexpr std::array kMethods = {"get",   "setdefault", "pop",         "keys",       "values",
-                                 "items", "add",        "discard",     "copy",       "sort",
-                                 "total", "count",      "most_common", "__getitem__"};
+constexpr std::array kMethods = {"get",          "setdefault", "pop",         "keys",
+                                 "values",       "items",      "add",         "discard",
+                                 "copy",         "sort",       "total",       "union",
+                                 "intersection", "difference", "most_common", "__getitem__"};
 
 py::object call_method(PyObject* self, std::string_view name, Stack arguments, PyObject* names) {
   PyObject* const original = state(self).original().ptr();
@@ -154,11 +156,12 @@ py::object call_method(PyObject* self, std::string_view name, Stack arguments, P
     const auto call = PyDict_Check(original) ? call_on_dict : call_on_set;
     if (py::object result = call(self, name, arguments)) return result;
   }
-  if (py::object result = method_in_cluster(self, name, arguments, names)) return result;
+  const auto [positional, keywords] = unpack_call(arguments, names);
+  if (py::object result = method_in_cluster(self, name, positional, keywords)) return result;
   const std::string why = fmt::format("{}()", name);
   const bool looks_up = name == "get" || name == "setdefault" || name == "pop";
   const py::object method = (looks_up ? whole(self, why) : state(self).fill(why)).attr(name.data());
-  return owned(PyObject_Vectorcall(method.ptr(), arguments.data(), arguments.size(), names));
+  return method(*positional, **keywords);
 }
 
 template <size_t... kIndexes>
@@ -182,13 +185,12 @@ PyObject* attribute(PyObject* self, PyObject* name) {
       return owned(PyObject_GenericGetAttr(self, name));
     }
     // Raises if there is no such attribute.
-    py::object real = py::getattr(state(self).original(), name);
+    py::getattr(state(self).original(), name);
     for (PyMethodDef& own : methods) {
       if (PyUnicode_CompareWithASCIIString(name, own.ml_name) != 0) continue;
       return owned(PyCFunction_New(&own, self));
     }
-    state(self).fill(fmt::format("{}()", py::handle(name).cast<std::string>()));
-    return real;
+    return py::getattr(state(self).fill(py::handle(name).cast<std::string>() + "()"), name);
   });
 }
 
@@ -236,7 +238,7 @@ const StandInView& view(PyObject* self) {
 }
 
 PyObject* iterate_view(PyObject* self) {
-  return for_python([&] { return iterate_part(view(self).owner.ptr(), self, view(self).part); });
+  return for_python([&] { return iterate_part(self, view(self)); });
 }
 
 Py_ssize_t length_of_view(PyObject* self) {

@@ -1,0 +1,148 @@
+#include "driver/held/arrange.h"
+
+#include <sys/resource.h>
+
+#include "driver/outlets.h"
+#include "program/sort_key.h"
+#include "runtime/outputs.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kRowsPerUpload = 100'000;
+
+// Copies some columns of a list's rows into a new table, whose column 0 counts them from zero.
+class Copier {
+ public:
+  explicit Copier(const HeldCollection& list) : list_(list) {
+    program_.schema = list.table->schema();
+    program_.files.emplace_back();
+    program_.job_schema = list.job->schema();
+    program_.functions.emplace_back();
+    output_.ticks = add_column(output_.schema, ColumnType::kInt);
+    output_.schema.key = {0};
+  }
+
+  // The same packing in the new table.
+  Packing copy(Packing packing) {
+    for_each_leaf(packing, [&](Packing& leaf) {
+      const auto [entry, added] = copied_.try_emplace(*leaf.column);
+      if (added) entry->second = copy_column(*leaf.column);
+      leaf.column = entry->second;
+    });
+    return packing;
+  }
+
+  void sort_by(const Packing& key, bool reverse) {
+    const Packing copied = copy(key);
+    const ColumnIndex column = add_column(output_.schema, sort_column_type(copied, output_.schema));
+    output_.order = {copied, column, reverse};
+    output_.schema.key = {column, 0};
+  }
+
+  // Throws PassFailed.
+  HeldCollection::Ptr run(const KeySet& keys, Packing items) {
+    program_.functions[0].body.push_back(emit_);
+    program_.sinks.push_back({.operands = static_cast<uint32_t>(emit_.arguments.size())});
+    Definitions definitions{.records = list_.records};
+    PassReceipt unused;
+    GatherRequest request{.schema = output_.schema, .position = 0};
+    uint64_t rows = 0;
+    for (const WrittenRun& written :
+         copy_rows(program_, output_, *list_.table, definitions, unused, keys)) {
+      CW_CHECK(written.ticks == written.run.rows &&
+               std::cmp_equal(written.run.first_position, rows));
+      rows += written.run.rows;
+      request.runs.push_back(written.run);
+    }
+    return list_of(list_, request, std::move(items));
+  }
+
+  static HeldCollection::Ptr list_of(const HeldCollection& like, const GatherRequest& request,
+                                     Packing items) {
+    auto list = std::make_shared<HeldCollection>(*retyped(like, py::list()));
+    list->table = ScratchLink::gather(*like.job, request);
+    list->format = {.schema = list->table->schema(), .position = 0, .value = std::move(items)};
+    list->in_order = true;
+    list->position_bound = static_cast<int64_t>(list->size());
+    return list;
+  }
+
+ private:
+  ColumnIndex copy_column(ColumnIndex index) {
+    Function& body = program_.functions[0];
+    emit_.arguments.push_back(body.new_register());
+    body.body.push_back({.op = Op::kField, .result = emit_.arguments.back(), .index = index});
+    const Column& column = program_.schema.columns[index];
+    const ColumnIndex copy = add_column(output_.schema, column.type, column.nullable);
+    output_.arguments.emplace_back(Packing{.column = copy});
+    return copy;
+  }
+
+  const HeldCollection& list_;
+  Program program_;
+  Instruction emit_{.op = Op::kEmit};
+  Output output_;
+  std::map<ColumnIndex, ColumnIndex> copied_;
+};
+
+}  // namespace
+
+HeldCollection::Ptr ranked(const HeldCollection& list, const KeySet& keys) {
+  Copier copier(list);
+  return copier.run(keys, copier.copy(*list.format.value));
+}
+
+HeldCollection::Ptr sorted_list(const HeldCollection& list, const KeySet& keys, bool paired,
+                                bool reverse) {
+  const Packing& whole = *list.format.value;
+  if (paired && whole.items.size() != 2) return nullptr;
+  const Packing& key = paired ? whole.items[0] : whole;
+  if (!is_totally_ordered(type_of(key, list.format.schema))) return nullptr;
+  Copier copier(list);
+  Packing items = copier.copy(paired ? whole.items[1] : whole);
+  copier.sort_by(key, reverse);
+  try {
+    return copier.run(keys, std::move(items));
+  } catch (const PassFailed&) {
+    list.job->scratch()->drop_runs();
+    return nullptr;
+  }
+}
+
+HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys) {
+  GatherRequest request;
+  Schema& schema = request.schema;
+  schema.key = {add_column(schema, ColumnType::kInt)};
+  std::vector<ColumnIndex> spare;
+  Packing packing = add_packing(schema, type_of(*held.format.key, held.format.schema), spare);
+  Definitions definitions{.records = held.records, .classes = held.classes};
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  const auto send = [&] {
+    request.runs.push_back(held.job->scratch()->write(
+        schema, std::exchange(rows, RecordBatch::with_all_columns(schema))));
+  };
+  int64_t position = 0;
+  for (py::handle key : keys) {
+    rows.columns[0].append(position++);
+    CW_CHECK(pack(packing, to_value(key, definitions), rows));
+    if (++rows.size == kRowsPerUpload) send();
+  }
+  if (rows.size > 0) send();
+  return Copier::list_of(held, request, std::move(packing));
+}
+
+HeldCollection::Ptr retyped(const HeldCollection& held, py::handle empty) {
+  auto copy = std::make_shared<HeldCollection>(held);
+  copy->specimen = empty.attr("copy")();
+  if (PySet_Check(empty.ptr())) copy->format.value.reset();
+  return copy;
+}
+
+uint64_t driver_memory() {
+  rlimit limit{};
+  getrlimit(RLIMIT_DATA, &limit);
+  return limit.rlim_cur;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,27 @@
+// New held collections with the rows of old ones, in another order or under another type. They run
+// none of the job's code. For the driver's thread only; each throws the link's errors.
+#pragma once
+
+#include "driver/held_collection.h"
+
+namespace chunkwise {
+
+// The list of the items in `keys`, whose positions count from zero without gaps.
+HeldCollection::Ptr ranked(const HeldCollection& list, const KeySet& keys);
+
+// The items in `keys` after a stable sort. The table's key is not their position, so a pass may
+// read it but not change it. With `paired` the items are (sort key, item), and the result has only
+// the latter. Null unless the sort keys are totally ordered, and short enough.
+HeldCollection::Ptr sorted_list(const HeldCollection& list, const KeySet& keys, bool paired,
+                                bool reverse);
+
+// The list of `keys`, which are those of `held`, in the order given.
+HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys);
+
+// The same rows as a container like `empty`. A set takes only the keys.
+HeldCollection::Ptr retyped(const HeldCollection& held, py::handle empty);
+
+// What the driver may allocate in all.
+uint64_t driver_memory();
+
+}  // namespace chunkwise

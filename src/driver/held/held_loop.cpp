@@ -1,0 +1,237 @@
+#include "driver/held/held_loop.h"
+
+#include <algorithm>
+
+#include "analysis/inference.h"
+#include "analysis/sides.h"
+#include "base/probe.h"
+#include "driver/held/arrange.h"
+#include "frontend/liveness.h"
+#include "frontend/remote/stand_in.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr const char* kSharedElements = "a loop that changes or keeps elements which the job has";
+
+py::object object_at(const void* address) {
+  return py::reinterpret_borrow<py::object>(static_cast<PyObject*>(const_cast<void*>(address)));
+}
+
+// None if it is not plain data.
+std::optional<std::vector<const void*>> mutables_in(py::handle object, Definitions& definitions) {
+  std::vector<const void*> mutables;
+  try {
+    to_value(object, definitions, &mutables);
+  } catch (const NotPlainData&) {
+    return std::nullopt;
+  }
+  return mutables;
+}
+
+}  // namespace
+
+EntrySource HeldSource::for_lowering() const {
+  const auto shape = [held = rows.held](Definitions& definitions) {
+    return shape_of(*held, definitions);
+  };
+  return {owner, part, shape, write_back};
+}
+
+HeldLoop::HeldLoop(const StreamContext& context, const Nest& nest, LiveLoop& loop,
+                   HeldSource* source)
+    : context_(context), nest_(nest), loop_(loop), source_(source) {}
+
+bool HeldLoop::prepare() {
+  std::vector<VariableIndex> unusable;
+  for (const auto& [index, stand_in] : loop_.stand_ins) {
+    if (loop_.lowered.facts[index].held) {
+      origins_.push_back({stand_in, HeldRemote::of(stand_in), index});
+    } else {
+      unusable.push_back(index);
+    }
+  }
+  if (fill(unusable, "a pass, after the driver's own use of it")) return true;
+  if (source_ != nullptr) origins_.push_back({source_->owner, source_->remote});
+  if (origins_.empty()) return false;
+  trace_elements();
+  if (!obstacle_.empty()) return false;
+  if (std::ranges::any_of(origins_, [&](const Origin& origin) { return settle(origin); })) {
+    return true;
+  }
+  if (source_ == nullptr || source_->write_back) return false;
+  return source_->write_back =
+             loop_.sets_entries || (origins_.back().changed && is_wanted_afterwards());
+}
+
+void HeldLoop::trace_elements() {
+  analysis::Loop lowered(loop_.lowered);
+  if (source_ != nullptr) analysis::read_source(lowered, *loop_.lowered.source);
+  const analysis::Inference inference(lowered);
+  const analysis::Heap& heap = inference.heap;
+  for (Origin& origin : origins_) {
+    analysis::Abstract values;
+    if (origin.variable) {
+      values = heap.item(inference.variables[*origin.variable], nullptr);
+    } else if (loop_.entry_value != kNoRegister) {
+      values = inference.registers[loop_.entry_value];
+    }
+    const analysis::IndexSet elements = heap.mutable_reach(values);
+    origin.changed = elements.intersects(inference.mutated);
+    for (VariableIndex index = 0; index < inference.variables.size(); ++index) {
+      if (index != origin.variable && loop_.lowered.facts[index].used_after &&
+          elements.intersects(inference.reach[index])) {
+        origin.receivers.push_back(index);
+      }
+    }
+  }
+  if (source_ == nullptr) return;
+  for (const Origin& origin : origins_) {
+    if (!origin.variable || !origin.stand_in.is(source_->owner)) continue;
+    const bool changes = inference.reach[*origin.variable].intersects(inference.mutated);
+    if (changes || origins_.back().changed || loop_.sets_entries) {
+      obstacle_ = fmt::format("`{}` is changed while other entries of it are read",
+                              StandIn::of(source_->owner)->name());
+    }
+  }
+}
+
+// Sees to it that the loop's use of the elements cannot be noticed through other copies of them.
+bool HeldLoop::settle(const Origin& origin) {
+  const Kinship& kin = origin.remote->kin();
+  if (kin.empty() || (!origin.changed && origin.receivers.empty())) return false;
+  const bool met_twice = std::ranges::any_of(origins_, [&](const Origin& other) {
+    return &other != &origin && kin.overlaps(other.remote->kin()) &&
+           (origin.changed || !other.receivers.empty());
+  });
+  if (!met_twice && !kin.has_loans()) {
+    for (const VariableIndex receiver : origin.receivers) {
+      const auto mutables = mutables_in(loop_.places[receiver].get(), loop_.definitions);
+      for (const void* address : mutables.value_or(std::vector<const void*>())) {
+        old_objects_[address] = object_at(address);
+      }
+    }
+    return false;
+  }
+  if (!kin.lends_only_through(origin.remote->outlet())) kin.give_up();
+  StandIn::of(origin.stand_in)->fill(kSharedElements);
+  return true;
+}
+
+// A guess: if it is wrongly false, the job starts again when it reads the elements.
+bool HeldLoop::is_wanted_afterwards() const {
+  if (source_->remote->kin().is_shared()) return false;
+  const NestedLoop& outermost = nest_.back();
+  const Node& function = outermost.loop->enclosing_scope();
+  for (const auto& [name, place] : Place::all_in(outermost.frame)) {
+    if (!place.get().is(source_->owner)) continue;
+    bool wanted = count_bindings(function, name) == 0 || function.scope->escaping.contains(name);
+    for (const Node* statement : function.list("body")) {
+      for_each_use_after(*statement, *outermost.loop, name, [&](const Node& use) {
+        wanted |= use.role != "args" || !use.parent->at("func").is_name("len");
+      });
+    }
+    return wanted;
+  }
+  return true;
+}
+
+bool HeldLoop::fill_variables(const std::string& why) {
+  std::vector<VariableIndex> others;
+  for (const auto& [index, stand_in] : loop_.stand_ins) {
+    if (source_ == nullptr || !stand_in.is(source_->owner)) others.push_back(index);
+  }
+  return fill(others, why);
+}
+
+bool HeldLoop::fill(std::span<const VariableIndex> variables, const std::string& why) {
+  for (const VariableIndex index : variables) {
+    real_object(loop_.stand_ins.at(index), why);
+  }
+  return !variables.empty();
+}
+
+Holding HeldLoop::holding() const {
+  Holding holding{.job = &context_.table};
+  for (const Origin& origin : origins_) {
+    if (origin.variable) holding.variables[*origin.variable] = origin.remote->whole();
+  }
+  return holding;
+}
+
+void HeldLoop::commit(const Holding& holding, bool stopped) {
+  if (stopped && source_ != nullptr && (source_->write_back || origins_.back().changed)) {
+    give_up_holding(StandIn::of(source_->owner)->name(), "a loop that changes it was left early");
+  }
+  const Holding before = this->holding();
+  std::map<VariableIndex, Kinship> kin;
+  for (Origin& origin : origins_) {
+    commit_elements(origin, holding, kin);
+  }
+  for (const auto& [index, held] : holding.variables) {
+    const auto old = before.variables.find(index);
+    if (index == loop_.new_entries || (old != before.variables.end() && old->second == held)) {
+      continue;
+    }
+    const std::string& name = old != before.variables.end()
+                                  ? StandIn::of(loop_.stand_ins.at(index))->name()
+                                  : loop_.spots.at(index).name();
+    const HeldRemote::Ptr remote = HeldRemote::make(context_, held, name, kin[index]);
+    note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
+    CW_PROBE("driver.held");
+    if (old != before.variables.end()) {
+      StandIn::of(loop_.stand_ins.at(index))->replace(remote);
+    } else {
+      loop_.spots.at(index).install(remote);
+    }
+  }
+  if (const auto index = loop_.new_entries) {
+    write_back(holding.variables.contains(*index) ? holding.variables.at(*index) : nullptr,
+               kin[*index]);
+  }
+}
+
+// Passes an origin's kinship on to the variables that have its elements now.
+void HeldLoop::commit_elements(Origin& origin, const Holding& holding,
+                               std::map<VariableIndex, Kinship>& kin) {
+  Kinship family = origin.remote->kin();
+  if (family.empty()) return;
+  if (!family.is_intact(0)) family.give_up();
+  if (origin.changed) {
+    family.outdate();
+    family = Kinship(StandIn::of(origin.stand_in)->name(), context_.records);
+  }
+  if (origin.variable) kin[*origin.variable].add(family);
+  const Kinship::Outlet outlet = Kinship::new_outlet();
+  for (const VariableIndex receiver : origin.receivers) {
+    if (holding.variables.contains(receiver)) {
+      kin[receiver].add(family);
+    } else {
+      lend_new_objects(family, receiver, outlet);
+    }
+  }
+}
+
+void HeldLoop::lend_new_objects(Kinship& kin, VariableIndex receiver, Kinship::Outlet outlet) {
+  const auto mutables = mutables_in(loop_.places[receiver].get(), loop_.definitions);
+  if (!mutables) return kin.lend_unwatched(outlet);
+  for (const void* address : *mutables) {
+    if (!old_objects_.contains(address)) kin.lend(outlet, object_at(address));
+  }
+}
+
+void HeldLoop::write_back(const HeldCollection::Ptr& held, const Kinship& kin) {
+  CW_PROBE("driver.held_written_back");
+  StandIn& owner = *StandIn::of(source_->owner);
+  if (held) {
+    owner.replace(HeldRemote::make(context_, retyped(*held, owner.original()), owner.name(), kin));
+    return;
+  }
+  owner.replace(nullptr);
+  const py::object entries = loop_.places[*loop_.new_entries].get();
+  const py::handle original = owner.original();
+  if (PyList_Check(original.ptr())) return void(original.attr("extend")(entries));
+  if (PyDict_Update(original.ptr(), entries.ptr()) != 0) throw py::error_already_set();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,204 @@
+#include "driver/held/held_remote.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/probe.h"
+#include "driver/held/arrange.h"
+#include "driver/held/entry_stream.h"
+#include "program/sort_key.h"
+
+namespace chunkwise {
+namespace {
+
+// A list's first items are read without numbering the rest.
+constexpr uint64_t kHeadRows = 4096;
+
+// What Python's objects take, roughly.
+constexpr uint64_t kBytesPerEntry = 150;
+constexpr uint64_t kGrowthOfBytes = 8;
+constexpr uint64_t kBytesPerUnitOfCost = 32;
+
+Key key_of_rank(const HeldCollection& held, int64_t rank) {
+  const Field field = rank;
+  return make_key(held.table->schema(), std::span(&field, 1));
+}
+
+Type type_in(const HeldCollection& held, const std::optional<Packing>& packing) {
+  return packing ? type_of(*packing, held.format.schema) : Type();
+}
+
+}  // namespace
+
+HeldRemote::HeldRemote(const StreamContext& context, HeldCollection::Ptr held)
+    : context_(context), rows_{std::move(held)}, size_(rows_.held->size()) {}
+
+HeldRemote::Ptr HeldRemote::make(const StreamContext& context, HeldCollection::Ptr held,
+                                 const std::string& name, const Kinship& kin) {
+  Ptr remote(new HeldRemote(context, std::move(held)));
+  if (holds_mutables(remote->value_type())) remote->kin_ = Kinship(name, context.records);
+  remote->kin_.add(kin);
+  return remote;
+}
+
+HeldRemote::Ptr HeldRemote::of(py::handle object) {
+  return std::static_pointer_cast<HeldRemote>(HeldEntries::of(object));
+}
+
+HeldRemote::Ptr HeldRemote::relative(HeldCollection::Ptr held) const {
+  Ptr remote(new HeldRemote(context_, std::move(held)));
+  if (holds_mutables(remote->value_type())) remote->kin_ = kin_;
+  return remote;
+}
+
+HeldCollection::Ptr HeldRemote::whole() {
+  const RowFormat& format = rows_.held->format;
+  if (is_list() &&
+      (size_ != rows_.held->size() || format.schema.key != std::vector{format.position})) {
+    rows_ = {ranked(*rows_.held, rows_.keys)};
+    first_rank_ = 0;
+  }
+  return rows_.held;
+}
+
+Stretch HeldRemote::in_order() {
+  if (is_list()) return rows_;
+  HeldCollection::Ptr& ordered = *ordered_;
+  if (!ordered && rows_.held->format.value) ordered = put_in_order(rows_.held);
+  if (!ordered) ordered = uploaded_keys(*rows_.held, fill(py::set()));
+  return {ordered};
+}
+
+bool HeldRemote::fits_in_driver() const {
+  const ScratchTable& table = rows_.held->table->table();
+  const double share = static_cast<double>(size_) / std::max<uint64_t>(table.rows, 1);
+  return size_ * kBytesPerEntry + share * table.bytes * kGrowthOfBytes < driver_memory() / 2;
+}
+
+uint64_t HeldRemote::fill_cost() const {
+  return fits_in_driver() ? size_ + rows_.held->table->table().bytes / kBytesPerUnitOfCost
+                          : UINT64_MAX;
+}
+
+py::object HeldRemote::fill(py::handle collection) {
+  if (build_) return build_();
+  kin_.lend_unwatched(outlet_);
+  chunkwise::fill(size_ == rows_.held->size() ? *rows_.held : *whole(), collection);
+  return py::reinterpret_borrow<py::object>(collection);
+}
+
+void HeldRemote::rank() {
+  if (first_rank_) return;
+  rows_ = {ranked(*rows_.held, rows_.keys)};
+  first_rank_ = 0;
+}
+
+// A key has none if it cannot be there.
+std::optional<std::vector<std::optional<Key>>> HeldRemote::row_keys(
+    std::span<const py::object> keys) {
+  if (is_list()) rank();
+  const HeldCollection& held = *rows_.held;
+  Definitions definitions{.records = held.records};
+  std::vector<std::optional<Key>> rows;
+  for (const py::object& key : keys) {
+    if (is_list()) {
+      rows.emplace_back(key_of_rank(held, *first_rank_ + key.cast<int64_t>()));
+      continue;
+    }
+    const std::optional<Value> group =
+        held.format.grouping.group_of(to_value(key, definitions), {});
+    if (!group || group->text().size() > kMaxKeyBytes / 4) return std::nullopt;
+    const Field field = group->bound() ? group->as_field() : Field();
+    rows.push_back(group->bound() ? std::optional(make_key(held.table->schema(), {&field, 1}))
+                                  : std::nullopt);
+  }
+  return rows;
+}
+
+py::object HeldRemote::lent(py::object value) {
+  if (!value) return py::bool_(true);
+  kin_.lend(outlet_, value);
+  return value;
+}
+
+std::vector<py::object> HeldRemote::fetch_head(std::span<const py::object> indexes, uint64_t end) {
+  std::vector<py::object> head;
+  for (EntryReader reader(rows_.held, rows_.keys, end); head.size() < end && reader.advance();) {
+    head.push_back(reader.entry().value);
+  }
+  std::vector<py::object> items;
+  for (const py::object& index : indexes) {
+    items.push_back(lent(head.at(index.cast<size_t>())));
+  }
+  return items;
+}
+
+std::optional<std::vector<py::object>> HeldRemote::fetch(std::span<const py::object> keys) {
+  if (is_list() && !first_rank_) {
+    const auto last = std::ranges::max(keys, {}, [](auto& key) { return py::cast<uint64_t>(key); });
+    if (last.cast<uint64_t>() < kHeadRows) return fetch_head(keys, last.cast<uint64_t>() + 1);
+  }
+  const auto rows = row_keys(keys);
+  if (!rows) return std::nullopt;
+  std::map<Key, size_t> wanted;
+  std::vector<KeyInterval> intervals;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const std::optional<Key>& row = (*rows)[i];
+    if (row && wanted.emplace(*row, i).second) intervals.push_back(KeyInterval::with_prefix(*row));
+  }
+  std::vector<py::object> values(keys.size());
+  EntryReader reader(rows_.held, KeySet(std::move(intervals)), keys.size() + 1, true);
+  while (reader.advance()) {
+    values[std::prev(wanted.upper_bound(reader.row_key()))->second] = lent(reader.entry().value);
+  }
+  return values;
+}
+
+std::unique_ptr<RecordStream> HeldRemote::open(const StandInView& view) {
+  return open_entry_stream(context_, view);
+}
+
+HeldShape HeldRemote::shape(Definitions& definitions) {
+  return shape_of(*whole(), definitions);
+}
+
+Type HeldRemote::key_type() const {
+  return type_in(*rows_.held, rows_.held->format.key);
+}
+
+Type HeldRemote::value_type() const {
+  return type_in(*rows_.held, rows_.held->format.value);
+}
+
+HeldEntries::Ptr HeldRemote::copy(py::handle empty) {
+  const Ptr copy = relative(retyped(*rows_.held, empty));
+  copy->rows_.keys = rows_.keys;
+  copy->size_ = size_;
+  copy->first_rank_ = first_rank_;
+  copy->build_ = build_;
+  if (*ordered_ && !PySet_Check(empty.ptr())) *copy->ordered_ = retyped(**ordered_, empty);
+  return copy;
+}
+
+HeldEntries::Ptr HeldRemote::as_set(std::function<py::object()> build) {
+  const Ptr set = relative(retyped(*rows_.held, py::set()));
+  set->build_ = std::move(build);
+  return set;
+}
+
+HeldEntries::Ptr HeldRemote::slice(uint64_t begin, uint64_t end) {
+  rank();
+  const Ptr slice = relative(rows_.held);
+  slice->size_ = end - begin;
+  slice->first_rank_ = *first_rank_ + begin;
+  slice->rows_.keys = KeySet({key_of_rank(*rows_.held, *slice->first_rank_),
+                              key_of_rank(*rows_.held, *first_rank_ + end)});
+  return slice;
+}
+
+HeldEntries::Ptr HeldRemote::sorted(bool paired, bool reverse) {
+  HeldCollection::Ptr held = sorted_list(*rows_.held, rows_.keys, paired, reverse);
+  return held ? relative(std::move(held)) : nullptr;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,78 @@
+// The entries behind the stand-in of a held dict, set or list. For the driver's thread only.
+#pragma once
+
+#include "driver/held/entry_reader.h"
+#include "driver/held/kinship.h"
+#include "driver/table_stream.h"
+#include "frontend/remote/held_entries.h"
+
+namespace chunkwise {
+
+// Some rows of a held collection's table.
+struct Stretch {
+  HeldCollection::Ptr held;
+  KeySet keys = KeySet::all();
+};
+
+class HeldRemote final : public HeldEntries {
+ public:
+  using Ptr = std::shared_ptr<HeldRemote>;
+
+  // `kin` is that of the elements that it shares with other collections.
+  static Ptr make(const StreamContext& context, HeldCollection::Ptr held, const std::string& name,
+                  const Kinship& kin = {});
+  // As HeldEntries::of.
+  static Ptr of(py::handle object);
+
+  // For a pass that looks into it, or changes it.
+  HeldCollection::Ptr whole();
+  // For a loop over it. A set that is in order is a list.
+  Stretch in_order();
+  Stretch in_any_order() const { return rows_; }
+
+  Kinship& kin() { return kin_; }
+  Kinship::Outlet outlet() const { return outlet_; }
+  bool fits_in_driver() const;
+
+  std::optional<std::vector<py::object>> fetch(std::span<const py::object> keys) override;
+  py::object fill(py::handle collection) override;
+  uint64_t fill_cost() const override;
+  std::optional<uint64_t> size() override { return size_; }
+  bool can_stream() const override { return true; }
+  std::unique_ptr<RecordStream> open(const StandInView& view) override;
+
+  HeldShape shape(Definitions& definitions) override;
+  Type key_type() const override;
+  Type value_type() const override;
+  HeldEntries::Ptr copy(py::handle empty) override;
+  HeldEntries::Ptr as_set(std::function<py::object()> build) override;
+  HeldEntries::Ptr slice(uint64_t begin, uint64_t end) override;
+  HeldEntries::Ptr sorted(bool paired, bool reverse) override;
+
+ private:
+  HeldRemote(const StreamContext& context, HeldCollection::Ptr held);
+
+  bool is_intact() override { return kin_.is_intact(outlet_); }
+  bool take_back() override { return kin_.take_back(outlet_); }
+
+  // One with the same elements.
+  Ptr relative(HeldCollection::Ptr held) const;
+  bool is_list() const { return !rows_.held->format.key; }
+  void rank();
+  std::optional<std::vector<std::optional<Key>>> row_keys(std::span<const py::object> keys);
+  std::vector<py::object> fetch_head(std::span<const py::object> indexes, uint64_t end);
+  py::object lent(py::object value);
+
+  const StreamContext& context_;
+  Stretch rows_;
+  uint64_t size_;
+  // Set for a list whose positions have no gaps: that of its first item.
+  std::optional<int64_t> first_rank_;
+  std::shared_ptr<HeldCollection::Ptr> ordered_ = std::make_shared<HeldCollection::Ptr>();
+  std::function<py::object()> build_;  // Of a set that no pass made.
+
+  Kinship kin_;
+  Kinship::Outlet outlet_ = Kinship::new_outlet();
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,170 @@
+#include "driver/loop_runner.h"
+
+#include <chrono>
+
+#include "base/probe.h"
+#include "driver/held/held_loop.h"
+#include "driver/view.h"
+#include "frontend/deferred.h"
+#include "frontend/interrupt.h"
+#include "frontend/remote/stand_in.h"
+#include "frontend/scoped.h"
+#include "frontend/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr uint64_t kFewRecords = 100;
+// Later passes are added to the last receipt.
+constexpr size_t kMaxReceipts = 1000;
+
+// The reason given for some stop in the loop.
+std::string why_it_stops(const Program& program) {
+  std::string reason;
+  for (const Function& function : program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      if (instruction.op == Op::kStop && reason.empty()) reason = instruction.name;
+    });
+  }
+  return reason;
+}
+
+}  // namespace
+
+bool LoopRunner::take_asker(const Asker& asker) {
+  const uint64_t identity = asker.identity();
+  if (identity == asker_) return false;
+  if (!out_of_step_.empty()) throw ModelUnfaithful{out_of_step_};
+  asker_ = identity;
+  return true;
+}
+
+std::string LoopRunner::unlowered(const Nest& nest, const std::string& reason) {
+  // If this costs the loop its model, the next run sees no nest, and should still say why.
+  context_.setbacks[{nullptr, receipt().line}] = {.next = Caution::kSequential, .reason = reason};
+  review_nest(nest, nullptr, nullptr);
+  return reason;
+}
+
+void LoopRunner::go_without_pass(const Asker& asker) {
+  if (!receipt_) review_nest(asker.nest(context_.source), nullptr, nullptr);
+}
+
+LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
+  const Nest nest = asker.nest(context_.source);
+  for (const auto& level : nest) {
+    if (level.out_of_step != nullptr) out_of_step_ = level.out_of_step->model;
+  }
+  const SourcePosition position = position_of(nest, context_.source);
+  if (!receipt_) {
+    if (context_.receipts.size() < kMaxReceipts) context_.receipts.emplace_back();
+    receipt_ = context_.receipts.size() - 1;
+  }
+  receipt().filename = position.filename;
+  receipt().line = position.line;
+  if (source_ != nullptr) receipt().source = StandIn::of(source_->owner)->name();
+  PassFailed& setback =
+      context_.setbacks
+          .try_emplace({nest.empty() ? nullptr : nest.front().loop, position.line},
+                       PassFailed{.next = Caution::kNone})
+          .first->second;
+  if (++passes_ > kMaxPasses) return unlowered(nest, too_many_stops_);
+  const Clock::time_point start = Clock::now();
+  std::optional<Result> result;
+  while (!result) {
+    result = attempt(nest, keys, setback);
+  }
+  receipt().seconds += std::chrono::duration<double>(Clock::now() - start).count();
+  return *result;
+}
+
+std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const KeySet& keys,
+                                                      PassFailed& setback) {
+  if (setback.next == Caution::kSequential) return unlowered(nest, setback.reason);
+  if (source_ != nullptr && StandIn::of(source_->owner) == nullptr) {
+    return unlowered(nest, "it uses all of what it loops over");
+  }
+  auto lowered =
+      lower_nest(nest, context_.source, context_.records,
+                 source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt);
+  if (const auto* failure = std::get_if<NotLowered>(&lowered)) {
+    return unlowered(nest, failure->reason);
+  }
+  auto& loop = std::get<LiveLoop>(lowered);
+  HeldLoop held(context_, nest, loop, source_);
+  if (held.prepare()) return std::nullopt;
+  const Plan plan =
+      held.obstacle().empty() ? plan_loop(loop.lowered) : Plan{.reason = held.obstacle()};
+  if (plan.mode == Mode::kSequential && held.fill_variables("a loop in which " + plan.reason)) {
+    return std::nullopt;
+  }
+  if (review_nest(nest, &loop, &plan)) return std::nullopt;
+  if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
+  if (plan.mode == Mode::kSequential || (plan.filter && source_ != nullptr)) return plan.reason;
+  if (source_ == nullptr && loop.stand_ins.empty() &&
+      make_views(context_, loop, plan, keys, *receipt_)) {
+    return PassOutcome();
+  }
+  if (std::string reason = why_it_stops(plan.program); !reason.empty()) {
+    too_many_stops_ = std::move(reason);
+  }
+  while (setback.next != Caution::kSequential) {
+    try {
+      return run_plan(plan, setback.next, keys, loop, held);
+    } catch (const PassFailed& failure) {
+      if (held.fill(failure.fill, "a loop in which " + failure.reason)) return std::nullopt;
+      CW_PROBE("driver.pass_failed");
+      setback = failure;
+      if (failure.spoiled) throw StartOver{};
+    }
+  }
+  return setback.reason;
+}
+
+PassOutcome LoopRunner::run_plan(const Plan& plan, Caution caution, const KeySet& keys,
+                                 LiveLoop& loop, HeldLoop& held) {
+  std::vector<py::object> variables;
+  for (const Place& place : loop.places) {
+    variables.push_back(place.get());
+  }
+  PassReceipt updated = receipt();
+  Holding holding = held.holding();
+  const Scoped threshold(Holding::threshold, current_run().holds_any_size ? 0 : Holding::threshold);
+  PassOutcome outcome = run_pass(plan, caution, keys,
+                                 source_ != nullptr ? *source_->rows.held->table : context_.table,
+                                 loop.definitions, variables, holding, updated);
+  // A few records taken by hand beforehand do not make it sequential.
+  if (read_in_order_ > kFewRecords) {
+    updated.mode = "partly";
+    updated.reason = receipt().reason;
+  }
+  receipt() = std::move(updated);
+  for (size_t i = 0; i < loop.places.size(); ++i) {
+    if (!loop.places[i].is_fixed()) loop.places[i].set(variables[i]);
+  }
+  held.commit(holding, outcome.stop.has_value());
+  if (loop.printed) py::handle(PySys_GetObject("stdout")).attr("writelines")(loop.printed);
+  for (const auto& [list, pairs] : loop.shortlists) {
+    // Items that come later might not be ordered with those that were dropped.
+    if (outcome.stop) throw ModelUnfaithful{kShortlists};
+    for (py::handle pair : pairs) {
+      list.get().attr("append")(pair[py::int_(1)]);
+    }
+  }
+  return outcome;
+}
+
+void LoopRunner::report_sequential(const std::string& reason) {
+  receipt().mode = "sequential";
+  receipt().engine = "python";
+  receipt().reason = reason;
+}
+
+void LoopRunner::count_read_in_order() {
+  ++receipt().records;
+  ++read_in_order_;
+}
+
+}  // namespace chunkwise

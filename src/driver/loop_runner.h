@@ -1,0 +1,60 @@
+// Turns the loops that ask one iterator for items into passes: lowers, plans and runs them, and
+// keeps their receipt. For the driver's thread only.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "driver/table_stream.h"
+#include "frontend/lower.h"
+
+namespace chunkwise {
+
+struct HeldSource;
+class HeldLoop;
+
+class LoopRunner {
+ public:
+  // Without a `source`, the iterator is over the job's table. Both must outlive this.
+  explicit LoopRunner(const StreamContext& context, HeldSource* source = nullptr)
+      : context_(context), source_(source) {}
+
+  // To be told who is asking for each item. True if it is not the loop that asked last.
+  bool take_asker(const Asker& asker);
+
+  // Runs the asker's loops on the items in `keys`, or says why they must be given those in order.
+  std::variant<PassOutcome, std::string> run(const Asker& asker, const KeySet& keys);
+  // For an asker that gets its items from the driver's memory.
+  void go_without_pass(const Asker& asker);
+
+  // Each stop costs another scan of the rest, so a loop that keeps stopping is read in order.
+  bool may_try_again() const { return passes_ <= kMaxPasses; }
+
+  // These follow a run.
+  PassReceipt& receipt() { return context_.receipts[*receipt_]; }
+  void report_sequential(const std::string& reason);
+  void count_read_in_order();
+
+ private:
+  static constexpr int kMaxPasses = 8;
+
+  using Result = std::variant<PassOutcome, std::string>;
+
+  std::string unlowered(const Nest& nest, const std::string& reason);
+  // None if the nest must be lowered again.
+  std::optional<Result> attempt(const Nest& nest, const KeySet& keys, PassFailed& setback);
+  PassOutcome run_plan(const Plan& plan, Caution caution, const KeySet& keys, LiveLoop& loop,
+                       HeldLoop& held);
+
+  const StreamContext& context_;
+  HeldSource* source_;
+  uint64_t asker_ = 0;
+  std::string out_of_step_;  // A model that may have read ahead, so that no other loop can follow.
+  std::optional<size_t> receipt_;
+  int passes_ = 0;
+  uint64_t read_in_order_ = 0;
+  std::string too_many_stops_ = "the loop is left and entered again too often";
+};
+
+}  // namespace chunkwise

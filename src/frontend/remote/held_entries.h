@@ -1,0 +1,54 @@
+// Remote entries that lie in the cluster, where passes can read them and they can be rearranged.
+// The driver implements it. For the driver's thread only.
+#pragma once
+
+#include <functional>
+
+#include "analysis/plan.h"
+#include "cpython/convert.h"
+#include "frontend/remote/remote.h"
+
+namespace chunkwise {
+
+class HeldEntries : public Remote {
+ public:
+  using Ptr = std::shared_ptr<HeldEntries>;
+
+  // Those of a stand-in or of its view, if they are all that there is to it: the job has changed
+  // nothing. Else null.
+  static Ptr of(py::handle object);
+
+  // As a pass that looks into it sees it.
+  virtual HeldShape shape(Definitions& definitions) = 0;
+
+  // Of a dict's or a set's keys, and of a dict's values or a list's items.
+  virtual Type key_type() const = 0;
+  virtual Type value_type() const = 0;
+
+  // The same entries for a container of the same sort: a Counter's for a dict, say.
+  virtual Ptr copy(py::handle empty) = 0;
+  // The keys as a set. `build` makes the real one, which alone knows its order.
+  virtual Ptr as_set(std::function<py::object()> build) = 0;
+
+  // These are for lists. With `paired` the items are (sort key, item). Null unless the sort keys
+  // are totally ordered.
+  virtual Ptr slice(uint64_t begin, uint64_t end) = 0;
+  virtual Ptr sorted(bool paired, bool reverse) = 0;
+
+ protected:
+  // Whether the values that it gave the driver are as they were.
+  virtual bool is_intact() = 0;
+  // Forgets them, unless one has a holder besides the stand-in.
+  virtual bool take_back() = 0;
+};
+
+// What a loop reads in place of the table's records.
+struct EntrySource {
+  py::object owner;  // The stand-in.
+  EntryPart part = EntryPart::kKeys;
+  std::function<HeldShape(Definitions&)> shape;  // Of the rows that it reads.
+  // The loop is to gather the entries again, each as its turn leaves it.
+  bool write_back = false;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,181 @@
+#include "program/sort_key.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "base/key.h"
+
+namespace chunkwise {
+namespace {
+
+bool is_real(Kind kind) {
+  return kind == Kind::kBool || kind == Kind::kInt || kind == Kind::kFloat;
+}
+
+bool is_sequence(Kind kind) {
+  return kind == Kind::kTuple || kind == Kind::kList;
+}
+
+// An int that compares as the float does.
+int64_t sort_key_of(double value) {
+  const auto bits = std::bit_cast<int64_t>(value == 0 ? 0.0 : value);
+  return bits < 0 ? bits ^ INT64_MAX : bits;
+}
+
+void append_int(Bytes& out, int64_t value) {
+  const uint64_t big_endian = __builtin_bswap64(static_cast<uint64_t>(value ^ INT64_MIN));
+  out.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
+}
+
+// The nearest float, and then what it leaves over: at most 512 either way.
+void append_whole(Bytes& out, int64_t value) {
+  const auto nearest = static_cast<double>(value);
+  const auto rest = static_cast<int>(value - static_cast<__int128>(nearest)) + 0x8000;
+  append_int(out, sort_key_of(nearest));
+  out += {static_cast<char>(rest >> 8), static_cast<char>(rest)};
+}
+
+void append_text(Bytes& out, std::string_view text) {
+  for (const char byte : text) {
+    out += byte;
+    if (byte == '\0') out += '\xff';
+  }
+  out += {'\0', '\0'};
+}
+
+// The sign, then the power of ten of the first digit, then the digits without trailing zeros.
+bool append_decimal(Bytes& out, std::string_view text) {
+  const bool negative = text.starts_with('-');
+  text.remove_prefix(negative ? 1 : 0);
+  if (text.ends_with("Infinity")) return out += negative ? '\0' : '\4', true;
+  if (text.find('N') != std::string_view::npos) return false;
+  int64_t exponent = 0;
+  if (const size_t mark = text.find_first_of("Ee"); mark != std::string_view::npos) {
+    std::from_chars(&text[mark + (text[mark + 1] == '+' ? 2 : 1)], text.end(), exponent);
+    text = text.substr(0, mark);
+  }
+  std::string digits(text);
+  exponent += static_cast<int64_t>(std::min(digits.find('.'), digits.size()));
+  std::erase(digits, '.');
+  const size_t first = digits.find_first_not_of('0');
+  if (first == std::string::npos) return out += '\2', true;
+  out += negative ? '\1' : '\3';
+  const size_t start = out.size();
+  append_int(out, exponent - static_cast<int64_t>(first));
+  out += digits.substr(first, digits.find_last_not_of('0') + 1 - first) + '\0';
+  for (size_t i = start; negative && i < out.size(); ++i) {
+    out[i] = static_cast<char>(~out[i]);
+  }
+  return true;
+}
+
+// Whether values of these types, met in any pair, can be compared.
+bool are_ordered(const std::vector<const Type*>& types) {
+  std::vector<const Shape*> shapes;
+  for (const Type* type : types) {
+    for (const Shape& shape : type->shapes) {
+      shapes.push_back(&shape);
+    }
+  }
+  if (shapes.empty()) return true;
+  const Kind kind = shapes.front()->kind;
+  const auto is_alike = [&](const Shape* shape) {
+    return is_real(kind) ? is_real(shape->kind) : shape->kind == kind;
+  };
+  if (!std::ranges::all_of(shapes, is_alike)) return false;
+  if (!is_sequence(kind)) return is_real(kind) || (kind >= Kind::kStr && kind <= Kind::kTimedelta);
+  for (size_t position = 0; position <= kMaxTuplePositions; ++position) {
+    std::vector<const Type*> items;
+    for (const Shape* shape : shapes) {
+      const size_t part = kind == Kind::kList || shape->number == kAnyLength ? 0 : position;
+      if (part < shape->parts.size()) items.push_back(&shape->parts[part]);
+    }
+    if (!are_ordered(items)) return false;
+    if (kind == Kind::kList) break;
+  }
+  return true;
+}
+
+}  // namespace
+
+bool is_totally_ordered(const Type& type) {
+  return are_ordered({&type});
+}
+
+bool is_plain_type(const Type& type) {
+  return std::ranges::all_of(type.shapes, [](const Shape& shape) {
+    if (shape.kind == Kind::kTuple) return std::ranges::all_of(shape.parts, is_plain_type);
+    return shape.kind < Kind::kTuple && shape.kind != Kind::kBool && shape.kind != Kind::kFloat &&
+           shape.kind != Kind::kDecimal;
+  });
+}
+
+bool holds_mutables(const Type& type) {
+  return std::ranges::any_of(type.shapes, [](const Shape& shape) {
+    if (shape.kind == Kind::kTuple || shape.kind == Kind::kFrozenSet) {
+      return std::ranges::any_of(shape.parts, holds_mutables);
+    }
+    return shape.kind > Kind::kTuple && shape.kind != Kind::kRecord && shape.kind < Kind::kLibrary;
+  });
+}
+
+bool append_sort_key(Bytes& out, const Value& value) {
+  switch (value.kind()) {
+    case Kind::kBool:
+    case Kind::kInt:
+      append_whole(out, value.number());
+      return true;
+    case Kind::kFloat:
+      append_int(out, sort_key_of(value.as_float()));
+      out += {'\x80', '\0'};
+      return !std::isnan(value.as_float());
+    case Kind::kStr:
+    case Kind::kBytes:
+      append_text(out, value.text());
+      return true;
+    case Kind::kDecimal:
+      return append_decimal(out, value.text());
+    case Kind::kTuple:
+    case Kind::kList:
+      for (const Value& item : value.items()) {
+        out += '\1';
+        if (!append_sort_key(out, item)) return false;
+      }
+      out += '\0';
+      return true;
+    default:
+      append_int(out, value.number());
+      return true;
+  }
+}
+
+ColumnType sort_column_type(const Packing& packing, const Schema& schema) {
+  const bool is_number = packing.column && value_width(schema.columns[*packing.column].type) == 8;
+  return is_number ? ColumnType::kInt : ColumnType::kBytes;
+}
+
+bool SortColumn::fill(const Schema& schema, RecordBatch& rows) const {
+  ColumnData keys = rows.columns.at(column);
+  const ColumnBatch batch = rows.view(schema);
+  Bytes bytes;
+  for (size_t row = 0; row < rows.size; ++row) {
+    const Value value = unpack(values, schema, batch, row);
+    if (keys.type == ColumnType::kInt) {
+      const bool is_float = value.kind() == Kind::kFloat;
+      if (is_float && std::isnan(value.as_float())) return false;
+      const int64_t key = is_float ? sort_key_of(value.as_float()) : value.number();
+      keys.append(descending ? ~key : key);
+      continue;
+    }
+    bytes.clear();
+    // A key escapes its zero bytes, and has a position too.
+    if (!append_sort_key(bytes, value) || bytes.size() > kMaxKeyBytes / 3) return false;
+    if (descending) std::ranges::transform(bytes, bytes.begin(), std::bit_not());
+    keys.append(std::string_view(bytes));
+  }
+  rows.columns[column] = std::move(keys);
+  return true;
+}
+
+}  // namespace chunkwise

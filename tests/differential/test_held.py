@@ -1,0 +1,51 @@
+"""Dicts, sets and lists that stay in the cluster; see docs/held-collections.md."""
+
+import pytest
+import tables
+from harness import answer_of, check, job_module, reference, split
+from test_language import load
+
+LARGE_SOURCE = (tables.ROOT / "bench" / "workload" / "large_jobs.py").read_text()
+LARGE = tables.workload_module("large_jobs").LARGE
+
+
+def run_held(source, table, function="job", parameters=None):
+    """Checks the answer with everything held, in both engines, and returns the native run."""
+    with job_module() as module:
+        expected = reference(module, source, table, function, parameters or {})
+        for native, size in ((False, 3), (False, 40), (True, 40)):
+            options = dict(native=native, piece_records=size, threshold=0)
+            run = split(source, table, function, parameters, **options)
+            assert answer_of(run) == expected, (run.passes, run.collections)
+    return run
+
+
+def assert_nothing_came_to_the_driver(run):
+    assert run.modes == {"parallel"}, run.reasons
+    assert run.collections
+    named = [note for note in run.collections if not note.startswith(("a list ", "out "))]
+    assert [note for note in named if "driver" in note or "cannot" in note] == []
+
+
+@pytest.mark.parametrize("source", load("held.txt"))
+def test_stays_in_the_cluster(source):
+    assert_nothing_came_to_the_driver(run_held(source, tables.awkward()))
+
+
+@pytest.mark.parametrize("source", load("held_traps.txt"))
+def test_cannot_be_told_from_the_real_thing(source):
+    run_held(source, tables.awkward())
+
+
+@pytest.mark.parametrize("job, draw", [pytest.param(j, d, id=j.__name__) for j, d in LARGE])
+def test_large_job_is_exact_and_parallel(job, draw):
+    table = tables.transactions(4000)
+    parameters = draw(tables.workload_module("data").account_count(4000))
+    run = run_held(LARGE_SOURCE, table, job.__name__, parameters)
+    if job.__name__ == "rings":
+        assert run.passes[0]["mode"] == "partly"
+    elif job.__name__ == "communities":
+        assert run.modes == {"parallel"}, run.reasons
+    else:
+        assert_nothing_came_to_the_driver(run)
+    assert run.engines == {"native"}, run.reasons
