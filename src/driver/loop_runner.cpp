@@ -104,7 +104,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
   if (plan.mode == Mode::kSequential || (plan.filter && source_ != nullptr)) return plan.reason;
   if (source_ == nullptr && loop.stand_ins.empty() &&
-      make_views(context_, loop, plan, keys, *receipt_)) {
+      make_views(context_, nest, loop, plan, keys, *receipt_)) {
     return PassOutcome();
   }
   if (std::string reason = why_it_stops(plan.program); !reason.empty()) {

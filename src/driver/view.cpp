@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "cpython/scalars.h"
 #include "frontend/inputs.h"
+#include "frontend/liveness.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "frontend/table_object.h"
@@ -17,12 +18,44 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+// Building costs about as much as this many records for each entry that a stand-in counts.
+constexpr uint64_t kRecordsPerEntry = 8;
+
+// Hears how large the table is, which every round says.
+class SizedLink : public TableLink {
+ public:
+  explicit SizedLink(TableLink& link) : link_(link) {}
+
+  uint64_t records() const { return records_; }
+
+  const Schema& schema() const override { return link_.schema(); }
+  Page read_page(const PageRequest& request) override { return link_.read_page(request); }
+
+  RoundResult run_round(const RoundRequest& request) override {
+    RoundResult result = link_.run_round(request);
+    records_ = result.table_records;
+    return result;
+  }
+
+ private:
+  TableLink& link_;
+  uint64_t records_ = 0;
+};
+
+// The name under which a loop's views are banned, like a model.
+std::string ban_of(const LiveLoop& loop) {
+  return fmt::format("<views of {}:{}>", loop.lowered.program.files.front(),
+                     loop.lowered.line.line);
+}
+
 // A loop that was put off, with its variables as they were at its entry.
 class PutOffLoop {
  public:
   PutOffLoop(const StreamContext& context, const LiveLoop& loop, Plan plan, KeySet keys,
              size_t receipt)
       : context_(context),
+        table_(context.table),
+        ban_(ban_of(loop)),
         plan_(std::move(plan)),
         keys_(std::move(keys)),
         receipt_(receipt),
@@ -34,45 +67,47 @@ class PutOffLoop {
     if (loop.lowered.program.functions.size() > 1) code_.emplace(loop, Inputs::kCodeOnly);
   }
 
-  const Schema& schema() const { return context_.table.schema(); }
-  const PassReceipt& receipt() const { return context_.receipts[receipt_]; }
+  const SizedLink& table() const { return table_; }
 
   // A new collection with the entries for `keys`. A walk often asks each of its views for the same.
   py::object part_of(VariableIndex variable, const KeySet& keys) {
     if (keys != last_keys_ || last_.empty() || !last_[variable]) {
-      last_ = run(keys, variable, {});
+      last_ = run(keys);
       last_keys_ = keys;
     }
     return std::move(last_[variable]);
   }
 
-  void build(VariableIndex variable, py::handle collection) {
-    run(KeySet::all(), variable, collection);
+  // The job starts again and runs the loop in its turn, where the result can stay in the cluster.
+  [[noreturn]] void give_up() const {
+    CW_PROBE("driver.view_given_up");
+    give_up_model(ban_);
   }
 
  private:
-  // Returns the variables afterwards. `collection`, unless it is null, is that of `variable`.
-  std::vector<py::object> run(const KeySet& keys, VariableIndex variable, py::handle collection) {
+  // Returns the variables afterwards.
+  std::vector<py::object> run(const KeySet& keys) {
     const Scoped looking(splitter_is_looking, true);
-    if (code_ && !code_->unchanged()) give_up_model(kViews);
+    if (code_ && !code_->unchanged()) give_up();
     const Clock::time_point start = Clock::now();
-    PassReceipt updated = receipt();
-    for (Caution caution = Caution::kNone;;) {
+    PassReceipt receipt = context_.receipts[receipt_];
+    for (Caution caution = Caution::kNone; caution != Caution::kSequential;) {
       std::vector<py::object> variables = fresh_variables();
-      if (collection) variables[variable] = py::reinterpret_borrow<py::object>(collection);
+      Holding nothing;
       try {
-        Holding nothing;
-        const PassOutcome outcome = run_pass(plan_, caution, keys_.intersect(keys), context_.table,
-                                             definitions_, variables, nothing, updated);
-        if (outcome.stop) give_up_model(kViews);
-        updated.seconds += std::chrono::duration<double>(Clock::now() - start).count();
-        context_.receipts[receipt_] = std::move(updated);
+        if (run_pass(plan_, caution, keys_.intersect(keys), table_, definitions_, variables,
+                     nothing, receipt)
+                .stop) {
+          break;
+        }
+        receipt.seconds += std::chrono::duration<double>(Clock::now() - start).count();
+        context_.receipts[receipt_] = std::move(receipt);
         return variables;
       } catch (const PassFailed& failure) {
-        if ((caution = failure.next) == Caution::kSequential) give_up_model(kViews);
-        variables[variable].attr("clear")();
+        caution = failure.next;
       }
     }
+    give_up();
   }
 
   // What the loop changes starts empty, so the rest can be made once.
@@ -88,6 +123,8 @@ class PutOffLoop {
   }
 
   const StreamContext& context_;
+  SizedLink table_;
+  const std::string ban_;
   const Plan plan_;
   const KeySet keys_;
   const size_t receipt_;
@@ -123,7 +160,7 @@ class View : public Remote {
       : loop_(std::move(loop)), variable_(variable) {}
 
   std::optional<std::vector<py::object>> fetch(std::span<const py::object> keys) override {
-    const std::optional<KeySet> records = records_of(loop_->schema(), keys);
+    const std::optional<KeySet> records = records_of(loop_->table().schema(), keys);
     if (!records) return std::nullopt;
     CW_PROBE("driver.view_fetch");
     const py::object found = loop_->part_of(variable_, *records);
@@ -137,38 +174,46 @@ class View : public Remote {
     return values;
   }
 
-  py::object fill(py::handle collection) override {
-    loop_->build(variable_, collection);
-    return py::reinterpret_borrow<py::object>(collection);
-  }
+  py::object fill(py::handle /*collection*/) override { loop_->give_up(); }
 
-  uint64_t fill_cost() const override { return 1'000'000; }
+  uint64_t fill_cost() const override { return loop_->table().records() / kRecordsPerEntry; }
 
  private:
   std::shared_ptr<PutOffLoop> loop_;
   VariableIndex variable_;
 };
 
-bool may_be_view(const LiveLoop& loop, VariableIndex variable) {
-  const auto spot = loop.spots.find(variable);
-  return spot != loop.spots.end() && spot->second.seems_only_looked_up();
+// A guess that saves starting again: whether another loop over the same source uses the name.
+bool is_read_by_another_pass(const Nest& nest, const std::string& name) {
+  const Node& first = *nest.front().loop;
+  const Node& own = first.parent->is_comprehension() ? *first.parent : first;
+  const std::string& source = own.at("iter").word("id");
+  return !source.empty() && std::ranges::any_of(own.tree->nodes, [&](const Node& other) {
+    const Node* iterable = other.child("iter");
+    return &other != &own && iterable != nullptr && iterable->is_name(source) &&
+           mentions(other, name);
+  });
 }
 
 }  // namespace
 
-bool make_views(const StreamContext& context, LiveLoop& loop, const Plan& plan, const KeySet& keys,
-                size_t receipt) {
-  const auto is_candidate = [&](const auto& spot) {
-    const Value& value = loop.lowered.facts[spot.first].value;
-    return may_be_view(loop, spot.first) && value.items().size() <= 1 &&
-           value.kind() != Kind::kList;
+bool make_views(const StreamContext& context, const Nest& nest, LiveLoop& loop, const Plan& plan,
+                const KeySet& keys, size_t receipt) {
+  const auto may_be_view = [&](VariableIndex variable) {
+    const auto spot = loop.spots.find(variable);
+    const Value& value = loop.lowered.facts[variable].value;
+    return spot != loop.spots.end() && spot->second.seems_only_looked_up() &&
+           value.items().size() <= 1 && value.kind() != Kind::kList &&
+           !is_read_by_another_pass(nest, spot->second.name());
   };
+  const auto is_candidate = [&](const auto& spot) { return may_be_view(spot.first); };
   if (plan.mode != Mode::kParallel || plan.filter || loop.printed || !loop.shortlists.empty() ||
-      std::ranges::none_of(loop.spots, is_candidate) || current_run().banned.contains(kViews)) {
+      std::ranges::none_of(loop.spots, is_candidate) ||
+      current_run().banned.contains(ban_of(loop))) {
     return false;
   }
   const std::vector<VariableIndex> built = find_separable(loop.lowered);
-  if (built.empty() || !std::ranges::all_of(built, [&](auto i) { return may_be_view(loop, i); })) {
+  if (built.empty() || !std::ranges::all_of(built, may_be_view)) {
     return false;
   }
   CW_PROBE("driver.view");

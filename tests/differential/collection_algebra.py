@@ -160,6 +160,8 @@ ANY_KIND = [
     "see(sum(len({c}) for t in txns))",
     "see({c})",
     "{c}.clear()",
+    "{c} //= 2",
+    "{c} *= 2",
 ]
 WHOLE = dict(
     dict=[

@@ -27,6 +27,8 @@ def statement(e, depth):
     inner = e.pick("t.small", "t.small", "0", "t.tag", "key")
     row = e.pick("g[t.k]", "g[t.k]", "g[t.k]", "row", "g.get(t.k, {})", "g.setdefault(t.k, {})")
     entry, x = e.pick(*ENTRIES), e.pick("1", "t.x", e.number(1))
+    if depth > 0 and e.chance(0.2):
+        return f"{row}[{inner}] = 1\n{statement(e, depth - 1)}\n{row}[{inner}] += 1"
     if depth > 0 and e.chance(0.45):
         body = indent(block(e, depth - 1))
         test = e.pick(
@@ -84,7 +86,9 @@ def write(seed):
         f"for t in txns:\n{indent(steps)}",
     ]
     lines += r.sample(["n = 0", "rate = -1", "weights['a'] = 9", "chosen.clear()"], 2)
-    lines.append(f"return [(g.get(k), {e.pick('k', 'h.get(k)')}) for k in (0, 1)], weights")
+    # No record has the key -1, so a lookup of it meets no exception that the proof has missed.
+    keys = e.pick([-1], [-1], [0, 1], [3, 9])
+    lines.append(f"return [(g.get(k), {e.pick('k', 'h.get(k)')}) for k in {keys}], weights")
     body = "\n".join(lines)
     helpers = [text for name, text in random_programs.HELPERS.items() if name in body]
     job = f"def job(txns, n, rate, chosen, weights):\n{indent(body)}\n"

@@ -202,6 +202,12 @@ PyObject* on_real_objects(PyObject* left, PyObject* right) {
   });
 }
 
+PyObject* power_in_place(PyObject* left, PyObject* right, PyObject* modulus) {
+  return for_python([&] {
+    return owned(PyNumber_InPlacePower(real_object(left, "an operator").ptr(), right, modulus));
+  });
+}
+
 PyObject* compare(PyObject* left, PyObject* right, int relation) {
   return for_python([&] {
     return owned(PyObject_RichCompare(real_object(left, "a comparison").ptr(),
@@ -227,6 +233,12 @@ std::vector<PyType_Slot> with_common_slots(std::vector<PyType_Slot> slots) {
        slot(Py_nb_inplace_subtract, on_real_objects<PyNumber_InPlaceSubtract>),
        slot(Py_nb_inplace_multiply, on_real_objects<PyNumber_InPlaceMultiply>),
        slot(Py_nb_inplace_true_divide, on_real_objects<PyNumber_InPlaceTrueDivide>),
+       slot(Py_nb_inplace_floor_divide, on_real_objects<PyNumber_InPlaceFloorDivide>),
+       slot(Py_nb_inplace_remainder, on_real_objects<PyNumber_InPlaceRemainder>),
+       slot(Py_nb_inplace_lshift, on_real_objects<PyNumber_InPlaceLshift>),
+       slot(Py_nb_inplace_rshift, on_real_objects<PyNumber_InPlaceRshift>),
+       slot(Py_nb_inplace_matrix_multiply, on_real_objects<PyNumber_InPlaceMatrixMultiply>),
+       slot(Py_nb_inplace_power, power_in_place),
        slot(Py_nb_inplace_or, on_real_objects<PyNumber_InPlaceOr>),
        slot(Py_nb_inplace_and, on_real_objects<PyNumber_InPlaceAnd>),
        slot(Py_nb_inplace_xor, on_real_objects<PyNumber_InPlaceXor>)});
