@@ -55,6 +55,13 @@ void narrow_records(Loop& loop, const Inference& inference) {
   });
 }
 
+bool makes_sets_in_order(const Heap& heap) {
+  for (uint32_t id = 0; id < heap.size(); ++id) {
+    if (heap[id].is(kSets) && !heap[id].is_loose_set()) return true;
+  }
+  return false;
+}
+
 // The driver keeps the parts of a record in the record.
 void send_parts_home(Loop& loop, Function& function) {
   rewrite(function, function.body, [&](Instruction& instruction, Builder& out) {
@@ -96,7 +103,16 @@ Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
                                                                                  : Role::kConstant;
     variable.type = type_of(loop.facts[index].value);
   }
-  return describe_arguments(loop, inference);
+  for (VariableIndex index = 0; index < loop.facts.size(); ++index) {
+    loop.program.orders_sets |= loop.facts[index].layout_seen;
+  }
+  loop.program.orders_sets &= makes_sets_in_order(inference.heap);
+  Arguments arguments = describe_arguments(loop, inference);
+  loop.logs_loose_sets.clear();
+  for (const std::vector<Argument>& call : arguments) {
+    loop.logs_loose_sets.push_back(std::ranges::any_of(call, &Argument::holds_loose_set));
+  }
+  return arguments;
 }
 
 Register load_from_home(const Loop& loop, VariableIndex variable, Builder& out) {
@@ -138,7 +154,7 @@ void assemble(Loop loop, std::vector<Bound> bounds, Plan& plan) {
       const bool reaches_state = step.op == Op::kLoad || step.op == Op::kStore;
       shows = shows || (reaches_state && loop.facts[step.index].layout_seen);
     });
-    plan.shows_set_order.push_back(shows);
+    plan.shows_set_order.push_back(shows && loop.logs_loose_sets[plan.shows_set_order.size()]);
   }
   plan.sides = std::move(loop.sides);
   plan.remarks = std::move(loop.remarks);

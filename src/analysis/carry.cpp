@@ -116,7 +116,7 @@ std::string why_not_carried(const Loop& loop, const Inference& inference, const 
     const bool is_code = object.is(kinds_of(kIterator, Kind::kFunction, Kind::kBuilt));
     if (is_code && (!object.at_entry || !inference.is_frozen({0, {id}})))
       return "holds an iterator or a closure";
-    if (object.is(kSets) && facts.layout_seen) {
+    if (object.is_loose_set() && facts.layout_seen) {
       return "holds a set whose order is seen after the loop; use sorted() on it there";
     }
     const bool is_refilled = value.objects.contains(id) && !inference.rebound.contains(variable) &&

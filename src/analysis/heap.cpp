@@ -235,6 +235,11 @@ IndexSet Heap::mutable_reach(const Abstract& value) const {
   return objects;
 }
 
+bool Heap::holds_loose_set(const Abstract& value) const {
+  return std::ranges::any_of(reach(value),
+                             [&](uint32_t id) { return objects_[id].is_loose_set(); });
+}
+
 Kinds Heap::object_kinds(const IndexSet& objects) const {
   Kinds kinds = 0;
   for (const uint32_t id : objects) {

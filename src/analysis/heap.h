@@ -77,6 +77,8 @@ struct Object {
   };
 
   bool is(Kinds kinds) const { return (kinds_of(kind) & kinds) != 0; }
+  // Whether it is a set that a copy might go through in another order.
+  bool is_loose_set() const { return is(kSets) && (!born_in_order || scrambled); }
 
   Kind kind = kIterator;
   uint32_t index = 0;  // Of its class or function.
@@ -93,6 +95,9 @@ struct Object {
   bool loses_items = false;
   bool shifts = false;   // A sequence whose length or order changes.
   bool bounded = false;  // A deque with a maxlen.
+  // A set whose layout follows from the order of its members' arrival, until it is scrambled.
+  bool born_in_order = false;
+  bool scrambled = false;
 };
 
 class Heap {
@@ -128,6 +133,7 @@ class Heap {
   IndexSet reach(const Abstract& value) const;
   IndexSet mutable_reach(const Abstract& value) const;
   Abstract everything_in(const Abstract& value) const;
+  bool holds_loose_set(const Abstract& value) const;
   // The kinds of the value's objects.
   Kinds object_kinds(const IndexSet& objects) const;
 

@@ -318,6 +318,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
     }
     for (const uint32_t id : heap_.reach(call.at(0))) {
       const uint32_t copy = *clone({0, {id}}).objects.begin();
+      heap_.mark(heap_[copy].scrambled);
       if (copy == id) continue;
       const Object original = heap_[id];
       for (const Object::Part& part : original.parts) {
@@ -337,6 +338,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
   const uint32_t id = *result.objects.begin();
   cannot_raise(call.positional.empty() && call.keywords.empty());
   if (!now_->may_raise) heap_[id].length = 0;
+  heap_[id].born_in_order = kind == Kind::kSet && !now_->may_raise;
 
   if (name == "builtins.dict.fromkeys") {
     heap_.add_key(id, in_order(call.at(0)));

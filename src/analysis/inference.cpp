@@ -294,12 +294,8 @@ Abstract Inferrer::evaluate(const Instruction& instruction, const Call& call) {
       return render(call.at(0)), Abstract{kStr};
     case Op::kConcatenate:
       return cannot_raise(), Abstract{kStr};
-    case Op::kUnbox: {
-      const auto [known, is_new] = constants_.try_emplace(&instruction);
-      if (is_new)
-        known->second = heap_.describe(loop_.program.boxes[instruction.index].type, false);
-      return cannot_raise(), known->second;
-    }
+    case Op::kUnbox:
+      return cannot_raise(), unbox(loop_.program.boxes[instruction.index]);
     case Op::kCallLibrary:
       return call_library(instruction.name, call);
     case Op::kCallMethod:
@@ -354,6 +350,16 @@ Abstract Inferrer::load(VariableIndex variable) {
   return value;
 }
 
+Abstract Inferrer::unbox(const Box& box) {
+  const auto [known, is_new] = constants_.try_emplace(instruction_);
+  if (!is_new) return known->second;
+  known->second = heap_.describe(box.type, false);
+  for (const uint32_t id : heap_.reach(known->second)) {
+    heap_[id].born_in_order = box.orders_sets && heap_[id].kind == Kind::kSet;
+  }
+  return known->second;
+}
+
 Abstract Inferrer::make(const Instruction& instruction, const Call& call) {
   cannot_raise();
   const std::vector<Abstract>& items = call.positional;
@@ -366,6 +372,7 @@ Abstract Inferrer::make(const Instruction& instruction, const Call& call) {
     case Op::kMakeSet:
       run_special_methods(call.all());
       cannot_raise(is_hashable(call.all()));
+      heap_[fresh(Kind::kSet, 0, UINT32_MAX)].born_in_order = items.size() <= 1;
       return holding(Kind::kSet, call.all());
     case Op::kMakeDict:
       id = fresh(Kind::kDict);
@@ -453,6 +460,7 @@ Abstract Inferrer::in_order(const Abstract& iterable) {
 void Inferrer::mutate(uint32_t id, bool shifts, bool loses_items) {
   now_->mutated.insert(id);
   heap_.mark(heap_[id].changes);
+  if (instruction_->name != "add") heap_.mark(heap_[id].scrambled);
   if (shifts) heap_.mark(heap_[id].shifts);
   if (loses_items) heap_.mark(heap_[id].loses_items);
 }

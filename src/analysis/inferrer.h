@@ -55,6 +55,7 @@ class Inferrer {
   void assign(Register result, const Abstract& value, State& state);
   Abstract evaluate(const Instruction& instruction, const Call& call);
   Abstract load(VariableIndex variable);
+  Abstract unbox(const Box& box);
   Abstract make(const Instruction& instruction, const Call& call);
   void summarise();
 

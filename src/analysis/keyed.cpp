@@ -4,6 +4,7 @@
 #include <map>
 
 #include "analysis/cell_writer.h"
+#include "analysis/nested_cells.h"
 
 namespace chunkwise::analysis {
 
@@ -31,6 +32,7 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
        facts.value.items().back().kind() == Kind::kNone)) {
     return std::nullopt;
   }
+  if (auto nested = find_nested_cell(loop, inference, variable, keys)) return nested;
   const auto definitions = sole_definitions(loop.body());
   const auto is_leading = [&](Register r) { return keys.contains(r); };
   Cell cell{.container = variable};
@@ -89,9 +91,6 @@ void use_cells(Loop& loop, std::vector<Cell>& cells) {
     std::ranges::for_each(writers, [&](const CellWriter& writer) { writer.load(out, key); });
   };
   follow_leading_key(loop, log, load);
-  for (const Cell& cell : cells) {
-    keep_set_order(loop, cell);
-  }
 }
 
 void follow_leading_key(Loop& loop, const KeyAction& leave, const KeyAction& enter) {
@@ -144,6 +143,7 @@ void put_back(Loop& loop, const Cell& cell, Builder& out, Register key, Register
     if (!cell.position)
       return of_set ? void(out.call_method("add", {container, key}))
                     : out.set_item(container, key, value);
+    if (cell.is_nested) return put_back_nested(loop, out, container, key, value);
     const Register member = out.new_register();
     out.nest(
         {.op = Op::kForEach, .result = member, .arguments = {value}, .index = loop.new_label()},

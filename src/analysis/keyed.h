@@ -27,9 +27,6 @@ void follow_leading_key(Loop& loop, const KeyAction& leave, const KeyAction& ent
 // if the variable is not keyed, or is read after the loop.
 bool use_plain_cell(Loop& loop, VariableIndex variable);
 
-// Lets the driver rebuild the very layout of the sets in a cell, if that can be done.
-void keep_set_order(Loop& loop, const Cell& cell);
-
 // Writes the driver's code that puts a cell's state in its container. `present` and `deleted` hold
 // bools, or are kNoRegister for true and for false.
 void put_back(Loop& loop, const Cell& cell, Builder& out, Register key, Register value,

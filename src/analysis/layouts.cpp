@@ -32,10 +32,6 @@ Type likely(Type type) {
   return type;
 }
 
-bool is_any_set(const Shape& shape) {
-  return shape.kind == Kind::kSet || shape.kind == Kind::kFrozenSet;
-}
-
 // A total stands for its addends only in a slot that surely holds an int.
 bool needs_each_addend(const Sink& sink, const Function& handler) {
   bool starts_sum = false;
@@ -77,6 +73,8 @@ void share_schema(Route& route) {
 
 Layouts::Layouts(const Basis& basis, const Log& log, const Sightings& seen)
     : basis_(basis), loop_(*basis.split), log_(log) {
+  shows_sets_ = std::ranges::any_of(
+      log.variables, [&](VariableIndex variable) { return loop_.facts[variable].layout_seen; });
   for (const SinkIndex sink : log.sinks) {
     Call& call = calls_.emplace_back(Call{sink, basis.arguments[sink]});
     const auto sighting = seen.find(sink);
@@ -91,15 +89,12 @@ Layouts::Layouts(const Basis& basis, const Log& log, const Sightings& seen)
 }
 
 bool Layouts::is_possible() const {
-  const bool shows_sets = std::ranges::any_of(
-      log_.variables, [&](VariableIndex variable) { return loop_.facts[variable].layout_seen; });
   return !calls_.empty() && std::ranges::none_of(calls_, [&](const Call& call) {
     const Sink& sink = loop_.program.sinks[call.sink];
     return sink.fold == Fold::kExactSum ||
            (sink.fold == Fold::kSum && has_kind(call.arguments[sink.keys].type, Kind::kList)) ||
            std::ranges::any_of(call.arguments, [&](const Argument& argument) {
-             return holds_code(argument.type) ||
-                    (shows_sets && has_shape(argument.type, is_any_set));
+             return holds_code(argument.type) || (shows_sets_ && argument.holds_loose_set);
            });
   });
 }
@@ -127,6 +122,7 @@ std::optional<Layouts::Call> Layouts::base_of(VariableIndex variable) const {
 }
 
 void Layouts::add_output(Route& route, const Call& call, Output output) const {
+  route.format.orders_sets = shows_sets_;
   output.sink = call.sink;
   output.arguments.resize(call.arguments.size());
   if (call.position) {
@@ -244,6 +240,7 @@ Route Layouts::as_entries() const {
   add_group(format, basis_.grouping, loop_.program.schema.columns[0].name);
   add_position(format);
   format.schema.key.pop_back();
+  format.orders_sets = shows_sets_;
   const std::vector<Argument>& arguments = calls_[0].arguments;
   Output output{.arguments = {Packing{0}, Packing{format.position}}, .keeps_ends = true};
   const auto add = [&] {

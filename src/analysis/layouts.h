@@ -39,6 +39,7 @@ class Layouts {
   const Loop& loop_;
   const Log& log_;
   std::vector<Call> calls_;
+  bool shows_sets_ = false;  // The job may see the order of a set in the log.
 };
 
 }  // namespace chunkwise::analysis

@@ -104,6 +104,7 @@ Arguments describe_arguments(const Loop& loop, const Inference& inference) {
     for (size_t i = 0; emit.op == Op::kEmit && i < emit.arguments.size(); ++i) {
       Argument& argument = arguments[emit.index][i];
       widen(argument.type, type_from(inference.heap, inference.of(emit).arguments[i]));
+      argument.holds_loose_set |= inference.heap.holds_loose_set(inference.of(emit).arguments[i]);
       const Instruction* source = definitions[emit.arguments[i]];
       std::optional<ColumnIndex> column;
       if (source != nullptr && source->op == Op::kField) column = source->index;

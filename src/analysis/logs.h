@@ -8,8 +8,9 @@
 namespace chunkwise::analysis {
 
 struct Argument {
-  Type type;                   // All that it may be.
-  std::string name = "...";    // Its column's, if it is a field.
+  Type type;                 // All that it may be.
+  std::string name = "...";  // Its column's, if it is a field.
+  bool holds_loose_set = false;
   bool is_leading_key = true;  // In every call.
 };
 

@@ -32,6 +32,8 @@ struct Cell {
   // Set where keys are tuples: the leading key's position. The cell is then a container like the
   // original, with the current key's entries. Otherwise it is the entry, unbound while absent.
   std::optional<size_t> position;
+  // The leading key is that of the container's values. The cell is like the original here too.
+  bool is_nested = false;
   bool deletes = false;
 
   VariableIndex value = 0;
@@ -63,6 +65,7 @@ struct Loop {
   // Cells that are ordinary variables, each with the variable that holds its key.
   std::vector<std::pair<Cell, VariableIndex>> plain_cells;
   std::vector<SideUse> sides;
+  std::vector<bool> logs_loose_sets;  // By sink, once it is settled.
   std::vector<Remark> remarks;
   // How many functions the front end made, and how many variables the driver has.
   size_t given_functions = 0;

@@ -7,6 +7,7 @@
 
 #include "analysis/inferrer.h"
 #include "analysis/liveness.h"
+#include "analysis/nested_cells.h"
 #include "analysis/sides.h"
 #include "analysis/simplify.h"
 #include "program/compare.h"
@@ -200,10 +201,11 @@ void normalize(Loop& loop) {
     simplify(loop);
     const Inference inference(loop);
     if (!promote_privates(loop, inference) && !reuse_branches(loop, inference) &&
-        !split_records(loop, inference) && !freeze_defaultdicts(loop, inference) &&
-        !test_before_lookups(loop, inference) && !freeze_keys(loop, inference) &&
-        !spell_out_updates(loop, inference) && !test_for_none(loop, inference) &&
-        !recompute_memos(loop, inference) && !read_held(loop, inference)) {
+        !skip_key_views(loop, inference) && !split_records(loop, inference) &&
+        !freeze_defaultdicts(loop, inference) && !test_before_lookups(loop, inference) &&
+        !freeze_keys(loop, inference) && !spell_out_updates(loop, inference) &&
+        !test_for_none(loop, inference) && !recompute_memos(loop, inference) &&
+        !create_by_setdefault(loop, inference) && !read_held(loop, inference)) {
       return;
     }
   }

@@ -39,6 +39,9 @@ bool recompute_memos(Loop& loop, const Inference& inference);
 // `n or 0` on an int tests for None instead.
 bool test_for_none(Loop& loop, const Inference& inference);
 
+// `key in d.keys()` asks the dict itself.
+bool skip_key_views(Loop& loop, const Inference& inference);
+
 // `update` becomes the changes that it makes one by one.
 bool spell_out_updates(Loop& loop, const Inference& inference);
 

@@ -350,7 +350,7 @@ bool RegionFinder::can_hand_over(const Region& region) {
   for (const VariableIndex variable : driver_variables_) {
     for (const uint32_t id : reached& inference_.reach[variable]) {
       if (heap[id].is_mutable) kept.insert(id);
-      if (heap[id].is(kSets) && terms_.loop().facts[variable].layout_seen) {
+      if (heap[id].is_loose_set() && terms_.loop().facts[variable].layout_seen) {
         unfit.insert(id);
       }
     }

@@ -62,13 +62,18 @@ class Router {
   // Its entries at loop entry will be copies afterwards.
   bool can_be_remade(VariableIndex variable) const {
     const VariableFacts& facts = loop_.facts[variable];
-    const bool has_entries = facts.value.bound() && !entries_of(facts.value).empty();
-    return !has_entries ||
-           !(holds_nan(facts.value) ||
-             (facts.elements_escape && !facts.may_hold && holds_mutable(facts.value)) ||
-             (facts.layout_seen && has_shape(type_of(facts.value), [](auto& shape) {
-                return (kinds_of(shape.kind) & kSets) != 0;
-              })));
+    const auto shows_set = [&](const Type& type) {
+      return facts.layout_seen && has_shape(type, [](const Shape& shape) {
+               return (kinds_of(shape.kind) & kSets) != 0;
+             });
+    };
+    if (facts.held) {
+      return facts.held->format.orders_sets ||
+             !(shows_set(facts.held->key) || shows_set(facts.held->value));
+    }
+    const bool is_shared = facts.elements_escape && !facts.may_hold && holds_mutable(facts.value);
+    return entries_of(facts.value).empty() ||
+           !(holds_nan(facts.value) || is_shared || shows_set(type_of(facts.value)));
   }
 
   bool is_list() const {

@@ -103,20 +103,23 @@ ColumnIndex add_side(Loop& loop, VariableIndex variable) {
 
 }  // namespace
 
-Register read_packed(Loop& loop, const Packing& packing, const std::vector<uint32_t>& classes,
-                     Builder& out) {
+Box box_of(const HeldShape& held) {
+  return {.classes = held.classes, .orders_sets = held.format.orders_sets};
+}
+
+Register read_packed(Loop& loop, const Packing& packing, const Box& model, Builder& out) {
   if (!packing.column) {
     std::vector<Register> items;
     for (const Packing& item : packing.items) {
-      items.push_back(read_packed(loop, item, classes, out));
+      items.push_back(read_packed(loop, item, model, out));
     }
     return out.value({.op = Op::kMakeTuple, .arguments = std::move(items)});
   }
   const Register field = out.value({.op = Op::kField, .index = *packing.column});
   if (!packing.boxed) return field;
   std::vector<Box>& boxes = loop.program.boxes;
-  boxes.push_back(
-      {classes.empty() ? *packing.boxed : renumber_classes(*packing.boxed, classes), classes});
+  boxes.emplace_back(model).type =
+      model.classes.empty() ? *packing.boxed : renumber_classes(*packing.boxed, model.classes);
   return out.value(
       {.op = Op::kUnbox, .arguments = {field}, .index = static_cast<uint32_t>(boxes.size() - 1)});
 }
@@ -126,7 +129,7 @@ void read_source(Loop& loop, const HeldShape& source) {
   rewrite(loop.body(), loop.body().body, [&](const Instruction& instruction, Builder& out) {
     if (instruction.op != Op::kField) return false;
     const auto& packing = instruction.index == 0 ? source.format.key : source.format.value;
-    out.move(instruction.result, packing ? read_packed(loop, *packing, source.classes, out)
+    out.move(instruction.result, packing ? read_packed(loop, *packing, box_of(source), out)
                                          : out.constant(Value::none()));
     return true;
   });
@@ -191,7 +194,7 @@ bool use_side(Loop& loop, const Inference& inference, VariableIndex variable, co
       }
     };
     out.branch(
-        present, [&] { out.move(old.result, read_packed(loop, *value, held.classes, out)); }, miss);
+        present, [&] { out.move(old.result, read_packed(loop, *value, box_of(held), out)); }, miss);
   });
   return true;
 }

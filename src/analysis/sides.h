@@ -7,9 +7,10 @@
 
 namespace chunkwise::analysis {
 
-// Reads a packed value from the row. `classes` are as in a Box.
-Register read_packed(Loop& loop, const Packing& packing, const std::vector<uint32_t>& classes,
-                     Builder& out);
+// Reads a packed value from the row. Its boxes are like `model`, but for their types.
+Register read_packed(Loop& loop, const Packing& packing, const Box& model, Builder& out);
+
+Box box_of(const HeldShape& held);
 
 // Makes the loop read its source's own columns: see LoweredLoop::source.
 void read_source(Loop& loop, const HeldShape& source);

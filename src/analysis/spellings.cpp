@@ -7,6 +7,35 @@
 
 namespace chunkwise::analysis {
 
+bool skip_key_views(Loop& loop, const Inference& inference) {
+  const auto definitions = sole_definitions(loop.body());
+  std::set<const Instruction*> views;
+  for (const Instruction* call : definitions) {
+    if (call == nullptr || call->op != Op::kCallMethod || call->name != "keys" ||
+        call->arguments.size() != 1 || !inference.of(*call).reached) {
+      continue;
+    }
+    const Abstract& dict = inference.of(*call).arguments[0];
+    if (dict.kinds == 0 && (inference.heap.object_kinds(dict.objects) & ~kDicts) == 0) {
+      views.insert(call);
+    }
+  }
+  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
+    for (size_t i = 0; i < instruction.arguments.size(); ++i) {
+      const Use use{&instruction, i};
+      if (!use.tests_membership() && !use.takes_length()) {
+        views.erase(definitions[instruction.arguments[i]]);
+      }
+    }
+  });
+  if (views.empty()) return false;
+  rewrite(loop.body(), loop.body().body, [&](const Instruction& call, Builder& out) {
+    if (views.contains(&call)) out.move(call.result, call.arguments[0]);
+    return views.contains(&call);
+  });
+  return true;
+}
+
 bool spell_out_updates(Loop& loop, const Inference& inference) {
   const Heap& heap = inference.heap;
   std::map<const Instruction*, bool> counts;

@@ -80,7 +80,8 @@ class ReplayWriter {
   }
 
   Register read(const Output& output, uint32_t argument, bool is_key) {
-    const Register value = read_packed(loop_, *output.arguments[argument], {}, out_);
+    const Register value = read_packed(loop_, *output.arguments[argument],
+                                       {.orders_sets = route_.format.orders_sets}, out_);
     if (!is_key) return value;
     out_.store(key_, value);
     return out_.load(key_);
@@ -154,7 +155,7 @@ Plan plan_copy(const Plan& plan, VariableIndex variable) {
   Loop loop = next_loop(*plan.basis->split, held.format.schema);
   Builder out(loop.body(), loop.body().body, loop.line);
   const auto read = [&](const std::optional<Packing>& packing) {
-    return packing ? read_packed(loop, *packing, held.classes, out)
+    return packing ? read_packed(loop, *packing, box_of(held), out)
                    : out.constant(Value::integer(0));
   };
   out.emit(0,

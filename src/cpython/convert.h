@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cpython/arrivals.h"
 #include "cpython/records.h"
 #include "program/program.h"
 
@@ -39,6 +40,8 @@ struct Definitions {
   // other turns such a callable back, and gives kUnbound for any other object.
   std::function<py::object(const Value& function)> make_function;
   std::function<Value(py::handle object)> read_function;
+
+  Arrivals* arrivals = nullptr;  // If set, a kSet lists its members in the order that they came.
 };
 
 // A class as a value (for isinstance, or as a factory) is the kBuilt named this, of its index.

@@ -222,8 +222,18 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       default:
         if (step.op >= Op::kIf) return control(step, arguments, frame);
         if (bounded && is_too_much_work(step.growth, arguments)) return stop();
-        return assign(frame, step, apply(step, arguments.data(), definitions_));
+        const Flow flow = assign(frame, step, apply(step, arguments.data(), definitions_));
+        if (definitions_.arrivals != nullptr && flow == Flow::kNext &&
+            adds_to_set(step, arguments)) {
+          definitions_.arrivals->note(arguments[0], arguments[1]);
+        }
+        return flow;
     }
+  }
+
+  static bool adds_to_set(const Step& step, const Arguments& arguments) {
+    return step.op == Op::kCallMethod && arguments.size() == 2 && PySet_CheckExact(arguments[0]) &&
+           PyUnicode_CompareWithASCIIString(step.object.ptr(), "add") == 0;
   }
 
   Flow control(const Step& step, const Arguments& arguments, Frame& frame) {

@@ -25,6 +25,7 @@ PythonEngine::PythonEngine(const Program& program)
       interpreter_(program, definitions_, variables_,
                    [this](SinkIndex sink, auto arguments) { emit(sink, arguments); }) {
   interpreter_.bound_work();
+  if (program.orders_sets) definitions_.arrivals = &arrivals_;
 }
 
 template <class Body>
@@ -63,6 +64,7 @@ bool PythonEngine::start(std::span<const Value> carry) {
     collectors_.emplace_back(program_.sinks[i], i, inputs_->sinks.at(i), program_.classes);
   }
   tick_ = 0;
+  arrivals_.clear();
   return attempt([&] {
     for (VariableIndex i = 0; !constants_set_ && i < variables_.size(); ++i) {
       if (program_.variables[i].role != Role::kConstant) continue;

@@ -34,6 +34,7 @@ class PythonEngine : public Engine, public Library {
   const Program& program_;
   const std::vector<VariableIndex> carried_;
   const RecordClass records_;
+  Arrivals arrivals_;
   Definitions definitions_;
   std::vector<py::object> variables_;
   Interpreter interpreter_;

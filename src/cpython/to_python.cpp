@@ -25,6 +25,14 @@ py::object fill(py::object dict, std::span<const Value> items, Definitions& defi
   return dict;
 }
 
+py::object set_to_python(const py::tuple& members, const Definitions& definitions) {
+  py::object set = checked(PySet_New(members.ptr()));
+  for (size_t i = 0; definitions.arrivals != nullptr && i < members.size(); ++i) {
+    definitions.arrivals->note(set, members[i]);
+  }
+  return set;
+}
+
 py::object class_at(int64_t index, const Definitions& definitions) {
   if (static_cast<size_t>(index) >= definitions.classes.size() || !definitions.classes[index]) {
     throw NotPlainData("an object of an unknown class");
@@ -91,7 +99,7 @@ py::object to_python(const Value& value, Definitions& definitions) {
     case Kind::kList:
       return checked(PySequence_List(items().ptr()));
     case Kind::kSet:
-      return checked(PySet_New(items().ptr()));
+      return set_to_python(items(), definitions);
     case Kind::kFrozenSet:
       return checked(PyFrozenSet_New(items().ptr()));
     case Kind::kDeque:

@@ -87,7 +87,12 @@ class ValueReader {
     PyObject* raw = object.ptr();
     const py::handle type = object.get_type();
     if (PyList_CheckExact(raw)) return Value::of_items(Kind::kList, items_of(object));
-    if (PySet_CheckExact(raw)) return Value::of_items(Kind::kSet, items_of(object));
+    if (PySet_CheckExact(raw)) {
+      const Arrivals* const arrivals = definitions_.arrivals;
+      return Value::of_items(Kind::kSet, arrivals == nullptr
+                                             ? items_of(object)
+                                             : items_of(arrivals->members_of(object)));
+    }
     if (PyDict_CheckExact(raw)) return Value::of_items(Kind::kDict, entries_of(object));
     if (type.is(known().counter)) return Value::of_items(Kind::kCounter, entries_of(object));
     if (type.is(known().ordered_dict)) {

@@ -72,6 +72,7 @@ struct RowFormat {
   ColumnIndex position = 0;
   std::optional<Packing> key;    // Of a dict or set.
   std::optional<Packing> value;  // Of a dict or list.
+  bool orders_sets = false;      // As in a Box.
 };
 
 }  // namespace chunkwise

@@ -102,11 +102,12 @@ struct Box {
   Type type;
   // The program's number for each class of the encoded objects. Empty if they are the same.
   std::vector<uint32_t> classes;
+  bool orders_sets = false;  // Its sets list their members in the order that they came.
 
   // Throws kCorrupt.
   Value open(std::string_view bytes) const;
 
-  CW_FIELDS(type, classes)
+  CW_FIELDS(type, classes, orders_sets)
 };
 
 struct Program {
@@ -128,6 +129,10 @@ struct Program {
   // The kPerKey variable in which the body keeps the leading key of the previous record.
   std::optional<VariableIndex> current_key;
 
+  // A set that the program makes, and only adds to, becomes a Value with its members in the order
+  // that they came.
+  bool orders_sets = false;
+
   // That of records as values.
   const Schema& record_schema() const { return job_schema ? *job_schema : schema; }
   // The kCarried and kPerKey variables, in order.
@@ -136,7 +141,7 @@ struct Program {
   std::vector<ColumnIndex> columns() const;
 
   CW_FIELDS(schema, job_schema, files, variables, classes, functions, sinks, boxes, record_columns,
-            body, finish, current_key)
+            body, finish, current_key, orders_sets)
 };
 
 // Throws kCorrupt unless every index, arity and label is in order. Engines rely on it.
