@@ -19,6 +19,8 @@ class Space {
   Space(const Space&) = delete;
   ~Space();
 
+  const SpaceId& id() const { return inventory_.space; }
+
   Task<RowRun> write(RunRows rows);
   // Throws kScratchLost if a node that it needs is lost.
   Task<ScratchTable> gather(GatherRequest request);

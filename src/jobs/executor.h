@@ -3,10 +3,12 @@
 // where it says otherwise.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
 #include "base/job.h"
+#include "exchange/placement.h"
 #include "io/task.h"
 #include "jobs/view_source.h"
 
@@ -15,6 +17,12 @@ namespace chunkwise {
 namespace exchange {
 class Space;
 }
+
+// Names a job, and says how many bytes of the node's own memory it has just now.
+struct JobMemory {
+  exchange::SpaceId space;
+  std::function<uint64_t()> in_node = [] { return 0; };
+};
 
 // One table at one snapshot, as a node offers it to a driver.
 class JobLink {
@@ -25,6 +33,7 @@ class JobLink {
   virtual Task<RoundResult> run_round(RoundRequest request) = 0;
   virtual Task<Page> read_page(PageRequest request) = 0;
   virtual exchange::Space& space() = 0;
+  virtual JobMemory memory() = 0;
 };
 
 struct MachineCode {
@@ -52,6 +61,7 @@ struct PieceTask {
   std::vector<View> views;  // In key order and disjoint; they hold all of the piece's keys.
   std::vector<jobs::SideViews> sides;
   RunId first_run;  // The runs that it writes are numbered on from here.
+  JobMemory memory;
 };
 
 struct PieceResult {

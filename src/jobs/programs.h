@@ -29,6 +29,10 @@ class Programs {
   // `saved_bytes` is how much the results shrank for each pair that was merged.
   void observe_merge(const Round& round, uint64_t saved_bytes);
 
+  // The predicted size of a piece's result and runs, for one unit of its cost.
+  double bytes_per_record(const Round& round) const { return pace_of(round).bytes_per_record; }
+  void observe_size(const Round& round, double cost, uint64_t bytes);
+
  private:
   struct Compiled {
     Promise<MachineCode> code;
@@ -38,6 +42,7 @@ class Programs {
   struct Pace {
     double seconds_per_record = 0;
     double repeated_bytes = 0;
+    double bytes_per_record = 48;  // Until it has run: a narrow row for each.
   };
 
   Pace pace_of(const Round& round) const;

@@ -17,6 +17,7 @@ class ReadAhead final : public JobLink {
   }
   Task<Page> read_page(PageRequest request) override;
   exchange::Space& space() override { return link_.space(); }
+  JobMemory memory() override { return link_.memory(); }
 
  private:
   bool is_expected(const PageRequest& request) const;

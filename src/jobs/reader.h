@@ -28,6 +28,9 @@ class Reader final : public JobLink {
   Task<RoundResult> run_round(RoundRequest request) override;
   Task<Page> read_page(PageRequest request) override;
   exchange::Space& space() override { return *space_; }
+  JobMemory memory() override {
+    return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); }};
+  }
 
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() { space_.emplace(context_.depot, schema()); }

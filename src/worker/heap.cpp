@@ -1,7 +1,9 @@
 #include "worker/heap.h"
 
 #include <mimalloc.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <new>
 
 namespace chunkwise::worker {
@@ -12,6 +14,14 @@ void keep_freed_memory() {
   mi_option_set(mi_option_decommit_delay, kMilliseconds);
   mi_option_set(mi_option_segment_decommit_delay, kMilliseconds);
 #endif
+}
+
+uint64_t private_bytes_of(int pid) {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+  uint64_t shared = 0;
+  std::ifstream("/proc/" + std::to_string(pid) + "/statm") >> mapped >> resident >> shared;
+  return (resident - std::min(resident, shared)) * getpagesize();
 }
 
 }  // namespace chunkwise::worker

@@ -36,12 +36,22 @@ struct Kill {
 
 using ToZygote = std::variant<Fork, Kill>;
 
+struct Born {
+  uint64_t child = 0;
+  int32_t pid = 0;
+  uint64_t inherited_bytes = 0;  // Of the zygote's private memory.
+
+  CW_FIELDS(child, pid, inherited_bytes)
+};
+
 struct Exited {
   uint64_t child = 0;
   int32_t status = 0;  // As waitpid gives it.
 
   CW_FIELDS(child, status)
 };
+
+using FromZygote = std::variant<Born, Exited>;
 
 // A driver is sent this, and then a ToDriver for each request that it makes.
 struct StartJob {

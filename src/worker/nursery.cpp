@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "base/probe.h"
+#include "worker/heap.h"
 #include "worker/watchdog.h"
 
 namespace chunkwise::worker {
@@ -57,6 +58,16 @@ Nursery::Child::Child(Nursery& nursery, uint64_t id, Descriptor pipe, Descriptor
 
 Nursery::Child::~Child() {
   nursery_.children_.erase(id_);
+  kill();
+}
+
+uint64_t Nursery::Child::private_bytes() const {
+  if (!born_ || ended()) return 0;
+  const uint64_t bytes = private_bytes_of(born_->pid);
+  return bytes - std::min(bytes, born_->inherited_bytes);
+}
+
+void Nursery::Child::kill() {
   if (ended()) return;
   nursery_.orders_.push_back({encode(ToZygote(Kill{id_}))});
   nursery_.ordered_.notify();
@@ -136,7 +147,7 @@ void Nursery::start_zygote() {
   zygote_ = spawn_zygote(theirs, settings_.portable_math);
   pipe_.emplace(std::move(ours));
   tasks_.spawn(supervise(send_orders()));
-  tasks_.spawn(supervise(receive_exits()));
+  tasks_.spawn(supervise(receive_news()));
 }
 
 // Its children die with it.
@@ -168,11 +179,15 @@ Task<> Nursery::send_orders() {
   }
 }
 
-Task<> Nursery::receive_exits() {
+Task<> Nursery::receive_news() {
   while (true) {
-    const auto exited = decode<Exited>(co_await pipe_->receive(env_));
-    if (const auto child = children_.find(exited.child); child != children_.end()) {
-      child->second->exit_status_.set(exited.status);
+    const auto news = decode<FromZygote>(co_await pipe_->receive(env_));
+    const auto child = children_.find(std::visit([](auto each) { return each.child; }, news));
+    if (child == children_.end()) continue;
+    if (const auto* exited = std::get_if<Exited>(&news)) {
+      child->second->exit_status_.set(exited->status);
+    } else {
+      child->second->born_ = std::get<Born>(news);
     }
   }
 }

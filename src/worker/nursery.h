@@ -28,6 +28,9 @@ class Nursery {
     Task<Bytes> receive();
 
     bool ended() const { return exit_status_.done(); }
+    void kill();
+    // How far it has grown since it was forked.
+    uint64_t private_bytes() const;
 
    private:
     friend class Nursery;
@@ -38,6 +41,7 @@ class Nursery {
 
     Nursery& nursery_;
     uint64_t id_;
+    std::optional<Born> born_;
     Pipe pipe_;
     Descriptor errors_;
     Promise<int> exit_status_;
@@ -58,14 +62,14 @@ class Nursery {
   void start_zygote();
   void stop_zygote();
   Task<> send_orders();
-  Task<> receive_exits();
+  Task<> receive_news();
   Task<> supervise(Task<> loop);
 
   Env& env_;
   const WorkerSettings& settings_;
   pid_t zygote_ = 0;
   std::optional<Pipe> pipe_;
-  std::deque<Order> orders_;  // At most two for each child.
+  std::deque<Order> orders_;  // A few at most for each child.
   Signal ordered_;
   uint64_t last_child_ = 0;
   std::map<uint64_t, Child*> children_;

@@ -38,6 +38,29 @@ ToDriver reply_of(Result<Reply> result) {
   return JobFailure{error.code(), error.what()};
 }
 
+Task<JobOutcome> serve(Nursery::Child& driver, const JobRequest& request, JobLink& link) {
+  co_await driver.send(encode(StartJob{request, link.schema()}));
+  while (true) {
+    auto message = decode<FromDriver>(co_await driver.receive());
+    ToDriver reply;
+    if (auto* round = std::get_if<RoundRequest>(&message)) {
+      reply = reply_of(co_await attempt(link.run_round(std::move(*round))));
+    } else if (auto* page = std::get_if<PageRequest>(&message)) {
+      reply = reply_of(co_await attempt(link.read_page(std::move(*page))));
+    } else if (auto* rows = std::get_if<RunRows>(&message)) {
+      reply = reply_of(co_await attempt(link.space().write(std::move(*rows))));
+    } else if (auto* gather = std::get_if<GatherRequest>(&message)) {
+      reply = reply_of(co_await attempt(link.space().gather(std::move(*gather))));
+    } else if (const auto* drop = std::get_if<Drop>(&message)) {
+      drop->table ? link.space().drop(*drop->table) : link.space().drop_runs();
+      continue;
+    } else {
+      co_return std::get<JobOutcome>(std::move(message));
+    }
+    co_await driver.send(encode(std::exchange(reply, {})));
+  }
+}
+
 class ProcessExecutor final : public Executor {
  public:
   ProcessExecutor(Env& env, WorkerSettings settings)
@@ -47,7 +70,8 @@ class ProcessExecutor final : public Executor {
                                gnu_get_libc_version(), libm_variant(settings))),
         nursery_(env, settings_),
         drivers_(env, nursery_, settings.worker_idle_time),
-        workers_(env, nursery_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time) {}
+        memory_(env, settings.job_memory_bytes),
+ workers_(env, nursery_, memory_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time) {}
 
   size_t slots() const override { return slots_; }
   const std::string& cpu_level() const override { return cpu_level_; }
@@ -57,27 +81,12 @@ class ProcessExecutor final : public Executor {
     DriverPool::Driver driver = drivers_.take(user);
     // Forking the next driver afterwards keeps it from competing with this job for a core.
     const absl::Cleanup restock = [this] { drivers_.restock(); };
-    co_await driver->send(encode(StartJob{request, link.schema()}));
-    while (true) {
-      auto message = decode<FromDriver>(co_await driver->receive());
-      ToDriver reply;
-      if (auto* round = std::get_if<RoundRequest>(&message)) {
-        reply = reply_of(co_await attempt(link.run_round(std::move(*round))));
-      } else if (auto* page = std::get_if<PageRequest>(&message)) {
-        reply = reply_of(co_await attempt(link.read_page(std::move(*page))));
-      } else if (auto* rows = std::get_if<RunRows>(&message)) {
-        reply = reply_of(co_await attempt(link.space().write(std::move(*rows))));
-      } else if (auto* gather = std::get_if<GatherRequest>(&message)) {
-        reply = reply_of(co_await attempt(link.space().gather(std::move(*gather))));
-      } else if (const auto* drop = std::get_if<Drop>(&message)) {
-        drop->table ? link.space().drop(*drop->table) : link.space().drop_runs();
-        continue;
-      } else {
-        drivers_.give_back(std::move(driver), std::move(user));
-        co_return std::get<JobOutcome>(std::move(message));
-      }
-      co_await driver->send(encode(std::exchange(reply, {})));
-    }
+    MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
+    seat.take(*driver, /*fresh=*/true);
+    Result<JobOutcome> outcome = co_await attempt(serve(*driver, request, link));
+    if (seat.verdict() != MemoryWatch::Verdict::kNone) throw memory_.too_large();
+    if (outcome.ok()) drivers_.give_back(std::move(driver), std::move(user));
+    co_return outcome.take();
   }
 
   Task<PieceResult> run_piece(PieceTask task) override { return workers_.run(std::move(task)); }
@@ -98,6 +107,7 @@ class ProcessExecutor final : public Executor {
   std::string libraries_;
   Nursery nursery_;
   DriverPool drivers_;
+  MemoryWatch memory_;
   WorkerPool workers_;
 };
 

@@ -33,20 +33,26 @@ class WorkerPool::Worker {
   Worker(std::unique_ptr<Nursery::Child> child, std::string user)
       : child(std::move(child)), user(std::move(user)) {}
 
-  Task<> start(PieceTask task) {
-    RunPiece request{std::move(task.piece), std::move(task.views), std::move(task.sides),
-                     task.first_run};
+  Task<> start(PieceTask& task) {
+    // The task is lent to the message, and is needed again if the piece must be run again.
+    ToWorker message = RunPiece{std::move(task.piece), std::move(task.views),
+                                std::move(task.sides), task.first_run};
+    auto& request = std::get<RunPiece>(message);
     std::vector<ImagePtr> unsent;
     request.for_each_layer([&](const Layer& layer) {
       const ImagePtr& image = layer.segment->image();
       request.images.push_back(image->id());
       if (images_.emplace(image->id(), image).second) unsent.push_back(image);
     });
+    Bytes encoded = encode(message);
+    task.piece = std::move(request.piece);
+    task.views = std::move(request.views);
+    task.sides = std::move(request.sides);
     co_await send_images(unsent);
     if (std::exchange(round, task.round->id) != task.round->id) {
       co_await child->send(encode(ToWorker(SetRound{encode(*task.round)})));
     }
-    co_await child->send(encode(ToWorker(std::move(request))));
+    co_await child->send(std::move(encoded));
   }
 
   // Unmaps what the node no longer has, so that deleted files give their space back.
@@ -101,18 +107,31 @@ class WorkerPool::Worker {
   std::unordered_map<uint64_t, std::weak_ptr<const Image>> images_;
 };
 
-WorkerPool::WorkerPool(Env& env, Nursery& nursery, size_t idle_limit, Duration idle_time)
-    : env_(env), nursery_(nursery), idle_limit_(idle_limit), idle_time_(idle_time) {}
+WorkerPool::WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit, Duration idle_time)
+    : env_(env), nursery_(nursery), memory_(memory), idle_limit_(idle_limit), idle_time_(idle_time) {}
 
 WorkerPool::~WorkerPool() = default;
 
 Task<PieceResult> WorkerPool::run(PieceTask task) {
+  using Verdict = MemoryWatch::Verdict;
+  MemoryWatch::Seat seat(memory_, std::move(task.memory), Role::kWorker);
+  while (true) {
+    co_await seat.wait_for_turn();
+    Result<PieceResult> result = co_await attempt(run_once(task, seat));
+    if (result.ok() || seat.verdict() == Verdict::kNone) co_return result.take();
+    if (seat.verdict() == Verdict::kTooLarge) throw memory_.too_large();
+  }
+}
+
+Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat) {
   WorkerPtr worker = acquire(task);
+  seat.take(*worker->child, worker->round == 0);
+  const absl::Cleanup leave = [&] { seat.leave(); };
   if (env_.now() - worker->tidied > kTidyInterval) {
     worker->tidied = env_.now();
     co_await worker->forget_dead_images();
   }
-  co_await worker->start(std::move(task));
+  co_await worker->start(task);
 
   absl::Cleanup if_cancelled = [&] { tasks_.spawn(drain(std::move(worker))); };
   Result<Bytes> message = co_await attempt(worker->child->receive());
@@ -123,7 +142,7 @@ Task<PieceResult> WorkerPool::run(PieceTask task) {
   // A worker whose piece failed may be left bloated or with a damaged mapping, so it is not kept.
   if (const auto* failure = std::get_if<JobFailure>(&*reply)) throw believable(*failure);
   worker->used = env_.now();
-  release(std::move(worker));
+  if (seat.verdict() == MemoryWatch::Verdict::kNone) release(std::move(worker));
   co_return std::get<PieceResult>(std::move(*reply));
 }
 

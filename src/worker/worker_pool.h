@@ -4,14 +4,14 @@
 
 #include <list>
 
-#include "worker/nursery.h"
+#include "worker/memory_watch.h"
 
 namespace chunkwise::worker {
 
 class WorkerPool {
  public:
   // It keeps at most `idle_limit` workers that have nothing to do.
-  WorkerPool(Env& env, Nursery& nursery, size_t idle_limit, Duration idle_time);
+  WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit, Duration idle_time);
   ~WorkerPool();
 
   // As Executor::run_piece.
@@ -21,6 +21,7 @@ class WorkerPool {
   class Worker;
   using WorkerPtr = std::unique_ptr<Worker>;
 
+  Task<PieceResult> run_once(PieceTask& task, MemoryWatch::Seat& seat);
   WorkerPtr acquire(const PieceTask& task);
   void release(WorkerPtr worker);
   Task<> drain(WorkerPtr worker);
@@ -28,6 +29,7 @@ class WorkerPool {
 
   Env& env_;
   Nursery& nursery_;
+  MemoryWatch& memory_;
   size_t idle_limit_;
   Duration idle_time_;
   std::list<WorkerPtr> idle_;  // The most recently used first.

@@ -68,8 +68,9 @@ class Zygote {
     after_fork_in_parent();
     if (pid > 0) {
       children_[order.child] = pid;
+      node_.send_now(encode(FromZygote(Born{order.child, pid, private_bytes_of(pid_)})));
     } else {
-      node_.send_now(encode(Exited{order.child, SIGKILL}));
+      node_.send_now(encode(FromZygote(Exited{order.child, SIGKILL})));
     }
   }
 
@@ -87,7 +88,7 @@ class Zygote {
     for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
       const auto child =
           std::ranges::find(children_, pid, &decltype(children_)::value_type::second);
-      node_.send_now(encode(Exited{child->first, status}));
+      node_.send_now(encode(FromZygote(Exited{child->first, status})));
       children_.erase(child);
     }
   }

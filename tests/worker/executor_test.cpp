@@ -18,6 +18,7 @@ using testing::HasSubstr;
 
 class NoRecords final : public JobLink {
  public:
+  JobMemory memory() override { return {}; }
   exchange::Space& space() override { throw Error(ErrorCode::kInternal, "it keeps nothing"); }
   const Schema& schema() const override { return schema_; }
   Task<RoundResult> run_round(RoundRequest /*request*/) override { co_return RoundResult{}; }

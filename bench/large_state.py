@@ -1,0 +1,140 @@
+"""Times the jobs whose state grows with the table, and watches their memory and spilling.
+
+    python3 bench/large_state.py --records 10000000 --check
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python"))
+
+import chunkwise  # noqa: E402
+from chunkwise.command import find_program  # noqa: E402
+from rig import narrow  # noqa: E402
+from rig.dataset import Dataset  # noqa: E402
+from rig.reference import identical  # noqa: E402
+from workload import jobs, large_jobs  # noqa: E402
+
+Job = tuple[Callable[..., Any], Callable[[int], dict[str, Any]]]
+JOBS: list[Job] = [
+    *(each for each in jobs.MIX if each[0].__name__ in ("follow_the_money", "account_rank")),
+    *large_jobs.LARGE,
+]
+
+
+def family_of(pid: int) -> Iterator[int]:
+    yield pid
+    for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+        yield from family_of(int(child))
+
+
+def kibibytes_of(pid: int, field: str) -> int:
+    return int(Path(f"/proc/{pid}/status").read_text().split(field + ":")[1].split()[0])
+
+
+class Peaks(threading.Thread):
+    """The most that the nodes and their processes have grown by, and spilled, in MiB."""
+
+    def __init__(self, folder: Path):
+        super().__init__()
+        self._nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+        self.done = threading.Event()
+        self.memory = self.disk = 0
+
+    def run(self) -> None:
+        before = None
+        while not self.done.wait(0 if before is None else 0.05):
+            with suppress(OSError, IndexError):  # A process or a file has just gone.
+                memory = sum(
+                    kibibytes_of(pid, "RssAnon")
+                    for node in self._nodes
+                    for pid in family_of(node["pid"])
+                ) + sum(kibibytes_of(node["pid"], "RssShmem") for node in self._nodes)
+                before = memory if before is None else min(before, memory)
+                self.memory = max(self.memory, (memory - before) >> 10)
+                files = (file for node in self._nodes for file in Path(node["dir"]).glob("scratch/*"))
+                self.disk = max(self.disk, sum(file.stat().st_size for file in files) >> 20)
+
+
+@contextmanager
+def cluster(options: argparse.Namespace) -> Iterator[Path]:
+    if options.dir:
+        yield options.dir
+        return
+    with tempfile.TemporaryDirectory() as folder:
+        up = ["up", f"--nodes={options.nodes}", *(f"--set={each}" for each in options.set)]
+        subprocess.run([find_program(), *up, "--dir", folder], check=True)
+        try:
+            yield Path(folder)
+        finally:
+            subprocess.run([find_program(), "down", "--dir", folder], check=True)
+
+
+def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Namespace) -> None:
+    dataset = Dataset(options.records, options.seed)
+    function, parameters = job[0], job[1](dataset.accounts)
+    seconds = []
+    peaks = Peaks(folder)
+    peaks.start()
+    try:
+        for _ in range(options.runs):
+            started = time.perf_counter()
+            run = table.submit(function, parameters, timeout=options.timeout)
+            value = run.result()
+            seconds.append(time.perf_counter() - started)
+            peaks.done.set()
+    except chunkwise.Error as error:
+        print(f"{function.__name__:22} {type(error).__name__}: {error}", flush=True)
+        return
+    finally:
+        peaks.done.set()
+    if options.check and not identical(value, function(narrow.Records(dataset), **parameters)):
+        raise SystemExit(f"{function.__name__} gave a wrong answer")
+    passes = (run.receipt or {})["passes"]
+    print(
+        f"{function.__name__:22} {statistics.median(seconds[1:] or seconds):8.3f} s"
+        f" {seconds[0]:8.3f} s first {peaks.memory:6} MiB {peaks.disk:6} MiB spilled "
+        f" {'/'.join(sorted({each['mode'] for each in passes}))}",
+        flush=True,
+    )
+    for each in passes if options.passes else ():
+        print("   ", *(each.get(name) for name in PASS_FIELDS))
+
+
+PASS_FIELDS = ["line", "mode", "engine", "records", "rounds", "pieces", "seconds", "reason"]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("jobs", nargs="*", help="all, if none is named")
+    parser.add_argument("--records", type=int, default=10_000_000)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--nodes", type=int, default=1)
+    parser.add_argument("--set", action="append", default=[], help="a setting, as name=value")
+    parser.add_argument("--dir", type=Path, help="of a running cluster, which keeps the table")
+    parser.add_argument("--runs", type=int, default=4, help="the first is reported apart")
+    parser.add_argument("--timeout", type=float, default=600)
+    parser.add_argument("--check", action="store_true", help="compare with CPython, which is slow")
+    parser.add_argument("--passes", action="store_true", help="show each receipt's passes")
+    options = parser.parse_args()
+    with cluster(options) as folder, chunkwise.connect(folder) as db:
+        name = f"txns_{options.records}_{options.seed}"
+        if name not in db.tables():
+            narrow.load(Dataset(options.records, options.seed), db, name)
+        for job in JOBS:
+            if job[0].__name__ in options.jobs or not options.jobs:
+                measure(folder, db.table(name), job, options)
+
+
+if __name__ == "__main__":
+    main()
