@@ -27,7 +27,8 @@ from workload import jobs, large_jobs  # noqa: E402
 
 Job = tuple[Callable[..., Any], Callable[[int], dict[str, Any]]]
 JOBS: list[Job] = [
-    *(each for each in jobs.MIX if each[0].__name__ in ("follow_the_money", "account_rank")),
+    (jobs.follow_the_money, lambda n: dict(source=n // 2, floor=150.0, depth=3)),
+    (jobs.account_rank, lambda n: dict(rounds=3, floor=300.0, k=20)),
     *large_jobs.LARGE,
 ]
 
@@ -129,7 +130,7 @@ def main() -> None:
     options = parser.parse_args()
     with cluster(options) as folder, chunkwise.connect(folder) as db:
         name = f"txns_{options.records}_{options.seed}"
-        if name not in db.tables():
+        if name not in [table.name for table in db.tables()]:
             narrow.load(Dataset(options.records, options.seed), db, name)
         for job in JOBS:
             if job[0].__name__ in options.jobs or not options.jobs:

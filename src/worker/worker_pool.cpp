@@ -35,8 +35,8 @@ class WorkerPool::Worker {
 
   Task<> start(PieceTask& task) {
     // The task is lent to the message, and is needed again if the piece must be run again.
-    ToWorker message = RunPiece{std::move(task.piece), std::move(task.views),
-                                std::move(task.sides), task.first_run};
+    ToWorker message = RunPiece{std::move(task.piece), std::move(task.views), std::move(task.sides),
+                                task.first_run};
     auto& request = std::get<RunPiece>(message);
     std::vector<ImagePtr> unsent;
     request.for_each_layer([&](const Layer& layer) {
@@ -107,8 +107,13 @@ class WorkerPool::Worker {
   std::unordered_map<uint64_t, std::weak_ptr<const Image>> images_;
 };
 
-WorkerPool::WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit, Duration idle_time)
-    : env_(env), nursery_(nursery), memory_(memory), idle_limit_(idle_limit), idle_time_(idle_time) {}
+WorkerPool::WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit,
+                       Duration idle_time)
+    : env_(env),
+      nursery_(nursery),
+      memory_(memory),
+      idle_limit_(idle_limit),
+      idle_time_(idle_time) {}
 
 WorkerPool::~WorkerPool() = default;
 

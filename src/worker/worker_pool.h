@@ -11,7 +11,8 @@ namespace chunkwise::worker {
 class WorkerPool {
  public:
   // It keeps at most `idle_limit` workers that have nothing to do.
-  WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit, Duration idle_time);
+  WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit,
+             Duration idle_time);
   ~WorkerPool();
 
   // As Executor::run_piece.
