@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/fields.h"
+#include "base/result_part.h"
 #include "base/round.h"
 
 namespace chunkwise {
@@ -39,8 +40,11 @@ struct JobRequest {
   bool explain = false;
   // The client's Python is 3.`python_minor`, which decides how `sum` adds floats. 0: the cluster's.
   uint32_t python_minor = 0;
+  // The value is then the number of entries that were saved.
+  std::optional<SaveAs> save_as;
 
-  CW_FIELDS(sources, function, parameters, parameter_format, result_format, explain, python_minor)
+  CW_FIELDS(sources, function, parameters, parameter_format, result_format, explain, python_minor,
+ save_as)
 };
 
 struct PassReceipt {

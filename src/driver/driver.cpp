@@ -6,6 +6,7 @@
 #include "driver/guards.h"
 #include "driver/job_world.h"
 #include "driver/results.h"
+#include "driver/send_result.h"
 #include "driver/table_stream.h"
 #include "driver/versions.h"
 #include "frontend/interrupt.h"
@@ -61,8 +62,8 @@ void add_named_columns(py::handle value, const Schema& schema, std::set<ColumnIn
 
 class Job {
  public:
-  Job(const JobRequest& request, TableLink& table, JobOutcome& outcome)
-      : request_(request), table_(table), outcome_(outcome) {}
+  Job(const JobRequest& request, TableLink& table, const SendPart& send, JobOutcome& outcome)
+      : request_(request), table_(table), send_(send), outcome_(outcome) {}
 
   // Each restart gives up something that caused it, so there are few.
   void run() {
@@ -92,6 +93,7 @@ class Job {
   void run_once() {
     outcome_ = {.python_version = outcome_.python_version};
     explanation_ = {};
+    if (std::exchange(sending_, false)) send_({.first = true});
     take_interruption();  // An earlier run's objects may have been finalised after it ended.
     JobWorld world(request_);
     std::exception_ptr failure;
@@ -123,13 +125,7 @@ class Job {
       records.emplace(make_record_class(table_, eager_columns(parameters)));
       context.emplace(table_, source_, *records, setbacks_, outcome_.passes,
                       request_.explain ? &explanation_ : nullptr);
-      py::object value = function(table.object(), **parameters);
-      value = real_object(value, "the job's result");
-      // A lazy result would need the table after the job has ended.
-      if (PyIter_Check(value.ptr()) != 0 || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
-        value = Models::get().helper("to_list")(value);
-      }
-      if (!request_.explain) outcome_.value = encode_result(value, request_.result_format);
+      outcome_.value = send_value(function(table.object(), **parameters), table);
     } catch (const py::error_already_set& error) {
       if (job_interrupted()) return;
       if (error.matches(PyExc_MemoryError)) throw out_of_memory();
@@ -137,6 +133,34 @@ class Job {
       outcome_.exception = describe_exception(error, request_, table_.schema());
     }
     outcome_.collections = std::move(current_run().notes);
+  }
+
+  // Returns the bytes that come after any parts.
+  Bytes send_value(py::object value, const JobTable& table) {
+    const ResultFormat format = request_.result_format;
+    std::optional<ResultEntries> entries = ResultEntries::of(value);
+    const bool stays_held =
+        entries && entries->held && (request_.save_as || can_stream(*entries, format));
+    if (!stays_held) {
+      value = real_object(value, "the job's result");
+      // A lazy result would need the table after the job has ended.
+      if (PyIter_Check(value.ptr()) != 0 || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
+        value = Models::get().helper("to_list")(value);
+      }
+      entries = ResultEntries::of(value);
+    }
+    if (request_.explain) return {};
+    if (!request_.save_as) {
+      sending_ = true;
+      return stays_held ? stream_entries(*entries, format, send_) : send_encoded(value, format, send_);
+    }
+    if (!entries) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the result is of type {}, and only a dict, list or set can be saved as a table",
+                  Py_TYPE(value.ptr())->tp_name);
+    }
+    save_entries(*entries, *request_.save_as, send_);
+    return encode_result(py::int_(entries->size), format);
   }
 
   std::vector<ColumnIndex> eager_columns(const py::dict& parameters) const {
@@ -151,7 +175,9 @@ class Job {
 
   const JobRequest& request_;
   InterruptingLink table_;
+  const SendPart& send_;
   JobOutcome& outcome_;
+  bool sending_ = false;  // A run that is given up may have sent parts.
   JobSource source_;
   Setbacks setbacks_;
   Explanation explanation_;
@@ -170,8 +196,12 @@ void prepare_driver() {
   py::module_::import("gc").attr("freeze")();
 }
 
-JobOutcome run_job(const JobRequest& request, TableLink& table) {
+JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send) {
   JobOutcome outcome{.python_version = python_version()};
+  Bytes kept;
+  if (!send) {
+    send = [&](const ResultPart& part) { (part.first ? kept.erase() : kept) += part.bytes; };
+  }
   const auto fail = [&](const Error& error) {
     outcome.value.clear();
     outcome.exception.reset();
@@ -179,7 +209,8 @@ JobOutcome run_job(const JobRequest& request, TableLink& table) {
   };
   try {
     prepare_driver();
-    Job(request, table, outcome).run();
+    Job(request, table, send, outcome).run();
+    if (!outcome.exception) outcome.value.insert(0, kept);
   } catch (const Error& error) {
     fail(error);
   } catch (const std::bad_alloc&) {

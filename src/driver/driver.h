@@ -11,6 +11,7 @@ namespace chunkwise {
 void prepare_driver();
 
 // start_python() must have been called. Every failure, the link's included, is in the outcome.
-JobOutcome run_job(const JobRequest& request, TableLink& table);
+// A large value goes through `send`, which may throw Error; without it the outcome has all of it.
+JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send = {});
 
 }  // namespace chunkwise

@@ -14,6 +14,7 @@ namespace {
 using namespace pybind11::literals;
 
 constexpr int kPickleProtocol = 5;
+constexpr int kLastProtocolWithNamedMemo = 3;
 constexpr int kMaxJsonDepth = 200;
 constexpr size_t kMaxTracebackFrames = 100;
 
@@ -51,17 +52,28 @@ py::object stand_in(py::handle object) {
   return py::reinterpret_borrow<py::object>(Py_NotImplemented);
 }
 
+py::object lenient_pickler(const py::cpp_function& reducer, py::handle buffer, int protocol) {
+  return library_object("builtins.type")("Pickler", py::make_tuple(library_object("pickle.Pickler")),
+                                         py::dict("reducer_override"_a = reducer))(buffer, protocol);
+}
+
+// Call it while `error` is being handled.
+[[noreturn]] void refuse_result(const py::error_already_set& error) {
+  if (error.matches(PyExc_MemoryError)) throw;
+  throw Error(ErrorCode::kInvalidInput,
+              "the job's result cannot be sent back: {}; return plain data, or instances of "
+              "classes that are defined outside any function",
+              text_of(error.value()));
+}
+
 Bytes pickled(py::handle value) {
   try {
     return library_object("pickle.dumps")(value, kPickleProtocol).cast<Bytes>();
   } catch (const py::error_already_set& error) {
     if (!error.matches(PyExc_Exception) || error.matches(PyExc_MemoryError)) throw;
   }
-  const py::object lenient =
-      library_object("builtins.type")("Pickler", py::make_tuple(library_object("pickle.Pickler")),
-                                      py::dict("reducer_override"_a = py::cpp_function(stand_in)));
   const py::object buffer = library_object("io.BytesIO")();
-  lenient(buffer, kPickleProtocol).attr("dump")(value);
+  lenient_pickler(py::cpp_function(stand_in), buffer, kPickleProtocol).attr("dump")(value);
   return buffer.attr("getvalue")().cast<Bytes>();
 }
 
@@ -171,12 +183,31 @@ Bytes encode_result(py::handle value, ResultFormat format) {
     if (format == ResultFormat::kRepr) return text_of(py::repr(value));
     return text_of(library_object("json.dumps")(for_json(value, 0)));
   } catch (const py::error_already_set& error) {
-    if (error.matches(PyExc_MemoryError)) throw;
-    throw Error(ErrorCode::kInvalidInput,
-                "the job's result cannot be sent back: {}; return plain data, or instances of "
-                "classes that are defined outside any function",
-                text_of(error.value()));
+    refuse_result(error);
   }
+}
+
+PartPickler::PartPickler() : buffer_(library_object("io.BytesIO")()) {
+  const py::cpp_function reducer([made_class = made_class_](py::handle object) {
+    py::object recipe = stand_in(object);
+    *made_class = *made_class || (PyType_Check(object.ptr()) && recipe.ptr() != Py_NotImplemented);
+    return recipe;
+  });
+  pickler_ = lenient_pickler(reducer, buffer_, kLastProtocolWithNamedMemo);
+}
+
+Bytes PartPickler::dump(py::handle value) {
+  try {
+    pickler_.attr("dump")(value);
+  } catch (const py::error_already_set& error) {
+    refuse_result(error);
+  }
+  // The memo keeps every object alive, but without it the client would make a class twice.
+  if (!*made_class_) pickler_.attr("clear_memo")();
+  auto bytes = buffer_.attr("getvalue")().cast<Bytes>();
+  buffer_.attr("seek")(0);
+  buffer_.attr("truncate")();
+  return bytes;
 }
 
 JobException describe_exception(const py::error_already_set& error, const JobRequest& request,

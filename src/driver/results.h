@@ -3,6 +3,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,20 @@ std::vector<std::string> lines_of(const JobRequest& request, const std::string& 
 
 // Throws kInvalidInput for a value that the format cannot hold.
 Bytes encode_result(py::handle value, ResultFormat format);
+
+// Makes pickles that can be joined into one: each names the places in the memo that it uses.
+// Throws what encode_result does.
+class PartPickler {
+ public:
+  PartPickler();
+
+  Bytes dump(py::handle value);
+
+ private:
+  std::shared_ptr<bool> made_class_ = std::make_shared<bool>();
+  py::object buffer_;
+  py::object pickler_;
+};
 
 JobException describe_exception(const py::error_already_set& error, const JobRequest& request,
                                 const Schema& schema);

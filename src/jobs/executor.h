@@ -34,6 +34,7 @@ class JobLink {
   virtual Task<Page> read_page(PageRequest request) = 0;
   virtual exchange::Space& space() = 0;
   virtual JobMemory memory() = 0;
+  virtual Task<> take_result(ResultPart part) = 0;
 };
 
 struct MachineCode {

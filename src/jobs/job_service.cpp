@@ -6,6 +6,7 @@
 #include "jobs/admission.h"
 #include "jobs/read_ahead.h"
 #include "jobs/reader.h"
+#include "jobs/result_taker.h"
 
 namespace chunkwise {
 namespace {
@@ -35,7 +36,8 @@ struct JobService::Parts {
         admission(settings.running_jobs, settings.waiting_jobs) {}
 
   Task<JobOutcome> drive(const ReadPoint& point, std::string user, const JobRequest& request,
-                         jobs::Reader& reader, JobReport& report) {
+                         jobs::Reader& reader, jobs::ResultTaker& result, JobReport& report) {
+    result.check();
     const Time queued = context.env.now();
     const jobs::Admission::Place place = co_await admission.enter(user);
     point.progress->started = true;
@@ -46,6 +48,7 @@ struct JobService::Parts {
     // The job is the lineage of its scratch tables: at one snapshot it makes the same ones again.
     for (int losses = 0; true; ++losses) {
       Result<JobOutcome> outcome = co_await attempt(drive_once(user, request, reader));
+      if (outcome.ok()) co_await result.finish(*outcome);
       if (outcome.ok() || outcome.error().code() != ErrorCode::kScratchLost) {
         co_return outcome.take();
       }
@@ -57,6 +60,7 @@ struct JobService::Parts {
       CW_PROBE("jobs.started_again");
       spdlog::info("starting job {} again: {}", point.progress->job, outcome.error().what());
       reader.begin_attempt();
+      co_await result.void_parts();
       // Meanwhile the heartbeats may name the node, so that the next attempt does without it.
       co_await context.env.sleep(losses * context.settings.silence_limit);
     }
@@ -72,6 +76,7 @@ struct JobService::Parts {
   jobs::Spans spans;
   jobs::HolderRole holder{context};
   jobs::HeadRole head{context, holder};
+  TaskGroup janitor;
 };
 
 JobService::JobService(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
@@ -118,10 +123,13 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
 }
 
 Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest request) {
+  jobs::ResultTaker result(parts_->context, parts_->janitor, point, user,
+                           request.explain ? std::nullopt : request.save_as);
+  point.take_part = [&result](ResultPart part) { return result.take(std::move(part)); };
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, user);
   JobReport report;
   auto outcome =
-      co_await attempt(until(point.deadline, parts_->drive(point, user, request, reader, report)));
+      co_await attempt(until(point.deadline, parts_->drive(point, user, request, reader, result, report)));
   if (outcome.ok() && *outcome) {
     report.outcome = std::move(**outcome);
   } else {

@@ -29,6 +29,9 @@ struct ReadPoint {
   Time started;
   Time deadline;
   std::shared_ptr<JobProgress> progress = std::make_shared<JobProgress>();
+  // Gets the parts of a job's large value, and the job waits for it. Without it the outcome has the
+  // whole value.
+  std::function<Task<>(ResultPart)> take_part;
 };
 
 // A job's outcome, with the parts of its receipt that only the node knows.

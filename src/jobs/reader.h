@@ -32,6 +32,8 @@ class Reader final : public JobLink {
     return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); }};
   }
 
+  Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
+
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() { space_.emplace(context_.depot, schema()); }
 

@@ -27,6 +27,8 @@ class NodeLink final : public TableLink, public ScratchSpace {
   void drop(ScratchId table) override { node_.send_now(encode(FromDriver(Drop{table}))); }
   void drop_runs() override { node_.send_now(encode(FromDriver(Drop{}))); }
 
+  void send(const ResultPart& part) { ask<std::monostate>(part); }
+
  private:
   template <class Reply>
   Reply ask(const FromDriver& request) {
@@ -51,7 +53,7 @@ long peak_kibibytes() {
 void serve_one_job(Pipe& node) {
   auto start = decode<StartJob>(node.receive_now());
   NodeLink link(node, std::move(start.schema));
-  const Bytes outcome = encode(FromDriver(run_job(start.request, link)));
+  const Bytes outcome = encode(FromDriver(run_job(start.request, link, [&](const ResultPart& part) { link.send(part); })));
   try {
     node.send_now(outcome);
   } catch (const Error& error) {

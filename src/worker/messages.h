@@ -69,8 +69,8 @@ struct Drop {
 };
 
 using FromDriver =
-    std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, JobOutcome>;
-using ToDriver = std::variant<RoundResult, Page, RowRun, ScratchTable, JobFailure>;
+    std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart, JobOutcome>;
+using ToDriver = std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure>;
 
 // What a driver says after an outcome, if it can take another job. Otherwise it ends.
 inline constexpr std::string_view kDriverReady = "ready";

@@ -51,6 +51,9 @@ Task<JobOutcome> serve(Nursery::Child& driver, const JobRequest& request, JobLin
       reply = reply_of(co_await attempt(link.space().write(std::move(*rows))));
     } else if (auto* gather = std::get_if<GatherRequest>(&message)) {
       reply = reply_of(co_await attempt(link.space().gather(std::move(*gather))));
+    } else if (auto* part = std::get_if<ResultPart>(&message)) {
+      co_await link.take_result(std::move(*part));
+      reply = std::monostate();
     } else if (const auto* drop = std::get_if<Drop>(&message)) {
       drop->table ? link.space().drop(*drop->table) : link.space().drop_runs();
       continue;

@@ -18,6 +18,7 @@ using testing::HasSubstr;
 
 class NoRecords final : public JobLink {
  public:
+  Task<> take_result(ResultPart /*part*/) override { co_return; }
   JobMemory memory() override { return {}; }
   exchange::Space& space() override { throw Error(ErrorCode::kInternal, "it keeps nothing"); }
   const Schema& schema() const override { return schema_; }

@@ -1,0 +1,89 @@
+#include "jobs/result_taker.h"
+
+#include "base/probe.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+constexpr size_t kPagesInFlight = 4;
+constexpr Duration kDropTimeout = 1min;
+
+}  // namespace
+
+ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& point,
+                         std::string user, std::optional<SaveAs> save_as)
+    : context_(context),
+      janitor_(janitor),
+      deadline_(point.deadline),
+ pass_on_(point.take_part),
+      user_(std::move(user)),
+      save_as_(std::move(save_as)) {}
+
+ResultTaker::~ResultTaker() {
+  if (!table_) return;
+  CW_PROBE("jobs.unfinished_table_dropped");
+  janitor_.spawn([&context = context_, table = *table_]() -> Task<> {
+    co_await attempt(context.store.client().drop_table(table, context.env.now() + kDropTimeout));
+  });
+}
+
+void ResultTaker::check() const {
+  if (!save_as_) return;
+  validate_table_name(save_as_->table);
+  if (context_.view.layout().table_named(save_as_->table) != nullptr) {
+    throw Error(ErrorCode::kInvalidInput,
+                "table {} already exists; drop it, or save the result under another name",
+                save_as_->table);
+  }
+}
+
+Task<> ResultTaker::take(ResultPart part) {
+  if (save_as_) co_return co_await stage(std::move(part));
+  if (pass_on_) co_return co_await pass_on_(std::move(part));
+  if (part.first) value_.clear();
+  value_ += part.bytes;
+  if (value_.size() > context_.settings.job_memory_bytes) {
+    throw Error(ErrorCode::kLimitExceeded,
+                "the job's result is over job_memory_bytes ({} MiB), too much to keep for later; "
+                "wait for it, or save it as a table",
+                context_.settings.job_memory_bytes >> 20);
+  }
+}
+
+Task<> ResultTaker::void_parts() {
+  if (!save_as_) co_await take({.first = true});
+}
+
+Task<> ResultTaker::stage(ResultPart part) {
+  StoreNode& store = context_.store;
+  if (!table_) {
+    table_ = (co_await store.client().create_table(save_as_->table, std::move(part.schema),
+                                                   deadline_, {}, user_))
+                 .id;
+  }
+  if (part.first || !load_) {
+    co_await await_stages(0);
+    if (load_) co_await store.abandon_load(load_, deadline_);
+    load_ = LoadId{context_.env.random().nonzero()};
+    pages_ = 0;
+  }
+  if (part.records.size == 0) co_return;
+  stages_.add(store.stage_load(load_, *table_, pages_++, std::move(part.records), deadline_));
+  co_await await_stages(kPagesInFlight - 1);
+}
+
+Task<> ResultTaker::await_stages(size_t most_left) {
+  while (stages_.pending() > most_left) {
+    (co_await stages_.next()).result.take();
+  }
+}
+
+Task<> ResultTaker::finish(JobOutcome& outcome) {
+  if (outcome.exception || outcome.failure) co_return;
+  outcome.value.insert(0, std::exchange(value_, {}));
+  co_await await_stages(0);
+  if (pages_ > 0) co_await context_.store.commit_load(load_, pages_, deadline_);
+  table_.reset();
+}
+
+}  // namespace chunkwise::jobs

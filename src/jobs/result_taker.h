@@ -1,0 +1,42 @@
+// Takes the parts of a job's result on its driver's node. It passes them on to the client, or
+// loads them as a new table, which has all of its records or none. For the node's thread only.
+#pragma once
+
+#include "jobs/context.h"
+#include "jobs/job_service.h"
+
+namespace chunkwise::jobs {
+
+class ResultTaker {
+ public:
+  // A table that was not finished is dropped by a task of `janitor`.
+  ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& point, std::string user,
+              std::optional<SaveAs> save_as);
+  ResultTaker(const ResultTaker&) = delete;
+  ~ResultTaker();
+
+  // Throws kInvalidInput if the result could not be saved, whatever it turns out to be.
+  void check() const;
+  Task<> take(ResultPart part);
+  Task<> void_parts();
+  // Completes the value, or commits the table.
+  Task<> finish(JobOutcome& outcome);
+
+ private:
+  Task<> stage(ResultPart part);
+  Task<> await_stages(size_t most_left);
+
+  Context& context_;
+  TaskGroup& janitor_;
+  Time deadline_;
+  std::function<Task<>(ResultPart)> pass_on_;
+  std::string user_;
+  std::optional<SaveAs> save_as_;
+  Bytes value_;
+  std::optional<TableId> table_;
+  LoadId load_;
+  uint64_t pages_ = 0;
+  Completions<> stages_;
+};
+
+}  // namespace chunkwise::jobs
