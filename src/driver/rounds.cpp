@@ -140,7 +140,7 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
 
   const Chain::Peek peeker = [this](SinkIndex sink, auto keys) { return peek(sink, keys); };
   for (auto reruns = chain.next_round(peeker); !reruns.empty(); reruns = chain.next_round(peeker)) {
-    RoundRequest request{.keep_cuts = true, .merge = false};
+    RoundRequest request{.keep_cuts = true, .merge = merge && chain.reruns_all()};
     std::vector<KeyInterval> intervals;
     for (const Rerun& rerun : reruns) {
       intervals.push_back(rerun.interval);

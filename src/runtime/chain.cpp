@@ -1,6 +1,8 @@
 #include "runtime/chain.h"
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "base/probe.h"
 #include "runtime/float_sum.h"
@@ -23,6 +25,19 @@ const Key& begin_of(const Link& link) {
   return link.interval.begin;
 }
 
+// Then it is worth running the other links again too, so that the results can merge on the way
+// back.
+bool is_mostly_rough(std::span<const Link> links) {
+  constexpr uint64_t kRoughPerOther = 10;
+  std::array<uint64_t, 2> counts{};
+  std::array<uint64_t, 2> records{};
+  for (const Link& link : links) {
+    ++counts[link.rough() ? 1 : 0];
+    records[link.rough() ? 1 : 0] += link.records;
+  }
+  return counts[1] > counts[0] && records[1] >= kRoughPerOther * records[0];
+}
+
 // The rough sums of one sink's groups, as the links go by.
 class RunningSums {
  public:
@@ -30,7 +45,7 @@ class RunningSums {
       : sink_(sink), peek_(peek), groups_(program.sinks[sink].keys, program.classes) {}
 
   // Returns the sums of `table`'s groups before it, and adds it.
-  CallTable advance(const CallTable& table) {
+  std::vector<double> advance(const CallTable& table) {
     const std::vector<uint32_t> groups = groups_.insert_all(table);
     while (sums_.size() < groups_.size()) {
       std::vector<Value> keys;
@@ -39,13 +54,10 @@ class RunningSums {
       }
       sums_.push_back(peek_(sink_, keys));
     }
-    CallTable before;
-    if (!table.rough.empty()) {
-      before = {.ticks = table.ticks, .keys = table.keys};
-      for (size_t row = 0; row < groups.size(); ++row) {
-        before.rough.push_back(sums_[groups[row]]);
-        sums_[groups[row]] += table.rough[row];
-      }
+    std::vector<double> before;
+    for (size_t row = 0; row < table.rough.size(); ++row) {
+      before.push_back(sums_[groups[row]]);
+      sums_[groups[row]] += table.rough[row];
     }
     add_roughly(table, groups, sums_);
     return before;
@@ -146,14 +158,16 @@ std::vector<Rerun> Chain::next_round(const Peek& peek) {
   return reruns;
 }
 
-std::vector<Rerun> Chain::second_round(const Peek& peek) const {
+std::vector<Rerun> Chain::second_round(const Peek& peek) {
+  rerunning_all_ = is_mostly_rough(links_);
+  const auto is_rerun = [&](const Link& link) { return rerunning_all_ || link.rough(); };
   std::vector<Rerun> reruns;
   for (size_t i = 0; i < links_.size(); ++i) {
-    if (!links_[i].rough()) continue;
+    if (!is_rerun(links_[i])) continue;
     const auto carry = carry_before(i);
     reruns.push_back({links_[i].interval,
                       {.carry = {carry.begin(), carry.end()},
-                       .starts = std::vector<CallTable>(program_.sinks.size())}});
+                       .starts = std::vector<std::vector<double>>(program_.sinks.size())}});
   }
   for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
     const auto is_rough = [&](const Link& link) { return !link.calls[sink].rough.empty(); };
@@ -161,8 +175,8 @@ std::vector<Rerun> Chain::second_round(const Peek& peek) const {
     RunningSums sums(program_, sink, peek);
     auto rerun = reruns.begin();
     for (const Link& link : links_) {
-      CallTable before = sums.advance(link.calls[sink]);
-      if (link.rough()) (rerun++)->seed.starts[sink] = std::move(before);
+      std::vector<double> before = sums.advance(link.calls[sink]);
+      if (is_rerun(link)) (rerun++)->seed.starts[sink] = std::move(before);
     }
   }
   return reruns;
@@ -174,6 +188,11 @@ uint64_t Chain::serial_records() const {
 }
 
 void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
+  if (std::exchange(rerunning_all_, false)) {
+    links_ = std::move(links);
+    earlier_.clear();
+    return;
+  }
   std::vector<Link> fresh;
   auto rerun = reruns.begin();
   for (Link& link : links) {

@@ -29,6 +29,9 @@ class Chain {
   // Empty once the links chain from the entry to the end or to a stop, and none is rough.
   std::vector<Rerun> next_round(const Peek& peek);
 
+  // Whether the last reruns are of every link, so that neighbouring results may be merged.
+  bool reruns_all() const { return rerunning_all_; }
+
   // Puts a round's links, in key order, in place of the ones that they overlap.
   void accept(std::span<const Rerun> reruns, std::vector<Link> links);
 
@@ -43,7 +46,7 @@ class Chain {
   Rerun repair(size_t first, size_t end) const;
   std::vector<CarrySample> samples_of(const Link& link) const;
   std::vector<Rerun> repair_by_forecast(size_t first);
-  std::vector<Rerun> second_round(const Peek& peek) const;
+  std::vector<Rerun> second_round(const Peek& peek);
 
   const Program& program_;
   const KeySet& keys_;
@@ -53,6 +56,7 @@ class Chain {
   int repairs_ = 0;
   bool explained_ = true;  // Rules fitted most of the last round's forecasts.
   bool serial_ = false;
+  bool rerunning_all_ = false;
   uint64_t repaired_records_ = 0;
 };
 

@@ -40,8 +40,9 @@ struct Seed {
   bool guessed = false;
   // For a repair: it ends at the first of these where its carry is the same.
   std::vector<Checkpoint> targets;
-  // By sink, for the second round of a float sum: groups' keys, and in `rough` their sums so far.
-  std::vector<CallTable> starts;
+  // By sink, for the second round of a float sum: each group's rough sum so far, in the order
+  // of the link's first calls.
+  std::vector<std::vector<double>> starts;
 
   CW_FIELDS(carry, guessed, targets, starts)
 };

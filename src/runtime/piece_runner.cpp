@@ -157,7 +157,7 @@ class PieceRunner {
     if (!stretch) return std::nullopt;
     link.calls = std::move(stretch->calls);
     for (const auto& [sink, stream] : streams_) {
-      stream->finish(link.calls[sink]);
+      if (stream) stream->finish(link.calls[sink]);
     }
     link.carry_out = std::move(stretch->carry);
     records_read_ += link.records;
@@ -195,16 +195,13 @@ class PieceRunner {
     for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
       const FloatAddends addends = engine.float_addends(sink);
       if (addends.values.empty()) continue;
-      if (!streams_.contains(sink)) {
-        const bool unguessed = !seed_.starts.empty() && seed_.starts.at(sink).rough.empty();
-        if (unguessed || !worth_summarising(addends, arguments_.min_summarised) ||
-            std::ranges::count(arguments_.outputs, sink, &Output::sink) > 0) {
-          continue;
-        }
-        streams_[sink] =
-            seed_.starts.empty() ? make_rough_sums() : make_summariser(seed_.starts.at(sink).rough);
+      std::unique_ptr<AddendStream>& stream = streams_[sink];
+      if (!stream && worth_summarising(addends, arguments_.min_summarised) &&
+          std::ranges::count(arguments_.outputs, sink, &Output::sink) == 0) {
+        stream = open_stream(sink);
       }
-      streams_[sink]->add(addends);
+      if (!stream) continue;
+      stream->add(addends);
       engine.drop_addends(sink);
     }
   }
@@ -233,11 +230,7 @@ class PieceRunner {
       for (Link& link : links_) {
         CallTable& table = link.calls[sink];
         if (!worth_summarising(table, arguments_.min_summarised)) continue;
-        if (seed_.starts.empty()) {
-          make_rough_sums()->finish(table);
-        } else {
-          make_summariser(guesses_for(table, seed_.starts.at(sink), sink))->finish(table);
-        }
+        if (const auto stream = open_stream(sink)) stream->finish(table);
       }
     }
     for (const Link& link : links_) {
@@ -246,15 +239,11 @@ class PieceRunner {
     return std::move(links_);
   }
 
-  std::vector<double> guesses_for(const CallTable& table, const CallTable& starts,
-                                  SinkIndex sink) const {
-    GroupIndex groups(program_.sinks[sink].keys, program_.classes);
-    groups.insert_all(starts);
-    std::vector<double> guesses;
-    for (const uint32_t group : groups.insert_all(table)) {
-      guesses.push_back(group < starts.rough.size() ? starts.rough[group] : 0);
-    }
-    return guesses;
+  // Null if the second round has no guesses for this sum, which then stays listed.
+  std::unique_ptr<AddendStream> open_stream(SinkIndex sink) const {
+    if (seed_.starts.empty()) return make_rough_sums();
+    const std::vector<double>& guesses = seed_.starts.at(sink);
+    return guesses.empty() ? nullptr : make_summariser(guesses);
   }
 
   const Program& program_;
