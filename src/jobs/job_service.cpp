@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "jobs/admission.h"
+#include "cluster/state.h"
 #include "jobs/read_ahead.h"
 #include "jobs/reader.h"
 #include "jobs/result_taker.h"
@@ -144,12 +145,16 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
 
 Task<Page> JobService::read_page(ReadPoint point, PageRequest request) {
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, "");
+  const Key first = request.keys.empty() ? Key{} : request.keys.intervals().front().begin;
   std::optional<Page> page = co_await until(point.deadline, reader.read_page(std::move(request)));
   if (page) co_return std::move(*page);
   // A page is little work, so a late one means that its holder is in trouble.
+  const Layout& layout = parts_->context.view.layout();
+  if (layout.table(point.table.id) == nullptr) throw table_dropped_error();
   throw reader.obstacle().value_or(
-      Error(ErrorCode::kUnavailable, "no holder of table {} answered within {:.3g} s; try again",
-            point.table.name, to_seconds(point.deadline - point.started)));
+      Error(ErrorCode::kUnavailable, "no holder of {} answered within {:.3g} s; try again",
+            layout.describe(layout.range_at(point.table.id, first)),
+            to_seconds(point.deadline - point.started)));
 }
 
 Task<RecordBatch> JobService::get(ReadPoint point, Key key) {

@@ -62,6 +62,29 @@ class BalancerTest : public testing::Test {
   uint64_t batches = 0;
 };
 
+TEST_F(BalancerTest, EveryNodeFindsALogThatHasLeftTheSeedsAfterAPowerCut) {
+  for (const Address seed : {"n0", "n1", "n2"}) {
+    simulator.node(seed).kill();
+    simulator.run_for(30s);
+  }
+  append(1);
+  for (const Address seed : {"n0", "n1", "n2"}) {
+    ASSERT_EQ(std::ranges::count(store().log().members(), seed), 0);
+    simulator.node(seed).restore_disk({});
+  }
+  for (int index = 0; index < kNodes; ++index) {
+    simulator.node(fmt::format("n{}", index)).reboot();
+  }
+  for (int index = 1; index < kNodes; ++index) {
+    simulator.node(fmt::format("n{}", index)).start();  // Not n0, which would found a new cluster.
+  }
+  for (const Address seed : {"n1", "n2"}) {
+    SimNode& node = simulator.node(seed);
+    simulator.run_on(node, node.program<BalancedNode>().store.ready(), 5s);
+  }
+  append(1);
+}
+
 TEST_F(BalancerTest, ALostLeaderIsReplacedEverywhereWithinAMinute) {
   fill();
   const NodeId lost = layout().node_at("n0")->id;
