@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <ranges>
+#include <utility>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -29,28 +30,89 @@ void gather(Bytes& out, const void* from, std::span<const uint32_t> rows) {
   }
 }
 
+void check_text_size(size_t size) {
+  if (size <= UINT32_MAX) return;
+  throw Error(ErrorCode::kLimitExceeded, "one column of a batch holds over 4 GiB of text");
+}
+
 uint32_t append_entry(ColumnData& column, std::string_view entry) {
-  if (column.text.size() + entry.size() > UINT32_MAX) {
-    throw Error(ErrorCode::kLimitExceeded, "one column of a batch holds over 4 GiB of text");
-  }
+  check_text_size(column.text.size() + entry.size());
   if (column.offsets.empty()) column.offsets.push_back(0);
   column.text += entry;
   column.offsets.push_back(static_cast<uint32_t>(column.text.size()));
   return static_cast<uint32_t>(column.offsets.size() - 2);
 }
 
-// Copies each entry that `rows` use once if the dictionary is small, and otherwise once a row.
+// Appends a known number of rows of text. Entries that lie in a row in their source, as unique text
+// does, are copied in one go.
+class TextAppender {
+ public:
+  TextAppender(ColumnData& column, size_t rows) : column_(column), size_(column.text.size()) {
+    if (column.offsets.empty()) column.offsets.push_back(0);
+    column.values.resize(column.values.size() + rows * sizeof(uint32_t));
+    codes_ = reinterpret_cast<uint32_t*>(column.values.data() + column.values.size()) - rows;
+  }
+
+  // Copies each entry that `rows` use once if the dictionary is small, and otherwise once a row.
+  template <class Rows>
+  void add(const ColumnView& from, const Rows& rows) {
+    constexpr uint32_t kNotCopied = UINT32_MAX;
+    const auto* codes = static_cast<const uint32_t*>(from.values);
+    if (from.dictionary_size > rows.size()) {
+      for (const size_t row : rows) {
+        *codes_++ = add_entry(from.entry(codes[row]));
+      }
+      return;
+    }
+    copied_.assign(from.dictionary_size, kNotCopied);
+    for (const size_t row : rows) {
+      uint32_t& code = copied_[codes[row]];
+      if (code == kNotCopied) code = add_entry(from.entry(codes[row]));
+      *codes_++ = code;
+    }
+  }
+
+  void finish() { column_.text += std::exchange(waiting_, {}); }
+
+ private:
+  uint32_t add_entry(std::string_view entry) {
+    check_text_size(size_ += entry.size());
+    if (waiting_.end() != entry.begin()) {
+      finish();
+      waiting_ = entry;
+    } else {
+      waiting_ = {waiting_.begin(), entry.end()};
+    }
+    column_.offsets.push_back(static_cast<uint32_t>(size_));
+    return static_cast<uint32_t>(column_.offsets.size() - 2);
+  }
+
+  ColumnData& column_;
+  size_t size_;
+  uint32_t* codes_;
+  std::string_view waiting_;
+  std::vector<uint32_t> copied_;
+};
+
 template <class Rows>
 void append_text(ColumnData& column, const ColumnView& from, const Rows& rows) {
-  constexpr uint32_t kNotCopied = UINT32_MAX;
-  const bool share = from.dictionary_size <= rows.size();
-  std::vector<uint32_t> copied(share ? from.dictionary_size : 0, kNotCopied);
-  for (const size_t row : rows) {
-    const uint32_t code = static_cast<const uint32_t*>(from.values)[row];
-    uint32_t new_code = share ? copied[code] : kNotCopied;
-    if (new_code == kNotCopied) new_code = append_entry(column, from.entry(code));
-    if (share) copied[code] = new_code;
-    append_value(column.values, new_code);
+  TextAppender appender(column, rows.size());
+  appender.add(from, rows);
+  appender.finish();
+}
+
+// `array_of` gives a batch's values or None flags.
+template <class T, class ArrayOf>
+void gather(Bytes& out, std::span<const BatchRows> runs, size_t rows, ArrayOf array_of) {
+  out.resize(out.size() + rows * sizeof(T));
+  T* to = reinterpret_cast<T*>(out.data() + out.size()) - rows;
+  for (const BatchRows& run : runs) {
+    const T* from = static_cast<const T*>(array_of(*run.batch)) + run.begin;
+    if (run.end - run.begin == 1) {
+      *to++ = *from;
+    } else {
+      to = std::copy_n(from, run.end - run.begin, to);
+    }
   }
 }
 
@@ -156,6 +218,41 @@ void ColumnData::append(const ColumnView& from, std::span<const uint32_t> rows) 
     gather<uint8_t>(values, from.values, rows);
   } else {
     gather<uint64_t>(values, from.values, rows);
+  }
+}
+
+void ColumnData::append(std::span<const BatchRows> runs) {
+  const auto is_lacking = [&](const BatchRows& run) {
+    return index >= run.batch->columns.size() || run.batch->columns[index].values == nullptr;
+  };
+  while (!runs.empty()) {
+    const std::span whole(runs.begin(), std::ranges::find_if(runs, is_lacking));
+    size_t rows = 0;
+    for (const BatchRows& run : whole) {
+      rows += run.end - run.begin;
+    }
+    const auto values_of = [&](const ColumnBatch& batch) { return batch.columns[index].values; };
+    if (nullable) {
+      gather<uint8_t>(nulls, whole, rows,
+                      [&](const ColumnBatch& batch) { return batch.columns[index].nulls; });
+    }
+    if (is_text(type)) {
+      TextAppender appender(*this, rows);
+      for (const BatchRows& run : whole) {
+        appender.add(run.batch->columns[index], std::views::iota(run.begin, run.end));
+      }
+      appender.finish();
+    } else if (type == ColumnType::kBool) {
+      gather<uint8_t>(values, whole, rows, values_of);
+    } else {
+      gather<uint64_t>(values, whole, rows, values_of);
+    }
+    for (runs = runs.subspan(whole.size()); !runs.empty() && is_lacking(runs[0]);
+         runs = runs.subspan(1)) {
+      for (size_t row = runs[0].begin; row < runs[0].end; ++row) {
+        append_blank();
+      }
+    }
   }
 }
 

@@ -9,6 +9,13 @@
 
 namespace chunkwise {
 
+// Rows [begin, end) of a batch.
+struct BatchRows {
+  const ColumnBatch* batch = nullptr;
+  size_t begin = 0;
+  size_t end = 0;
+};
+
 // The buffers behind one ColumnView. `offsets` may be empty while the dictionary is.
 struct ColumnData {
   ColumnIndex index = 0;
@@ -26,6 +33,8 @@ struct ColumnData {
   void append(const ColumnView& from, size_t begin, size_t end);
   void append(const ColumnView& from, std::span<const uint32_t> rows);
 
+  // A batch that lacks this column gives blanks.
+  void append(std::span<const BatchRows> runs);
   void clear();  // Keeps the memory.
 
   ColumnView view() const;

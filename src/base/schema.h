@@ -1,6 +1,7 @@
 // A table's typed columns and primary key.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -35,6 +36,7 @@ inline constexpr size_t kMaxKeyColumns = 16;
 inline constexpr size_t kMaxNameBytes = 128;
 
 using ColumnIndex = uint32_t;
+using ColumnSet = std::bitset<kMaxColumns>;
 
 struct Column {
   std::string name;

@@ -56,8 +56,15 @@ ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, ReplicaStore& store, R
       copy_slots_(kConcurrentCopies),
       service_(env.rpc()) {
   service_.serve<PrepareReplica>([this](PrepareReplica request) { return prepare(request); });
-  service_.serve<SuggestCuts>([this](SuggestCuts request) { return suggest_cuts(request); });
-  service_.serve<OpenCopy>([this](const OpenCopy& request) { return on_open(request); });
+  service_.serve<SuggestCuts>([this](SuggestCuts request) -> Task<std::vector<Key>> {
+    if (const Range* range = view_.layout().range(request.range))
+      co_await seal(range->table, range->keys);
+    co_return suggest_cuts(request);
+  });
+  service_.serve<OpenCopy>([this](OpenCopy request) -> Task<OpenCopy::Reply> {
+    co_await seal(request.table, request.keys);
+    co_return on_open(request);
+  });
   service_.serve<ReadCopy>([this](ReadCopy request) { return on_read(request); });
   service_.serve<CloseCopy>([this](CloseCopy request) {
     on_close(request);
@@ -99,6 +106,12 @@ const Range& ReplicaCopier::require_range(RangeId id, Epoch version) const {
     throw Error(ErrorCode::kStale, "range {} has changed since epoch {}", id, version);
   }
   return *range;
+}
+
+Task<> ReplicaCopier::seal(TableId table, KeyInterval keys) {
+  for (const ReplicaPtr& replica : host_.replicas_in(table, keys)) {
+    co_await store_.seal(replica);
+  }
 }
 
 std::vector<Key> ReplicaCopier::suggest_cuts(const SuggestCuts& request) const {

@@ -55,4 +55,14 @@ uint64_t unpacked_size(std::string_view bytes) {
   return decompressed_size(bytes, kMaxMessageBytes);
 }
 
+ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>& skipped,
+                        const TableKeys& keys) {
+  ChunkBatches slices;
+  for (uint32_t index = 0; index < batches.size(); ++index) {
+    if (std::ranges::binary_search(skipped, index)) continue;
+    if (auto slice = batches[index].slice(keys)) slices.push_back(std::move(*slice));
+  }
+  return slices;
+}
+
 }  // namespace chunkwise

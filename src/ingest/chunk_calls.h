@@ -5,6 +5,7 @@
 
 #include "base/write_batch.h"
 #include "cluster/chunk.h"
+#include "cluster/layout.h"
 #include "cluster/table_keys.h"
 #include "io/rpc.h"
 
@@ -41,6 +42,12 @@ inline Duration transfer_allowance(uint64_t bytes) {
   return bytes * Duration(20);
 }
 
+// Where each node holds a third of the keys or more, a compressed chunk is no larger than its
+// slice.
+inline bool takes_whole_chunks(const Layout& layout) {
+  return layout.nodes().size() <= 3 * kCopies;
+}
+
 // Answered once the chunk is synced.
 struct StoreChunk {
   static constexpr std::string_view kMethod = "ingest.store_chunk";
@@ -58,6 +65,9 @@ StoreChunk pack_chunk(ChunkInfo info, const ChunkBatches& batches);
 ChunkBatches unpack_chunk(std::string_view bytes);
 uint64_t unpacked_size(std::string_view bytes);
 
+ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>& skipped,
+                        const TableKeys& keys);
+
 // Throws kStale if the node has no sound copy.
 struct ReadChunk {
   static constexpr std::string_view kMethod = "ingest.read_chunk";
@@ -72,7 +82,9 @@ struct ReadChunk {
 struct ReadSlices {
   static constexpr std::string_view kMethod = "ingest.read_slices";
   static constexpr bool kCancellable = true;
-  using Reply = std::vector<std::optional<ChunkBatches>>;
+  // Bytes are the whole chunk, as it is stored.
+  using Part = std::variant<ChunkBatches, Bytes>;
+  using Reply = std::vector<std::optional<Part>>;
 
   struct Chunk {
     ChunkId id;
@@ -83,8 +95,9 @@ struct ReadSlices {
 
   std::vector<Chunk> chunks;
   TableKeys keys;
+  bool whole = false;  // The caller wants so much of each that it would rather cut them itself.
 
-  CW_FIELDS(chunks, keys)
+  CW_FIELDS(chunks, keys, whole)
 };
 
 // Answered once the node has synced all of these, from their other holders if need be.

@@ -10,16 +10,6 @@ namespace {
 
 constexpr size_t kMostDisownedAtOnce = 4096;
 
-ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>& skipped,
-                        const TableKeys& keys) {
-  ChunkBatches slices;
-  for (uint32_t index = 0; index < batches.size(); ++index) {
-    if (std::ranges::binary_search(skipped, index)) continue;
-    if (auto slice = batches[index].slice(keys)) slices.push_back(std::move(*slice));
-  }
-  return slices;
-}
-
 }  // namespace
 
 ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files,
@@ -95,20 +85,29 @@ Task<Bytes> ChunkHolder::read(ChunkId id) {
 
 Task<ReadSlices::Reply> ChunkHolder::read_slices(ReadSlices request) {
   auto keys = std::make_shared<const TableKeys>(std::move(request.keys));
-  std::vector<Task<std::optional<ChunkBatches>>> cuts;
+  std::vector<Task<std::optional<ReadSlices::Part>>> cuts;
   for (ReadSlices::Chunk& chunk : request.chunks) {
-    cuts.push_back(slice(std::move(chunk), keys));
+    cuts.push_back(slice(std::move(chunk), keys, request.whole));
   }
   co_return co_await when_all(std::move(cuts));
 }
 
-Task<std::optional<ChunkBatches>> ChunkHolder::slice(ReadSlices::Chunk chunk,
-                                                     std::shared_ptr<const TableKeys> keys) {
-  const Cached found = co_await find(chunk.id);
-  if (!found.batches) co_return std::nullopt;
-  co_return co_await offload_if_large(env_, found.size, [batches = found.batches, chunk, keys] {
-    return cut_slices(*batches, chunk.skipped, *keys);
+Task<std::optional<ReadSlices::Part>> ChunkHolder::slice(ReadSlices::Chunk chunk,
+                                                         std::shared_ptr<const TableKeys> keys,
+                                                         bool whole) {
+  Cached found = co_await find(chunk.id);
+  if (!found.bytes) co_return std::nullopt;
+  if (whole) co_return *found.bytes;
+  const bool was_decoded = found.batches != nullptr;
+  auto [batches, slices] = co_await offload_if_large(env_, found.size, [found, chunk, keys] {
+    const auto all = found.batches
+                         ? found.batches
+                         : std::make_shared<const ChunkBatches>(unpack_chunk(*found.bytes));
+    return std::pair(all, cut_slices(*all, chunk.skipped, *keys));
   });
+  found.batches = std::move(batches);
+  if (!was_decoded && !takes_whole_chunks(view_.layout())) cache(chunk.id, std::move(found));
+  co_return std::move(slices);
 }
 
 Task<ChunkHolder::Cached> ChunkHolder::find(ChunkId id) {
@@ -120,11 +119,6 @@ Task<ChunkHolder::Cached> ChunkHolder::find(ChunkId id) {
     found.size = unpacked_size(**bytes);
     found.bytes = std::make_shared<const Bytes>(std::move(**bytes));
   }
-  if (!found.bytes) co_return found;
-  found.batches = co_await offload_if_large(env_, found.size, [bytes = std::move(found.bytes)] {
-    return std::make_shared<const ChunkBatches>(unpack_chunk(*bytes));
-  });
-  cache(id, found);
   co_return found;
 }
 

@@ -23,6 +23,7 @@ class ChunkHolder {
   SegmentPtr load_part(ChunkId id) const;
   // Makes sure of a synced copy here. Throws kUnavailable if no holder can supply one.
   Task<> obtain(CommittedChunk chunk);
+  Task<ReadSlices::Reply> read_slices(ReadSlices request);
 
  private:
   // A part of a load, or a parked chunk.
@@ -40,9 +41,8 @@ class ChunkHolder {
 
   Task<> store(ChunkInfo info, Bytes bytes);
   Task<Bytes> read(ChunkId id);
-  Task<ReadSlices::Reply> read_slices(ReadSlices request);
-  Task<std::optional<ChunkBatches>> slice(ReadSlices::Chunk chunk,
-                                          std::shared_ptr<const TableKeys> keys);
+  Task<std::optional<ReadSlices::Part>> slice(ReadSlices::Chunk chunk,
+                                              std::shared_ptr<const TableKeys> keys, bool whole);
   Task<Cached> find(ChunkId id);
   void cache(ChunkId id, Cached cached);
   Task<> keep(KeepChunks request);

@@ -1,6 +1,8 @@
 #include "ingest/fetcher.h"
 
 #include "base/probe.h"
+#include "ingest/chunk_holder.h"
+#include "ingest/offload.h"
 
 namespace chunkwise {
 
@@ -66,7 +68,7 @@ class Fetcher::Gathering {
         request.chunks.push_back({chunk_at(index).info.id, chunk_at(index).skipped});
       }
       asked_.push_back({holder, std::move(indexes)});
-      calls_.add(fetcher_.env_.rpc().call(*address_of(holder), request, 1s + 8 * patience_));
+      calls_.add(fetcher_.read_slices(*address_of(holder), std::move(request), 1s + 8 * patience_));
     }
   }
 
@@ -102,7 +104,7 @@ class Fetcher::Gathering {
       const size_t index = chunks[position];
       if (!untried_.contains(index)) continue;
       if (reply && (*reply)[position]) {
-        slices_[index] = std::move(*(*reply)[position]);
+        slices_[index] = std::get<ChunkBatches>(std::move(*(*reply)[position]));
         untried_.erase(index);
       } else {
         lacking.push_back(index);
@@ -133,6 +135,28 @@ class Fetcher::Gathering {
   std::vector<Asked> asked_;  // By the index of their call.
   Completions<ReadSlices::Reply> calls_;
 };
+
+Task<ReadSlices::Reply> Fetcher::read_slices(Address holder, ReadSlices request, Duration timeout) {
+  if (own_holder_ != nullptr && holder == env_.address()) {
+    co_return co_await with_timeout(timeout, own_holder_->read_slices(std::move(request)));
+  }
+  request.whole = takes_whole_chunks(view_.layout());
+  ReadSlices::Reply reply = co_await env_.rpc().call(holder, request, timeout);
+  if (!request.whole) co_return reply;
+  uint64_t bytes = 0;
+  for (const auto& part : reply) {
+    if (part) bytes += unpacked_size(std::get<Bytes>(*part));
+  }
+  co_return co_await offload_if_large(
+      env_, bytes, [request = std::move(request), reply = std::move(reply)]() mutable {
+        for (size_t index = 0; index < reply.size(); ++index) {
+          if (!reply[index]) continue;
+          reply[index] = cut_slices(unpack_chunk(std::get<Bytes>(*reply[index])),
+                                    request.chunks[index].skipped, request.keys);
+        }
+        return std::move(reply);
+      });
+}
 
 Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait, TableKeys only) {
   const ReadFeed request{after, through, settings_.delivery_bytes,

@@ -10,11 +10,16 @@
 
 namespace chunkwise {
 
+class ChunkHolder;
+
 class Fetcher {
  public:
   Fetcher(Env& env, const ClusterView& view, MemberLink& members, SlowNodes& slow,
           const IngestSettings& settings)
       : env_(env), view_(view), members_(members), slow_(slow), settings_(settings) {}
+
+  // Slices of this node's own chunks are then not encoded as a message.
+  void use_own_holder(ChunkHolder& holder) { own_holder_ = &holder; }
 
   // The next epochs after `after`, up to `through`; none if the log has stayed idle for `wait`.
   // Throws kStale if `after` has been trimmed.
@@ -29,11 +34,15 @@ class Fetcher {
  private:
   class Gathering;
 
+  // Every part of the reply is slices.
+  Task<ReadSlices::Reply> read_slices(Address holder, ReadSlices request, Duration timeout);
+
   Env& env_;
   const ClusterView& view_;
   MemberLink& members_;
   SlowNodes& slow_;
   const IngestSettings& settings_;
+  ChunkHolder* own_holder_ = nullptr;
 };
 
 }  // namespace chunkwise

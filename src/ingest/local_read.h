@@ -5,6 +5,12 @@
 
 namespace chunkwise {
 
+// What a reader will scan. Naming the columns spares the node from encoding the others.
+struct ReadPurpose {
+  std::optional<std::vector<ColumnIndex>> columns;
+  bool recurring = false;  // See ColumnsRead.
+};
+
 struct LocalRead {
   View view;
   bool completed_from_intake = false;  // The replica lagged, and read intake chunks itself.

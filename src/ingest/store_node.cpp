@@ -95,6 +95,7 @@ Task<> StoreNode::Parts::start(bool found) {
   }
   co_await membership.join();
   joined.emplace(*this);
+  fetcher.use_own_holder(joined->holder);
   ready.set();
   co_await membership.stay_joined();
 }
@@ -148,11 +149,13 @@ Task<> StoreNode::abandon_load(LoadId load, Time deadline) {
   co_await parts_->client.submit(AbandonLoad{load}, deadline);
 }
 
-Task<LocalRead> StoreNode::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline) {
+Task<LocalRead> StoreNode::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,
+                                ReadPurpose purpose) {
   if (!parts_->joined) {
     throw Error(ErrorCode::kStale, "{} is still starting", parts_->env.address());
   }
-  co_return co_await parts_->joined->subscriber.read(table, std::move(keys), snapshot, deadline);
+  co_return co_await parts_->joined->subscriber.read(table, std::move(keys), snapshot, deadline,
+                                                     std::move(purpose));
 }
 
 void StoreNode::report_corrupt(TableId table, const KeyInterval& keys) {

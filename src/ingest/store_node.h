@@ -55,7 +55,8 @@ class StoreNode {
   // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The
   // keys may span several ranges. Throws kStale if this node cannot serve them (ask another
   // holder), kSnapshotExpired, or kTimeout at the deadline.
-  Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline);
+  Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,
+                       ReadPurpose purpose = {});
   // A cursor over such a view threw kCorrupt: check the replica, and repair it from a peer.
   void report_corrupt(TableId table, const KeyInterval& keys);
   // Tells the balancer of time that a job spent on these keys.

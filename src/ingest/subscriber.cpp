@@ -11,6 +11,19 @@ constexpr Duration kPingTimeout = 150ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr int kRelayFailuresTolerated = 5;
 
+ColumnSet columns_needed(const View& view) {
+  if (!view.only) return ColumnSet().set();
+  ColumnSet columns;
+  columns.set(view.schema.key.front());
+  for (const ColumnIndex column : *view.only) {
+    columns.set(column);
+  }
+  for (const Expiry& expiry : view.expiries) {
+    columns.set(expiry.column);
+  }
+  return columns;
+}
+
 }  // namespace
 
 Subscriber::Subscriber(Env& env, Neighbours neighbours, const StorageSettings& settings)
@@ -147,7 +160,7 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
   TableKeys::Intervals lacking;
   for (const DeliveredWrite& write : delivery.writes) {
     if (const auto* slice = std::get_if<TableBatch>(&write.content)) {
-      changes[slice->table].push_back({write.epoch, slice->batch});
+      changes[slice->table].push_back({write.epoch, node_.store.count(slice->batch)});
       continue;
     }
     const ChunkInfo& part = std::get<CommittedChunk>(write.content).info;
@@ -181,13 +194,15 @@ Task<> Subscriber::wait_for_memory() {
   }
 }
 
-Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline) {
+Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,
+                                 ReadPurpose purpose) {
   const uint64_t direct_before = direct_deliveries_;
   if (!co_await until(deadline, wait_until_complete(table, keys, snapshot))) {
     throw Error(ErrorCode::kTimeout, "{} has not caught up with snapshot {}", env_.address(),
                 snapshot);
   }
-  co_return LocalRead{view_of(table, keys, snapshot), direct_deliveries_ != direct_before};
+  const bool direct = direct_deliveries_ != direct_before;
+  co_return LocalRead{co_await view_of(table, keys, snapshot, std::move(purpose)), direct};
 }
 
 // Or until it is clear that this node does not have the keys.
@@ -204,7 +219,8 @@ Task<> Subscriber::wait_until_complete(TableId table, const KeyInterval& keys, E
   }
 }
 
-View Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch snapshot) {
+Task<View> Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch snapshot,
+                               ReadPurpose purpose) {
   if (snapshot < node_.view.retention()) {
     throw snapshot_expired_error(snapshot, node_.view.retention());
   }
@@ -213,12 +229,20 @@ View Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch snapshot)
     CW_PROBE("ingest.read_refused");
     throw Error(ErrorCode::kStale, "{} has no replica of those keys", env_.address());
   }
-  View whole{table, info->schema, keys, snapshot, {}, expiries_at(info->expiries, snapshot)};
+  View whole{table,
+             info->schema,
+             keys,
+             snapshot,
+             {},
+             expiries_at(info->expiries, snapshot),
+             std::move(purpose.columns)};
+  const ColumnsRead columns{columns_needed(whole), purpose.recurring};
   for (const ReplicaPtr& replica : node_.host.replicas_in(table, keys)) {
-    View part = replica->view(keys.intersect(replica->keys()), snapshot);
+    View part =
+        co_await node_.store.read(replica, keys.intersect(replica->keys()), snapshot, columns);
     std::ranges::move(part.layers, std::back_inserter(whole.layers));
   }
-  return whole;
+  co_return whole;
 }
 
 }  // namespace chunkwise

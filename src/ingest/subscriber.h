@@ -30,7 +30,8 @@ class Subscriber {
   Subscriber(Env& env, Neighbours neighbours, const StorageSettings& settings);
 
   // See StoreNode::read.
-  Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline);
+  Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,
+                       ReadPurpose purpose);
 
  private:
   using Position = ReplicaHost::Position;
@@ -52,7 +53,7 @@ class Subscriber {
   Task<> wait_for_memory();
 
   Task<> wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot);
-  View view_of(TableId table, const KeyInterval& keys, Epoch snapshot);
+  Task<View> view_of(TableId table, const KeyInterval& keys, Epoch snapshot, ReadPurpose purpose);
 
   Env& env_;
   Neighbours node_;

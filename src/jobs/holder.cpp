@@ -57,6 +57,14 @@ void add_cut_at_seeds(std::vector<LocalPart>& parts, LocalPart part, const Share
   parts.push_back(std::move(part));
 }
 
+ReadPurpose purpose_of(const Round& round) {
+  std::vector<ColumnIndex> columns = round.code.columns;
+  for (const ColumnBounds& bounds : round.bounds) {
+    columns.push_back(bounds.column);
+  }
+  return {std::move(columns), /*recurring=*/round.page_records == 0};
+}
+
 }  // namespace
 
 // One share's pieces. A few lanes take them in turn, so a round never has more of them running or
@@ -119,8 +127,8 @@ Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answe
   std::vector<LocalPart> parts;
   bool after_hole = false;
   for (const Wanted& wanted : cut_by_range(context_.view.layout(), order)) {
-    auto read =
-        co_await attempt(context_.store.read(round.table, wanted.keys, round.snapshot, deadline));
+    auto read = co_await attempt(
+        context_.store.read(round.table, wanted.keys, round.snapshot, deadline, purpose_of(round)));
     if (read.ok()) {
       CW_CHECK(read->view.keys == wanted.keys);
       // Sides are numbered on from the columns that the job knows, and the table may have gained
@@ -301,7 +309,8 @@ Task<std::vector<Outline>> HolderRole::describe(DescribeRanges request) {
   std::vector<Outline> outlines;
   for (const KeyInterval& keys : request.ranges) {
     auto read =
-        co_await attempt(context_.store.read(request.table, keys, request.snapshot, deadline));
+        co_await attempt(context_.store.read(request.table, keys, request.snapshot, deadline,
+                                             {std::vector<ColumnIndex>(), /*recurring=*/true}));
     outlines.push_back(read.ok() ? outline_of(read->view, {}, kStepsForHeads) : Outline{});
   }
   co_return outlines;

@@ -9,9 +9,9 @@
 namespace chunkwise {
 namespace {
 
-constexpr uint64_t kGrowth = 4;
 constexpr uint64_t kTrivialRecords = 8;  // Merging this many costs no more than opening a segment.
 constexpr size_t kMaxBottomLayers = 32;
+constexpr size_t kMaxUpperLayers = 6;
 // A file is rewritten when a replica uses less than one part in this many of it.
 constexpr uint64_t kWastefulShare = 8;
 constexpr uint64_t kCutSamples = 256;
@@ -67,6 +67,37 @@ bool is_wasteful(const HeldLayer& held, Epoch horizon) {
   return dead > segment.records() / kWastefulShare;
 }
 
+struct Eagerness {
+  uint32_t percent = 0;
+  uint64_t growth = 0;
+  size_t free_layers = 0;  // This many may lie above the bottom, whatever their sizes.
+};
+
+std::optional<LayerRange> plan(std::span<const HeldLayer> layers, Eagerness eagerness,
+                               Epoch horizon) {
+  layers = {layers.begin(), std::ranges::find_if(layers, &HeldLayer::in_memory)};
+  if (layers.empty()) return std::nullopt;
+  const auto bottom = layers.first(count_bottom_layers(layers));
+  const auto upper = layers.subspan(bottom.size());
+  const Extent below = total(bottom);
+  const Extent above = total(upper);
+  const bool outgrown =
+      !upper.empty() && (above.records * 100 >= below.records * eagerness.percent ||
+                         above.bytes * 100 >= below.bytes * eagerness.percent);
+  const auto wasteful = [&](const HeldLayer& held) { return is_wasteful(held, horizon); };
+  if (outgrown || bottom.size() > kMaxBottomLayers || std::ranges::any_of(bottom, wasteful)) {
+    return LayerRange{0, layers.size()};
+  }
+  if (upper.size() <= eagerness.free_layers) return std::nullopt;
+  std::vector<uint64_t> sizes;
+  for (const HeldLayer& held : upper) {
+    sizes.push_back(held.extent.records);
+  }
+  const size_t count = layers_to_absorb(sizes, 0, eagerness.growth);
+  if (count < 2) return std::nullopt;
+  return LayerRange{layers.size() - count, layers.size()};
+}
+
 struct Sample {
   Bytes key;
   double bytes = 0;
@@ -101,11 +132,11 @@ HeldLayer HeldLayer::measure(Layer layer, FileId file) {
   return {std::move(layer), file, extent};
 }
 
-size_t layers_to_absorb(std::span<const HeldLayer> layers, uint64_t records) {
+size_t layers_to_absorb(std::span<const uint64_t> sizes, uint64_t records, uint64_t growth) {
   size_t absorbed = 0;
-  for (size_t count = 1; count <= layers.size(); ++count) {
-    const uint64_t size = layers[layers.size() - count].extent.records;
-    if (size <= std::max(kGrowth * records, kTrivialRecords)) absorbed = count;
+  for (size_t count = 1; count <= sizes.size(); ++count) {
+    const uint64_t size = sizes[sizes.size() - count];
+    if (size <= std::max(growth * records, kTrivialRecords)) absorbed = count;
     records += size;
   }
   return absorbed;
@@ -113,21 +144,11 @@ size_t layers_to_absorb(std::span<const HeldLayer> layers, uint64_t records) {
 
 std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uint32_t percent,
                                           Epoch horizon) {
-  layers = {layers.begin(), std::ranges::find_if(layers, &HeldLayer::in_memory)};
-  if (layers.empty()) return std::nullopt;
-  const auto bottom = layers.first(count_bottom_layers(layers));
-  const auto upper = layers.subspan(bottom.size());
-  const Extent below = total(bottom);
-  const Extent above = total(upper);
-  const bool outgrown = !upper.empty() && (above.records * 100 >= below.records * percent ||
-                                           above.bytes * 100 >= below.bytes * percent);
-  const auto wasteful = [&](const HeldLayer& held) { return is_wasteful(held, horizon); };
-  if (outgrown || bottom.size() > kMaxBottomLayers || std::ranges::any_of(bottom, wasteful)) {
-    return LayerRange{0, layers.size()};
-  }
-  const size_t count = layers_to_absorb(upper, 0);
-  if (count < 2) return std::nullopt;
-  return LayerRange{layers.size() - count, layers.size()};
+  return plan(layers, {.percent = percent, .growth = 4}, horizon);
+}
+
+std::optional<LayerRange> plan_least_compaction(std::span<const HeldLayer> layers, Epoch horizon) {
+  return plan(layers, {.percent = 100, .growth = 1, .free_layers = kMaxUpperLayers}, horizon);
 }
 
 bool has_much_expired(std::span<const HeldLayer> layers, const Expiries& expiries) {

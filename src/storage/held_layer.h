@@ -16,6 +16,9 @@ struct Extent {
     records += other.records;
     bytes += other.bytes;
   }
+  Extent operator-(const Extent& other) const {
+    return {records - other.records, bytes - other.bytes};
+  }
   CW_FIELDS(records, bytes)
 };
 
@@ -39,14 +42,17 @@ struct LayerRange {
   size_t size() const { return end - begin; }
 };
 
-// How many of the top layers to merge with `records` newer ones, so that each layer stays several
-// times the size of all those above it. That bounds both their number and the rewriting.
-size_t layers_to_absorb(std::span<const HeldLayer> layers, uint64_t records);
+// How many of the top layers, given their `sizes`, to merge with `records` newer ones, so that each
+// layer stays `growth` times the size of all those above it. That bounds their number and the
+// rewriting.
+size_t layers_to_absorb(std::span<const uint64_t> sizes, uint64_t records, uint64_t growth = 4);
 
 // The layers in files to compact next, if any. The bottom is rewritten once the layers above it
 // reach `percent` of its size, or when that frees much space.
 std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uint32_t percent,
                                           Epoch horizon);
+// The same, for when writes come too fast for that: only what bounds the layers and the space.
+std::optional<LayerRange> plan_least_compaction(std::span<const HeldLayer> layers, Epoch horizon);
 
 // Whether `expiries` seem to have deleted enough of the layers to be worth a rewrite. Throws
 // kCorrupt.

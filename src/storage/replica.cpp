@@ -4,29 +4,16 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "storage/replica_store.h"
 #include "storage/upkeep.h"
 
 namespace chunkwise {
-namespace {
-
-// Layers above this size are merged by Upkeep, off the node's thread.
-constexpr uint64_t kMaxAbsorbedBytes = 256 << 10;
-
-Extent extent_of(const Change& change, const KeyInterval& keys) {
-  const WriteBatch& batch = *std::get<std::shared_ptr<const WriteBatch>>(change.content);
-  const size_t end = keys.end ? batch.lower_bound(*keys.end) : batch.size();
-  const size_t records = end - batch.lower_bound(keys.begin);
-  return {records, batch.byte_size() * records / batch.size()};
-}
-
-}  // namespace
-
 Replica::Replica(ReplicaStore& store, ReplicaLabel label, Epoch complete)
     : store_(&store), label_(std::move(label)), complete_(complete) {}
 
 uint64_t Replica::records() const {
-  uint64_t sum = pending_extent_.records;
+  uint64_t sum = recent_.extent().records;
   for (const HeldLayer& held : layers_) {
     sum += held.extent.records;
   }
@@ -34,7 +21,7 @@ uint64_t Replica::records() const {
 }
 
 uint64_t Replica::bytes() const {
-  uint64_t sum = pending_extent_.bytes;
+  uint64_t sum = recent_.extent().bytes;
   for (const HeldLayer& held : layers_) {
     sum += held.extent.bytes;
   }
@@ -42,7 +29,7 @@ uint64_t Replica::bytes() const {
 }
 
 uint64_t Replica::memory_bytes() const {
-  uint64_t sum = pending_extent_.bytes;
+  uint64_t sum = recent_.extent().bytes;
   for (const HeldLayer& held : layers_) {
     if (held.in_memory()) sum += held.extent.bytes;
   }
@@ -50,7 +37,7 @@ uint64_t Replica::memory_bytes() const {
 }
 
 Epoch Replica::flushed() const {
-  Epoch epoch = pending_.empty() ? complete_ : pending_.front().epoch.previous();
+  Epoch epoch = recent_.empty() ? complete_ : recent_.batches().front().epoch.previous();
   for (const HeldLayer& held : layers_) {
     if (held.in_memory()) epoch = std::min(epoch, held.layer.after);
   }
@@ -67,22 +54,17 @@ void Replica::apply(Epoch after, Epoch through, std::span<const Change> changes)
   for (const Change& change : changes) {
     if (change.epoch <= complete_) continue;
     CW_CHECK(std::exchange(previous, change.epoch) <= change.epoch && change.epoch <= through);
-    if (damaged_ || !change.touches(keys())) continue;
+    if (damaged_) continue;
     if (const auto* segment = std::get_if<SegmentPtr>(&change.content)) {
+      if (!change.touches(keys())) continue;
       seal();
       push_layer(bulk_layer(*segment, keys(), change.epoch), store_->files_.id_of(*segment));
     } else {
-      push_batch(change);
+      recent_.push(change, keys());
     }
   }
   complete_ = std::max(complete_, through);
   if (!changes.empty()) store_->upkeep_->notice_writes(*this);
-}
-
-void Replica::push_batch(const Change& change) {
-  if (!change.touches(keys())) return;
-  pending_.push_back(change);
-  pending_extent_ += extent_of(change, keys());
 }
 
 void Replica::push_layer(Layer layer, FileId file) {
@@ -103,7 +85,36 @@ void Replica::set_schema(const Schema& schema) {
   label_.schema = schema;
 }
 
-View Replica::view(const KeyInterval& keys, Epoch snapshot) {
+View Replica::view(const KeyInterval& keys, Epoch snapshot, const ColumnsRead& read) {
+  View view = view_of_layers(keys, snapshot);
+  if (!recent_.provide(read, now())) {
+    view.layers.push_back(plan_own_layer(keys, read.columns)());
+    return view;
+  }
+  if (!recent_.covers(snapshot)) {
+    const RecentWrites::Step step = recent_.plan_encoding();
+    recent_.finish(step, step.run(merge_rules(layers_.size())));
+    if (store_ != nullptr) store_->upkeep_->notice_writes(*this);
+  }
+  recent_.append_layers(view.layers, snapshot);
+  return view;
+}
+
+std::function<Layer()> Replica::plan_own_layer(const KeyInterval& keys,
+                                               const ColumnSet& columns) const {
+  CW_PROBE("storage.layer_for_one_read");
+  MergeRules rules = merge_rules(layers_.size());
+  rules.keys = keys;
+  return [rules, step = RecentWrites::Step{.columns = columns, .batches = recent_.batches()}] {
+    return step.run(rules);
+  };
+}
+
+Time Replica::now() const {
+  return store_ != nullptr ? store_->env_.now() : Time();
+}
+
+View Replica::view_of_layers(const KeyInterval& keys, Epoch snapshot) const {
   check_sound();
   View view{label_.table, label_.schema, label_.keys, snapshot};
   view.require(keys);
@@ -112,7 +123,6 @@ View Replica::view(const KeyInterval& keys, Epoch snapshot) {
     throw Error(ErrorCode::kStale, "range {} is complete here only through epoch {}, not {}",
                 label_.range, complete_, snapshot);
   }
-  if (!pending_.empty() && pending_.front().epoch <= snapshot) seal();
   if (snapshot < oldest_snapshot_) {
     throw Error(ErrorCode::kSnapshotExpired, "snapshot {} has expired; the oldest one kept is {}",
                 snapshot, oldest_snapshot_);
@@ -173,18 +183,10 @@ std::vector<Layer> Replica::layers_in(LayerRange range) const {
 }
 
 void Replica::seal() {
-  if (pending_.empty()) return;
-  const auto is_fixed = [&](const HeldLayer& held) {
-    return !held.in_memory() || held.extent.bytes > kMaxAbsorbedBytes ||
-           held.layer.segment == frozen_.lock();
-  };
-  const std::span small(std::find_if(layers_.rbegin(), layers_.rend(), is_fixed).base(),
-                        layers_.end());
-  const size_t first = layers_.size() - layers_to_absorb(small, pending_extent_.records);
-  const std::vector<Layer> inputs = layers_in({first, layers_.size()});
-  const MergeRules rules = merge_rules(first);
-  const Layer output = merge_versions(rules, inputs, pending_).in_memory();
-  replace(inputs, pending_.size(), output, 0, rules.horizon);
+  if (recent_.empty()) return;
+  const MergeRules rules = merge_rules(layers_.size());
+  const Layer output = merge_versions(rules, {}, recent_.batches()).in_memory();
+  replace({}, recent_.batches().size(), output, 0, rules.horizon);
   if (store_ != nullptr) store_->upkeep_->notice_writes(*this);
 }
 
@@ -206,11 +208,7 @@ void Replica::replace(std::span<const Layer> inputs, size_t batches, const Layer
   if (batches == 0) return;
 
   ++seals_;
-  const std::vector<Change> before = std::exchange(pending_, {});
-  pending_extent_ = {};
-  for (const Change& change : std::span(before).subspan(batches)) {
-    push_batch(change);
-  }
+  recent_.drop_first(batches);
 }
 
 }  // namespace chunkwise

@@ -6,8 +6,7 @@
 #pragma once
 
 #include "io/sync.h"
-#include "storage/held_layer.h"
-#include "storage/version_merge.h"
+#include "storage/recent_writes.h"
 
 namespace chunkwise {
 
@@ -32,7 +31,7 @@ struct ReplicaState {
 
 class ReplicaStore;
 
-class Replica {
+class Replica : public std::enable_shared_from_this<Replica> {
  public:
   Replica(ReplicaStore& store, ReplicaLabel label, Epoch complete);
   Replica(const Replica&) = delete;
@@ -64,7 +63,8 @@ class Replica {
 
   // Throws kStale if `keys` reach outside it or `snapshot` is above `complete()`, kSnapshotExpired
   // below `oldest_snapshot()`, and kCorrupt if it is damaged.
-  View view(const KeyInterval& keys, Epoch snapshot);
+  // It encodes recent writes on the spot, however many; ReplicaStore::read does not.
+  View view(const KeyInterval& keys, Epoch snapshot, const ColumnsRead& read = {});
 
   // For a peer's ReplicaStore::install. Serve it pieces of `layers[i].segment->image()->bytes()`.
   ReplicaState export_state();
@@ -79,16 +79,20 @@ class Replica {
 
   void check_sound() const;
   void mark_damaged(const Error& cause);
-  // These two take only what is inside its keys.
+  // It takes only what is inside its keys.
   void push_layer(Layer layer, FileId file);
-  void push_batch(const Change& change);
+  // A view that lacks the recent writes.
+  View view_of_layers(const KeyInterval& keys, Epoch snapshot) const;
+  // The making of a layer of recent writes for one read alone.
+  std::function<Layer()> plan_own_layer(const KeyInterval& keys, const ColumnSet& columns) const;
+  Time now() const;
 
   std::vector<Layer> layers_in(LayerRange range) const;
   // For a merge whose oldest input is the layer at `first`.
   MergeRules merge_rules(size_t first) const;
-  // Encodes the pending batches as a layer, together with any small layers on top.
+  // Encodes the recent writes as a layer in memory, for what needs them among the layers.
   void seal();
-  // Puts a merge's result in place of its input layers and first `batches` pending batches.
+  // Puts a merge's result in place of its input layers and first `batches` recent batches.
   void replace(std::span<const Layer> inputs, size_t batches, const Layer& output, FileId file,
                Epoch horizon);
 
@@ -104,14 +108,11 @@ class Replica {
   bool damaged_ = false;
 
   std::vector<HeldLayer> layers_;
-  std::vector<Change> pending_;  // Batches above the layers, not yet encoded.
-  Extent pending_extent_;
-  uint64_t seals_ = 0;
-
-  // Upkeep merges layers in memory and layers in files side by side, but one set of each at a time.
-  Semaphore memory_turn_{1};
-  // The newest layer that the last merge in memory took, which `seal` must leave alone.
-  std::weak_ptr<const Segment> frozen_;
+  RecentWrites recent_;  // Above the layers.
+  uint64_t seals_ = 0;   // How often batches have left it.
+  Semaphore flush_turn_{1};
+  Semaphore encode_turn_{1};
+  bool tidying_ = false;
   bool compacting_ = false;
   Epoch weighed_expiry_;  // The last one that was found to free too little for a compaction.
 };

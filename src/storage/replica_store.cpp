@@ -36,6 +36,8 @@ void StorageSettings::declare(Settings& settings) {
                "A node flushes when its replicas have this much in memory.", 1);
   settings.add("compaction_percent", compaction_percent,
                "A range is rewritten once its newer segments reach this share of its oldest.", 1);
+  settings.add("compaction_bytes_per_second", compaction_bytes_per_second,
+               "Above this rate, before encoding, a node compacts only as much as it must.", 1);
   settings.add("compaction_threads", compaction_threads, "Compactions at once on a node.", 1);
 }
 
@@ -82,6 +84,23 @@ void ReplicaStore::recover(SavedReplica saved) {
   replica->layers_ = std::move(saved.layers);
 }
 
+Task<View> ReplicaStore::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
+                              ColumnsRead columns) {
+  return upkeep_->read(std::move(replica), std::move(keys), snapshot, columns);
+}
+
+Task<> ReplicaStore::seal(ReplicaPtr replica) {
+  return upkeep_->seal(std::move(replica));
+}
+
+std::shared_ptr<const WriteBatch> ReplicaStore::count(std::shared_ptr<const WriteBatch> batch) {
+  const WriteBatch* pointer = batch.get();
+  *counted_bytes_ += batch->byte_size();
+  return {pointer, [batch = std::move(batch), total = counted_bytes_](const WriteBatch*) {
+            *total -= batch->byte_size();
+          }};
+}
+
 ReplicaPtr ReplicaStore::create(ReplicaLabel label, Epoch complete) {
   return replicas_.emplace_back(std::make_shared<Replica>(*this, std::move(label), complete));
 }
@@ -122,9 +141,9 @@ std::pair<ReplicaPtr, ReplicaPtr> ReplicaStore::split(ReplicaPtr whole, const Ke
   CW_CHECK(whole->keys().contains(cut) && whole->keys().begin < cut);
   const std::pair halves{succeed({&whole, 1}, left, {whole->keys().begin, cut}),
                          succeed({&whole, 1}, right, {cut, whole->keys().end})};
-  for (const Change& change : whole->pending_) {
-    halves.first->push_batch(change);
-    halves.second->push_batch(change);
+  for (const Change& change : whole->recent_.batches()) {
+    halves.first->recent_.push(change, halves.first->keys());
+    halves.second->recent_.push(change, halves.second->keys());
   }
   drop(whole);
   return halves;
@@ -258,7 +277,7 @@ uint64_t ReplicaStore::memory_bytes() const {
   for (const ReplicaPtr& replica : replicas_) {
     if (!replica->damaged_) sum += replica->memory_bytes();
   }
-  return sum;
+  return std::max(sum, counted_bytes_->load());
 }
 
 uint64_t ReplicaStore::flushed_bytes() const {

@@ -7,6 +7,7 @@
 // manifest nor any replica or view uses it.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "io/env.h"
@@ -21,6 +22,7 @@ struct StorageSettings {
   uint64_t flush_bytes = uint64_t{16} << 20;
   uint64_t memory_bytes = uint64_t{256} << 20;
   uint32_t compaction_percent = 12;
+  uint64_t compaction_bytes_per_second = uint64_t{64} << 20;
   uint32_t compaction_threads = 2;
 
   void declare(Settings& settings);
@@ -42,6 +44,13 @@ class ReplicaStore {
 
   // In the order in which they were made. The store does not mind if they overlap.
   const std::vector<ReplicaPtr>& replicas() const { return replicas_; }
+
+  // As Replica::view, but any heavy encoding runs on another thread.
+  Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
+  // Encodes its recent writes on another thread, ahead of export_state or choose_cut.
+  Task<> seal(ReplicaPtr replica);
+  // Returns the batch, which counts toward memory_bytes until its last replica lets go of it.
+  std::shared_ptr<const WriteBatch> count(std::shared_ptr<const WriteBatch> batch);
 
   // A replica of keys that have no records through `complete`.
   ReplicaPtr create(ReplicaLabel label, Epoch complete);
@@ -93,7 +102,7 @@ class ReplicaStore {
   friend class Upkeep;
 
   void recover(SavedReplica saved);
-  // A new replica with the layers that `parents` have in `keys`, but not their pending batches.
+  // A new replica with the layers that `parents` have in `keys`, but not their recent writes.
   ReplicaPtr succeed(std::span<const ReplicaPtr> parents, RangeId range, KeyInterval keys);
   static SavedReplica describe(const Replica& replica);
 
@@ -102,6 +111,8 @@ class ReplicaStore {
   SegmentFiles files_;
   std::vector<ReplicaPtr> replicas_;
   std::map<FileId, SegmentPtr> staged_;
+  // Other threads may be the last to hold a batch.
+  std::shared_ptr<std::atomic<uint64_t>> counted_bytes_ = std::make_shared<std::atomic<uint64_t>>();
   Epoch retention_;
   std::map<TableId, Expiries> expiries_;
 

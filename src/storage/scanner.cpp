@@ -121,7 +121,9 @@ Scanner::Scanner(View view, std::vector<ColumnBounds> bounds, size_t batch_recor
 
 std::unique_ptr<BatchCursor> Scanner::scan(const KeySet& keys,
                                            std::span<const ColumnIndex> columns) {
-  if (!keys.empty()) view_.require({keys.intervals().front().begin, keys.intervals().back().end});
+  view_.require(columns);
+  if (!keys.empty())
+    view_.require(KeyInterval{keys.intervals().front().begin, keys.intervals().back().end});
   return std::make_unique<ViewCursor>(view_, keys, columns, bounds_, batch_records_);
 }
 

@@ -15,11 +15,21 @@ constexpr size_t kRecordsBetweenSizeChecks = 64;
 
 }  // namespace
 
+ColumnSet SegmentOptions::stored_columns(const Schema& schema) const {
+  ColumnSet stored = columns;
+  for (const ColumnIndex index : schema.key) {
+    stored.set(index);
+  }
+  return stored;
+}
+
 SegmentWriter::SegmentWriter(SegmentLabel label, SegmentOptions options)
     : footer_{std::move(label)},
       options_(options),
       columns_(footer_.label.schema.columns.size() + 2),
-      records_(RecordBatch::with_all_columns(footer_.label.schema)) {}
+      records_(RecordBatch::with_all_columns(footer_.label.schema)) {
+  options_.columns = options.stored_columns(footer_.label.schema);
+}
 
 void SegmentWriter::add(const ColumnBatch& batch, size_t row, std::string_view key, Epoch epoch,
                         bool is_delete) {
@@ -34,12 +44,10 @@ void SegmentWriter::add(const ColumnBatch& batch, size_t row, std::string_view k
   if (epochs_.empty()) block_.first_key.bytes = key;
   last_key_ = key;
 
-  if (&batch != source_ || row != source_end_) {
-    release();
-    source_ = &batch;
-    source_begin_ = row;
+  if (runs_.empty() || runs_.back().batch != &batch || runs_.back().end != row) {
+    runs_.push_back({&batch, row, row});
   }
-  source_end_ = row + 1;
+  ++runs_.back().end;
   epochs_.push_back(static_cast<int64_t>(epoch.value));
   marks_.push_back((is_delete ? kDeleteMark : 0) | (older ? kOlderMark : 0));
   block_.marked += is_delete || older ? 1 : 0;
@@ -69,18 +77,11 @@ void SegmentWriter::add_distinct(const ColumnBatch& batch, std::span<const uint3
 }
 
 void SegmentWriter::release() {
-  if (source_ == nullptr) return;
+  if (runs_.empty()) return;
   for (ColumnData& column : records_.columns) {
-    if (column.index < source_->columns.size() &&
-        source_->columns[column.index].values != nullptr) {
-      column.append(source_->columns[column.index], source_begin_, source_end_);
-      continue;
-    }
-    for (size_t row = source_begin_; row < source_end_; ++row) {
-      column.append_blank();
-    }
+    if (options_.columns[column.index]) column.append(runs_);
   }
-  source_ = nullptr;
+  runs_.clear();
 }
 
 void SegmentWriter::finish_block() {
@@ -88,21 +89,24 @@ void SegmentWriter::finish_block() {
   if (epochs_.empty()) return;
   const Schema& schema = footer_.label.schema;
   block_.records = static_cast<uint32_t>(epochs_.size());
-  const auto encode = [&](const Column& column, const ColumnView& view, bool in_key) {
+  const auto encode = [&](const Column& column, const ColumnView& view, size_t records,
+                          bool in_key) {
     Bytes& out = columns_[block_.columns.size()];
-    block_.columns.push_back(
-        in_key ? encode_key_column(out, column, view, block_.records)
-               : encode_column(out, column, view, block_.records, options_.compress));
+    block_.columns.push_back(in_key ? encode_key_column(out, column, view, records)
+                                    : encode_column(out, column, view, records, options_.compress));
   };
   block_.columns.reserve(columns_.size());
   for (ColumnData& data : records_.columns) {
     const bool in_key = std::ranges::find(schema.key, data.index) != schema.key.end();
-    encode(schema.columns[data.index], data.view(), in_key);
+    // A column with one value is stored alike for any number of records.
+    const bool blank = !options_.columns[data.index];
+    if (blank) data.append_blank();
+    encode(schema.columns[data.index], data.view(), blank ? 1 : block_.records, in_key);
     block_.plain_bytes += data.values.size() + data.nulls.size() + block_.columns.back().text_bytes;
     data.clear();
   }
-  encode({.type = ColumnType::kInt}, {.values = epochs_.data()}, false);
-  encode({.type = ColumnType::kBool}, {.values = marks_.data()}, false);
+  encode({.type = ColumnType::kInt}, {.values = epochs_.data()}, block_.records, false);
+  encode({.type = ColumnType::kBool}, {.values = marks_.data()}, block_.records, false);
   footer_.blocks.push_back(std::exchange(block_, {}));
   epochs_.clear();
   marks_.clear();

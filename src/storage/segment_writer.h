@@ -10,6 +10,10 @@ namespace chunkwise {
 struct SegmentOptions {
   uint32_t block_records = 4096;
   bool compress = true;  // Wide text. Off for segments that stay in memory and are soon replaced.
+  ColumnSet columns =
+      ColumnSet().set();  // Any other but the key's is left blank, and takes no space.
+
+  ColumnSet stored_columns(const Schema& schema) const;
 };
 
 class SegmentWriter {
@@ -40,9 +44,7 @@ class SegmentWriter {
   bool oversized_ = false;
 
   // Rows that were added and are not yet in `records_`.
-  const ColumnBatch* source_ = nullptr;
-  size_t source_begin_ = 0;
-  size_t source_end_ = 0;
+  std::vector<BatchRows> runs_;
 };
 
 // A segment for a bulk load. Its label's keys run from the batch's first key to just past its last.

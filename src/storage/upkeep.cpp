@@ -10,9 +10,8 @@
 namespace chunkwise {
 namespace {
 
-// Pending writes up to this size are encoded by the first read that needs them, on its own thread.
-constexpr uint64_t kMaxPendingBytes = 256 << 10;
-constexpr size_t kMaxMemoryLayers = 4;
+constexpr Duration kLongestDebt = 10s;
+constexpr Duration kBurst = 1s;
 constexpr Duration kPauseAfterFailure = 1s;
 
 // The lowest neighbouring layers that are in memory and hold a write at or below `epoch`.
@@ -25,11 +24,6 @@ LayerRange unflushed_layers(std::span<const HeldLayer> layers, Epoch epoch) {
   return {static_cast<size_t>(begin - layers.begin()), static_cast<size_t>(end - layers.begin())};
 }
 
-std::span<const HeldLayer> memory_layers_on_top(std::span<const HeldLayer> layers) {
-  const auto in_memory = [](const HeldLayer& held) { return held.in_memory(); };
-  return {std::find_if_not(layers.rbegin(), layers.rend(), in_memory).base(), layers.end()};
-}
-
 }  // namespace
 
 void Upkeep::start() {
@@ -40,11 +34,13 @@ void Upkeep::start() {
   notice_files();
 }
 
-void Upkeep::notice_writes(const Replica& replica) {
-  if (replica.pending_extent_.bytes > kMaxPendingBytes ||
-      replica.memory_bytes() >= store_.settings_.flush_bytes ||
-      memory_layers_on_top(replica.layers_).size() > kMaxMemoryLayers) {
-    memory_wanted_.notify();
+void Upkeep::notice_writes(Replica& replica) {
+  if (replica.memory_bytes() > 0) memory_wanted_.notify();
+  const RecentWrites& recent = replica.recent_;
+  if (!replica.tidying_ && recent.is_being_read(store_.env_.now()) &&
+      (recent.is_far_behind() || recent.plan_merge())) {
+    replica.tidying_ = true;
+    tasks_.spawn(tidy(replica.shared_from_this()));
   }
   if (!replica.layers_.empty() && replica.layers_.back().layer.bulk) notice_files();
 }
@@ -65,9 +61,7 @@ Task<> Upkeep::tend_memory() {
   if (store_.memory_bytes() >= store_.settings_.memory_bytes) co_await store_.sync();
   std::vector<Task<>> work;
   for (const ReplicaPtr& replica : store_.replicas_) {
-    const uint64_t bytes = replica->memory_bytes();
-    if (bytes == 0) continue;
-    work.push_back(bytes >= store_.settings_.flush_bytes ? flush(replica) : tidy(replica));
+    if (replica->memory_bytes() >= store_.settings_.flush_bytes) work.push_back(flush(replica));
   }
   const uint64_t flushed_before = flushed_bytes_;
   co_await when_all(std::move(work));
@@ -75,16 +69,16 @@ Task<> Upkeep::tend_memory() {
 }
 
 Task<> Upkeep::tend_files() {
-  for (const ReplicaPtr& replica : std::vector(store_.replicas_)) {
+  std::vector<ReplicaPtr> replicas = store_.replicas_;
+  store_.env_.random().shuffle(replicas);  // The budget may not reach them all.
+  for (const ReplicaPtr& replica : replicas) {
     if (!is_active(*replica) || replica->compacting_) continue;
-    auto range = plan_compaction(replica->layers_, store_.settings_.compaction_percent,
-                                 std::min(store_.retention_, replica->complete_));
-    if (!range) range = plan_expiry(*replica);
+    const std::optional<LayerRange> range = plan(*replica);
     if (!range) continue;
     notice_files();  // Another thread may take the next replica, and this one may need more.
     replica->compacting_ = true;
     const absl::Cleanup done = [&] { replica->compacting_ = false; };
-    const uint64_t bytes = co_await rewrite(*replica, *range, Target::kFile);
+    const uint64_t bytes = co_await write_file(*replica, *range);
     compacted_bytes_ += bytes;
     CW_PROBE("storage.compacted");
     notice_files();
@@ -95,6 +89,35 @@ Task<> Upkeep::tend_files() {
       co_await store_.save();
     }
   }
+}
+
+// Fewer layers make faster scans, but under heavy writes they would cost more than all else.
+std::optional<LayerRange> Upkeep::plan(Replica& replica) {
+  const StorageSettings& settings = store_.settings_;
+  const Time now = store_.env_.now();
+  const Epoch horizon = std::min(store_.retention_, replica.complete_);
+  auto range = plan_compaction(replica.layers_, settings.compaction_percent, horizon);
+  if (range && now < in_budget_from_) {
+    CW_PROBE("storage.compaction_deferred");
+    range = plan_least_compaction(replica.layers_, horizon);
+    if (!std::exchange(deferred_, true)) tasks_.spawn(look_again());
+  }
+  if (!range) range = plan_expiry(replica);
+  if (!range) return std::nullopt;
+  double bytes = 0;
+  for (size_t index = range->begin; index < range->end; ++index) {
+    bytes += static_cast<double>(replica.layers_[index].extent.bytes);
+  }
+  const Duration cost =
+      from_seconds(bytes / static_cast<double>(settings.compaction_bytes_per_second));
+  in_budget_from_ = std::min(std::max(in_budget_from_, now - kBurst) + cost, now + kLongestDebt);
+  return range;
+}
+
+Task<> Upkeep::look_again() {
+  co_await store_.env_.sleep_until(in_budget_from_);
+  deferred_ = false;
+  notice_files();
 }
 
 std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
@@ -111,65 +134,86 @@ std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
   return std::nullopt;
 }
 
+Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns) {
+  RecentWrites& recent = replica->recent_;
+  while (recent.provide(columns, store_.env_.now())) {
+    if (recent.covers(snapshot) || !recent.is_far_behind()) {
+      co_return replica->view(keys, snapshot, columns);
+    }
+    co_await encode_recent(*replica, snapshot);
+  }
+  View view = replica->view_of_layers(keys, snapshot);
+  view.layers.push_back(
+      co_await store_.env_.offload(replica->plan_own_layer(keys, columns.columns)));
+  co_return view;
+}
+
+// Keeps the layers of a replica that jobs are reading ready for the next one.
 Task<> Upkeep::tidy(ReplicaPtr replica) {
-  const auto turn = replica->memory_turn_.try_acquire();
-  if (!turn) co_return;
-  if (replica->pending_extent_.bytes > kMaxPendingBytes) co_await seal(*replica);
-  const size_t count = layers_to_absorb(memory_layers_on_top(replica->layers_), 0);
-  const size_t end = replica->layers_.size();
-  if (count > 1 && is_active(*replica))
-    co_await rewrite(*replica, {end - count, end}, Target::kMemory);
+  co_await encode_recent(*replica, replica->complete_);
+  if (auto step = replica->recent_.plan_merge()) co_await take_step(*replica, std::move(*step));
+  replica->tidying_ = false;
+  if (is_active(*replica)) notice_writes(*replica);
+}
+
+Task<> Upkeep::encode_recent(Replica& replica, Epoch through) {
+  if (!replica.recent_.is_far_behind()) co_return;
+  const auto turn = co_await replica.encode_turn_.acquire();
+  if (replica.recent_.covers(through) || !replica.recent_.is_far_behind()) co_return;
+  co_await take_step(replica, replica.recent_.plan_encoding());
+}
+
+Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
+  const auto shared = std::make_shared<const RecentWrites::Step>(std::move(step));
+  Layer layer = co_await store_.env_.offload(
+      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); });
+  replica.recent_.finish(*shared, std::move(layer));
 }
 
 Task<> Upkeep::flush(ReplicaPtr replica) {
   const Epoch epoch = replica->complete_;
-  const auto turn = co_await replica->memory_turn_.acquire();
+  const auto turn = co_await replica->flush_turn_.acquire();
   const auto slot = co_await flush_slots_.acquire();
-  co_await seal(*replica);
-  while (is_active(*replica)) {
-    const LayerRange range = unflushed_layers(replica->layers_, epoch);
-    if (range.size() == 0) break;
-    const uint64_t bytes = co_await rewrite(*replica, range, Target::kFile);
+  while (is_active(*replica) && replica->flushed() < epoch) {
+    const uint64_t bytes = co_await write_file(*replica, unflushed_layers(replica->layers_, epoch));
     flushed_bytes_ += bytes;
     notice_files();
   }
 }
 
-Task<> Upkeep::seal(Replica& replica) {
-  if (!is_active(replica)) co_return;
-  if (replica.pending_extent_.bytes <= kMaxPendingBytes) co_return replica.seal();
-  const uint64_t seals = replica.seals_;
-  const size_t count = replica.pending_.size();
-  const MergeRules rules = replica.merge_rules(replica.layers_.size());
-  const Layer output = co_await store_.env_.offload([rules, batches = replica.pending_] {
+Task<> Upkeep::seal(ReplicaPtr replica) {
+  if (!is_active(*replica) || replica->recent_.empty()) co_return;
+  const uint64_t seals = replica->seals_;
+  const size_t count = replica->recent_.batches().size();
+  const MergeRules rules = replica->merge_rules(replica->layers_.size());
+  const Layer output = co_await store_.env_.offload([rules, batches = replica->recent_.batches()] {
     return merge_versions(rules, {}, batches).in_memory();
   });
-  // A read may have needed them first.
-  if (replica.seals_ == seals) replica.replace({}, count, output, 0, rules.horizon);
+  if (replica->seals_ == seals) replica->replace({}, count, output, 0, rules.horizon);
 }
 
-Task<uint64_t> Upkeep::rewrite(Replica& replica, LayerRange range, Target target) {
+Task<uint64_t> Upkeep::write_file(Replica& replica, LayerRange range) {
   const std::vector<Layer> inputs = replica.layers_in(range);
-  if (replica.layers_[range.begin].in_memory()) replica.frozen_ = inputs.back().segment;
+  std::vector<Change> batches;
+  if (inputs.empty()) batches = replica.recent_.batches();
+  const size_t count = batches.size();
+  const auto is_overtaken = [&, seals = replica.seals_] {
+    return !is_active(replica) || (count > 0 && replica.seals_ != seals);
+  };
   MergeRules rules = replica.merge_rules(range.begin);
-  rules.options.compress = target == Target::kFile;
-  auto merged = co_await attempt(store_.env_.offload([rules, inputs, target] {
-    MergedLayer result = merge_versions(rules, inputs, {});
-    if (target == Target::kMemory) result = {result.in_memory()};
-    return result;
+  rules.options.compress = true;
+  auto merged = co_await attempt(store_.env_.offload([rules, inputs, batches = std::move(batches)] {
+    return merge_versions(rules, inputs, batches);
   }));
   if (!merged && merged.error().code() == ErrorCode::kCorrupt) replica.mark_damaged(merged.error());
-  if (!is_active(replica)) {
+  if (is_overtaken()) {
     CW_PROBE("storage.merge_overtaken");
     co_return 0;
   }
   const uint64_t bytes = merged->segment.size();
-  FileId file = 0;
-  if (target == Target::kFile) {
-    file = store_.env_.random().nonzero();
-    merged->layer.segment = co_await store_.files_.write(file, std::move(merged->segment));
-  }
-  if (is_active(replica)) replica.replace(inputs, 0, merged->layer, file, rules.horizon);
+  const FileId file = store_.env_.random().nonzero();
+  merged->layer.segment = co_await store_.files_.write(file, std::move(merged->segment));
+  if (!is_overtaken()) replica.replace(inputs, count, merged->layer, file, rules.horizon);
   co_return bytes;
 }
 

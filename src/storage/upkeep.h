@@ -13,29 +13,32 @@ class Upkeep {
 
   void start();
 
-  void notice_writes(const Replica& replica);
+  void notice_writes(Replica& replica);
   void notice_files() { compaction_wanted_.notify(); }
 
   // Puts in files all that the replica holds now. Returns early if it is retired or damaged.
   Task<> flush(ReplicaPtr replica);
+  // See ReplicaStore.
+  Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
+  Task<> seal(ReplicaPtr replica);
 
   uint64_t flushed_bytes() const { return flushed_bytes_; }
   uint64_t compacted_bytes() const { return compacted_bytes_; }
 
  private:
-  enum class Target : uint8_t { kMemory, kFile };
-
   static bool is_active(const Replica& replica) { return !replica.retired() && !replica.damaged(); }
 
   Task<> repeat(Signal& wanted, Task<> (Upkeep::*pass)());
   Task<> tend_memory();
   Task<> tend_files();
+  std::optional<LayerRange> plan(Replica& replica);
+  Task<> look_again();
   static std::optional<LayerRange> plan_expiry(Replica& replica);
   Task<> tidy(ReplicaPtr replica);
-
-  Task<> seal(Replica& replica);
-  // Gives the bytes written.
-  Task<uint64_t> rewrite(Replica& replica, LayerRange range, Target target);
+  Task<> encode_recent(Replica& replica, Epoch through);
+  Task<> take_step(Replica& replica, RecentWrites::Step step);
+  // Merges the layers, or with none the recent writes, into a file. Gives the bytes written.
+  Task<uint64_t> write_file(Replica& replica, LayerRange range);
 
   ReplicaStore& store_;
   Signal memory_wanted_;
@@ -44,6 +47,8 @@ class Upkeep {
   uint64_t flushed_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;
+  Time in_budget_from_;  // When the compactions so far will have been paid for.
+  bool deferred_ = false;
   TaskGroup tasks_;
 };
 

@@ -1,6 +1,7 @@
 #include "storage/version_merge.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/error.h"
 #include "storage/block_index.h"
@@ -29,7 +30,7 @@ class BatchInput final : public Input {
       : writes_(*std::get<std::shared_ptr<const WriteBatch>>(change.content)),
         next_(writes_.lower_bound(keys.begin)),
         end_(keys.end ? writes_.lower_bound(*keys.end) : writes_.size()) {
-    batch = writes_.records().view(schema);
+    if (next_ < end_) batch = writes_.records().view(schema);
     epoch = change.epoch;
   }
 
@@ -49,8 +50,9 @@ class BatchInput final : public Input {
 
 class LayerInput final : public Input {
  public:
-  LayerInput(const Schema& schema, const Layer& layer)
+  LayerInput(const Schema& schema, const ColumnSet& columns, const Layer& layer)
       : schema_(schema),
+        columns_(columns),
         layer_(layer),
         readers_(schema.columns.size()),
         next_block_(layer.segment->find_block(layer.keys.begin.bytes)) {
@@ -82,6 +84,7 @@ class LayerInput final : public Input {
     next_ = index_.lower_bound(layer_.keys.begin.bytes);
     end_ = end ? index_.lower_bound(end->bytes) : index_.size();
     for (ColumnIndex i = 0; i < readers_.size(); ++i) {
+      if (!columns_[i]) continue;
       readers_[i].open(segment, index_.number(), i, schema_.columns[i]);
       batch.columns[i] = readers_[i].read(0, index_.size());
     }
@@ -89,6 +92,7 @@ class LayerInput final : public Input {
   }
 
   const Schema& schema_;
+  const ColumnSet columns_;
   const Layer& layer_;
   BlockIndex index_;
   std::vector<ColumnReader> readers_;
@@ -131,29 +135,48 @@ class VersionFilter {
   std::optional<Epoch> newer_;
 };
 
+// An input's place in the heap. The start of its key settles nearly every comparison.
+struct Head {
+  std::pair<uint64_t, uint64_t> start;
+  size_t input = 0;
+
+  Head(std::string_view key, size_t input) : input(input) {
+    std::array<uint64_t, 2> words{};
+    if (key.size() >= sizeof words) {
+      std::memcpy(words.data(), key.data(), sizeof words);
+    } else {
+      key.copy(reinterpret_cast<char*>(words.data()), sizeof words);
+    }
+    start = {__builtin_bswap64(words[0]), __builtin_bswap64(words[1])};
+  }
+};
+
 // On one key, a later input's versions are newer.
 MergedLayer merge(const MergeRules& rules, Layer layer,
                   const std::vector<std::unique_ptr<Input>>& inputs) {
   SegmentWriter writer({rules.table, rules.schema, layer.keys, layer.after, layer.through},
                        rules.options);
   VersionFilter filter(rules, writer);
-  const auto comes_after = [&](size_t a, size_t b) {
-    const int order = inputs[a]->key.compare(inputs[b]->key);
-    return order != 0 ? order > 0 : a < b;
+  const auto comes_after = [&](const Head& a, const Head& b) {
+    if (a.start != b.start) return a.start > b.start;
+    const int order = inputs[a.input]->key.compare(inputs[b.input]->key);
+    return order != 0 ? order > 0 : a.input < b.input;
   };
-  std::vector<size_t> heap;
+  std::vector<Head> heap;
   for (size_t i = 0; i < inputs.size(); ++i) {
-    if (inputs[i]->advance(writer)) heap.push_back(i);
+    if (inputs[i]->advance(writer)) heap.emplace_back(inputs[i]->key, i);
   }
   std::ranges::make_heap(heap, comes_after);
   while (!heap.empty()) {
     std::ranges::pop_heap(heap, comes_after);
-    const size_t first = heap.back();
+    Head& head = heap.back();
+    Input& input = *inputs[head.input];
     bool more = false;
     do {
-      filter.offer(*inputs[first]);
-      more = inputs[first]->advance(writer);
-    } while (more && (heap.size() == 1 || comes_after(heap.front(), first)));
+      filter.offer(input);
+      more = input.advance(writer);
+      if (more) head = {input.key, head.input};
+    } while (more && (heap.size() == 1 || comes_after(heap.front(), head)));
     if (more) {
       std::ranges::push_heap(heap, comes_after);
     } else {
@@ -183,7 +206,8 @@ MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layer
   std::vector<std::unique_ptr<Input>> inputs;
   for (const Layer& layer : layers) {
     cover(layer.keys, layer.after, layer.through);
-    inputs.push_back(std::make_unique<LayerInput>(rules.schema, layer));
+    inputs.push_back(std::make_unique<LayerInput>(
+        rules.schema, rules.options.stored_columns(rules.schema), layer));
   }
   for (const Change& batch : batches) {
     cover(rules.keys, batch.epoch.previous(), batch.epoch);

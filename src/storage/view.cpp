@@ -20,9 +20,18 @@ void View::require(const KeyInterval& part) const {
               describe(schema, part), describe(schema, keys));
 }
 
+void View::require(std::span<const ColumnIndex> columns) const {
+  for (const ColumnIndex column : columns) {
+    if (!only || std::ranges::count(*only, column) + std::ranges::count(schema.key, column) > 0)
+      continue;
+    throw Error(ErrorCode::kInternal, "column {} was read of a view that was made without it",
+                column);
+  }
+}
+
 View View::narrow(const KeyInterval& part) const {
   require(part);
-  View narrowed{table, schema, part, snapshot, {}, expiries};
+  View narrowed{table, schema, part, snapshot, {}, expiries, only};
   for (const Layer& layer : layers) {
     if (layer.keys.overlaps(part)) narrowed.layers.push_back(layer);
   }

@@ -48,10 +48,13 @@ struct View {
   Epoch snapshot;
   std::vector<Layer> layers;  // Where two have a version of one key, the later layer's is newer.
   Expiries expiries;          // Those that count at the snapshot.
+  std::optional<std::vector<ColumnIndex>> only;  // If set, other columns may be blank.
 
   // Throws kStale if `part` reaches outside the view.
   void require(const KeyInterval& part) const;
 
+  // Throws kInternal if it was not made for these columns.
+  void require(std::span<const ColumnIndex> columns) const;
   // The same view of fewer keys, without the layers that do not reach them.
   View narrow(const KeyInterval& part) const;
 
@@ -67,7 +70,7 @@ struct View {
   using BlockVisitor = std::function<void(const Segment&, const Block&, const Key& begin)>;
   void for_each_block(const BlockVisitor& visit) const;
 
-  CW_FIELDS(table, schema, keys, snapshot, layers, expiries)
+  CW_FIELDS(table, schema, keys, snapshot, layers, expiries, only)
 };
 
 }  // namespace chunkwise

@@ -25,7 +25,8 @@ class Trial {
   void step() {
     const uint64_t draw = random_.below(100);
     if (draw < 35) return write();
-    if (draw < 65) return check_read();
+    if (draw < 55) return check_read();
+    if (draw < 65) return check_one_column();
     if (draw < 75) return simulator_.run_for(random_.between(0ms, 10ms));
     if (draw < 81) return sync_in_background();
     if (draw < 85) return split();
@@ -129,6 +130,21 @@ class Trial {
     ASSERT_EQ(scan_records(scanner, model_.schema, keys), expected);
     check_bounds(view, keys, expected);
     check_pages(view, keys, expected);
+  }
+
+  void check_one_column() {
+    catch_up();
+    const ReplicaPtr replica = any_replica();
+    const auto column = static_cast<ColumnIndex>(random_.below(model_.schema.columns.size()));
+    const ColumnsRead read{ColumnSet().set(column), /*recurring=*/random_.chance(0.7)};
+    const View view = run([&] { return store().read(replica, replica->keys(), epoch_, read); });
+    Scanner scanner(view);
+    const ModelRecords found = scan_records(scanner, model_.schema, KeySet(view.keys));
+    const ModelRecords expected = model_.records(KeySet(view.keys), epoch_);
+    ASSERT_EQ(found.size(), expected.size());
+    for (const auto& [key, record] : expected) {
+      ASSERT_EQ(found.at(key)[column], record[column]);
+    }
   }
 
   static View through_another_process(const View& view) {
@@ -267,8 +283,8 @@ TEST(ReplicaModel, EverySnapshotMatchesThroughChangesAndCrashes) {
     if (!HasFailure()) trial.finish();
     if (HasFailure()) return;
   }
-  for (const char* probe :
-       {"storage.merge_overtaken", "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
+  for (const char* probe : {"storage.layer_for_one_read", "storage.merge_overtaken",
+                            "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
     EXPECT_GT(probe_counts()[probe], 0) << probe;
   }
 }
