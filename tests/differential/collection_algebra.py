@@ -10,6 +10,13 @@ KEYS = dict(
     str=(["t.tag", "str(t.other)", "t.tag + str(t.k)"], "'a' 'b' '' '3' 'a1' 'zz'"),
     pair=(["(t.k, t.other)", "(t.small, t.k)", "(t.other, t.flag)"], "(0,1) (1,0) (2,3) (9,9)"),
     mixed=(["(t.k if t.flag else t.k / 1)", "(t.flag or t.other)"], "0 1 1.0 True 2.0 3 7.5"),
+    # These collide in a set's table, so its order shows its history.
+    sparse=(["t.seq * 8", "t.big", "t.other * 64 - t.small", "t.x"], "0 8 64 -1 7 2**53+1 2.5"),
+    odd=(
+        ["t.price", "t.at", "t.blob", "(t.x * 0 if t.flag else 1)", "Edge(t.k, t.flag)"]
+        + ["t.big * t.big", "t.tag * 300", "(t.tag,) * t.k", "frozenset([t.small])", "t.at.date()"],
+        "0 -0.0 b'' () '' (0,False) Decimal('0.0')",
+    ),
 )
 ODD_KEYS = ["1.0", "True", "None", "'a'", "2**70", "[]", "(1, 2)", "Decimal(2)", "float('nan')"]
 
@@ -19,13 +26,23 @@ VALUES = dict(
     float=(["t.x", "t.x / 3", "abs(t.x) * 1e-3"], "0.0 2.5 -1e9"),
     tuple=(["(t.x, t.other)", "(t.small, t.tag)", "Edge(t.other, t.x)"], "(0,0) (1,1)"),
     record=(["t"], "None"),
+    wild=(
+        ["t.wild", "t.big", "t.maybe", "t.price", "t.at", "t.tag + chr(t.k)", "t.blob", "t.flag"]
+        + ["(t.big if t.flag else float(t.big))", "t.x * 0", "(t.small,) * (t.k % 3)", "t.big**2"]
+        + ["(t.small, t.maybe)", "(t.small or 0.0)", "(t.tag, t.wild)", "t.note"],
+        "0 -0.0 None 'a' 2**63",
+    ),
+    row=(
+        ["[t.other, t.small]", "[t.other] * t.k", "shared", "[t.k, shared][t.flag:]"],
+        "[] shared",
+    ),
     list=(["t.other", "t.other", "t.small"], "[] [1] [3,2]"),
     floats=(["t.x"], "[] [0.5]"),
     set=(["t.other", "t.small"], "set() {1} {2,9}"),
     dict=(["t.other", "t.small"], "{} {1:2}"),
 )
 NUMBERS = ("int", "float")
-FLAT = (*NUMBERS, "tuple")
+FLAT = (*NUMBERS, "tuple", "wild", "row")  # Placed whole, and not built up.
 
 # The kinds of value, the collection's start, and the loop's statement.
 SUMS = [
@@ -56,6 +73,8 @@ DICTS = dict(
     float=SUMS + PLACEMENTS,
     tuple=PLACEMENTS,
     record=PLACEMENTS,
+    wild=PLACEMENTS,
+    row=PLACEMENTS,
     list=APPENDS,
     floats=APPENDS,
     set=[
@@ -113,6 +132,13 @@ BY_VALUE = dict(
     floats=["see(sorted({c}[{k}])[:{n}])", "see(sum({c}[{k}]))", "{c}[{k}] += [1.5]"],
     set=["{c}[{k}].add(4)", "see(list({c}[{k}]))", "see(walk({c}, {k}))"],
     dict=["{c}[{k}][1] = 0", "see(walk({c}, {k}))"],
+    row=[
+        "{c}[{k}].append(4)",
+        "shared.append(1)",
+        "see({c}[{k}] is {d}[{k}])",
+        "shared = {c}[{k}]",
+    ],
+    wild=["see([{c}[{k}]] == [{d}[{k}]])"],
     record=["see({c}[{k}].note)", "see({c}[{k}] is txns[0])"],
 )
 
@@ -246,6 +272,24 @@ OF_NUMBERS = [
     "see(Counter({all}).most_common({n}))",
     "total = 0\nfor x in {all}:\n    total = total / 2 + x\nsee(total)",
 ]
+# Of a dict's or a list's lists.
+OF_LISTS = [
+    "for v in {all}:\n    v.append(len(v))",
+    "for v in {all}:\n    if len(v) > 2:\n        break\n    v.append(0)",
+    "for v in {all}:\n    v.append(1 // (len(v) - 3))",
+    "for v in {all}:\n    shared = v",
+    "see([v for v in {all} if len(v) == 2])",
+    "see([(v, v) for v in {all}][:2])",
+    "max({all}, key=len).clear()",
+    "sorted({all}, key=len)[0].append(9)",
+    "next(iter({all})).append(9)",
+    "see(sum(map(len, {all})))",
+    "see(sum(1 for v in {all} if v is shared))",
+    "{c}[1].append(5)",
+    "{c}[0] = {d}[1]",
+    "for t in txns:\n    if t.k < 3:\n        {c}[t.k].append(t.seq)",
+    "for t in txns:\n    if t.seq % 20 == 0:\n        see({c}[t.k])",
+]
 WHOLE_BY_VALUE = dict(
     int=[
         "see({c}.most_common({n}))",
@@ -297,6 +341,10 @@ DERIVED = dict(
         ("{{k: {c}[k] for k in {d} if k in {c}}}", "dict"),
         ("{{k: len(repr(v)) for k, v in {c}.items()}}", "dict", None, "int"),
         ("{{len(repr(k)): v for k, v in {c}.items()}}", "dict", "int", None),
+        ("{{k: {c}.get(1, {v}) for k in {c}}}", "dict"),
+        ("{{k: [v, 0] for k, v in {c}.items()}}", "dict", None, "row"),
+        ("dict.fromkeys({c}, shared)", "dict", None, "row"),
+        ("Counter({c})", "dict"),
         ("dict.fromkeys({c}, 0.5)", "dict", None, "float"),
         ("set({c})", "set"),
         ("{c}.keys() | {d}.keys()", "set"),
@@ -322,6 +370,8 @@ DERIVED = dict(
         ("sorted({c})", "list"),
         ("sorted({c}, key=lambda x: len(repr(x)), reverse=True)", "list"),
         ("[x for x in {c} if x != {v}]", "list"),
+        ("[x for x in {c} for _ in range(2)]", "list"),
+        ("sorted({c}, reverse=True)[1:]", "list"),
         ("dict(enumerate({c}))", "dict", "int", None),
     ],
 )

@@ -145,7 +145,7 @@ class Writer:
             loop = self.guarded(loop)
         code, names = "\n".join([*starts, loop]), ", ".join(c.name for c in built)
         if self.chance(0.2):
-            header = f"build_{built[0].name}(txns, floor, chosen, out)"
+            header = f"build_{built[0].name}(txns, floor, chosen, out, shared)"
             self.helpers.append(f"def {header}:\n{indent(code)}\n    return {names}")
             code = f"{names} = {header}"
         self.lines.append(code)
@@ -162,7 +162,9 @@ class Writer:
         if self.chance(0.12 if self.by_leading_key else 0.7):
             own = algebra.WHOLE_BY_VALUE.get(c.value, []) * 2 * of_dict
             numbers = algebra.OF_NUMBERS * (c.value in algebra.NUMBERS and c.kind != "set")
-            templates = self.pick([algebra.ANY_KIND, algebra.WHOLE[c.kind] + own + numbers])
+            lists = algebra.OF_LISTS * 3 * (c.value in ("row", "list") and c.kind != "set")
+            special = algebra.WHOLE[c.kind] + own + numbers + lists
+            templates = self.pick([algebra.ANY_KIND, special, special])
         code = self.spell(self.pick(templates), c)
         if self.chance(0.05):
             code = f"for _ in range(2):\n{indent(code)}"
@@ -171,7 +173,7 @@ class Writer:
     def derive(self):
         c = self.pick(self.collections)
         template, kind, key, value = (*self.pick(algebra.DERIVED[c.kind]), None, None)[:4]
-        value = value or (c.value if kind == "dict" or c.value in algebra.FLAT else "tuple")
+        value = value or (c.value if kind == "dict" or c.value in algebra.FLAT else "row")
         made = Collection(f"c{len(self.collections)}", kind, key or c.key, value)
         self.lines.append(f"{made.name} = {self.spell(template, c)}")
         self.collections.append(made)
@@ -188,7 +190,9 @@ class Writer:
         shown = [
             c.name for c in self.collections if self.chance(0.1 if self.by_leading_key else 0.3)
         ]
-        body = "\n".join(["out = []", *self.lines, f"return {', '.join(['out', *shown])}"])
+        body = "\n".join(
+            ["out, shared = [], [7]", *self.lines, f"return {', '.join(['out', *shown])}"]
+        )
         job = "\n".join([*self.helpers, f"def job(txns, floor, chosen):\n{indent(body)}\n"])
         helpers = [text for name, text in HELPERS.items() if name in job]
         return "\n".join([PRELUDE, *helpers, re.sub(r"\bsee\(", "out.append(", job)])

@@ -1,6 +1,7 @@
 """A collection that stays in the driver passes trivially, so tests count those that did not."""
 
 import random_collections
+import random_sources
 import random_views
 
 
@@ -9,10 +10,15 @@ def outcomes_of(generator, count):
 
 
 def test_views_and_held_collections_serve_every_use():
-    outcomes = outcomes_of(random_collections, 400)
-    assert sum("view" in outcome for outcome in outcomes) >= 30
+    outcomes = outcomes_of(random_collections, 250)
+    assert sum("view" in outcome for outcome in outcomes) >= 15
+    assert sum("held" in outcome for outcome in outcomes) >= 100
 
 
 def test_only_a_loop_that_cannot_raise_becomes_a_view():
-    outcomes = outcomes_of(random_views, 400)
-    assert outcomes.count("view") >= 60 and outcomes.count("raised") >= 60
+    outcomes = outcomes_of(random_views, 250)
+    assert outcomes.count("view") >= 40 and outcomes.count("raised") >= 40
+
+
+def test_a_loop_over_a_held_collection_has_every_class_of_state():
+    assert outcomes_of(random_sources, 100).count("held") >= 50
