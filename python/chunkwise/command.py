@@ -13,10 +13,13 @@ from .progress import ProgressBar
 
 
 def find_program() -> str:
-    """$CHUNKWISE_BIN, or else the build of the checkout that holds this package, or else PATH's."""
-    built = Path(__file__).resolve().parents[2] / "build" / "bin" / "chunkwise"
-    program = shutil.which(os.environ.get("CHUNKWISE_BIN") or str(built)) or shutil.which(
-        "chunkwise"
+    """$CHUNKWISE_BIN, or else that of the checkout or tarball with this package, or else PATH's."""
+    home = Path(__file__).resolve().parents[2]
+    beside = [home / "build/bin/chunkwise", home / "bin/chunkwise"]
+    chosen = os.environ.get("CHUNKWISE_BIN")
+    program = next(
+        filter(None, map(shutil.which, [chosen] if chosen else [*map(str, beside), "chunkwise"])),
+        None,
     )
     if program is None:
         raise InvalidInput(

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "cli/commands.h"
 #include "cli/printing.h"
 #include "server/settings.h"
@@ -76,6 +78,21 @@ void drain_node(const Target& target, const Address& node, bool cancel) {
   target.connect()->post("/v1/drain", {{"address", node}, {"draining", !cancel}});
   if (cancel) return fmt::print("{} takes data again.\n", node);
   fmt::print("{} is draining. Stop it once `chunkwise status` no longer lists it.\n", node);
+}
+
+void wait_until_stoppable(const Target& target, const Address& node, Duration patience) {
+  constexpr Duration kPollInterval = 100ms;
+  const auto client = target.connect();
+  const Time deadline = std::chrono::steady_clock::now() + patience;
+  while (true) {
+    const Json answer = client->post("/v1/can-stop", {{"address", node}});
+    if (answer["safe"] == true) return;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw Error(ErrorCode::kUnavailable, "it is not safe to stop {}: {}", node,
+                  text_of(answer["reason"]));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 void trust_disks(const Target& target) {

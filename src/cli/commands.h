@@ -19,6 +19,8 @@ struct UpOptions {
 };
 
 void start_local_cluster(const UpOptions& options);
+// One node at a time, each when the others can do without it.
+void restart_local_cluster(const UpOptions& options);
 void stop_local_cluster(const std::filesystem::path& folder);
 
 // target.cpp
@@ -40,6 +42,8 @@ std::string table_path(const std::string& table, std::string_view action = "");
 void print_status(const Target& target, bool as_json);
 void print_settings();
 void drain_node(const Target& target, const Address& node, bool cancel);
+// Throws kUnavailable, with the reason, if stopping the node is still unsafe after `patience`.
+void wait_until_stoppable(const Target& target, const Address& node, Duration patience);
 void trust_disks(const Target& target);
 void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
 

@@ -222,6 +222,21 @@ void start_local_cluster(const UpOptions& options) {
   Launch(file.value_or(ClusterFile{folder}), options).run();
 }
 
+void restart_local_cluster(const UpOptions& options) {
+  ClusterFile::require(options.folder);
+  start_local_cluster(options);
+  const std::vector<LocalNode> nodes = ClusterFile::require(options.folder).nodes;
+  for (const LocalNode& node : nodes) {
+    // Fewer nodes have no majority without each other, however long one waits.
+    if (nodes.size() >= kDefaultNodes) {
+      wait_until_stoppable({options.folder}, node.address, from_seconds(options.timeout_seconds));
+    }
+    fmt::print("restarting {}\n", node.address);
+    stop_nodes({node});
+    start_local_cluster(options);
+  }
+}
+
 void stop_local_cluster(const fs::path& folder) {
   ClusterFile::require(folder);
   const Descriptor lock = lock_folder(folder);

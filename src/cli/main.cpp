@@ -85,6 +85,12 @@ class CommandLine {
     up.add_option("--timeout", up_.timeout_seconds, "Seconds to wait for it to serve")
         ->check(CLI::Range(0.0, 1e6));
 
+    CLI::App& restart =
+        add_command("restart", "Restart a local cluster one node at a time, while it serves",
+                    [this] { restart_local_cluster(up_); });
+    restart.add_option("--dir", up_.folder, "The cluster's folder")->required();
+    add_list(restart, "--set", up_.settings, "NAME=VALUE; kept for later starts");
+
     CLI::App& down = add_command("down", "Stop a local cluster; its data stays",
                                  [this] { stop_local_cluster(up_.folder); });
     down.add_option("--dir", up_.folder, "The cluster's folder")->required();
@@ -262,6 +268,12 @@ class CommandLine {
                                          [this] { drain_node(target_, drained_, cancel_); });
     drain.add_option("node", drained_, "Its HOST:PORT")->required();
     drain.add_flag("--cancel", cancel_, "Let it take data again");
+    CLI::App& can_stop = add_client_command(
+        "can-stop", "Succeed if the cluster can do without a node",
+        [this] { wait_until_stoppable(target_, drained_, from_seconds(wait_seconds_)); });
+    can_stop.add_option("node", drained_, "Its HOST:PORT")->required();
+    can_stop.add_option("--wait", wait_seconds_, "Seconds to wait for that")
+        ->check(CLI::Range(0.0, 1e6));
     add_client_command("trust-disks", "Let a waiting commit log go on with the disks that are left",
                        [this] { trust_disks(target_); })
         .add_flag("--accept-loss", accept_loss_, "Acknowledged writes may be lost")
@@ -284,6 +296,7 @@ class CommandLine {
   std::filesystem::path backup_folder_;
   std::vector<std::string> restored_tables_;
   Address drained_;
+  double wait_seconds_ = 0;
   bool cancel_ = false;
   bool accept_loss_ = false;
   bool as_json_ = false;

@@ -18,12 +18,15 @@ void ShareTrace::add(PieceTrace piece, double piece_cost) {
 }
 
 std::shared_ptr<ShareTrace> Traces::begin(const Order& order, std::span<const LocalPart> parts) {
-  auto share = std::make_shared<ShareTrace>(ShareTrace{
-      .job = order.round->job, .round = order.round->number, .deadline = order.deadline});
+  auto share = std::make_shared<ShareTrace>(ShareTrace{.job = order.round->job,
+                                                       .round = order.round->number,
+                                                       .table = order.round->table,
+                                                       .deadline = order.deadline});
   for (const LocalPart& part : parts) {
     if (share->segments.size() >= kMostSegments) break;
     for (const Layer& layer : part.view.layers) {
-      share->segments.push_back({layer.keys, layer.after, layer.through, layer.segment->records()});
+      share->segments.push_back({layer.keys.intersect(part.view.keys), layer.after, layer.through,
+                                 layer.segment->records()});
     }
   }
   if (shares_.size() == kMostShares) {

@@ -29,6 +29,7 @@ struct PieceTrace {
 struct ShareTrace {
   JobId job;
   uint64_t round = 0;
+  TableId table;
   // The job's. Nodes' clocks differ, but each knows this moment to within a message's delay.
   Time deadline;
   double cost = 0;

@@ -108,6 +108,7 @@ Task<HttpResponse> status(ApiCall& call) {
   const ClusterView& view = store.view();
   co_return json_response({{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
                            {"serving", serving},
+                           {"user", call.user},
                            {"epoch", view.epoch().value},
                            {"trim_epoch", view.trim().value},
                            {"oldest_snapshot", view.retention().value},

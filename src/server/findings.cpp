@@ -34,11 +34,30 @@ Json with_keys(Json json, const KeyInterval& keys) {
   return json;
 }
 
+// As they are now, which is nearly always as they were.
+Json describe_ranges(const Layout& layout, const jobs::ShareTrace& share, size_t most) {
+  std::set<const Range*> ranges;
+  for (const jobs::PieceTrace& piece : share.pieces | std::views::take(most)) {
+    for (const Range* range : layout.ranges_in(share.table, piece.keys)) {
+      if (ranges.size() < most) ranges.insert(range);
+    }
+  }
+  Json json = Json::array();
+  for (const Range* range : ranges) {
+    json.push_back(with_keys({{"name", layout.describe(*range)}}, range->keys));
+  }
+  return json;
+}
+
 Json describe_share(const ClusterView& view, const jobs::ShareTrace& share, size_t most) {
-  Json json = {
-      {"node", view.self().value}, {"cell", view.cell().value},        {"round", share.round},
-      {"records", share.records},  {"piece_count", share.piece_count}, {"pieces", Json::array()},
-      {"segments", Json::array()}};
+  Json json = {{"node", view.self().value},
+               {"cell", view.cell().value},
+               {"round", share.round},
+               {"records", share.records},
+               {"piece_count", share.piece_count},
+               {"pieces", Json::array()},
+               {"segments", Json::array()},
+               {"ranges", describe_ranges(view.layout(), share, most)}};
   for (const auto& piece : share.pieces | std::views::take(most)) {
     json["pieces"].push_back(with_keys({{"began", to_seconds(piece.began - share.deadline)},
                                         {"ended", to_seconds(piece.ended - share.deadline)},

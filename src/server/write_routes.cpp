@@ -99,6 +99,7 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
   HttpResponse response = co_await call.acknowledge(
       doubt_failure(call.context.store.write({table.id, id, std::move(batch)}, call.deadline())),
       {{"records", records}});
+  call.context.metrics.count_written(records);
   if (!clients_id) call.context.idle_writers.push_back(id);
   co_return response;
 }
