@@ -42,13 +42,24 @@ bool is_constant(const Loop& loop, const Inference& inference, VariableIndex var
          is_only_looked_into(loop, inference, variable);
 }
 
+// Whether a later call gives the same as one now.
+bool is_steady(const Loop& loop, const Value& factory) {
+  if (factory.kind() != Kind::kFunction) return true;
+  bool steady = true;
+  for_each_instruction(loop.program.functions[factory.number()].body, [&](const Instruction& step) {
+    steady &= step.op != Op::kLoad && step.op != Op::kCallFunction && step.op != Op::kCall;
+  });
+  return steady;
+}
+
 // What nobody will see need not be inserted.
 bool skip_insertions(Loop& loop, const Inference& inference, VariableIndex variable,
                      std::vector<Use> uses) {
   const VariableFacts& facts = loop.facts[variable];
   const Value empty = facts.held->empty;
   if (empty.kind() != Kind::kDefaultDict || empty.items().back().kind() == Kind::kNone ||
-      (facts.keys_seen && facts.used_after) || !is_only_looked_into(loop, inference, variable) ||
+      (facts.used_after && (facts.keys_seen || !is_steady(loop, empty.items().back()))) ||
+      !is_only_looked_into(loop, inference, variable) ||
       !std::ranges::all_of(uses, [](const Use& use) { return use.is(Op::kGetItem); })) {
     return false;
   }

@@ -188,6 +188,21 @@ void wire_module_assignment() {
   };
 }
 
+// Pieces raise flags in contexts of their own.
+void wire_decimal_flags() {
+  auto* const type = reinterpret_cast<PyTypeObject*>(library_object("decimal.Context").ptr());
+  static const getattrofunc real_attribute = type->tp_getattro;
+  static const reprfunc real_text = type->tp_repr;
+  static constexpr auto shows_flags = [] { trip("a Decimal context's flags", Sees::kState); };
+  type->tp_getattro = [](PyObject* context, PyObject* name) {
+    const bool asks = PyUnicode_CompareWithASCIIString(name, "flags") == 0;
+    return !asks || succeeds(shows_flags) ? real_attribute(context, name) : nullptr;
+  };
+  type->tp_repr = [](PyObject* context) {
+    return succeeds(shows_flags) ? real_text(context) : nullptr;
+  };
+}
+
 void wire_weak_references() {
   auto* const type = reinterpret_cast<PyTypeObject*>(library_object("_weakref.ref").ptr());
   static const newfunc real = type->tp_new;
@@ -217,6 +232,7 @@ void install_tripwires() {
   wire_attributes("types.TracebackType", {"tb_frame"}, Sees::kIdentity);
   wire_attributes("types.CodeType", {"co_code", "co_consts", "co_names", "co_firstlineno"},
                   Sees::kIdentity);
+  wire_decimal_flags();
   wire_module_assignment();
   wire_weak_references();
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);

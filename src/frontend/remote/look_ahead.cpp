@@ -93,8 +93,14 @@ void for_each_part(py::handle container, int64_t& credit, Visit visit) {
 }  // namespace
 
 bool is_plain_key(py::handle object) {
-  if (!PyTuple_CheckExact(object.ptr())) return !is_nan(object) && scalar_to_value(object).bound();
-  return std::all_of(object.begin(), object.end(), is_plain_key);
+  PyObject* const raw = object.ptr();
+  if (PyLong_CheckExact(raw) || (PyUnicode_CheckExact(raw) && PyUnicode_IS_ASCII(raw))) return true;
+  if (PyTuple_CheckExact(raw)) return std::all_of(object.begin(), object.end(), is_plain_key);
+  try {
+    return !is_nan(object) && scalar_to_value(object).bound();
+  } catch (const NotPlainData&) {
+    return false;
+  }
 }
 
 class LookAhead::Batch {

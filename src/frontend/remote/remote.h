@@ -23,6 +23,7 @@ struct StandInView {
   py::object owner;
   EntryPart part = EntryPart::kKeys;
   bool any_order = false;  // Only the models get such a one.
+  py::object real;         // Once it has been needed, so that it is one object.
 };
 
 class Remote {

@@ -18,7 +18,8 @@ bool can_be_remote(py::handle object) {
   PyObject* const raw = object.ptr();
   const py::handle type = py::type::handle_of(object);
   return PyDict_CheckExact(raw) || PySet_CheckExact(raw) || PyList_CheckExact(raw) ||
-         type.is(counter) || type.is(default_dict) || StandIn::of(object) != nullptr;
+         (type.is(counter) && py::len(object.attr("__dict__")) == 0) || type.is(default_dict) ||
+         StandIn::of(object) != nullptr;
 }
 
 // What the flow calls the variable at `place`; empty if it is no variable.
@@ -26,7 +27,10 @@ std::string flow_name(const Place& place, const std::string& name) {
   if (place.is_fixed()) return "";
   const py::handle owner = place.owner();
   if (!owner) return name;
-  const bool plain = is_job_class(py::type::handle_of(owner)) && !shares_attributes(owner);
+  // The methods of a library class, such as UserDict, were not followed.
+  const py::handle type = py::type::handle_of(owner);
+  const bool plain = is_job_class(type) && !shares_attributes(owner) &&
+                     why_not_plain(type, current_run().source).empty();
   return plain ? "." + place.name() : "";
 }
 

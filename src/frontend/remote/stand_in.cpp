@@ -109,7 +109,7 @@ void StandIn::replace(std::shared_ptr<Remote> remote) {
 std::optional<py::object> StandIn::find(py::handle key) {
   if (!remote_) return std::nullopt;
   // Another key could equal anything, and could count how often it is hashed.
-  if (!PyLong_CheckExact(key.ptr()) && !PyUnicode_CheckExact(key.ptr()) && !is_plain_key(key)) {
+  if (!is_plain_key(key)) {
     fill(fmt::format("a lookup of a {}", Py_TYPE(key.ptr())->tp_name));
     return std::nullopt;
   }
@@ -187,10 +187,11 @@ py::object real_object(py::handle object, std::string_view why) {
   }
   if (!NativeType<StandInView>::is(object.ptr())) return borrowed(object);
   static constexpr std::array kMethods = {"keys", "values", "items"};
-  const StandInView& view = NativeType<StandInView>::of(object.ptr());
+  StandInView& view = NativeType<StandInView>::of(object.ptr());
+  if (view.real) return view.real;
   py::object whole = real_object(view.owner, why);
-  return PyDict_Check(whole.ptr()) ? whole.attr(kMethods.at(static_cast<size_t>(view.part)))()
-                                   : whole;
+  if (!PyDict_Check(whole.ptr())) return whole;
+  return view.real = whole.attr(kMethods.at(static_cast<size_t>(view.part)))();
 }
 
 void note_collection(const std::string& name, std::string text) {

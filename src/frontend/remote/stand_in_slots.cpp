@@ -177,7 +177,19 @@ auto method_table(std::index_sequence<kIndexes...> /*indexes*/) {
   })...};
 }
 
+// pickle and copy meet a stand-in in an attribute. This makes it the same object as the real one.
+PyObject* reduce(PyObject* self, PyObject* /*protocol*/) {
+  return for_python([&] {
+    const py::tuple holder = py::make_tuple(real_object(self, "a copy of its holder"));
+    return py::make_tuple(library_object("operator.getitem"), py::make_tuple(holder, 0));
+  });
+}
+
 PyObject* attribute(PyObject* self, PyObject* name) {
+  static PyMethodDef reducer = method("__reduce_ex__", reduce, METH_O);
+  if (PyUnicode_CompareWithASCIIString(name, reducer.ml_name) == 0) {
+    return PyCFunction_New(&reducer, self);
+  }
   static auto methods = method_table(std::make_index_sequence<kMethods.size()>());
   return for_python([&] {
     if (state(self).is_filled()) return py::getattr(state(self).original(), name);
