@@ -89,6 +89,7 @@ class KeyedStage {
                 .state = state,
                 .changed = changed_variables(inference),
                 .in_order = false,
+                .was_folded = route_.way == Route::Way::kThrough,
                 .grouping = route_.format.grouping};
     if (!add_logs(split, std::move(basis), plan).empty()) return {};
     if (!split.logged.empty()) plan.mode = Mode::kPartly;
@@ -220,7 +221,8 @@ class KeyedStage {
                      .is_folded = true,
                      .must_stay = true,
                      .has_entries = true,
-                     .may_hold = entry.facts.may_hold || entry.facts.held});
+                     .may_hold = entry.facts.may_hold || entry.facts.held,
+                     .is_large = entry.facts.is_large});
   }
 
   // The last use that found no entry is the one that made it, if there is one now.

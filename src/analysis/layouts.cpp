@@ -58,8 +58,7 @@ void share_schema(Route& route) {
   for (Column& column : route.format.schema.columns) {
     // A blank is no decimal.
     column.nullable |= column.type == ColumnType::kDecimal &&
-                       route.outputs.size() + route.bases.size() > 1 &&
-                       route.way != Route::Way::kHeld;
+                       route.outputs.size() + route.bases.size() > 1 && !route.format.value;
   }
   for (Output& output : route.outputs) {
     output.schema = route.format.schema;
@@ -71,16 +70,18 @@ void share_schema(Route& route) {
 
 }  // namespace
 
-Layouts::Layouts(const Basis& basis, const Log& log, const Sightings& seen)
+Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
     : basis_(basis), loop_(*basis.split), log_(log) {
   shows_sets_ = std::ranges::any_of(
       log.variables, [&](VariableIndex variable) { return loop_.facts[variable].layout_seen; });
   for (const SinkIndex sink : log.sinks) {
     Call& call = calls_.emplace_back(Call{sink, basis.arguments[sink]});
-    const auto sighting = seen.find(sink);
+    const auto sighting = std::ranges::find(seen.sightings, sink, &Sighting::sink);
+    const bool is_seen = sighting != seen.sightings.end();
+    if (is_seen) call.is_varied = sighting->is_varied;
     for (size_t i = 0; i < call.arguments.size(); ++i) {
       Type& type = call.arguments[i].type;
-      type = sighting != seen.end() ? sighting->second.at(i) : likely(type);
+      type = is_seen ? sighting->arguments.at(i) : likely(type);
     }
     if (!basis.in_order) {
       call.position = loop_.program.functions[loop_.program.sinks[sink].handler].parameters;
@@ -97,6 +98,12 @@ bool Layouts::is_possible() const {
              return holds_code(argument.type) || (shows_sets_ && argument.holds_loose_set);
            });
   });
+}
+
+bool Layouts::has_few(SinkIndex sink, uint32_t argument) const {
+  const Call& call = *std::ranges::find(calls_, sink, &Call::sink);
+  return !call.arguments[argument].is_leading_key &&
+         (call.is_varied.empty() || !call.is_varied.at(argument));
 }
 
 std::optional<Layouts::Call> Layouts::base_of(VariableIndex variable) const {
@@ -178,14 +185,26 @@ Route Layouts::by_position(Route::Way way) const {
 }
 
 Route Layouts::as_list(const std::vector<uint32_t>& items) const {
-  Route route{.way = Route::Way::kHeld,
-              .empty = emptied(loop_.facts[log_.variables[0]].container())};
-  add_position(route.format);
   std::vector<std::pair<Call, uint32_t>> calls;
   for (size_t i = 0; i < calls_.size(); ++i) {
     calls.emplace_back(calls_[i], items[i]);
   }
   if (auto base = base_of(log_.variables[0])) calls.emplace_back(std::move(*base), kBaseValue);
+  return of_items({Route::Way::kHeld}, calls);
+}
+
+Route Layouts::as_lists(const std::vector<std::optional<Appending>>& appends) const {
+  std::vector<std::pair<Call, uint32_t>> calls;
+  for (size_t i = 0; i < calls_.size(); ++i) {
+    if (!appends[i]) continue;
+    calls.emplace_back(calls_[i], *appends[i]->item).first.key = appends[i]->key;
+  }
+  return of_items({Route::Way::kLists}, calls);
+}
+
+Route Layouts::of_items(Route route, const std::vector<std::pair<Call, uint32_t>>& calls) const {
+  route.empty = Value::of_items(Kind::kList, {});
+  add_position(route.format);
   Type type;
   for (const auto& [call, item] : calls) {
     widen(type, call.arguments[item].type);
@@ -193,7 +212,7 @@ Route Layouts::as_list(const std::vector<uint32_t>& items) const {
   std::vector<ColumnIndex> spare;
   route.format.value = add_packing(route.format.schema, type, spare);
   for (const auto& [call, item] : calls) {
-    Output output;
+    Output output{.split_by = call.key};
     output.arguments.resize(call.arguments.size());
     output.arguments[item] = route.format.value;
     add_output(route, call, std::move(output));

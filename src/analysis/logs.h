@@ -23,7 +23,8 @@ struct Basis {
   IndexSet changed;  // Those of them that do change.
   IndexSet tangled;  // Those that no later stage replays in parallel.
   bool in_order = true;
-  Grouping grouping;  // Of its rows, if they are not in order.
+  bool was_folded = false;  // Its calls come from folded ones, so more folds would gain little.
+  Grouping grouping;        // Of its rows, if they are not in order.
   // The piece program, whose handlers still take the parts of records for variables.
   std::optional<Loop> split;
 };
@@ -50,6 +51,15 @@ struct Access {
 };
 
 Access access_of(const Function& handler, VariableIndex variable);
+
+// A handler that makes an empty list at one key of a dict if need be, and may then append an item.
+struct Appending {
+  uint32_t key = 0;
+  std::optional<uint32_t> item;
+};
+
+// Its parameters. None if it does anything else.
+std::optional<Appending> appending_of(const Function& handler, VariableIndex dict);
 
 // The parameter that the handler appends to `list`, if it does nothing else.
 std::optional<uint32_t> only_appends(const Function& handler, VariableIndex list);

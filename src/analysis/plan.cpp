@@ -9,6 +9,7 @@
 #include "analysis/classify.h"
 #include "analysis/narrow.h"
 #include "analysis/normalize.h"
+#include "analysis/prefetch.h"
 #include "analysis/sides.h"
 #include "analysis/stages.h"
 
@@ -159,6 +160,23 @@ Plan needs_filled(const Loop& loop, const IndexSet& variables) {
   return plan;
 }
 
+Plan plan_with_prefetch(Loop loop, const IndexSet& held) {
+  for (const VariableIndex variable : held) {
+    if (variable >= loop.given_variables) continue;
+    std::optional<Prefetch> earlier = prefetch(loop, variable);
+    if (!earlier) continue;
+    Plan plan = plan_normalised(loop, {});
+    if (plan.mode == Mode::kSequential) break;
+    plan.prefetches.push_back(std::move(*earlier));
+    return plan;
+  }
+  IndexSet given;
+  for (const VariableIndex variable : held) {
+    if (variable < loop.given_variables) given.insert(variable);
+  }
+  return needs_filled(loop, given);
+}
+
 }  // namespace
 
 Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
@@ -178,7 +196,8 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
       .arguments = plan_pieces(classes, plan), .state = classes.state, .changed = classes.changed};
   const IndexSet stranded = add_logs(classes.split, std::move(basis), plan);
   if (const IndexSet held = held_among(loop, stranded); !held.empty()) {
-    return needs_filled(loop, held);
+    const bool may_prefetch = preferences.may_prefetch && loop.depth == 0;
+    return may_prefetch ? plan_with_prefetch(loop, held) : needs_filled(loop, held);
   }
   if (!classes.split.logged.empty() || !classes.serial.empty()) {
     plan.mode = Mode::kPartly;

@@ -50,6 +50,8 @@ struct VariableFacts {
   // It is held in the cluster. Its `value` is then unbound, and it is not `opaque`.
   std::optional<HeldShape> held;
   bool may_hold = false;  // The pass may leave it held, and nothing in it has another holder.
+  bool may_hold_values = false;  // It stays in the driver, but the lists in it may be left held.
+  bool is_large = false;         // It is held afterwards, whatever its size.
   // Of a defaultdict: later code may notice the entries that this loop's lookups insert.
   bool keys_seen = true;
 
@@ -96,12 +98,22 @@ struct Log {
   // Its one sink has no handler: each call is the last state of an entry of its one variable.
   bool has_entries = false;
   bool may_hold = false;  // Its first variable.
+  bool is_large = false;  // Likewise.
 };
 
 // The source is joined with these columns of a held variable, at its leading key.
 struct SideUse {
   VariableIndex variable = 0;
   std::vector<ColumnIndex> columns;
+};
+
+struct Plan;
+
+// A pass that must run first, to make a held variable of the analysis's own (analysis/prefetch.h).
+struct Prefetch {
+  VariableIndex variable = 0;
+  RowFormat format;
+  std::shared_ptr<const Plan> plan;
 };
 
 namespace analysis {
@@ -139,6 +151,7 @@ struct Plan {
 
   // Held variables that the loop needs in the driver. With any, it must be planned again.
   std::vector<VariableIndex> fill;
+  std::vector<Prefetch> prefetches;
   std::vector<SideUse> sides;
   std::vector<Log> logs;  // Those that may stay in the cluster.
   // Not zero if the source is out of the loop's order. Each call with a handler then has one more

@@ -24,7 +24,7 @@ struct Choice {
 
 class Router {
  public:
-  Router(const Basis& basis, const Log& log, const Sightings& seen)
+  Router(const Basis& basis, const Log& log, const Misfit& seen)
       : basis_(basis), loop_(*basis.split), log_(log), layouts_(basis, log, seen) {}
 
   std::optional<Choice> choose() const {
@@ -32,7 +32,8 @@ class Router {
     if (log_.has_entries) return Choice{layouts_.as_entries()};
     if (auto list = as_list()) return list;
     if (loop_.depth >= kMaxStages) return std::nullopt;
-    if (log_.is_folded) return is_list() ? through() : by_key();
+    if (log_.is_folded) return for_folds();
+    if (auto keyed = log_.is_large || basis_.was_folded ? by_key() : std::nullopt) return keyed;
 
     // Folds need the calls in order, and shrink a hot key's before they meet.
     const std::optional<Choice> in_order =
@@ -51,6 +52,43 @@ class Router {
   }
 
  private:
+  std::optional<Choice> for_folds() const {
+    if (auto lists = as_few_lists()) return lists;
+    const auto may_hold = [&](VariableIndex variable) {
+      return loop_.facts[variable].may_hold || !loop_.facts[variable].used_after;
+    };
+    // Otherwise it would all come to the driver in the end.
+    if (!log_.must_stay && !std::ranges::all_of(log_.variables, may_hold)) return std::nullopt;
+    if (auto keyed = by_key()) return keyed;
+    return through();
+  }
+
+  // One row for each would be too large, and all the work on it would be in one place.
+  std::optional<Choice> as_few_lists() const {
+    const VariableIndex variable = log_.variables[0];
+    const Value& dict = loop_.facts[variable].value;
+    if (log_.variables.size() > 1 || !loop_.facts[variable].may_hold_values ||
+        !entries_of(dict).empty() ||
+        (dict.kind() == Kind::kDefaultDict &&
+         dict.items().back() != Value::library("builtins.list"))) {
+      return std::nullopt;
+    }
+    std::vector<std::optional<Appending>> appends;
+    for (const SinkIndex sink : log_.sinks) {
+      const Sink& declared = loop_.program.sinks[sink];
+      const auto append = appending_of(handler_of(sink), variable);
+      if (!append || declared.fold != (append->item ? Fold::kAll : Fold::kFirst) ||
+          !layouts_.has_few(sink, append->key)) {
+        return std::nullopt;
+      }
+      appends.push_back(append->item ? append : std::nullopt);
+    }
+    if (std::ranges::none_of(appends, [](auto& append) { return append.has_value(); })) {
+      return std::nullopt;
+    }
+    return Choice{layouts_.as_lists(appends)};
+  }
+
   const Function& handler_of(SinkIndex sink) const {
     return loop_.program.functions[loop_.program.sinks[sink].handler];
   }
@@ -100,7 +138,8 @@ class Router {
     std::optional<Choice> choice = attempt(layouts_.by_position(Route::Way::kThrough));
     if (!choice || choice->stage->logs.size() != 1) return std::nullopt;
     const Plan& stage = *choice->stage;
-    return Router(*stage.basis, stage.logs[0], {}).as_list() ? choice : std::nullopt;
+    const Router next(*stage.basis, stage.logs[0], {});
+    return next.as_list() || next.by_key() ? choice : std::nullopt;
   }
 
   std::optional<Choice> attempt(Route route) const {
@@ -214,7 +253,7 @@ IndexSet add_logs(Split& split, Basis basis, Plan& plan) {
 
 }  // namespace analysis
 
-std::optional<Route> choose_route(const Plan& plan, const Log& log, const Sightings& seen) {
+std::optional<Route> choose_route(const Plan& plan, const Log& log, const Misfit& seen) {
   auto choice = analysis::Router(*plan.basis, log, seen).choose();
   if (!choice) return std::nullopt;
   Route& route = choice->route;

@@ -3,24 +3,20 @@
 // docs/regrouping.md has the argument.
 #pragma once
 
-#include <map>
-
 #include "analysis/index_set.h"
 #include "analysis/plan.h"
 #include "runtime/outputs.h"
 
 namespace chunkwise {
 
-// What the calls of some sinks have been seen to hold, by argument.
-using Sightings = std::map<SinkIndex, std::vector<Type>>;
-
 struct Route {
   enum class Way : uint8_t {
     kByKey,     // The rows are sorted by a key, then by position, and each key is replayed apart.
     kInOrder,   // They are sorted by position, and split as the job's table would be.
     kOneOwner,  // Likewise, but one piece replays them all.
-    kThrough,   // The next stage only makes the items of a list from them.
+    kThrough,   // The next stage only works out the items or keys that they stand for.
     kHeld,      // They are the entries of the log's variable, and there is no next stage.
+    kLists,     // They are the items of a few lists, which are the values of the log's variable.
   };
 
   // What a variable holds at loop entry comes before the log, as calls of a key, a value and a
@@ -48,8 +44,8 @@ struct Route {
   Value empty;  // kHeld: a container of the variable's kind.
 };
 
-// None if the log cannot stay in the cluster.
-std::optional<Route> choose_route(const Plan& plan, const Log& log, const Sightings& seen);
+// None if the log cannot stay in the cluster. `seen` has all that its calls were seen to hold.
+std::optional<Route> choose_route(const Plan& plan, const Log& log, const Misfit& seen);
 
 // Whether another program could read rows of this format.
 bool is_plain_data(const RowFormat& format);

@@ -8,6 +8,7 @@
 #include "analysis/plan.h"
 #include "cpython/convert.h"
 #include "driver/scratch_link.h"
+#include "runtime/outputs.h"
 
 namespace chunkwise {
 
@@ -49,6 +50,18 @@ struct Holding {
   // Before the pass, the variables that have VariableFacts::held. Afterwards, also those that the
   // pass has left held; their objects in the driver have not been changed.
   std::map<VariableIndex, HeldCollection::Ptr> variables;
+
+  // Afterwards: the lists that were left held in dicts with VariableFacts::may_hold_values. The
+  // dict has an empty list at the key.
+  struct List {
+    VariableIndex variable = 0;
+    py::object key;
+    HeldCollection::Ptr items;
+  };
+  std::vector<List> lists;
+
+  // What the job's earlier passes have found too large, by their programs.
+  std::map<Bytes, Misfit>* lessons = nullptr;
 };
 
 }  // namespace chunkwise

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/probe.h"
+#include "runtime/group_index.h"
 
 namespace chunkwise {
 namespace {
@@ -70,6 +72,11 @@ Outlets::Outlets(const Plan& plan, TableLink& source, int64_t position_bound, Pa
     // A stage that follows an exchange is dear to run twice, and has no folds to spoil.
     if (log.must_stay || plan.stride != 0) find_route(outlet);
   }
+  const auto* const lessons = context.holding.lessons;
+  if (outlets_.empty() || lessons == nullptr || lessons->empty()) return;
+  if (const auto lesson = lessons->find(encode(plan.program)); lesson != lessons->end()) {
+    learn(lesson->second);
+  }
 }
 
 void Outlets::find_route(Outlet& outlet) {
@@ -115,12 +122,15 @@ void Outlets::configure(RoundArguments& arguments) const {
 void Outlets::adapt(const Misfit& misfit) {
   CW_PROBE("a log did not fit");
   if (++adaptations_ > kMaxAdaptations) throw CannotRegroup{"its values keep changing their types"};
-  for (const auto& [sink, arguments] : misfit.sightings) {
-    std::vector<Type>& known = seen_[sink];
-    known.resize(arguments.size());
-    for (size_t i = 0; i < arguments.size(); ++i) {
-      widen(known[i], arguments[i]);
-    }
+  learn(misfit);
+  if (context_.holding.lessons != nullptr)
+    (*context_.holding.lessons)[encode(plan_.program)] = seen_;
+  context_.holding.job->scratch()->drop_runs();
+}
+
+void Outlets::learn(const Misfit& misfit) {
+  for (const Sighting& sighting : misfit.sightings) {
+    seen_.add(sighting);
   }
   for (Outlet& outlet : outlets_) {
     const auto is_own = [&](const Sighting& seen) { return has_sink(*outlet.log, seen.sink); };
@@ -128,12 +138,12 @@ void Outlets::adapt(const Misfit& misfit) {
     outlet.is_forced = true;
     find_route(outlet);
   }
-  context_.holding.job->scratch()->drop_runs();
 }
 
 // The calls that pieces kept become one more run.
 void Outlets::upload_rest(const Outlet& outlet, Link& link) const {
   std::vector<Output> outputs = outlet.route->outputs;
+  std::erase_if(outputs, [](const Output& output) { return output.split_by.has_value(); });
   for (Output& output : outputs) {
     output.keeps_ends = false;
   }
@@ -155,17 +165,35 @@ std::vector<GatheredLog> Outlets::gather(Link& link) {
     if (has_left() || outlet.log->has_entries) leaving.push_back(&outlet);
   }
   std::vector<GatheredLog> logs;
-  for (Outlet* outlet : leaving) {
-    std::vector<WrittenRun> runs;
-    std::ranges::copy_if(link.runs, std::back_inserter(runs),
-                         [&](const WrittenRun& run) { return has_sink(*outlet->log, run.sink); });
-    logs.push_back(gather(*outlet, std::move(runs)));
+  for (const Outlet* outlet : leaving) {
+    for (std::vector<WrittenRun>& runs : runs_by_table(*outlet, link)) {
+      logs.push_back(gather(*outlet, std::move(runs)));
+    }
   }
   return logs;
 }
 
-GatheredLog Outlets::gather(Outlet& outlet, std::vector<WrittenRun> runs) {
-  GatheredLog gathered{outlet.log, std::move(*outlet.route)};
+std::vector<std::vector<WrittenRun>> Outlets::runs_by_table(const Outlet& outlet,
+                                                            const Link& link) const {
+  std::vector<std::vector<WrittenRun>> tables(1);
+  GroupIndex groups(1, {});
+  for (const WrittenRun& written : link.runs) {
+    if (!has_sink(*outlet.log, written.sink)) continue;
+    const size_t table = written.group.bound() ? groups.insert({&written.group, 1}) : 0;
+    if (table == kFewGroups) {
+      const Sink& sink = plan_.program.sinks[written.sink];
+      const size_t arguments = sink.keys + sink.operands;
+      throw Misfit{{{written.sink, std::vector<Type>(arguments), std::vector(arguments, true)}}};
+    }
+    tables.resize(std::max(tables.size(), table + 1));
+    tables[table].push_back(written);
+  }
+  return tables;
+}
+
+GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) {
+  GatheredLog gathered{outlet.log, *outlet.route};
+  if (!runs.empty()) gathered.group = runs.front().group;
   Route& route = gathered.route;
   const int64_t stride = outlet.log->has_entries ? 1 : plan_.stride;
   if (stride != 0 && position_bound_ > kMaxPosition / stride) {

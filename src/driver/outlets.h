@@ -32,6 +32,7 @@ struct GatheredLog {
   Route route;
   ScratchLink::Ptr table;
   int64_t position_bound = 0;
+  Value group;                // For Route::Way::kLists: the key of this list.
   bool in_key_order = false;  // Positions rise with the table's key.
 };
 
@@ -62,7 +63,9 @@ class Outlets {
 
   void find_route(Outlet& outlet);
   void upload_rest(const Outlet& outlet, Link& link) const;
-  GatheredLog gather(Outlet& outlet, std::vector<WrittenRun> runs);
+  void learn(const Misfit& misfit);
+  std::vector<std::vector<WrittenRun>> runs_by_table(const Outlet& outlet, const Link& link) const;
+  GatheredLog gather(const Outlet& outlet, std::vector<WrittenRun> runs);
   std::vector<WrittenRun> write_base(const Route::Base& base, int64_t& bound);
   std::optional<ScratchId> neighbour_of(const Route& route) const;
 
@@ -71,7 +74,7 @@ class Outlets {
   const int64_t position_bound_;
   PassContext& context_;
   std::vector<Outlet> outlets_;
-  Sightings seen_;
+  Misfit seen_;
   int adaptations_ = 0;
 };
 

@@ -14,6 +14,9 @@ class Pass {
   // A stop in a later stage is found only after all the records have gone through the earlier ones.
   // They then go through again, up to that record.
   PassOutcome run(KeySet keys) {
+    for (const Prefetch& prefetch : plan_->prefetches) {
+      fetch(prefetch, keys);
+    }
     std::optional<Key> stop;
     while (true) {
       Stage stage(*plan_, table_, nullptr, variables_, context_);
@@ -38,6 +41,25 @@ class Pass {
   bool spoiled() const { return spoiled_; }
 
  private:
+  // The loop will stop no later than this pass does.
+  void fetch(const Prefetch& prefetch, const KeySet& keys) {
+    CW_PROBE("entries were fetched for each row");
+    try {
+      Stage stage(*prefetch.plan, table_, nullptr, variables_, context_);
+      stage.prepare(keys);
+      stage.commit();
+      finders_are_native_ &= stage.verdict().is_native;
+    } catch (const NeedsTrace&) {
+      throw CannotRegroup{"looking up its keys raised an exception"};
+    }
+    context_.stopping = false;
+    HeldCollection::Ptr& found = context_.holding.variables[prefetch.variable];
+    if (!found) {
+      found = std::make_shared<HeldCollection>(HeldCollection{
+          .table = ScratchLink::gather(*context_.holding.job, {prefetch.format.schema})});
+    }
+  }
+
   // Returns the records that a filter picked.
   std::vector<py::object> finish(Stage& stage) {
     const Link& link = stage.link();
@@ -61,7 +83,7 @@ class Pass {
     receipt.reason = plan_->mode == Mode::kParallel ? verdict.why_partly : plan_->reason;
     receipt.mode = plan_->mode == Mode::kParallel && receipt.reason.empty() ? "parallel" : "partly";
     const std::string& not_native = receipt.statistics.not_native;
-    const bool native = not_native.empty() && verdict.is_native;
+    const bool native = not_native.empty() && verdict.is_native && finders_are_native_;
     receipt.engine = native ? "native" : "python";
     if (!native && receipt.reason.empty()) {
       receipt.reason = not_native.empty() ? "most records needed CPython to be exact" : not_native;
@@ -73,6 +95,7 @@ class Pass {
   std::vector<py::object>& variables_;
   PassContext& context_;
   bool spoiled_ = false;
+  bool finders_are_native_ = true;
 };
 
 std::variant<PassOutcome, PassFailed> try_pass(Pass pass, const KeySet& keys) {
@@ -111,6 +134,9 @@ PassOutcome run_pass(const Plan& plan, Caution caution, const KeySet& keys, Tabl
   PassContext context{caution, definitions, holding, receipt, scratch != nullptr};
   auto result = try_pass(Pass(plan, table, variables, context), keys);
   if (context.has_regrouped) scratch->drop_runs();
+  for (const Prefetch& prefetch : plan.prefetches) {
+    holding.variables.erase(prefetch.variable);
+  }
   const PassFailed* failed = std::get_if<PassFailed>(&result);
   if (failed != nullptr && !failed->spoiled && !holding.variables.empty()) {
     PassFailed refill{.next = caution, .reason = failed->reason};

@@ -71,7 +71,7 @@ void Stage::prepare(const KeySet& keys) {
   std::vector<GatheredLog> logs = run_rounds(keys);
   refuse_logged_copies(plan_, link_);
   for (GatheredLog& gathered : logs) {
-    gathered.route.way == Route::Way::kHeld ? hold(gathered) : follow(gathered);
+    gathered.route.format.key || gathered.route.format.value ? hold(gathered) : follow(gathered);
     gathered.table.reset();
   }
   joined_.reset();
@@ -212,15 +212,18 @@ void Stage::hold(const GatheredLog& gathered) {
                      .classes = context_.definitions.classes,
                      .records = context_.definitions.records});
   if (!is_plain_data(held->format)) throw CannotRegroup{"its state holds a function or a class"};
-  if (log.may_hold) held->specimen = to_python(gathered.route.empty, context_.definitions);
-  made_.push_back({&log, std::move(held)});
+  if (log.may_hold || gathered.group.bound())
+    held->specimen = to_python(gathered.route.empty, context_.definitions);
+  made_.push_back({&log, std::move(held), gathered.group});
 }
 
 void Stage::hand_over(const Made& made) {
   const Log& log = *made.log;
   const VariableIndex variable = log.variables[0];
   auto& held = context_.holding.variables;
-  if (held.contains(variable) || (log.may_hold && made.collection->size() > Holding::threshold)) {
+  if (made.key.bound()) return hand_over_list(made);
+  if (held.contains(variable) || log.is_large ||
+      (log.may_hold && made.collection->size() > Holding::threshold)) {
     CW_PROBE("a collection was held");
     held[variable] = made.collection;
     return;
@@ -228,6 +231,18 @@ void Stage::hand_over(const Made& made) {
   fill(*made.collection, log.has_entries
                              ? interpreter_.call(plan_.program.sinks[log.sinks[0]].handler)
                              : variables_[variable]);
+}
+
+// The replay has made the list, and appended a few of its items.
+void Stage::hand_over_list(const Made& made) {
+  const VariableIndex variable = made.log->variables[0];
+  const py::object key = to_python(made.key, context_.definitions);
+  const py::object list = variables_[variable][key];
+  if (made.collection->size() <= Holding::threshold / kFewGroups)
+    return fill(*made.collection, list);
+  CW_PROBE("a list in a dict was held");
+  list.attr("clear")();
+  context_.holding.lists.push_back({variable, key, made.collection});
 }
 
 void Stage::commit() {
@@ -238,10 +253,10 @@ void Stage::commit() {
       variables_[variable] = stage->variables_[variable];
     }
   }
-  std::ranges::for_each(made_, [&](const Made& made) { hand_over(made); });
   if (link_.records == 0) return;
   prepare_replay(plan_, link_.calls);
   replay(plan_.program, link_.calls, interpreter_, context_.definitions);
+  std::ranges::for_each(made_, [&](const Made& made) { hand_over(made); });
   if (plan_.restore && (plan_.restore_at_end || context_.stopping || link_.end == LinkEnd::kStop)) {
     std::vector<py::object> carry;
     for (const Value& value : link_.carry_out) {

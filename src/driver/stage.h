@@ -46,6 +46,7 @@ class Stage {
   struct Made {
     const Log* log = nullptr;
     HeldCollection::Ptr collection;
+    Value key;  // Bound if it is the list at this key of the log's variable.
   };
 
   std::vector<GatheredLog> run_rounds(const KeySet& keys);
@@ -56,6 +57,7 @@ class Stage {
   Key origin_of(const GatheredLog& gathered, const Key& row) const;
   void hold(const GatheredLog& gathered);
   void hand_over(const Made& made);
+  void hand_over_list(const Made& made);
   void judge(uint64_t serial_records);
 
   const Plan plan_;

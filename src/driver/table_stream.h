@@ -27,6 +27,7 @@ struct StreamContext {
   Setbacks& setbacks;
   std::vector<PassReceipt>& receipts;
   Explanation* explanation = nullptr;
+  mutable std::map<Bytes, Misfit> lessons;  // For Holding.
 };
 
 std::unique_ptr<RecordStream> open_stream(const StreamContext& context);

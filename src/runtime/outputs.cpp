@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "program/compare.h"
+#include "runtime/group_index.h"
 
 namespace chunkwise {
 namespace {
@@ -92,10 +93,29 @@ Type type_of(const ValueColumn& column) {
   return type;
 }
 
+// The rows with each value. None if there are more than a few values, or they are no keys.
+std::optional<std::vector<std::vector<uint32_t>>> few_groups(const ValueColumn& column) {
+  GroupIndex index(1, {});
+  std::vector<std::vector<uint32_t>> groups;
+  try {
+    for (uint32_t row = 0; row < column.size(); ++row) {
+      const Value key = column.at(row);
+      const uint32_t group = index.insert({&key, 1});
+      if (group == kFewGroups) return std::nullopt;
+      if (group == groups.size()) groups.emplace_back();
+      groups[group].push_back(row);
+    }
+  } catch (const CannotFold&) {
+    return std::nullopt;
+  }
+  return groups;
+}
+
 Sighting sighting_of(SinkIndex sink, const CallTable& table) {
   Sighting sighting{sink};
   for (size_t i = 0; i < table.keys.size() + table.operands.size(); ++i) {
     sighting.arguments.push_back(type_of(argument_of(table, i)));
+    sighting.is_varied.push_back(!few_groups(argument_of(table, i)));
   }
   if (!table.addend_rows.empty() || !table.rough.empty()) {
     sighting.arguments[table.keys.size()] =
@@ -197,14 +217,28 @@ class RowMaker {
   RecordBatch rows_;
 };
 
+// Returns the first call of each group.
+template <class Write>
+CallTable write_apart(const Output& output, const CallTable& calls, const Write& write) {
+  const ValueColumn& keys = argument_of(calls, *output.split_by);
+  const auto groups = few_groups(keys);
+  if (!groups) throw Misfit{{sighting_of(output.sink, calls)}};
+  std::vector<uint32_t> firsts;
+  for (const std::vector<uint32_t>& rows : *groups) {
+    write(pick(calls, rows), keys.at(rows.front()));
+    firsts.push_back(rows.front());
+  }
+  return pick(calls, firsts);
+}
+
 }  // namespace
 
 void Misfit::add(const Sighting& sighting) {
   const auto known = std::ranges::find(sightings, sighting.sink, &Sighting::sink);
   if (known == sightings.end()) return sightings.push_back(sighting);
-  known->arguments.resize(sighting.arguments.size());
   for (size_t i = 0; i < sighting.arguments.size(); ++i) {
-    widen(known->arguments[i], sighting.arguments[i]);
+    widen(known->arguments.at(i), sighting.arguments[i]);
+    known->is_varied.at(i) = known->is_varied.at(i) || sighting.is_varied.at(i);
   }
 }
 
@@ -222,10 +256,14 @@ std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Ou
     if (table.size() == 0 || table.size() < output.least_rows) continue;
     const CallTable taken = take_rows(output, table, next_tick);
     if (taken.size() == 0) continue;
-    WrittenRun& written = runs.emplace_back(WrittenRun{.sink = output.sink, .ticks = next_tick});
-    try {
+    const auto write = [&](const CallTable& rows, Value group) {
+      WrittenRun written{.sink = output.sink, .ticks = next_tick, .group = std::move(group)};
       written.run =
-          writer.write(output.schema, RowMaker(program, output, taken).make(written.boxes));
+          writer.write(output.schema, RowMaker(program, output, rows).make(written.boxes));
+      runs.push_back(std::move(written));
+    };
+    try {
+      output.split_by ? void(table = write_apart(output, taken, write)) : write(taken, {});
     } catch (const Misfit& found) {
       misfit.add(found.sightings.front());
     }

@@ -15,6 +15,8 @@
 
 namespace chunkwise {
 
+inline constexpr size_t kFewGroups = 64;
+
 // Fills column 0 from the key in one argument.
 struct GroupColumn {
   uint32_t argument = 0;
@@ -37,6 +39,9 @@ struct Output {
   std::optional<ColumnIndex> tag_column;
   int64_t tag = 0;
   std::optional<uint32_t> condition;  // An argument, without whose truth a call has no row.
+  // An argument with at most kFewGroups values, each of which gets a run of its own. A link also
+  // keeps a copy of the first call with each.
+  std::optional<uint32_t> split_by;
 
   // A link with fewer calls of the sink than this keeps them, and writes no run. Only for kAll,
   // since a fold would join calls across the runs between them.
@@ -44,8 +49,8 @@ struct Output {
   // A link keeps its first and last call, whose groups may go on in its neighbours.
   bool keeps_ends = false;
 
-  CW_FIELDS(sink, schema, arguments, group, order, ticks, tag_column, tag, condition, least_rows,
-            keeps_ends)
+  CW_FIELDS(sink, schema, arguments, group, order, ticks, tag_column, tag, condition, split_by,
+            least_rows, keeps_ends)
 };
 
 // A run as a link names it. Its `first_position` moves with the link's ticks when links are fused.
@@ -54,16 +59,18 @@ struct WrittenRun {
   RowRun run;
   uint64_t ticks = 0;  // Above every tick in the run, before `first_position` is added.
   std::map<ColumnIndex, Type> boxes;  // What its boxed columns hold.
+  Value group;                        // Its value of Output::split_by.
 
-  CW_FIELDS(sink, run, ticks, boxes)
+  CW_FIELDS(sink, run, ticks, boxes, group)
 };
 
 // The types of the arguments in some of a sink's calls.
 struct Sighting {
   SinkIndex sink = 0;
   std::vector<Type> arguments;
+  std::vector<bool> is_varied;  // By argument: it takes more than kFewGroups values.
 
-  CW_FIELDS(sink, arguments)
+  CW_FIELDS(sink, arguments, is_varied)
 };
 
 // These sinks have more calls than may go to the driver, or calls that do not fit their columns.

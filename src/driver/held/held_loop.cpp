@@ -152,7 +152,7 @@ bool HeldLoop::fill(std::span<const VariableIndex> variables, const std::string&
 }
 
 Holding HeldLoop::holding() const {
-  Holding holding{.job = &context_.table};
+  Holding holding{.job = &context_.table, .lessons = &context_.lessons};
   for (const Origin& origin : origins_) {
     if (origin.variable) holding.variables[*origin.variable] = origin.remote->whole();
   }
