@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include "io/real/turns.h"
+
 namespace chunkwise {
 namespace {
 
@@ -46,6 +48,7 @@ RealEnv::RealEnv(Address address, Descriptor socket, const posix::Path& folder,
 }
 
 void RealEnv::run(Task<> main) {
+  take_short_turns();
   const Scope scope(*this);
   TaskGroup background;
   background.spawn(accept_forever());

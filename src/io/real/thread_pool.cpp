@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "io/real/turns.h"
+
 namespace chunkwise {
 namespace {
 
@@ -29,6 +31,7 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::serve() {
+  take_short_turns();
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;

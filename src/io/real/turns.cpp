@@ -1,0 +1,21 @@
+#include "io/real/turns.h"
+
+#include <linux/sched.h>
+#include <linux/sched/types.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace chunkwise {
+
+void take_short_turns() {
+  constexpr __u64 kTurnNanoseconds = 200'000;
+  const sched_attr wanted{.size = sizeof wanted,
+                          .sched_policy = SCHED_NORMAL,
+                          .sched_flags = SCHED_FLAG_RESET_ON_FORK,
+                          .sched_nice = getpriority(PRIO_PROCESS, 0),
+                          .sched_runtime = kTurnNanoseconds};
+  syscall(SYS_sched_setattr, 0, &wanted, 0);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,12 @@
+// How the kernel schedules a node's own threads among the workers that run jobs. Thread-safe.
+#pragma once
+
+namespace chunkwise {
+
+// Gives the calling thread short turns on its core, and no more time in all. From Linux 6.12 such a
+// thread, when woken, runs ahead of those with longer turns. A write wakes a dozen threads one
+// after another, and each would otherwise wait for a worker's turn to end. Children do not inherit
+// it.
+void take_short_turns();
+
+}  // namespace chunkwise
