@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <deque>
 
 #include "base/error.h"
 #include "storage/block_index.h"
@@ -24,28 +25,90 @@ class Input {
   bool is_delete = false;
 };
 
-class BatchInput final : public Input {
+// The start of a key, which settles nearly every comparison.
+std::pair<uint64_t, uint64_t> start_of(std::string_view key) {
+  std::array<uint64_t, 2> words{};
+  if (key.size() >= sizeof words) {
+    std::memcpy(words.data(), key.data(), sizeof words);
+  } else {
+    key.copy(reinterpret_cast<char*>(words.data()), sizeof words);
+  }
+  return {__builtin_bswap64(words[0]), __builtin_bswap64(words[1])};
+}
+
+// Hundreds of batches may each have a few rows here, and they have long left the processor's cache.
+// Copying those rows together first reads each batch once, in order.
+class BatchesInput final : public Input {
  public:
-  BatchInput(const Schema& schema, const KeyInterval& keys, const Change& change)
-      : writes_(*std::get<std::shared_ptr<const WriteBatch>>(change.content)),
-        next_(writes_.lower_bound(keys.begin)),
-        end_(keys.end ? writes_.lower_bound(*keys.end) : writes_.size()) {
-    if (next_ < end_) batch = writes_.records().view(schema);
-    epoch = change.epoch;
+  BatchesInput(const MergeRules& rules, std::span<const Change> changes) {
+    std::deque<ColumnBatch> views;
+    std::vector<BatchRows> parts;
+    for (const Change& change : changes) {
+      const WriteBatch& writes = *std::get<std::shared_ptr<const WriteBatch>>(change.content);
+      const size_t begin = writes.lower_bound(rules.keys.begin);
+      const size_t end = rules.keys.end ? writes.lower_bound(*rules.keys.end) : writes.size();
+      if (begin >= end) continue;
+      parts.push_back({&views.emplace_back(writes.records().view(rules.schema)), begin, end});
+      for (size_t i = begin; i < end; ++i) {
+        order_.push_back({start_of(writes.key(i)), versions_.size()});
+        versions_.push_back({writes.key(i), change.epoch, writes.is_delete(i)});
+      }
+    }
+    std::ranges::sort(order_, [&](const Place& a, const Place& b) {
+      if (a.start != b.start) return a.start < b.start;
+      return std::pair(versions_[a.row].key, b.row) < std::pair(versions_[b.row].key, a.row);
+    });
+    copy_together(rules, parts);
   }
 
   bool advance(SegmentWriter& /*writer*/) override {
-    if (next_ >= end_) return false;
-    row = next_++;
-    key = writes_.key(row);
-    is_delete = writes_.is_delete(row);
+    if (next_ == order_.size()) return false;
+    row = order_[next_++].row;
+    key = versions_[row].key;
+    epoch = versions_[row].epoch;
+    is_delete = versions_[row].is_delete;
     return true;
   }
 
  private:
-  const WriteBatch& writes_;
-  size_t next_;
-  size_t end_;
+  struct Version {
+    std::string_view key;
+    Epoch epoch;
+    bool is_delete = false;
+  };
+  struct Place {
+    std::pair<uint64_t, uint64_t> start;
+    size_t row = 0;
+  };
+
+  void copy_together(const MergeRules& rules, std::span<const BatchRows> parts) {
+    const ColumnSet stored = rules.options.stored_columns(rules.schema);
+    std::vector<ColumnIndex> columns = rules.schema.all_columns();
+    std::erase_if(columns, [&](ColumnIndex column) { return !stored[column]; });
+    records_ = RecordBatch::with_columns(rules.schema, columns);
+    for (ColumnData& column : records_.columns) {
+      column.text.reserve(text_bytes(parts, column.index));
+      column.offsets.reserve(is_text(column.type) ? versions_.size() + 1 : 0);
+      column.append(parts);
+    }
+    batch = records_.view(rules.schema);
+  }
+
+  // An estimate, with a little to spare.
+  static size_t text_bytes(std::span<const BatchRows> parts, ColumnIndex index) {
+    size_t bytes = 0;
+    for (const BatchRows& part : parts) {
+      const ColumnView& column = part.batch->columns[index];
+      if (column.dictionary_size == 0) return bytes;
+      bytes += column.offsets[column.dictionary_size] * (part.end - part.begin) / part.batch->size;
+    }
+    return bytes + bytes / 8;
+  }
+
+  std::vector<Version> versions_;  // By row.
+  std::vector<Place> order_;
+  RecordBatch records_;
+  size_t next_ = 0;
 };
 
 class LayerInput final : public Input {
@@ -135,20 +198,12 @@ class VersionFilter {
   std::optional<Epoch> newer_;
 };
 
-// An input's place in the heap. The start of its key settles nearly every comparison.
+// An input's place in the heap.
 struct Head {
   std::pair<uint64_t, uint64_t> start;
   size_t input = 0;
 
-  Head(std::string_view key, size_t input) : input(input) {
-    std::array<uint64_t, 2> words{};
-    if (key.size() >= sizeof words) {
-      std::memcpy(words.data(), key.data(), sizeof words);
-    } else {
-      key.copy(reinterpret_cast<char*>(words.data()), sizeof words);
-    }
-    start = {__builtin_bswap64(words[0]), __builtin_bswap64(words[1])};
-  }
+  Head(std::string_view key, size_t input) : start(start_of(key)), input(input) {}
 };
 
 // On one key, a later input's versions are newer.
@@ -211,8 +266,8 @@ MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layer
   }
   for (const Change& batch : batches) {
     cover(rules.keys, batch.epoch.previous(), batch.epoch);
-    inputs.push_back(std::make_unique<BatchInput>(rules.schema, rules.keys, batch));
   }
+  if (!batches.empty()) inputs.push_back(std::make_unique<BatchesInput>(rules, batches));
   return merge(rules, hull.value(), inputs);
 }
 
