@@ -1,6 +1,8 @@
 """Loads a table and writes to it at a steady rate, with no jobs. It can stop a node meanwhile."""
 
 import argparse
+import contextlib
+import itertools
 import json
 import os
 import signal
@@ -8,11 +10,14 @@ import time
 from pathlib import Path
 
 import chunkwise
+from chunkwise.records import unpack
 from rig import report
 from rig.dataset import Dataset
 from rig.ingest import Ingest
 
 FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+FRAMES = 10
+FRAME_RECORDS = 50_000
 
 
 def cpu_seconds(pid: int) -> float:
@@ -42,6 +47,21 @@ def write(
     print(f"the newest snapshot was readable after {1000 * (time.monotonic() - started):.0f} ms")
 
 
+def write_frames(table: chunkwise.Table, dataset: Dataset) -> None:
+    """One client writes DataFrames back to back. Making them is not timed."""
+    import pandas
+
+    with contextlib.closing(
+        dataset.pages(writers=1, writer=0, page_records=FRAME_RECORDS)
+    ) as pages:
+        frames = [pandas.DataFrame(unpack(page)) for page in itertools.islice(pages, FRAMES)]
+    started = time.monotonic()
+    for frame in frames:
+        table.write(frame)
+    rate = FRAMES * FRAME_RECORDS / (time.monotonic() - started)
+    print(f"one client wrote {rate:,.0f} records a second, as DataFrames of {FRAME_RECORDS:,}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=5)
@@ -50,6 +70,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--fault", choices=FAULTS, help="what happens halfway")
     parser.add_argument("--victim", type=int, default=1, help="to which node; 0 leads the log")
+    parser.add_argument("--frames", action="store_true", help="write DataFrames from one client")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     options = parser.parse_args()
     settings = dict(setting.partition("=")[::2] for setting in options.set)
@@ -59,6 +80,8 @@ def main() -> None:
         started = time.monotonic()
         table, _ = dataset.load(db)
         print(f"loaded {dataset.records / (time.monotonic() - started):,.0f} records a second")
+        if options.frames:
+            return write_frames(table, dataset)
         nodes = json.loads((db.folder / "cluster.json").read_text())["nodes"]
         write(table, dataset, [node["pid"] for node in nodes], options)
 

@@ -12,6 +12,9 @@ One file for each key decision: the problem, the options and their numbers, what
 - [When intake chunks may go](trimming.md)
 - [What a segment holds, and how](segment-format.md)
 - [Scanning while writes stream in](scanning-under-ingest.md)
+- [Retention without writing deletes](retention.md)
+- [Entries that a build cannot read](mixed-builds.md)
+- [What a written record costs](ingest-cost.md)
 - [Balancing without shuffling](balancing.md)
 - [1,000 node processes on one machine](thousand-processes.md)
 

@@ -76,3 +76,10 @@ as does the record that it hides. With churn there are always 30,000 such versio
 records, and pairs of ranges stay above the 40% at which they merge. The rule against merging ranges
 that are filling may add to that; I did not separate the two. I changed nothing: those bytes are really
 held, copied and scanned, and merging by live size would make ranges that split again at once.
+
+## Reading as load
+
+This was reasoned, and tested only in the simulator. Adding each range's read time to its weight would
+move data whenever the mix of jobs changed, though a full scan loads ranges by their size, which is
+weighed already. So only the excess over twice the table's median counts. A threshold for each range
+would flap: its parts fall under it, and merge again. The threshold is on the table's whole excess.

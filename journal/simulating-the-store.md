@@ -75,3 +75,16 @@ On 6 cores of a busy machine, at 0.11 to 0.2 s of CPU a seed. No one commit has 
 The last run checked 2,999,308 acknowledgements and 1,117,602 answers, through 24,915 lost or
 rolled-back disks, 197,258 splits, 799,948 moves and 4,333 duplicate results. 150 seeds also ran
 clean under ASan and UBSan, at 2 s each.
+
+## Checks that were looked at again
+
+- **The log's recovery.** Excusing a destroyed member only when there is no spare is right, and otherwise
+  as strict as the check that it replaced. Both had gaps: neither counted the seats, so a log that had shrunk
+  to one sound voter would pass; a destroyed learner was excused; and a node whose drain never committed was
+  not counted as a spare. All three are closed. My first version wanted five seats of any five nodes,
+  and failed 4 seeds of 4,000 in which one of the five was destroyed; the log rightly gives a dead node no seat.
+- **The 10,000-chunk test** once had to finish ten jobs in 120 s. That measures the machine. It still needs
+  ten exact jobs, a split, a merge and a move within 120 s, and each job now has a limit of its own. Left as it is.
+- **`least_piece_time` in the workload test.** With the default, 200,000 records are not worth five nodes,
+  so the old form asked the planner to choose badly. The setting is scaled with the table, and the
+  assertion is unchanged. Left as it is; only the benchmark shows the default using every node.

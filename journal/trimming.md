@@ -6,9 +6,16 @@ loses data, and trimming late stops all writes. Unless it says otherwise, this w
 ## Orphans
 
 A holder keeps a chunk until the trim epoch passes its commit or, if it never heard of one, its expiry.
-So a holder never has to know for sure that a chunk was *not* committed. The price is that orphans stay
+So a holder never has to know for sure that a chunk was *not* committed. The price was that orphans stayed
 on an idle cluster. I considered expiring by trims rather than epochs, which would clear them, but it
-doubles the life of every ordinary chunk.
+doubles the life of every ordinary chunk. Now a holder that has waited a minute has the log disown the
+chunk, and then asks whether the log has it. That also clears chunks trimmed while their holder was down.
+
+The simulation's clean-up check had been loosened to three turns, each pushing the log past every expiry.
+It is back to one minute, and moves nothing. In 4,000 seeds that found one real stall: on a slow disk 243
+reads of chunks, most of them retries, queued on the file being appended to, and held up its appends for
+over a minute after the disk had recovered. I first took it for too short a limit. A holder now has four
+reads outstanding at most.
 
 A bulk load's parts can wait for an hour, which no epoch count fits. The log records them when they
 are staged, and holders ask it which are still needed.
@@ -45,3 +52,11 @@ feed, fetching slices and restoring lost copies work on twins unchanged.
 The first rule for "stuck" was that no majority had reported a whole copy. A new leader has no reports,
 so under pressure it parked everything: 28,588 parkings in 1,000 seeds. Asking for evidence (long
 silence, or a report that the copy is missing) brought that to 733.
+
+## A lost node that holds most ranges
+
+Parking repacks through the leader, so it is used for at most a third of the ranges. In a cluster of up to
+eight, one node holds more, and writes stopped until it was replaced: for a minute with no spare node.
+Trimming past a dead holder would break the rule that every holder in the layout can catch up. Taking it out of
+the layout needs no new rule, as that was already done after a minute. It is now done as soon as the node
+counts as lost, if writes are about to wait.

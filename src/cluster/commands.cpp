@@ -13,8 +13,15 @@ Command decode_named(std::string_view name, std::string_view fields) {
                 kProtocol, name);
   } else {
     using Candidate = std::variant_alternative_t<kIndex, Command>;
-    if (name == Candidate::kName) return decode<Candidate>(fields);
-    return decode_named<kIndex + 1>(name, fields);
+    if (name != Candidate::kName) return decode_named<kIndex + 1>(name, fields);
+    try {
+      return decode<Candidate>(fields);
+    } catch (const Error& error) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "this build cannot read the commit log's command '{}' ({}); run the build that wrote it",
+          name, error.what());
+    }
   }
 }
 

@@ -1,0 +1,26 @@
+# Retention without writing deletes
+
+A table that takes 250,000 records a second must lose as many. The benchmark's key is (account, ts,
+txn_id), so the old records are a few at the start of every account: no range or block is ever wholly
+old. These options were reasoned about; only the last was built.
+
+| option | why not |
+|---|---|
+| a sweeper that scans and writes ordinary deletes | doubles the operations through intake. If the column is not in the key, a record refreshed between the scan and the delete is lost |
+| drop old records in compaction | replicas compact at different times, so one snapshot would have two answers |
+| a log command on which each replica writes tombstones | every read of the table waits for a scan of the replica, and the host would have to replay layout changes |
+| hide all records below a cutoff, whenever written | an acknowledged backfill would be invisible, even after the rule is removed |
+| **a log command that hides the older records written through its epoch** | |
+
+The last is a delete like any other, and costs the read path little: the splice treats a matching row as a
+tombstone, and splices are cached. A block whose bounds rule the expiry out is not touched.
+
+Compaction gives settled versions epoch 0 to save space, which would make an old-dated record that was
+written *after* an expiry look as if it came before. I first planned to mark each layer with the
+expiries that it has applied, but a layer copied from a peer with a later horizon breaks that. Now a
+version that any known expiry matches by value keeps its true epoch.
+
+The simulator expires by a column outside the key, with cutoffs that go down as well as up.
+
+The leader's clock alone could delete everything, so the cutoff uses a time that most members have reached.
+For the same reason a restore leaves the rule off, and an `int` column's unit is never guessed.

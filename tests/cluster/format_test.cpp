@@ -1,0 +1,101 @@
+// What one release stores in the commit log, every later one must read. stored_log.inc has a line
+// for each command as it was first written, and one for the state after them. Once released, a line
+// never changes: give a changed command a new name, and add a line for it.
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "cluster/state.h"
+#include "io/task.h"
+
+namespace chunkwise {
+namespace {
+
+const std::map<std::string_view, std::string_view> kStored = {
+#include "cluster/stored_log.inc"
+};
+
+constexpr TableId kTable{7};
+
+// One of each command, in an order in which all succeed.
+std::vector<Command> history() {
+  const Key cut{"m"};
+  const NodeId node{1};
+  const Witnesses witnesses{{node, Incarnation{11}}};
+  const auto chunk = [&](uint64_t id, ChunkKind kind) {
+    return ChunkInfo{ChunkId{id}, kind, 31, 32, Epoch{99}, {node}, {{kTable, {Key{"a"}, cut}}}};
+  };
+  const RetentionRule rule{1, 60, 1000};
+  const UserInfo user{"ann", false, {{"digest", "label"}}, {{kTable, Right::kWrite}}, Right::kRead};
+  return {
+      JoinNode{"n1", "rack", Incarnation{11}, {}, 32, 1},
+      CreateTable{kTable, "t", Schema::make({{"key"}}, {"key"}), {}, {NodeId{9}}},
+      PresplitTable{kTable, {cut}, {NodeId{9}}},
+      MergeRanges{RangeId{2}, Epoch{3}, RangeId{3}, Epoch{3}},
+      SplitRange{RangeId{4}, Epoch{4}, {cut}},
+      MoveRange{RangeId{5}, Epoch{5}, {NodeId{9}}, {}},
+      AddColumn{kTable, {"at", ColumnType::kInt, true}},
+      SetRetention{kTable, rule, {}},
+      ExpireRecords{kTable, rule, 5000, {}},
+      Trim{{}, Epoch{2}, Epoch{9}},
+      CommitChunk{
+          chunk(21, ChunkKind::kBatches), witnesses, {{kTable, {WriterId{5}, 6, Epoch{7}}}}, 10},
+      StagePage{LoadId{8}, kTable, 0, {chunk(22, ChunkKind::kLoadPart)}, {witnesses}},
+      CommitLoad{LoadId{8}, 1},
+      AbandonLoad{LoadId{9}},
+      RehomeChunks{{{ChunkId{21}, Epoch{11}}}, NodeId{9}, node, Incarnation{11}},
+      DisownChunks{{ChunkId{23}}, Epoch{99}},
+      RenewLease{Incarnation{11}, Epoch{12}},
+      AdvanceRetention{Epoch{13}},
+      ChangeUsers{{{}, {user}, {"bob"}}},
+      DedicateNodes{{node}},
+      DrainNode{node, true},
+      DropTable{TableId{8}},
+      RemoveNode{NodeId{9}, Incarnation{19}}};
+}
+
+std::string_view name_of(const Command& command) {
+  return std::visit([](const auto& each) { return each.kName; }, command);
+}
+
+// With the line to add, if there is none.
+Bytes stored(std::string_view name, const Bytes& written) {
+  const auto found = kStored.find(name);
+  const std::string hex = absl::BytesToHexString(written);
+  EXPECT_TRUE(found != kStored.end() && found->second == hex)
+      << fmt::format(R"(this build writes {{"{}", "{}"}},)", name, hex);
+  return found == kStored.end() ? written : absl::HexStringToBytes(std::string(found->second));
+}
+
+TEST(Formats, StoredCommandsAndStateStayReadable) {
+  ClusterState state;
+  std::set<std::string_view> names;
+  for (const Command& command : history()) {
+    names.insert(name_of(command));
+    const Bytes bytes = stored(name_of(command), encode_command(command));
+    const auto result =
+        decode<CommandResult>(state.apply({state.horizon().epoch.next()}, {&bytes, 1}).front());
+    // A node that could be removed would need a second JoinNode.
+    EXPECT_EQ(result.refusal.has_value(), std::holds_alternative<RemoveNode>(command))
+        << name_of(command) << ": " << result.reason;
+  }
+  EXPECT_EQ(names.size(), std::variant_size_v<Command>);
+  ClusterState restored;
+  restored.restore({state.horizon().epoch}, stored("state, format 1", state.save()));
+  EXPECT_EQ(restored.save(), state.save());
+}
+
+// LogMember stops the node on this. A refusal would leave it with a state of its own.
+TEST(Formats, AnEntryThatCannotBeReadIsNeverSkipped) {
+  const Bytes longer = encode_command(DropTable{kTable}) + "a new field";
+  for (const auto& [bytes, name] :
+       {std::pair(Bytes("Teleport "), "'Teleport'"), std::pair(longer, "'DropTable'")}) {
+    ClusterState state;
+    const auto applied = capture([&] { state.apply({Epoch{1}}, {&bytes, 1}); });
+    ASSERT_FALSE(applied.ok());
+    EXPECT_THAT(applied.error().what(), testing::HasSubstr(name));
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise
