@@ -94,6 +94,8 @@ class Timings:
     def python(self) -> None:
         records, batch, target = len(self.frame), self.frame[:BATCH], self.new_table()
         dicts = batch.astype(object).where(batch.notna(), None).to_dict("records")
+        for record in dicts:
+            record["at"] = record["at"].to_pydatetime()
         self.time("Python: write", 1, lambda: target.write(dicts[:1]))
         self.time("Python: get", 1, lambda: self.large.get(777))
         self.time("Python: scan", 10, lambda: list(self.large.scan(start=700, before=710)))

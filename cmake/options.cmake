@@ -16,7 +16,7 @@ set(CMAKE_BUILD_RPATH "$ORIGIN/../lib")
 add_link_options("LINKER:--disable-new-dtags" "LINKER:--as-needed")
 
 if(CHUNKWISE_SANITIZE)
-  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
+  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -Wno-pass-failed)
   add_link_options(-fsanitize=address,undefined)
 else()
   add_compile_options(-O2)

@@ -3,6 +3,8 @@
 pandas and pyarrow are never imported here: an object of theirs brings its own methods.
 """
 
+import itertools
+import math
 import operator
 import sys
 from array import array
@@ -16,6 +18,17 @@ from .records import PackedColumn, pack
 Columns = Mapping[str, str]  # Names and types.
 
 _NUMPY_TYPES = {"int": "int64", "float": "float64", "bool": "bool"}
+_NUMPY_KINDS = {"int": "i", "float": "f", "bool": "b"}
+# For each type, how the names of Arrow's types that fit it begin, and the one that it is sent as.
+ARROW_TYPES = {
+    "bool": (("bool",), "uint8"),
+    "int": (("int8", "int16", "int32", "int64", "uint"), "int64"),
+    "float": (("float", "double"), "float64"),
+    "str": (("string", "large_string", "null"), "string"),
+    "bytes": (("binary", "large_binary", "fixed_size_binary"), "binary"),
+    "timestamp": (("timestamp", "date"), "timestamp[us]"),
+    "decimal": (("decimal",), "string"),
+}
 
 
 def _is_instance(value: Any, module: str, *classes: str) -> bool:
@@ -85,32 +98,77 @@ def _pack_dicts(columns: Columns, rows: list[Mapping[str, Any]], first: int) -> 
     ]
 
 
+def _nulls_of(declared: str, missing: Any) -> bytes | None:
+    """None if a value is missing that may not be; the slow way then names its record."""
+    if not missing.any():
+        return b""
+    return bytes(missing.tobytes()) if declared.endswith("?") else None
+
+
+def _stored_values(kind: str, series: Any) -> Any:
+    """The series as a NumPy array in the column's stored form, if that takes no look at each value."""
+    dtype = series.dtype
+    if kind == "timestamp" and dtype.kind == "M":
+        times = series.values
+        whole = times.astype("datetime64[us]")
+        return whole if ((whole == times) | (times != times)).all() else None
+    fits = dtype.kind == _NUMPY_KINDS.get(kind) or (kind, dtype.kind) == ("int", "u")
+    if not fits or str(dtype).lower() == "uint64" or getattr(dtype, "itemsize", 16) > 8:
+        return None
+    if kind == "float":
+        return series.to_numpy("float64", na_value=math.nan)
+    if not hasattr(dtype, "na_value"):
+        return series.to_numpy(_NUMPY_TYPES[kind])
+    return series.to_numpy(_NUMPY_TYPES[kind], na_value=0)
+
+
 def _pack_series(name: str, declared: str, series: Any, first: int) -> PackedColumn:
     """In pandas NaN also means "missing", so it is None except in a column of type `float`."""
     kind = declared.rstrip("?")
-    if str(series.dtype) == _NUMPY_TYPES.get(kind):
-        nulls = series.isna().to_numpy().tobytes() if declared == "float?" else b""
-        return PackedColumn(name, kind, nulls, series.to_numpy().tobytes())
     if kind == "int" and str(series.dtype) == "float64":
         # Whole numbers become floats in pandas as soon as one is missing.
         if (series.isna() | ((series % 1 == 0) & (series.abs() < 2**53))).all():
             series = series.astype("Int64")
-    if declared == "float" and series.dtype.kind in "fO":
-        return pack_column(name, declared, series.tolist(), first)
-    return pack_column(name, declared, series.to_numpy(object, na_value=None).tolist(), first)
+    if (values := _stored_values(kind, series)) is not None:
+        keeps_nan = declared == "float" and not hasattr(series.dtype, "na_value")
+        nulls = b"" if keeps_nan else _nulls_of(declared, series.isna().to_numpy())
+        if nulls is not None:
+            return PackedColumn(name, kind, nulls, values.tobytes())
+    listed = series.tolist() if series.dtype.kind in "fO" else None
+    if listed is None or (declared != "float" and set(map(type, listed)) != {str}):
+        listed = series.to_numpy(object, na_value=None).tolist()
+    return pack_column(name, declared, listed, first)
 
 
 def _pack_arrow(name: str, declared: str, column: Any, first: int) -> PackedColumn:
     kind = declared.rstrip("?")
-    stored_as = {"int64": "int", "double": "float", "string": "str", "binary": "bytes"}
-    if stored_as.get(str(column.type)) != kind or column.null_count or not len(column):
-        return pack_column(name, declared, column.to_pylist(), first)
     whole = column.combine_chunks() if hasattr(column, "chunks") else column
-    begin, end = whole.offset, whole.offset + len(whole)
-    data = [memoryview(buffer).cast("B") for buffer in whole.buffers()[1:]]
-    if kind in ("int", "float"):
-        return PackedColumn(name, kind, values=bytes(data[0][8 * begin : 8 * end]))
-    offsets = data[0][4 * begin : 4 * end + 4].cast("I")
-    text = bytes(data[1][offsets[0] : offsets[-1]])
-    rebased = array("I", [offset - offsets[0] for offset in offsets])
-    return PackedColumn(name, kind, offsets=rebased.tobytes(), text=text)
+    if hasattr(whole, "dictionary_decode"):
+        whole = whole.dictionary_decode()
+    stored = _cast_arrow(kind, whole) if len(whole) else None
+    if stored is None or (whole.null_count and not declared.endswith("?")):
+        return pack_column(name, declared, whole.to_pylist(), first)
+    nulls = _arrow_buffer(stored.is_null().cast("uint8"), 1) if stored.null_count else b""
+    if kind in ("int", "float", "timestamp", "bool"):
+        return PackedColumn(name, kind, nulls, _arrow_buffer(stored, 1 if kind == "bool" else 8))
+    offsets = array("I", _arrow_buffer(stored, 4, extra=1))
+    text = bytes(memoryview(stored.buffers()[2] or b"")[offsets[0] : offsets[-1]])
+    if start := offsets[0]:
+        offsets = array("I", map(operator.sub, offsets, itertools.repeat(start)))
+    return PackedColumn(name, kind, nulls, offsets=offsets.tobytes(), text=text)
+
+
+def _cast_arrow(kind: str, values: Any) -> Any:
+    """None unless Arrow can put the values in the column's stored form with no loss."""
+    prefixes, stored_as = ARROW_TYPES[kind]
+    if not str(values.type).startswith(prefixes):
+        return None
+    try:
+        return values.cast(stored_as)
+    except ValueError:
+        return None
+
+
+def _arrow_buffer(values: Any, width: int, extra: int = 0) -> bytes:
+    begin, end = values.offset, values.offset + len(values) + extra
+    return bytes(memoryview(values.buffers()[1])[width * begin : width * end])

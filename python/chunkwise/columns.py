@@ -3,8 +3,10 @@
 The usual case, where every value has exactly the expected type, runs no Python code per value.
 """
 
+import contextlib
 import itertools
 import numbers
+import operator
 from array import array
 from collections.abc import Callable, Sequence
 from datetime import UTC, datetime
@@ -50,8 +52,9 @@ def _to_timestamp(value: Any) -> int:
         raise TypeError
     if getattr(value, "nanosecond", 0):
         raise ValueError("is finer than a microsecond")
+    # Subclasses, such as that of pandas, subtract far more slowly.
     aware = value if value.utcoffset() is not None else value.replace(tzinfo=UTC)
-    return (aware - UNIX_EPOCH) // MICROSECOND
+    return datetime.__sub__(aware, UNIX_EPOCH) // MICROSECOND
 
 
 def _to_utf8(value: Any) -> bytes:
@@ -70,7 +73,7 @@ def _to_bytes(value: Any) -> bytes:
 
 
 def _to_decimal_text(value: Any) -> bytes:
-    if isinstance(value, bool) or not isinstance(value, Decimal | int | str):
+    if isinstance(value, bool) or not isinstance(value, (Decimal, int, str)):
         raise TypeError
     return str(value).encode()
 
@@ -113,6 +116,10 @@ def pack_column(name: str, declared: str, values: Sequence[Any], first: int = 0)
                 f"None, which its type, {declared}, does not allow"
             )
         values = [blank if value is None else value for value in values]
+    if column.type == "timestamp" and classes <= {datetime, NoneType}:
+        with contextlib.suppress(TypeError):  # Some have no zone.
+            since = map(operator.sub, values, itertools.repeat(UNIX_EPOCH))
+            return _fill(column, list(map(operator.floordiv, since, itertools.repeat(MICROSECOND))))
     if classes <= {exact_class, NoneType}:
         try:
             return _fill(column, values)

@@ -6,7 +6,7 @@ from decimal import Decimal
 from typing import Any
 
 from . import loading
-from .batches import is_arrow, is_frame
+from .batches import ARROW_TYPES, is_arrow, is_frame
 from .columns import plain
 from .errors import InvalidInput
 
@@ -20,15 +20,6 @@ _BY_CLASS = {
     Decimal: "decimal",
 }
 _BY_DTYPE_KIND = {"b": "bool", "i": "int", "u": "int", "f": "float", "M": "timestamp"}
-_BY_ARROW_PREFIX = {
-    ("bool",): "bool",
-    ("int8", "int16", "int32", "int64", "uint"): "int",
-    ("float", "double"): "float",
-    ("string", "large_string", "null"): "str",
-    ("binary", "large_binary", "fixed_size_binary"): "bytes",
-    ("timestamp", "date"): "timestamp",
-    ("decimal",): "decimal",
-}
 
 Guess = tuple[str | None, bool]  # The type, and whether a value is missing.
 
@@ -63,7 +54,7 @@ def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) ->
 def _of_arrow(kind: Any) -> str | None:
     name = str(kind.value_type if str(kind).startswith("dictionary") else kind)
     return next(
-        (ours for theirs, ours in _BY_ARROW_PREFIX.items() if name.startswith(theirs)), None
+        (ours for ours, (theirs, _) in ARROW_TYPES.items() if name.startswith(theirs)), None
     )
 
 

@@ -187,13 +187,17 @@ class Job:
         return pickled
 
     def _read(self, response: http.client.HTTPResponse) -> tuple[dict[str, Any], bytes]:
-        parts = []
+        parts: list[bytes] = []
         while (line := response.readline()).endswith(b"\n"):
             message = json.loads(line)
             if "part" in message:
+                if message["part"]["first"]:
+                    parts.clear()
                 parts.append(response.read(message["part"]["bytes"]))
             elif "progress" not in message:
-                return message, b"".join([*parts, response.read()])
+                return message, b"".join(
+                    [response.read(), *(parts if "streamed" in message else ())]
+                )
             self.progress = message["progress"]
             if self._bar is not None:
                 self._bar.show_job(self.progress)

@@ -55,7 +55,15 @@ class PackedColumn:
 
     def _converted(self) -> list[Any]:
         """For the types where the value that stands under a None may not convert."""
+        if self.type == "timestamp" and 1 not in self.nulls:
+            since = map(MICROSECOND.__mul__, array("q", self.values))
+            return list(map(UNIX_EPOCH.__add__, since))
         offsets = array("I", self.offsets)
+        if self.type == "str" and 1 not in self.nulls and self.text.isascii():
+            entries = list(map(self.text.decode().__getitem__, map(slice, offsets, offsets[1:])))
+            return (
+                list(map(entries.__getitem__, array("I", self.values))) if self.values else entries
+            )
         codes = array("q" if self.type == "timestamp" else "I", self.values)
         stored = codes or range(len(offsets) - 1)
 
@@ -106,7 +114,7 @@ def unpack(body: bytes) -> list[Record]:
     count, columns = unpack_columns(body)
     names = [column.name for column in columns]
     rows = zip(*(column.to_list() for column in columns)) if columns else [()] * count
-    return [Record(zip(names, row)) for row in rows]
+    return list(map(Record, map(zip, itertools.repeat(names), rows)))
 
 
 def _blobs(body: bytes, position: int) -> Iterator[bytes]:

@@ -146,6 +146,25 @@ class Table:
         job = Job.prepare(self._transport, self._path, function, params or {}, snapshot, timeout)
         return job.submit()
 
+    def save(
+        self,
+        function: Function,
+        params: Mapping[str, Any] | None = None,
+        *,
+        to: str,
+        columns: Sequence[str] | None = None,
+        key: str | Sequence[str] | None = None,
+        snapshot: int | None = None,
+        timeout: float = JOB_TIMEOUT,
+    ) -> int:
+        """Makes the new table `to` of the dict, list or set that `function` returns, which never
+        leaves the cluster. Returns the number of its records."""
+        save_as = {"table": to, "columns": columns, "key": [key] if isinstance(key, str) else key}
+        job = Job.prepare(
+            self._transport, self._path, function, params or {}, snapshot, timeout, save_as=save_as
+        )
+        return int(job.run())
+
     def explain(self, function: Function, /, **params: Any) -> str:
         """The function's own lines, marked with how each loop over the table is split, and why."""
         job = Job.prepare(self._transport, self._path, function, params, explain=True)

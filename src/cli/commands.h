@@ -116,6 +116,9 @@ struct RunOptions {
   bool show_receipt = false;
   bool explain = false;
   bool detach = false;
+  std::string save_as;
+  std::vector<std::string> columns;  // Of that table,
+  std::vector<std::string> key;      // and its key.
 };
 
 // These return false if the job raised an exception.

@@ -140,6 +140,12 @@ class CommandLine {
     run.add_flag("--json", run_.as_json, "Print the result as JSON");
     run.add_flag("--receipt", run_.show_receipt, "Say on standard error how it was split");
     run.add_flag("--detach", run_.detach, "Print the job's id and return; see `result`");
+    CLI::Option* save_as =
+        run.add_option("--save-as", run_.save_as, "Make a new table of the result");
+    add_list(run, "--columns", run_.columns, "That table's columns")
+        ->delimiter(',')
+        ->needs(save_as);
+    add_list(run, "--key", run_.key, "And its key")->delimiter(',')->needs(save_as);
     add_job_command("explain", "Show how a function would be split, and why", true);
   }
 

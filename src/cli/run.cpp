@@ -33,7 +33,12 @@ Json make_request(const RunOptions& options) {
   if (source->starts_with(kByteOrderMark)) source->erase(0, kByteOrderMark.size());
   const Json unit = {
       {"module", file.stem().string()}, {"filename", file.string()}, {"text", *source}};
+  Json save_as;
+  if (!options.save_as.empty()) {
+    save_as = {{"table", options.save_as}, {"columns", options.columns}, {"key", options.key}};
+  }
   return {{"sources", Json::array({unit})},
+          {"save_as", save_as},
           {"function", options.function.substr(colon + 1)},
           {"word_parameters", word_parameters(options.parameters)},
           {"result_format", options.as_json ? "json" : "repr"},
@@ -101,6 +106,7 @@ class ResponseReader {
     const Json line = Json::parse(rest.substr(0, end));
     const size_t size = line.contains("part") ? line["part"]["bytes"].get<size_t>() : 0;
     if (rest.size() - end - 1 < size) return false;
+    if (line.contains("part") && line["part"]["first"] == true) value.clear();
     value += rest.substr(end + 1, size);
     read_ += end + 1 + size;
     const Json& fraction = line["progress"]["fraction"];

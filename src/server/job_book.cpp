@@ -79,8 +79,22 @@ JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, boo
 
 Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
   JobReport report;
+  const auto send = point.take_part;
+  std::optional<ResultPart> last_sent;
+  if (send) {
+    point.take_part = [&](ResultPart part) {
+      if (!part.bytes.empty()) last_sent = {false, part.total_entries, part.total_entries};
+      if (part.bytes.empty() && part.first) last_sent.reset();
+      return send(std::move(part));
+    };
+  }
   try {
     report = co_await jobs_.run(std::move(point), job.summary.user, *job.request);
+    if (last_sent && final_state(report.outcome) == JobState::kDone) {
+      last_sent->bytes = std::exchange(report.outcome.value, {});
+      job.streamed = true;
+      co_await send(std::move(*last_sent));
+    }
   } catch (const std::exception& error) {
     report.outcome.failure = {ErrorCode::kInternal, error.what()};
   }
@@ -100,7 +114,7 @@ void JobBook::finish(JobEntry& job, JobReport report) {
   job.summary.state = final_state(report.outcome);
   job.summary.seconds = report.total_seconds;
   job.summary.cause = cause_of(report.outcome);
-  job.reply = format_report(*job.request, report, job.summary.snapshot);
+  job.reply = format_report(*job.request, report, job.summary.snapshot, job.streamed);
   report.outcome = {.passes = std::move(report.outcome.passes)};
   job.report = std::move(report);
   job.ended.set();

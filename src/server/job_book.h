@@ -30,7 +30,8 @@ struct JobEntry {
   std::shared_ptr<JobProgress> progress;
   Time started;
   Time deadline;
-  bool keep = false;  // Its reply can be picked up.
+  bool keep = false;      // Its reply can be picked up.
+  bool streamed = false;  // Its value has gone to the client in parts.
   bool audited_running = false;
   int followers = 0;
 

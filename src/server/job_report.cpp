@@ -112,7 +112,8 @@ Json describe_receipt(const JobReport& report, Epoch snapshot) {
           {"collections", collections}};
 }
 
-Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot) {
+Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot,
+                    bool streamed) {
   const JobOutcome& outcome = report.outcome;
   Json line = {{"printed", outcome.printed},
                {"python_version", outcome.python_version},
@@ -125,6 +126,8 @@ Bytes format_report(const JobRequest& request, const JobReport& report, Epoch sn
                          {"message", exception->message},
                          {"traceback", exception->traceback}};
     pickle = exception->pickle;
+  } else if (streamed) {
+    line["streamed"] = true;
   } else if (request.explain || request.result_format == ResultFormat::kRepr) {
     line["value"] = outcome.value;
   } else if (request.result_format == ResultFormat::kPickle) {

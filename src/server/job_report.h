@@ -41,6 +41,7 @@ Json describe_sources(const JobRequest& request);
 Json describe_receipt(const JobReport& report, Epoch snapshot);
 
 // What ends the response to a job: a line of JSON, and perhaps a pickle.
-Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot);
+Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot,
+                    bool streamed);
 
 }  // namespace chunkwise

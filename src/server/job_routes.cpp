@@ -8,6 +8,7 @@ namespace chunkwise::routes {
 namespace {
 
 using Type = Json::value_t;
+using Names = std::vector<std::string>;
 
 constexpr Duration kSignOfLifeInterval = 250ms;
 constexpr Duration kJobNodePatience = 10s;
@@ -54,7 +55,7 @@ ResultFormat parse_result_format(const std::string& name) {
 JobRequest read_request(const ApiCall& call) {
   const JsonObject body = call.json_body({"source", "filename", "sources", "function", "parameters",
                                           "python_parameters", "word_parameters", "result_format",
-                                          "explain", "python_minor"});
+                                          "explain", "python_minor", "save_as"});
   JobRequest request{.sources = read_sources(body),
                      .function = body.text("function"),
                      .result_format = parse_result_format(body.text("result_format", "json")),
@@ -62,6 +63,11 @@ JobRequest read_request(const ApiCall& call) {
                      .python_minor = static_cast<uint32_t>(body.count("python_minor", 0))};
   if (request.function.size() > kMaxNameBytes) {
     throw Error(ErrorCode::kInvalidInput, "a function's name has up to {} bytes", kMaxNameBytes);
+  }
+  if (const Json* json = body.find("save_as", Type::object)) {
+    const JsonObject save_as(*json, {"table", "columns", "key"});
+    request.save_as = {save_as.text("table"), save_as.texts("columns").value_or(Names()),
+                       save_as.texts("key").value_or(Names())};
   }
   read_parameters(body, call.request.body, request);
   return request;
@@ -77,6 +83,8 @@ class Heartbeat {
     co_await call_.connection.send_part(std::exchange(next_, " "));
   }
 
+  void stop_measuring() { wanted_ = false; }
+
  private:
   // Apart from the beat, which must not wait for a slow node.
   Task<> measure(JobProgress progress) {
@@ -88,6 +96,15 @@ class Heartbeat {
   Bytes next_ = " ";
   TaskGroup measuring_;
 };
+
+Task<> send_result_part(HttpConnection& connection, ResultPart part) {
+  const Json progress = describe_progress("running", static_cast<double>(part.entries),
+                                          static_cast<double>(part.total_entries),
+                                          fmt::format("result: {} entries", part.entries));
+  const Json line = {{"progress", progress},
+                     {"part", {{"bytes", part.bytes.size()}, {"first", part.first}}}};
+  co_await connection.send_part(fmt::format("{}\n{}", to_text(line), part.bytes));
+}
 
 JobName name_job(const ApiCall& call, std::string_view id) {
   return {parse_job_id(id), call.user, call.is_admin()};
@@ -133,6 +150,13 @@ Task<HttpResponse> run_job(ApiCall& call) {
   cancel_replaced_job(call);
   ReadPoint point = co_await call.open_table();
   HttpResponse response = response_for(point, kJsonType);
+  if (call.flag("stream") && !keep && call.connection.takes_parts()) {
+    // Such a job is cancelled when this call ends.
+    point.take_part = [&](ResultPart part) {
+      heartbeat.stop_measuring();
+      return send_result_part(call.connection, std::move(part));
+    };
+  }
   JobBook& book = call.context.book;
   const JobPtr job = book.start(std::move(point), call.user, std::move(request), keep);
   response.headers["chunkwise-job"] = to_text(job->summary.id);

@@ -31,6 +31,28 @@ def test_dicts_and_frames():
     assert round_trip([]) == []
 
 
+def test_typed_series_keep_their_values_and_lose_none_silently():
+    frame = pandas.DataFrame(
+        {
+            "n": pandas.array([1, None], "Int8"),
+            "x": pandas.array([0.5, None], "Float32"),
+            "b": pandas.array([None, True], "boolean"),
+            "at": pandas.Series([NOON, None]).dt.tz_convert("Asia/Tokyo"),
+        }
+    )
+    columns = {"n": "int?", "x": "float?", "b": "bool?", "at": "timestamp?"}
+    assert [list(record.values()) for record in round_trip(frame, columns)] == [
+        [1, 0.5, None, NOON],
+        [None, None, True, None],
+    ]
+    for name, declared in columns.items():
+        with pytest.raises(chunkwise.InvalidInput, match=f"column '{name}' of record "):
+            round_trip(frame[[name]], {name: declared.rstrip("?")})
+    for name, values in [("at", [pandas.Timestamp(1, unit="ns")]), ("n", [numpy.uint64(2**63)])]:
+        with pytest.raises(chunkwise.InvalidInput, match=f"column '{name}' of record 1"):
+            round_trip(pandas.DataFrame({name: values}), columns)
+
+
 def test_arrow():
     pyarrow = pytest.importorskip("pyarrow")
     table = pyarrow.Table.from_pylist(ROWS)

@@ -1,5 +1,6 @@
 """Jobs as an analyst meets them: listed, cancelled, picked up, and watched while they run."""
 
+import inspect
 import json
 import os
 import signal
@@ -138,3 +139,22 @@ def test_progress_counts_the_finished_pieces(start_cluster, monkeypatch, capsys)
 
     wait_until(bar_is_drawn)
     job.cancel()
+
+
+def squares(records, count):
+    return {n: n * n for n in range(count)}
+
+
+def test_a_large_result_is_streamed_or_saved(shared_cluster, db, numbers):
+    expected = squares([], 300_000)
+    assert numbers.run(squares, count=300_000) == expected
+    line = ["--table", numbers.name, "--param", "count=300000"]
+    source = shared_cluster.folder / "squares.py"
+    source.write_text(inspect.getsource(squares))
+    assert shared_cluster.command("run", f"{source}:squares", *line).stdout == f"{expected}\n"
+    as_json = shared_cluster.command("run", f"{source}:squares", *line, "--json").stdout
+    assert json.loads(as_json) == json.loads(json.dumps(expected))
+
+    assert numbers.save(squares, {"count": 9}, to="squares", columns=["n", "square"]) == 9
+    assert db.table("squares").get(3) == {"n": 3, "square": 9}
+    db.drop_table("squares")

@@ -217,3 +217,17 @@ def test_the_client_makes_a_table_from_a_file_or_a_frame(db, tmp_path, capsys):
     made = db.load(next(_names), frame.set_index("id"), "id")
     assert made.columns == {"id": "int", "at": "timestamp", "tag": "str?", "x": "float?"}
     assert made.get(2) == {"id": 2, "at": when, "tag": None, "x": None}
+
+
+def test_parquet_and_arrow(db, tmp_path):
+    pyarrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+    when = datetime(2026, 1, 1, tzinfo=UTC)
+    records = [
+        {"id": i, "at": when, "tag": f"t{i}" * 20 if i % 3 else None, "usd": Decimal(f"{i}.50")}
+        for i in range(300_000)
+    ]
+    arrow = pyarrow.Table.from_pylist(records)
+    arrow = arrow.set_column(2, "tag", arrow["tag"].dictionary_encode())
+    parquet.write_table(arrow, tmp_path / "a.parquet")
+    for source in (arrow, tmp_path / "a.parquet"):
+        assert list(db.load(next(_names), source, "id").scan()) == records

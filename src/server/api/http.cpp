@@ -151,6 +151,10 @@ Task<> HttpConnection::begin_response(const HttpResponse& head) {
   co_await stream_.write(format_head(status_line(head.status), head, "transfer-encoding: chunked"));
 }
 
+bool HttpConnection::takes_parts() const {
+  return incoming_->takes_chunks();
+}
+
 Task<> HttpConnection::send_part(std::string_view part) {
   if (incoming_->response_begun) co_await stream_.write(format_chunk(part));
 }

@@ -51,6 +51,8 @@ class HttpConnection {
   bool reusable() const;
   // Sends the status and headers ahead of a body whose length is not known yet.
   Task<> begin_response(const HttpResponse& head);
+  // If not, the next does nothing.
+  bool takes_parts() const;
   Task<> send_part(std::string_view part);
   // After begin_response, only the body counts.
   Task<> respond(HttpResponse response);
