@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/beacon.h"
 #include "cluster/overseer.h"
 #include "cluster/replica_copier.h"
 #include "ingest/bulk_loader.h"
@@ -55,7 +56,8 @@ struct StoreNode::Parts {
       : env(env),
         settings(std::move(given)),
         log(env, seeds, settings.log),
-        member(env, state, seeds, settings.log) {}
+        member(env, state, seeds, settings.log),
+        beacon(env, member, log, state, overseer.census(), seeds, settings.cluster) {}
 
   Task<> start(bool found);
   Task<> open_disk();
@@ -72,6 +74,7 @@ struct StoreNode::Parts {
   Snapshots snapshots{env, log, client, view, settings.cluster};
   Membership membership{env, log, members, client, view, settings.cluster};
   Overseer overseer{env, member, state, client, settings.cluster};
+  Beacon beacon;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
   SlowNodes slow{env, view};
   Fetcher fetcher{env, view, members, slow, settings.ingest};
