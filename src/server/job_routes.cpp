@@ -11,6 +11,8 @@ using Type = Json::value_t;
 using Names = std::vector<std::string>;
 
 constexpr Duration kSignOfLifeInterval = 250ms;
+// Measuring progress asks every node, which a job that ends within a second should not pay for.
+constexpr uint64_t kBeatsPerMeasure = 4;
 constexpr Duration kJobNodePatience = 10s;
 constexpr uint64_t kDefaultListed = 100;
 constexpr uint64_t kMostListed = 2000;
@@ -79,7 +81,9 @@ class Heartbeat {
   explicit Heartbeat(ApiCall& call) : call_(call), wanted_(call.flag("progress")) {}
 
   Task<> send(JobProgress progress) {
-    if (wanted_ && measuring_.empty()) measuring_.spawn(measure(progress));
+    if (wanted_ && ++beats_ % kBeatsPerMeasure == 0 && measuring_.empty()) {
+      measuring_.spawn(measure(progress));
+    }
     co_await call_.connection.send_part(std::exchange(next_, " "));
   }
 
@@ -93,6 +97,7 @@ class Heartbeat {
 
   ApiCall& call_;
   bool wanted_;
+  uint64_t beats_ = 0;
   Bytes next_ = " ";
   TaskGroup measuring_;
 };
