@@ -8,8 +8,9 @@ namespace {
 using catalog::Chunk;
 using catalog::ChunkSize;
 
-// Every head sees the same stale backlogs, so acting on them in full would make the load swing.
-constexpr double kTrustInBacklog = 0.25;
+// Every head sees the same stale backlogs, so acting on them in full would make the load swing. A
+// node gets none of a round only when it is this far behind the others.
+constexpr double kTellingBacklogSeconds = 0.4;
 
 using Weigh = std::function<double(const KeyInterval&)>;
 
@@ -92,7 +93,24 @@ Task<Answer> HeadRole::serve(Order order) {
 
 Task<Answer> HeadRole::run(Order order) {
   if (!order.round->source.table) co_await prepare(order.round->table, order.round->snapshot);
-  co_return co_await gather(context_, order, route_to_holders(order));
+  const Time began = context_.env.now();
+  std::map<NodeId, Duration> times;  // Zero until it answers.
+  Route route = route_to_holders(order);
+  route.ask = [&, ask = std::move(route.ask)](NodeId node, Order part) -> Task<Answer> {
+    const bool first = times.emplace(node, 0s).second;
+    Answer answer = co_await ask(node, std::move(part));
+    if (first) times[node] = context_.env.now() - began;
+    co_return answer;
+  };
+  Answer answer = co_await gather(context_, order, std::move(route));
+  const bool was_shared_out = !order.round->keep_cuts && !order.round->source.table;
+  if (was_shared_out && 2 * times.size() > cell_size()) {
+    for (auto& [node, time] : times) {
+      if (time == 0s) time = context_.env.now() - began;
+    }
+    handicaps_.observe(times);
+  }
+  co_return answer;
 }
 
 Task<> HeadRole::prepare(TableId table, Epoch snapshot) {
@@ -129,10 +147,8 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
       .least_share = to_seconds(context_.settings.least_piece_time) * records_a_second,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
-  for (const auto& [node, seconds] : context_.peers.backlogs()) {
-    policy.backlog[node.value] = kTrustInBacklog * seconds * records_a_second;
-  }
   const KeySet keys = order.share.keys.intersect(KeySet(runs));
+  policy.backlog = head_starts(round, keys);
   catalog::Cover cover;
   if (round.keep_cuts) {
     const Weigh weigh = [&](const KeyInterval& stretch) {
@@ -145,6 +161,27 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
     cover = plan_cover(catalog_of(round.table)->get(), keys, policy);
   }
   return assign(cover, runs, keys, [](catalog::Holder holder) { return NodeId{holder}; });
+}
+
+// The work that the planner should take each node to have already.
+std::map<catalog::Holder, double> HeadRole::head_starts(const Round& round, const KeySet& keys) {
+  const double cost =
+      round.page_records > 0 ? 0 : predict_cost(catalog_of(round.table)->get(), keys);
+  const double share = std::max(cost / static_cast<double>(cell_size()), 1.0);
+  std::map<catalog::Holder, double> starts;
+  for (const auto& [node, handicap] : handicaps_.all()) {
+    starts[node.value] = share * handicap;
+  }
+  for (const auto& [node, seconds] : context_.peers.backlogs()) {
+    starts[node.value] += share * seconds / kTellingBacklogSeconds;
+  }
+  return starts;
+}
+
+size_t HeadRole::cell_size() const {
+  const auto& cells = context_.view.layout().cells();
+  const auto cell = cells.find(context_.view.cell());
+  return cell == cells.end() ? 1 : cell->second.size();
 }
 
 catalog::Holders HeadRole::usable(const catalog::Holders& holders,

@@ -6,6 +6,7 @@
 #include "catalog/planner.h"
 #include "jobs/cell_catalog.h"
 #include "jobs/gather.h"
+#include "jobs/handicaps.h"
 #include "jobs/holder.h"
 
 namespace chunkwise::jobs {
@@ -39,12 +40,15 @@ class HeadRole {
   Task<Answer> serve(Order order);
   Assignments plan(const Order& order, const std::vector<KeyInterval>& runs,
                    const std::set<NodeId>& avoid);
+  std::map<catalog::Holder, double> head_starts(const Round& round, const KeySet& keys);
+  size_t cell_size() const;
   catalog::Holders usable(const catalog::Holders& holders, const std::set<NodeId>& avoid) const;
   std::shared_ptr<CellCatalog> catalog_of(TableId table);
 
   Context& context_;
   HolderRole& holder_;
   std::map<TableId, std::shared_ptr<CellCatalog>> catalogs_;
+  Handicaps handicaps_;
   Service service_;
 };
 

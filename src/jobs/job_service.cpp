@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "jobs/admission.h"
 #include "cluster/state.h"
+#include "jobs/admission.h"
 #include "jobs/read_ahead.h"
 #include "jobs/reader.h"
 #include "jobs/result_taker.h"
@@ -129,8 +129,8 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   point.take_part = [&result](ResultPart part) { return result.take(std::move(part)); };
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, user);
   JobReport report;
-  auto outcome =
-      co_await attempt(until(point.deadline, parts_->drive(point, user, request, reader, result, report)));
+  auto outcome = co_await attempt(
+      until(point.deadline, parts_->drive(point, user, request, reader, result, report)));
   if (outcome.ok() && *outcome) {
     report.outcome = std::move(**outcome);
   } else {
@@ -151,10 +151,10 @@ Task<Page> JobService::read_page(ReadPoint point, PageRequest request) {
   // A page is little work, so a late one means that its holder is in trouble.
   const Layout& layout = parts_->context.view.layout();
   if (layout.table(point.table.id) == nullptr) throw table_dropped_error();
-  throw reader.obstacle().value_or(
-      Error(ErrorCode::kUnavailable, "no holder of {} answered within {:.3g} s; try again",
-            layout.describe(layout.range_at(point.table.id, first)),
-            to_seconds(point.deadline - point.started)));
+  throw reader.obstacle().value_or(Error(ErrorCode::kUnavailable,
+                                         "no holder of {} answered within {:.3g} s; try again",
+                                         layout.describe(layout.range_at(point.table.id, first)),
+                                         to_seconds(point.deadline - point.started)));
 }
 
 Task<RecordBatch> JobService::get(ReadPoint point, Key key) {

@@ -69,17 +69,20 @@ Outline outline_of(const View& view, std::span<const ColumnBounds> bounds, size_
   const double total = cost_of(samples);
   const double least_step = std::max(total / static_cast<double>(most_steps), kRangeCost + 1);
   Outline outline{{view.keys.begin, kRangeCost}};
+  // A block that began before the view may have little in it, and is no sign of a large key.
+  bool after_stub = false;
   for (const Sample& each : samples) {
     const auto& [begin, cost] = outline.back();
     if (cost >= least_step && begin < *each.begin && view.keys.contains(*each.begin)) {
       if (const auto prefix = leading_prefix(view.schema, each.begin->bytes);
           begin.bytes < prefix) {
         outline.emplace_back(Key{Bytes(prefix)}, 0);
-      } else if (cost >= kLeastPartOfOneKey * total) {
+      } else if (!after_stub && cost >= kLeastPartOfOneKey * total) {
         outline.emplace_back(*each.begin, 0);
       }
     }
     outline.back().second += each.cost;
+    after_stub = each.begin == &view.keys.begin;
   }
   return outline;
 }

@@ -160,6 +160,19 @@ TEST(Pages, AScanAndAGetSeeEveryRecordOnce) {
   });
 }
 
+TEST(Scheduling, ASlowNodeComesToGetLessOfEachScan) {
+  JobCluster cluster({.nodes = 6, .ranges = 120, .accounts = 1200, .records_per_account = 10});
+  cluster.node(3).executor.time_per_record *= 2;
+  const auto scan = [&] {
+    const auto job = cluster.start(0, {JobCluster::round()});
+    cluster.simulator.run_until([&] { return job->has_value(); }, 10s);
+    return job->value().time;
+  };
+  std::vector<Duration> times(40);
+  std::ranges::generate(times, scan);
+  EXPECT_LT(times.back(), times[2] * 4 / 5);
+}
+
 TEST(Scheduling, AShortJobPassesLongOnes) {
   JobCluster cluster({.nodes = 3, .ranges = 100, .accounts = 1000});
   cluster.set_time_per_record(100us);
