@@ -44,7 +44,7 @@ struct JobRequest {
   std::optional<SaveAs> save_as;
 
   CW_FIELDS(sources, function, parameters, parameter_format, result_format, explain, python_minor,
- save_as)
+            save_as)
 };
 
 struct PassReceipt {

@@ -152,7 +152,8 @@ class Job {
     if (request_.explain) return {};
     if (!request_.save_as) {
       sending_ = true;
-      return stays_held ? stream_entries(*entries, format, send_) : send_encoded(value, format, send_);
+      return stays_held ? stream_entries(*entries, format, send_)
+                        : send_encoded(value, format, send_);
     }
     if (!entries) {
       throw Error(ErrorCode::kInvalidInput,

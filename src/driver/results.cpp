@@ -53,8 +53,9 @@ py::object stand_in(py::handle object) {
 }
 
 py::object lenient_pickler(const py::cpp_function& reducer, py::handle buffer, int protocol) {
-  return library_object("builtins.type")("Pickler", py::make_tuple(library_object("pickle.Pickler")),
-                                         py::dict("reducer_override"_a = reducer))(buffer, protocol);
+  return library_object("builtins.type")(
+      "Pickler", py::make_tuple(library_object("pickle.Pickler")),
+      py::dict("reducer_override"_a = reducer))(buffer, protocol);
 }
 
 // Call it while `error` is being handled.

@@ -48,11 +48,13 @@ Fields fields_of(py::handle object) {
 }
 
 std::optional<ColumnType> column_type_of(Kind kind) {
-  for (const auto& [known, type] :
-       {std::pair(Kind::kInt, ColumnType::kInt), {Kind::kFloat, ColumnType::kFloat},
-        {Kind::kStr, ColumnType::kStr}, {Kind::kBool, ColumnType::kBool},
-        {Kind::kBytes, ColumnType::kBytes}, {Kind::kTimestamp, ColumnType::kTimestamp},
-        {Kind::kDecimal, ColumnType::kDecimal}}) {
+  for (const auto& [known, type] : {std::pair(Kind::kInt, ColumnType::kInt),
+                                    {Kind::kFloat, ColumnType::kFloat},
+                                    {Kind::kStr, ColumnType::kStr},
+                                    {Kind::kBool, ColumnType::kBool},
+                                    {Kind::kBytes, ColumnType::kBytes},
+                                    {Kind::kTimestamp, ColumnType::kTimestamp},
+                                    {Kind::kDecimal, ColumnType::kDecimal}}) {
     if (kind == known) return type;
   }
   return std::nullopt;
@@ -60,7 +62,8 @@ std::optional<ColumnType> column_type_of(Kind kind) {
 
 class Saver {
  public:
-  Saver(const ResultEntries& entries, const SaveAs& save_as) : entries_(entries), save_as_(save_as) {}
+  Saver(const ResultEntries& entries, const SaveAs& save_as)
+      : entries_(entries), save_as_(save_as) {}
 
   void save(const SendPart& send) {
     if (entries_.size == 0) refuse("it is empty, so its columns are unknown");
@@ -122,13 +125,13 @@ class Saver {
     if (!first) {
       first = fields;
       for (size_t i = 0; i < fields.values.size(); ++i) {
-        columns_.push_back({fields.names ? text_of(fields.names[py::int_(i)])
+        columns_.push_back({fields.names                ? text_of(fields.names[py::int_(i)])
                             : fields.values.size() == 1 ? std::string(stem)
                                                         : fmt::format("{}{}", stem, i + 1)});
       }
     }
-    const bool same_names =
-        fields.names && first->names ? fields.names.equal(first->names) : fields.names.is(first->names);
+    const bool same_names = fields.names && first->names ? fields.names.equal(first->names)
+                                                         : fields.names.is(first->names);
     if (fields.values.size() != first->values.size() || !same_names) {
       refuse(fmt::format("its {}s do not all have the same fields", stem));
     }

@@ -91,7 +91,8 @@ bool can_stream(const ResultEntries& entries, ResultFormat format) {
 
 Bytes stream_entries(const ResultEntries& entries, ResultFormat format, const SendPart& send) {
   CW_PROBE("driver.result_streamed");
-  if (format == ResultFormat::kPickle) return send_stream(entries, PickleStream(entries.like), send);
+  if (format == ResultFormat::kPickle)
+    return send_stream(entries, PickleStream(entries.like), send);
   return send_stream(entries, TextStream(entries.like, format), send);
 }
 

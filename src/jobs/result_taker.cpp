@@ -15,7 +15,7 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
     : context_(context),
       janitor_(janitor),
       deadline_(point.deadline),
- pass_on_(point.take_part),
+      pass_on_(point.take_part),
       user_(std::move(user)),
       save_as_(std::move(save_as)) {}
 

@@ -15,7 +15,7 @@ void JobSettings::declare(Settings& settings) {
   settings.add("silence_limit", silence_limit,
                "How long a node may leave a ping unanswered before its work is sent elsewhere.");
   settings.add("job_memory_bytes", job_memory_bytes,
-               "The most that a node holds of one round's results.", 1 << 20);
+               "The most memory that one job may use on one node.", 1 << 20);
   settings.add("cut_ranges", cut_ranges,
                "Off gives every range exactly one piece, to measure what the planner gains.");
 }

@@ -57,8 +57,9 @@ using FromZygote = std::variant<Born, Exited>;
 struct StartJob {
   JobRequest request;
   Schema schema;
+  uint64_t hold_above = 0;
 
-  CW_FIELDS(request, schema)
+  CW_FIELDS(request, schema, hold_above)
 };
 
 // It has no answer.

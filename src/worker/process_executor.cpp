@@ -16,6 +16,8 @@ namespace {
 
 // Idle workers are kept beyond the slots so that a few users can take turns without forking.
 constexpr size_t kIdleWorkersPerSlot = 4;
+// So that a few collections that are not held fit in the driver, whatever the limit.
+constexpr uint64_t kMemoryPerEntry = 2048;
 
 // glibc picks among variants of exp, log and others by what the processor has, and their last bits
 // differ.
@@ -38,8 +40,8 @@ ToDriver reply_of(Result<Reply> result) {
   return JobFailure{error.code(), error.what()};
 }
 
-Task<JobOutcome> serve(Nursery::Child& driver, const JobRequest& request, JobLink& link) {
-  co_await driver.send(encode(StartJob{request, link.schema()}));
+Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
+  co_await driver.send(encode(start));
   while (true) {
     auto message = decode<FromDriver>(co_await driver.receive());
     ToDriver reply;
@@ -86,7 +88,10 @@ class ProcessExecutor final : public Executor {
     const absl::Cleanup restock = [this] { drivers_.restock(); };
     MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
     seat.take(*driver, /*fresh=*/true);
-    Result<JobOutcome> outcome = co_await attempt(serve(*driver, request, link));
+    const uint64_t hold_above =
+        std::min(settings_.hold_above, settings_.job_memory_bytes / kMemoryPerEntry);
+    Result<JobOutcome> outcome =
+        co_await attempt(serve(*driver, {request, link.schema(), hold_above}, link));
     if (seat.verdict() != MemoryWatch::Verdict::kNone) throw memory_.too_large();
     if (outcome.ok()) drivers_.give_back(std::move(driver), std::move(user));
     co_return outcome.take();

@@ -7,8 +7,9 @@ namespace chunkwise {
 void WorkerSettings::declare(Settings& settings) {
   settings.add("workers", workers, "Pieces that a node runs at once; 0 is one for each core.");
   settings.add("job_memory_bytes", job_memory_bytes,
-               "The most memory that a job's driver, or a worker running its piece, may use.",
-               1 << 20);
+               "The most memory that one job may use on one node.", 1 << 20);
+  settings.add("hold_above", hold_above,
+               "A dict, set or list with more entries than this stays in the cluster if it can.");
   settings.add("worker_idle_time", worker_idle_time, "How long an unused worker process is kept.");
   settings.add(
       "portable_math", portable_math,
