@@ -171,7 +171,7 @@ Task<rows::Sample> Depot::take_sample(TakeSample call) {
 Task<Empty> Depot::deal(Deal call) {
   co_await once(call.step, [this, call](Stock& stock, Stock::Table&) -> Task<uint64_t> {
     co_await shuffler_.deal(call.step.schema, stock.take(call.step, call.input), call.cuts,
-                            [&](auto hands) { return send_hands(call, std::move(hands)); });
+                            [&](size_t, auto hands) { return send_hands(call, std::move(hands)); });
     co_return 0;
   });
   co_return {};

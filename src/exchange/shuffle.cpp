@@ -1,5 +1,7 @@
 #include "exchange/shuffle.h"
 
+#include <map>
+
 #include "base/scratch.h"
 #include "rows/sort.h"
 #include "storage/segment_writer.h"
@@ -31,6 +33,20 @@ RecordBatch open(Bundle& bundle) {
   RecordBatch rows = std::move(bundle.parcel).take();
   if (bundle.move) move_positions(rows, bundle.move->first, bundle.move->second);
   return rows;
+}
+
+// Most keys end in a position. If rows come in its order, those that tie before it need no sorting.
+void order_by_last_key(const Schema& schema, std::vector<Bundle>& bundles) {
+  const ColumnIndex last = schema.key.back();
+  if (schema.columns[last].type != ColumnType::kInt) return;
+  const auto start_of = [&](const Bundle& bundle) -> __int128 {
+    if (bundle.sample.size == 0) return 0;
+    const auto column = std::ranges::find(bundle.sample.columns, last, &ColumnData::index);
+    const bool moves = bundle.move && bundle.move->first == last;
+    return __int128{*static_cast<const int64_t*>(column->view().values)} +
+           (moves ? bundle.move->second : 0);
+  };
+  std::ranges::stable_sort(bundles, {}, start_of);
 }
 
 std::vector<std::vector<Bundle>> waves_of(std::vector<Bundle> bundles, uint64_t wave_bytes) {
@@ -159,17 +175,18 @@ Task<rows::Sample> Shuffler::sample(Schema schema, std::span<const Bundle* const
 Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts,
                       TakeHands take) {
   const uint64_t wave_bytes = step_bytes(bytes_of(bundles), cuts.size() * kSmallHandBytes);
+  order_by_last_key(schema, bundles);
   auto waves = waves_of(std::move(bundles), wave_bytes);
   const auto plan = std::make_shared<std::pair<const Schema, const std::vector<Key>>>(
       std::move(schema), std::move(cuts));
   co_await for_each(waves.size(), wave_bytes, [&](size_t index) -> Task<> {
     const uint64_t bytes = bytes_of(waves[index]);
-    co_await take(co_await compute(bytes, [plan, wave = std::move(waves[index])]() mutable {
-      const auto& [schema, cuts] = *plan;
-      std::vector hands(cuts.size() + 1, RecordBatch::with_all_columns(schema));
-      rows::deal(schema, open_all(schema, wave), cuts, hands);
-      return hands;
-    }));
+    co_await take(index, co_await compute(bytes, [plan, wave = std::move(waves[index])]() mutable {
+                    const auto& [schema, cuts] = *plan;
+                    std::vector hands(cuts.size() + 1, RecordBatch::with_all_columns(schema));
+                    rows::deal(schema, open_all(schema, wave), cuts, hands);
+                    return hands;
+                  }));
   });
 }
 
@@ -191,14 +208,21 @@ Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
   }
   std::vector<std::vector<Bundle>> piles(cuts.size() + 1);
   if (cuts.empty()) {
+    order_by_last_key(schema, bundles);
     piles.front() = std::move(bundles);
   } else {
-    co_await deal(schema, std::move(bundles), cuts, [&](std::vector<RecordBatch> hands) -> Task<> {
-      std::vector<Parcel> parcels = co_await shelf_.keep(job, std::move(hands));
+    std::map<size_t, std::vector<Parcel>> by_wave;
+    co_await deal(schema, std::move(bundles), cuts,
+                  [&](size_t wave, std::vector<RecordBatch> hands) -> Task<> {
+                    std::vector<Parcel> parcels = co_await shelf_.keep(job, std::move(hands));
+                    by_wave[wave] = std::move(parcels);
+                  });
+    for (; !by_wave.empty(); by_wave.erase(by_wave.begin())) {
+      std::vector<Parcel>& parcels = by_wave.begin()->second;
       for (size_t i = 0; i < parcels.size(); ++i) {
         if (parcels[i].bytes() > 0) piles[i].push_back({std::move(parcels[i])});
       }
-    });
+    }
   }
   std::vector<SegmentPtr> segments(piles.size());
   co_await for_each(piles.size(), part_bytes, [&](size_t i) -> Task<> {

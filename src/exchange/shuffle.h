@@ -24,8 +24,8 @@ SegmentPtr open_part(ImagePtr image);
 
 class Shuffler {
  public:
-  // Takes the rows between each two cuts; some may have none.
-  using TakeHands = std::function<Task<>(std::vector<RecordBatch>)>;
+  // Takes one wave's rows between each two cuts; some may have none.
+  using TakeHands = std::function<Task<>(size_t wave, std::vector<RecordBatch>)>;
 
   // One call uses about `working_bytes` of memory at most, and all calls together `threads`.
   Shuffler(Env& env, Shelf& shelf, size_t threads, uint64_t working_bytes)

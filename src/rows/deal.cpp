@@ -1,6 +1,8 @@
 #include "rows/deal.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 #include <numeric>
 #include <utility>
@@ -31,46 +33,63 @@ class Router {
     for (const Key& cut : cuts) {
       heads_.push_back(head_of(cut.bytes));
     }
+    heads_.resize(size_t{1} << std::bit_width(cuts.size()), UINT64_MAX);
   }
 
   std::vector<uint32_t> route_all() {
     std::vector<uint32_t> hands(rows_.size);
-    const ColumnType type = schema_.columns[schema_.key.front()].type;
-    const ColumnView& leading = rows_.columns[schema_.key.front()];
-    if (type == ColumnType::kInt || type == ColumnType::kTimestamp) {
-      const auto* values = static_cast<const uint64_t*>(leading.values);
-      for (size_t row = 0; row < hands.size(); ++row) {
-        hands[row] = route_by_head(values[row] ^ uint64_t{1} << 63, row);
-      }
-    } else {
-      for (size_t row = 0; row < hands.size(); ++row) {
-        hands[row] = route_by_head(head_of(key_of(row)), row);
+    std::array<uint64_t, kRowsAtOnce> buffer{};
+    for (size_t first = 0; first < hands.size(); first += kRowsAtOnce) {
+      const auto heads = std::span(buffer).first(std::min(kRowsAtOnce, hands.size() - first));
+      load_heads(first, heads);
+      count_below(heads, &hands[first]);
+      for (size_t i = 0; i < heads.size(); ++i) {
+        uint32_t& hand = hands[first + i];
+        if (heads_[hand] == heads[i]) hand = route_by_key(first + i, hand);
       }
     }
     return hands;
   }
 
  private:
-  std::string_view key_of(size_t row) {
-    if (std::exchange(keyed_row_, row) != row) {
-      key_.clear();
-      append_key(key_, schema_, rows_, row);
+  static constexpr size_t kRowsAtOnce = 256;
+
+  void load_heads(size_t first, std::span<uint64_t> heads) {
+    const Column& column = schema_.columns[schema_.key.front()];
+    const ColumnView& leading = rows_.columns[schema_.key.front()];
+    if (column.type == ColumnType::kInt || column.type == ColumnType::kTimestamp) {
+      const uint64_t* values = static_cast<const uint64_t*>(leading.values) + first;
+      for (size_t i = 0; i < heads.size(); ++i) {
+        heads[i] = values[i] ^ uint64_t { 1 } << 63;
+      }
+      return;
     }
+    for (size_t i = 0; i < heads.size(); ++i) {
+      key_.clear();
+      append_key_field(key_, column, leading.field(column.type, first + i));
+      heads[i] = head_of(key_.size() < sizeof(uint64_t) ? key_of(first + i) : key_);
+    }
+  }
+
+  // Binary searches that go in step and without branches, which these rows would all mispredict.
+  void count_below(std::span<const uint64_t> heads, uint32_t* __restrict below) const {
+    for (int level = std::bit_width(cuts_.size()) - 1; level >= 0; --level) {
+      const uint64_t* probes = &heads_[(size_t{1} << level) - 1];
+      for (size_t i = 0; i < heads.size(); ++i) {
+        below[i] += static_cast<uint32_t>(probes[below[i]] < heads[i]) << level;
+      }
+    }
+  }
+
+  std::string_view key_of(size_t row) {
+    key_.clear();
+    append_key(key_, schema_, rows_, row);
     return key_;
   }
 
-  uint32_t route_by_head(uint64_t head, size_t row) {
-    // A search without branches, since the rows are in no order that a processor could learn.
-    size_t below = 0;
-    for (size_t size = heads_.size(); size > 1; size -= size / 2) {
-      below += heads_[below + size / 2 - 1] < head ? size / 2 : 0;
-    }
-    below += heads_[below] < head ? 1 : 0;
-    if (below == heads_.size() || heads_[below] != head) return below;
-    const auto above =
-        std::ranges::upper_bound(cuts_.subspan(below), key_of(row), {},
-                                 [](const Key& cut) { return std::string_view(cut.bytes); });
-    return above - cuts_.begin();
+  uint32_t route_by_key(size_t row, size_t below) {
+    const auto text_of = [](const Key& cut) { return std::string_view(cut.bytes); };
+    return std::ranges::upper_bound(cuts_.subspan(below), key_of(row), {}, text_of) - cuts_.begin();
   }
 
   const Schema& schema_;
@@ -78,7 +97,6 @@ class Router {
   std::span<const Key> cuts_;
   std::vector<uint64_t> heads_;
   Bytes key_;
-  size_t keyed_row_ = SIZE_MAX;
 };
 
 }  // namespace
