@@ -152,7 +152,6 @@ void append_key_field(Bytes& out, const Column& column, const Field& field) {
       return out.push_back(static_cast<char>(expect<bool>(column, field)));
     case ColumnType::kStr:
     case ColumnType::kBytes:
-    case ColumnType::kValue:
       return append_text(out, expect<std::string_view>(column, field));
     case ColumnType::kDecimal:
       const auto value = parse_decimal(expect<std::string_view>(column, field));

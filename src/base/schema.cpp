@@ -79,7 +79,7 @@ void validate_key(const Schema& schema) {
 }  // namespace
 
 std::string_view name_of(ColumnType type) {
-  return type == ColumnType::kValue ? "value" : kTypeNames.at(static_cast<size_t>(type));
+  return kTypeNames.at(static_cast<size_t>(type));
 }
 
 Column Column::parse(std::string name, std::string_view type) {

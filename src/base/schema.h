@@ -13,13 +13,11 @@
 namespace chunkwise {
 
 // In a job a timestamp is a datetime in UTC, and a decimal is a Decimal with its digits as written.
-// Only scratch tables have kValue, and never in a key: any plain value, encoded (program/value.h).
-enum class ColumnType : uint8_t { kInt, kFloat, kStr, kBool, kBytes, kTimestamp, kDecimal, kValue };
+enum class ColumnType : uint8_t { kInt, kFloat, kStr, kBool, kBytes, kTimestamp, kDecimal };
 
 // Whether the type's fields are bytes in a dictionary.
 constexpr bool is_text(ColumnType type) {
-  return type == ColumnType::kStr || type == ColumnType::kBytes || type == ColumnType::kDecimal ||
-         type == ColumnType::kValue;
+  return type == ColumnType::kStr || type == ColumnType::kBytes || type == ColumnType::kDecimal;
 }
 
 // The size of one element of a ColumnView's `values`.

@@ -33,10 +33,9 @@ RowRun RunRows::describe(RunId id) const {
 
 void GatherRequest::validate() const {
   const auto& columns = schema.columns;
-  const auto is_known = [](const Column& column) { return column.type <= ColumnType::kValue; };
+  const auto is_known = [](const Column& column) { return column.type <= ColumnType::kDecimal; };
   const auto can_be_key = [&](ColumnIndex index) {
-    return index < columns.size() && !columns[index].nullable &&
-           columns[index].type != ColumnType::kValue;
+    return index < columns.size() && !columns[index].nullable;
   };
   const bool sound =
       columns.size() <= kMaxColumns && std::ranges::all_of(columns, is_known) &&

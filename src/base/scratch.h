@@ -68,7 +68,7 @@ struct GatherRequest {
   bool whole_keys = false;  // No piece begins inside a value of the leading key, however hot.
   bool one_part = false;    // It lies on one node, and a round reads it as one piece.
 
-  // Throws kInvalidInput unless the schema can be a table's, apart from its names and kValue.
+  // Throws kInvalidInput unless the schema can be a table's, apart from its names.
   void validate() const;
 
   CW_FIELDS(schema, runs, position, beside, whole_keys, one_part)

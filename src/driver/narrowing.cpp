@@ -36,7 +36,6 @@ std::optional<Value> as_column_value(ColumnType type, py::handle object) {
     case ColumnType::kTimestamp:
       return only(Kind::kTimestamp);
     case ColumnType::kDecimal:
-    case ColumnType::kValue:
       break;
   }
   return std::nullopt;

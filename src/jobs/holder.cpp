@@ -194,8 +194,9 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
             co_await load_code(round)};
   work.trace = context_.traces.begin(order, parts);
   const Time planning = context_.env.now();
-  work.pieces =
-      plan_pieces(round, order.share, parts, [&](double cost) { return piece_count(round, cost); });
+  work.pieces = plan_pieces(round, order.share, parts, [&](double cost) {
+    return std::max(piece_count(round, cost), least_piece_count(round, cost));
+  });
   join_uncuttable(round, order.share, work.pieces);
   std::ranges::sort(work.pieces, [](const PlannedPiece& a, const PlannedPiece& b) {
     return std::tie(a.cost, b.piece.interval.begin) < std::tie(b.cost, a.piece.interval.begin);
@@ -257,6 +258,24 @@ size_t HolderRole::piece_count(const Round& round, double cost) const {
   return static_cast<size_t>(std::min(most, waves * std::ceil(width)));
 }
 
+// A worker holds a piece's result several times over, and all the node's workers may have one.
+size_t HolderRole::least_piece_count(const Round& round, double cost) const {
+  constexpr double kMemoryPerResultByte = 12;
+  if (round.keep_cuts || !context_.settings.cut_ranges) return 1;
+  const double share = static_cast<double>(context_.settings.job_memory_bytes) /
+                       static_cast<double>(context_.executor.slots());
+  const double bytes = cost * context_.programs.bytes_per_record(round);
+  return static_cast<size_t>(
+      std::min(kMostPieces, std::ceil(kMemoryPerResultByte * bytes / share)));
+}
+
+JobMemory HolderRole::memory_of(const Work& work) const {
+  const exchange::SpaceId& space = work.round.source.inventory.space;
+  return {space, [this, &work, &space] {
+            return work.result_bytes + context_.depot.resident_bytes(space);
+          }};
+}
+
 Task<> HolderRole::run_lane(Work& work) {
   while (!work.pieces.empty()) {
     PlannedPiece planned = std::move(work.pieces.back());
@@ -286,7 +305,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   KeyInterval keys = planned.piece.interval;
   const RunId first_run = context_.depot.name_piece();
   PieceResult result = co_await context_.executor.run_piece(
-      {work.code, std::move(planned.piece), std::move(planned.views), std::move(sides), first_run});
+      {work.code, std::move(planned.piece), std::move(planned.views), std::move(sides), first_run,
+       memory_of(work)});
   turn.reset();
   const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
   const Duration took(std::min(result.nanoseconds, most));
@@ -297,6 +317,11 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   }
   work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
                   planned.cost);
+  uint64_t bytes = result.partial.body.size();
+  for (const RunRows& run : result.runs) {
+    bytes += run.describe({}).bytes;
+  }
+  context_.programs.observe_size(work.round, planned.cost, bytes);
   if (!result.runs.empty()) {
     co_await context_.depot.keep_runs(work.round.source.inventory, first_run,
                                       std::move(result.runs));

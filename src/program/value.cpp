@@ -98,8 +98,6 @@ Value Value::of_field(ColumnType type, const Field& field) {
       return str(std::string(std::get<std::string_view>(field)));
     case ColumnType::kBytes:
       return of_text(Kind::kBytes, std::string(std::get<std::string_view>(field)));
-    case ColumnType::kValue:
-      return decode<Value>(std::get<std::string_view>(field));
     case ColumnType::kDecimal:
       break;
   }

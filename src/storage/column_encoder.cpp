@@ -57,18 +57,15 @@ void encode_numbers(Bytes& out, ColumnBlock& block, const Column& column, const 
                     size_t records) {
   std::vector<T> copy;
   const std::span<const T> values = fill_nones(view, records, copy);
-  std::vector<Stored> bits(records);
-  std::memcpy(bits.data(), values.data(), values.size_bytes());
-  block.values = pack<Stored>(out, bits);
-  T least = values.front();
-  T greatest = least;
-  bool has_nan = false;
-  for (const T value : values) {
-    least = std::min(least, value);
-    greatest = std::max(greatest, value);
-    if constexpr (std::is_floating_point_v<T>) has_nan |= std::isnan(value);
+  if constexpr (std::is_floating_point_v<T>) {
+    std::vector<Stored> bits(records);
+    std::memcpy(bits.data(), values.data(), values.size_bytes());
+    block.values = pack<Stored>(out, bits);
+    if (std::ranges::count_if(values, [](T value) { return std::isnan(value); }) > 0) return;
+  } else {
+    block.values = pack<Stored>(out, values);
   }
-  if (has_nan) return;
+  const auto [least, greatest] = extremes_of(values);
   block.low = bound(column, static_cast<Value>(least));
   block.high = bound(column, static_cast<Value>(greatest));
 }

@@ -60,16 +60,41 @@ CW_VECTOR_CLONES void widen_to_64(const char* data, Packing packing, size_t coun
   widen_to(data, packing, count, out);
 }
 
+template <class T>
+[[gnu::always_inline]] inline std::pair<T, T> find_extremes(const T* values, size_t count) {
+  T least = values[0];
+  T greatest = least;
+  for (size_t i = 0; i < count; ++i) {
+    least = std::min(least, values[i]);
+    greatest = std::max(greatest, values[i]);
+  }
+  return {least, greatest};
+}
+
+// The oldest processors have no vector comparison of 64-bit numbers.
+CW_VECTOR_CLONES std::pair<int64_t, int64_t> find_wide_extremes(const int64_t* values,
+                                                                size_t count) {
+  return find_extremes(values, count);
+}
+
 }  // namespace
 
 template <class T>
-Packing pack(Bytes& out, std::span<const T> values) {
-  T least = values.front();
-  T greatest = least;
-  for (const T value : values) {
-    least = std::min(least, value);
-    greatest = std::max(greatest, value);
+std::pair<T, T> extremes_of(std::span<const T> values) {
+  if constexpr (std::is_same_v<T, int64_t>) {
+    return find_wide_extremes(values.data(), values.size());
+  } else {
+    return find_extremes(values.data(), values.size());
   }
+}
+
+template std::pair<uint8_t, uint8_t> extremes_of(std::span<const uint8_t>);
+template std::pair<int64_t, int64_t> extremes_of(std::span<const int64_t>);
+template std::pair<double, double> extremes_of(std::span<const double>);
+
+template <class T>
+Packing pack(Bytes& out, std::span<const T> values) {
+  const auto [least, greatest] = extremes_of(values);
   const uint8_t width = width_for(static_cast<uint64_t>(greatest) - static_cast<uint64_t>(least));
   const uint64_t base = width == sizeof(T) ? 0 : static_cast<uint64_t>(least);
   if (width == 1) append_distances<uint8_t>(out, values, base);

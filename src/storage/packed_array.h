@@ -20,6 +20,10 @@ constexpr size_t padded(size_t bytes) {
 template <class T>
 Packing pack(Bytes& out, std::span<const T> values);
 
+// The least and the greatest of one or more values.
+template <class T>
+std::pair<T, T> extremes_of(std::span<const T> values);
+
 inline constexpr size_t kLineBytes = 64;
 
 // Memory to decode into, with at least a spare line after it. What it held is lost when it grows.
