@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "driver/guards.h"
+#include "driver/held_collection.h"
 #include "driver/job_world.h"
 #include "driver/results.h"
 #include "driver/send_result.h"
@@ -195,6 +196,10 @@ void prepare_driver() {
   install_guards();
   // A collection in a forked child would copy every page that these objects are on.
   py::module_::import("gc").attr("freeze")();
+}
+
+void hold_above(uint64_t entries) {
+  Holding::threshold = entries;
 }
 
 JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send) {

@@ -46,7 +46,7 @@ void order_by_last_key(const Schema& schema, std::vector<Bundle>& bundles) {
     return __int128{*static_cast<const int64_t*>(column->view().values)} +
            (moves ? bundle.move->second : 0);
   };
-  std::ranges::stable_sort(bundles, {}, start_of);
+  std::ranges::sort(bundles, {}, start_of);
 }
 
 std::vector<std::vector<Bundle>> waves_of(std::vector<Bundle> bundles, uint64_t wave_bytes) {

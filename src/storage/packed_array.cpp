@@ -61,7 +61,7 @@ CW_VECTOR_CLONES void widen_to_64(const char* data, Packing packing, size_t coun
 }
 
 template <class T>
-[[gnu::always_inline]] inline std::pair<T, T> find_extremes(const T* values, size_t count) {
+[[gnu::always_inline]] inline Extremes<T> find_extremes(const T* values, size_t count) {
   T least = values[0];
   T greatest = least;
   for (size_t i = 0; i < count; ++i) {
@@ -72,7 +72,7 @@ template <class T>
 }
 
 // The oldest processors have no vector comparison of 64-bit numbers.
-CW_VECTOR_CLONES std::pair<int64_t, int64_t> find_wide_extremes(const int64_t* values,
+CW_VECTOR_CLONES Extremes<int64_t> find_wide_extremes(const int64_t* values,
                                                                 size_t count) {
   return find_extremes(values, count);
 }
@@ -80,7 +80,7 @@ CW_VECTOR_CLONES std::pair<int64_t, int64_t> find_wide_extremes(const int64_t* v
 }  // namespace
 
 template <class T>
-std::pair<T, T> extremes_of(std::span<const T> values) {
+Extremes<T> extremes_of(std::span<const T> values) {
   if constexpr (std::is_same_v<T, int64_t>) {
     return find_wide_extremes(values.data(), values.size());
   } else {
@@ -88,9 +88,9 @@ std::pair<T, T> extremes_of(std::span<const T> values) {
   }
 }
 
-template std::pair<uint8_t, uint8_t> extremes_of(std::span<const uint8_t>);
-template std::pair<int64_t, int64_t> extremes_of(std::span<const int64_t>);
-template std::pair<double, double> extremes_of(std::span<const double>);
+template Extremes<uint8_t> extremes_of(std::span<const uint8_t>);
+template Extremes<int64_t> extremes_of(std::span<const int64_t>);
+template Extremes<double> extremes_of(std::span<const double>);
 
 template <class T>
 Packing pack(Bytes& out, std::span<const T> values) {

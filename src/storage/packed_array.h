@@ -20,9 +20,15 @@ constexpr size_t padded(size_t bytes) {
 template <class T>
 Packing pack(Bytes& out, std::span<const T> values);
 
-// The least and the greatest of one or more values.
 template <class T>
-std::pair<T, T> extremes_of(std::span<const T> values);
+struct Extremes {
+  T least;
+  T greatest;
+};
+
+// Of one or more values.
+template <class T>
+Extremes<T> extremes_of(std::span<const T> values);
 
 inline constexpr size_t kLineBytes = 64;
 

@@ -1,7 +1,6 @@
 #include <sys/resource.h>
 
 #include "driver/driver.h"
-#include "driver/held_collection.h"
 #include "driver/traces.h"
 #include "worker/children.h"
 #include "worker/messages.h"
@@ -53,7 +52,7 @@ long peak_kibibytes() {
 
 void serve_one_job(Pipe& node) {
   auto start = decode<StartJob>(node.receive_now());
-  Holding::threshold = start.hold_above;
+  hold_above(start.hold_above);
   NodeLink link(node, std::move(start.schema));
   const Bytes outcome = encode(
       FromDriver(run_job(start.request, link, [&](const ResultPart& part) { link.send(part); })));
