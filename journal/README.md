@@ -26,6 +26,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Processes for job code](sandbox.md)
 - [A driver for more than one job](reusing-drivers.md)
 - [Sending a function to the cluster](sending-a-function.md)
+- [Scratch tables: moving rows, losing nodes and bounding memory](scratch-tables.md)
 
 ## The splitter
 
