@@ -128,7 +128,7 @@ def steady_jobs(table: chunkwise.Table, dataset: Dataset, rate: float) -> Iterat
 
 
 def warm_up(table: chunkwise.Table, dataset: Dataset, nodes: int) -> None:
-    """Has every node compile every job, since a client takes the nodes in turn."""
+    """Has the nodes that the client uses compile every job."""
     for job in JOBS:
         params = draw_params(job, random.Random(dataset.seed), dataset.accounts)
         with ThreadPoolExecutor(4) as pool:

@@ -15,6 +15,7 @@ import ssl
 import threading
 import time
 import urllib.parse
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
@@ -34,6 +35,7 @@ LAST_REPLY_GRACE = 2.0
 SUSPICION = 5.0  # How long a node that failed is tried last.
 MAX_PAUSE = 0.25
 MAX_IDLE_CONNECTIONS = 64  # For each node.
+FEW_NODES = 8
 
 
 @dataclass
@@ -109,6 +111,7 @@ class Transport:
         self._turn = random.SystemRandom().randrange(1 << 16)
         self._failed_at: dict[str, float] = {}
         self._idle: dict[str, list[http.client.HTTPConnection]] = {}
+        self._familiar: deque[str] = deque(maxlen=MAX_IDLE_CONNECTIONS)
         self._process = os.getpid()
         self._seen = (0, "")
         self._closed = False
@@ -250,14 +253,22 @@ class Transport:
             self._release(attempt.address, connection, response is not None and response.isclosed())
 
     def _choose(self, tried: set[str]) -> str:
-        """The next node in turn that has not failed lately, or else the one that failed first."""
+        """The next node in turn that has not failed lately, or else the one that failed first.
+
+        In a large cluster it is rather one that has finished with this client's last request, so
+        that a client has as many connections as requests at once, and its jobs stay compiled.
+        """
+        forgiven = time.monotonic() - SUSPICION
         with self._lock:
             if self._closed:
                 raise InvalidInput("this connection has been closed")
+            while self._familiar and len(self._addresses) > FEW_NODES:
+                node = self._familiar.pop()
+                if node not in tried and self._failed_at.get(node, forgiven) <= forgiven:
+                    return node
             self._turn += 1
             start = self._turn % len(self._addresses)
             in_turn = self._addresses[start:] + self._addresses[:start]
-        forgiven = time.monotonic() - SUSPICION
         return min(
             in_turn,
             key=lambda node: (node in tried, max(self._failed_at.get(node, forgiven), forgiven)),
@@ -295,6 +306,7 @@ class Transport:
             idle = self._idle.setdefault(address, [])
             if clean and connection.sock and not self._closed and len(idle) < MAX_IDLE_CONNECTIONS:
                 idle.append(connection)
+                self._familiar.append(address)
                 return
         connection.close()
 

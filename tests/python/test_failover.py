@@ -94,3 +94,18 @@ def test_a_job_whose_node_dies_is_resubmitted_at_its_snapshot(scripted):
     table, requests = scripted((200, started, b"  "), (200, started, answer))
     assert table.run(len) == 42
     assert [request.get("snapshot") for request in requests] == [None, "7"]
+
+
+def test_in_a_large_cluster_a_client_keeps_to_its_node_until_that_fails(scripted, monkeypatch):
+    monkeypatch.setattr(chunkwise.transport, "FEW_NODES", 1)
+    monkeypatch.setattr(http.server.BaseHTTPRequestHandler, "protocol_version", "HTTP/1.1")
+
+    def kept_alive(reply):
+        return reply[0], {**reply[1], "Content-Length": len(reply[2])}, reply[2]
+
+    replies = ack(1), ack(2), error(503, "Unavailable"), ack(3)
+    table, requests = scripted(*map(kept_alive, replies))
+    for _ in range(4):
+        table.write({"id": 1})
+    table._transport.close()
+    assert [one["node"] is requests[0]["node"] for one in requests] == [True] * 3 + [False] * 2
