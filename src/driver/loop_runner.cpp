@@ -153,6 +153,9 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, Caution caution, const KeySet
       list.get().attr("append")(pair[py::int_(1)]);
     }
   }
+  for (const auto& [list, length] : loop.shortlist_lengths) {
+    current_run().true_lengths.emplace_back(list.get(), length.get());
+  }
   return outcome;
 }
 

@@ -222,8 +222,9 @@ void Stage::hand_over(const Made& made) {
   const VariableIndex variable = log.variables[0];
   auto& held = context_.holding.variables;
   if (made.key.bound()) return hand_over_list(made);
-  if (held.contains(variable) || log.is_large ||
-      (log.may_hold && made.collection->size() > Holding::threshold)) {
+  // It is there already, and can be filled at any time. Few entries may hold many items.
+  const bool is_large = made.collection->table->table().bytes > Holding::threshold;
+  if (held.contains(variable) || log.is_large || (log.may_hold && is_large)) {
     CW_PROBE("a collection was held");
     held[variable] = made.collection;
     return;

@@ -28,6 +28,7 @@ struct LiveLoop {
   py::object printed;          // If the loop prints: the list to which it appends the text instead.
   // For a list of which only the best items matter, the list that gets (key, item) pairs instead.
   std::map<Place, py::object> shortlists;
+  std::map<Place, Place> shortlist_lengths;  // Where the length of such a list is counted.
   // A level of the nest that is out of step, where the loops around it could tell.
   std::optional<size_t> must_keep_step;
 

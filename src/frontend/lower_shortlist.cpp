@@ -26,7 +26,12 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
   }
   const auto shortlist = find_shortlist(
       *here_->loop, name, [&](const Node& callee) { return library_callee(*here_, callee); });
-  if (!shortlist) return std::nullopt;
+  const auto is_hooked = [&](const Node* length) {
+    return std::ranges::any_of(source_.units(), [&](const auto& unit) {
+      return unit->flow.hook_of(length->at("func")) == FlowHook::kCallee;
+    });
+  };
+  if (!shortlist || !std::ranges::all_of(shortlist->lengths, is_hooked)) return std::nullopt;
   const Node& written = *shortlist->limit;
   const Place limit = written.kind == Syntax::kConstant
                           ? Place::fixed(written.constant)
@@ -37,6 +42,13 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
   if (item.form == Form::kTuple) item.reg = reg(item);
   const Operand key =
       shortlist->key != nullptr ? this->call(closure(*shortlist->key), {{item}}) : item;
+  if (!shortlist->lengths.empty()) {
+    const Place fresh = Place::in_cell(owned(PyCell_New(py::int_(0).ptr())));
+    const Place length = result_.shortlist_lengths.try_emplace(*local->place, fresh).first->second;
+    const std::string label = "len(" + name + ")";
+    write_place(length, label,
+                emit(Op::kBinary, {read_place(length, label), Operand::constant(py::int_(1))}, "+"));
+  }
   const py::object pairs = result_.shortlists.try_emplace(*local->place, py::list()).first->second;
   const VariableIndex index = variable(Place::fixed(pairs), name, nullptr);
   best_only_[index] = {variable(limit, "limit", nullptr), shortlist->greatest,

@@ -116,6 +116,14 @@ class Rewriter {
   }
 
   py::object operation(py::handle object, const Node& node) {
+    if (node.kind == Syntax::kAugAssign) {
+      const py::object target = object.attr("target");
+      return make("Assign", object, py::list(py::make_tuple(target)),
+                  call("<operate>", object,
+                       make("Constant", object, *operator_named(node.word("op"), true)),
+                       make("Name", target, target.attr("id"), ast_.attr("Load")()),
+                       py::object(object.attr("value"))));
+    }
     const bool compares = node.kind == Syntax::kCompare;
     return call("<operate>", object,
                 make("Constant", object, *operator_named(node.word(compares ? "ops" : "op"))),

@@ -112,6 +112,14 @@ std::optional<Shortlist> selected(const Node& use, const Resolver& resolve) {
   return shortlist.limit != nullptr ? std::optional(shortlist) : std::nullopt;
 }
 
+// Whether it is len(use), where no pass could run it.
+bool is_measured(const Node& use, const Resolver& resolve) {
+  for (const Node* node = &use; node->kind != Syntax::kFunctionDef; node = node->parent) {
+    if (node->is_loop() || node->scope) return false;
+  }
+  return use.role == "args" && resolve(use.parent->at("func")) == "builtins.len";
+}
+
 }  // namespace
 
 std::optional<Shortlist> find_shortlist(const Node& loop, const std::string& name,
@@ -123,12 +131,17 @@ std::optional<Shortlist> find_shortlist(const Node& loop, const std::string& nam
     return std::nullopt;
   }
   std::vector<const Node*> uses;
+  std::vector<const Node*> lengths;
   for (const Node* statement : function.list("body")) {
-    for_each_use_after(*statement, loop, name, [&](const Node& use) { uses.push_back(&use); });
+    for_each_use_after(*statement, loop, name, [&](const Node& use) {
+      if (use.role == "test" || use.parent->word("op") == "Not") return;
+      is_measured(use, resolve) ? lengths.push_back(use.parent) : uses.push_back(&use);
+    });
   }
   if (uses.empty()) return std::nullopt;
   auto shortlist = sorted_in_place(uses, function);
   if (!shortlist && uses.size() == 1) shortlist = selected(*uses.front(), resolve);
+  if (shortlist) shortlist->lengths = std::move(lengths);
   if (!shortlist || shortlist->limit->kind == Syntax::kConstant) return shortlist;
   const std::string& limit = shortlist->limit->word("id");
   const bool steady = shortlist->limit->kind == Syntax::kName &&

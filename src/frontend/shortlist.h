@@ -3,7 +3,7 @@
 //   rows.sort(key=..., reverse=True); rows[:k]      sorted(rows, ...)[:k]      nlargest(k, rows,
 //   ...)
 //
-// The pass then need not keep the other items.
+// The pass then need not keep the other items, but only count them.
 #pragma once
 
 #include <optional>
@@ -17,6 +17,7 @@ struct Shortlist {
   const Node* key = nullptr;    // A lambda that only picks its argument apart; or null.
   bool greatest = false;
   bool sorts_all = true;
+  std::vector<const Node*> lengths;  // The calls of len(), which must count the other items too.
 };
 
 // `name` is a local of the loop's function.

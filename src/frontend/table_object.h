@@ -38,6 +38,8 @@ struct TableRun {
   uint64_t early_keys_approved = 0;  // How often a sort's keys proved safe to take early.
 
   std::unordered_set<StandIn*> stand_ins;  // The living ones.
+  // Lists that have only their best items (shortlist.h), with what len() is to say.
+  std::vector<std::pair<py::object, py::object>> true_lengths;
   HoldingCall holding;
   bool holds_any_size = false;
   std::vector<CollectionNote> notes;

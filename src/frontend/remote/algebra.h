@@ -5,6 +5,7 @@
 #include <span>
 #include <string_view>
 
+#include "frontend/remote/operators.h"
 #include "frontend/remote/stand_in.h"
 
 namespace chunkwise {
@@ -26,6 +27,9 @@ py::object argument_for_model(const std::string& name, size_t index, py::handle 
 
 // `operation` is a class name in `ast`, such as "BitAnd" or "Eq". Either side may be real.
 py::object operation_in_cluster(std::string_view operation, py::handle left, py::handle right);
+
+// The same for `left op= right`, where `left` is a variable that may hold the result.
+py::object update_in_cluster(const Operator& operation, py::handle left, py::handle right);
 
 // Calls a model that gathers and returns a collection, which may be left in the cluster as `name`.
 py::object gather_held(const char* model, const std::string& name, const py::tuple& arguments);

@@ -151,6 +151,8 @@ class CollectionFlow::Tracer {
         return follow_method(user, marks);
       case Syntax::kCompare:
         return follow_comparison(value);
+      case Syntax::kAugAssign:
+        return follow_update(user);
       case Syntax::kBinOp:
         if (!operator_named(user.word("op"))) return false;
         takers.insert(&user);
@@ -169,6 +171,18 @@ class CollectionFlow::Tracer {
     if (subscript.word("ctx") == "Load" && (sliced || (marks & kNests) != 0)) {
       reach_element(subscript);
     }
+  }
+
+  // The variable that is updated with a stand-in may become one.
+  bool follow_update(const Node& update) {
+    const Node& target = update.at("target");
+    if (target.kind != Syntax::kName || !can_bind(target) || !operator_named(update.word("op"), true) ||
+        owner_of(target.word("id"), target.enclosing_scope()) == nullptr) {
+      return false;
+    }
+    takers.insert(&update);
+    mark(target.word("id"), kStandIn);
+    return uses.whole = true;
   }
 
   // What is done with an element says nothing of its container.

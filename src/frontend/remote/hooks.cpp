@@ -25,9 +25,20 @@ PyObject* hook_give(PyObject* /*module*/, PyObject* object) {
   });
 }
 
-bool was_followed(py::handle callee, py::handle name) {
+bool is_len(py::handle callee) {
   static const py::handle length = for_ever(library_object("builtins.len"));
-  if (callee.is(length) || callee.ptr() == reinterpret_cast<PyObject*>(&PyBool_Type)) return true;
+  return callee.is(length);
+}
+
+PyObject* true_length(PyObject* len, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+  for (const auto& [list, length] : running()->true_lengths) {
+    if (count == 1 && names == nullptr && list.ptr() == all[0]) return Py_NewRef(length.ptr());
+  }
+  return PyObject_Vectorcall(len, all, count, names);
+}
+
+bool was_followed(py::handle callee, py::handle name) {
+  if (is_len(callee) || callee.ptr() == reinterpret_cast<PyObject*>(&PyBool_Type)) return true;
   const bool bound = PyMethod_Check(callee.ptr());
   PyObject* const function = bound ? PyMethod_GET_FUNCTION(callee.ptr()) : callee.ptr();
   if (!PyFunction_Check(function)) return false;
@@ -57,8 +68,12 @@ PyObject* call_on_real(PyObject* callee, PyObject* const* all, Py_ssize_t count,
 
 PyObject* hook_callee(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   static PyMethodDef wrapper = method("<real call>", call_on_real, METH_FASTCALL | METH_KEYWORDS);
+  static PyMethodDef length = method("len", true_length, METH_FASTCALL | METH_KEYWORDS);
   return for_python([&] {
     CW_CHECK(count == 2);
+    if (running() != nullptr && !running()->true_lengths.empty() && is_len(arguments[0])) {
+      return owned(PyCFunction_New(&length, arguments[0]));
+    }
     // The arguments that follow may be the first stand-ins, so it is checked even without any.
     if (running() == nullptr || was_followed(arguments[0], arguments[1])) {
       return py::reinterpret_borrow<py::object>(arguments[0]);
@@ -81,9 +96,10 @@ PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssiz
     if (!is_stand_in(arguments[1]) && !is_stand_in(arguments[2])) {
       return py::reinterpret_steal<py::object>(operation.apply(arguments[1], arguments[2]));
     }
-    if (py::object result = operation_in_cluster(operation.name, arguments[1], arguments[2])) {
-      return result;
-    }
+    py::object result = operation.in_place
+                            ? update_in_cluster(operation, arguments[1], arguments[2])
+                            : operation_in_cluster(operation.name, arguments[1], arguments[2]);
+    if (result) return result;
     return owned(operation.apply(real_object(arguments[1], "an operator").ptr(),
                                  real_object(arguments[2], "an operator").ptr()));
   });

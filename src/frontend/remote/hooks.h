@@ -5,7 +5,7 @@
 //   <give>(x)             the same if another unit might get it; else x
 //   <callee>(f, name)     f if the flow followed its arguments; else f behind <real>
 //   <groups>(d.items())   for a dict of groups, its view with the stand-ins left in
-//   <operate>(op, a, b)   a op b
+//   <operate>(op, a, b)   a op b, or what `a op= b` assigns to the variable a
 #pragma once
 
 #include <pybind11/pybind11.h>

@@ -13,6 +13,7 @@ namespace chunkwise {
 struct Operator {
   std::string_view name;  // Its class in `ast`.
   binaryfunc apply;
+  bool in_place = false;
 };
 
 template <int kRelation>
@@ -20,13 +21,16 @@ PyObject* compare_by(PyObject* left, PyObject* right) {
   return PyObject_RichCompare(left, right, kRelation);
 }
 
-inline const std::array<Operator, 6>& operators() {
-  static const std::array<Operator, 6> all = {{{"BitAnd", PyNumber_And},
+inline const std::array<Operator, 9>& operators() {
+  static const std::array<Operator, 9> all = {{{"BitAnd", PyNumber_And},
                                                {"BitOr", PyNumber_Or},
                                                {"BitXor", PyNumber_Xor},
                                                {"Sub", PyNumber_Subtract},
                                                {"Eq", compare_by<Py_EQ>},
-                                               {"NotEq", compare_by<Py_NE>}}};
+                                               {"NotEq", compare_by<Py_NE>},
+{"BitAnd", PyNumber_InPlaceAnd, true},
+{"BitOr", PyNumber_InPlaceOr, true},
+{"Sub", PyNumber_InPlaceSubtract, true}}};
   return all;
 }
 
@@ -37,8 +41,10 @@ inline std::optional<std::string_view> set_operator_of(std::string_view method) 
   return method == "difference" ? std::optional<std::string_view>("Sub") : std::nullopt;
 }
 
-inline std::optional<size_t> operator_named(std::string_view name) {
-  const auto found = std::ranges::find(operators(), name, &Operator::name);
+inline std::optional<size_t> operator_named(std::string_view name, bool in_place = false) {
+  const auto found = std::ranges::find_if(operators(), [&](const Operator& each) {
+    return each.name == name && each.in_place == in_place;
+  });
   return found == operators().end() ? std::nullopt : std::optional(found - operators().begin());
 }
 

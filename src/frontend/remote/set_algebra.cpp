@@ -134,6 +134,30 @@ py::object set_of_keys(py::handle stand_in, const std::string& name) {
   return StandIn::make(py::set(), HeldEntries::of(stand_in)->as_set(build), name);
 }
 
+py::object update_in_cluster(const Operator& operation, py::handle left, py::handle right) {
+  // Its holders are the variable and this call.
+  const bool is_own = PySet_CheckExact(left.ptr()) && left.ref_count() == 2;
+  const auto one = is_any_set(left) ? Members::of(left) : std::nullopt;
+  const auto other = is_any_set(right) && !left.is(right) ? Members::of(right) : std::nullopt;
+  if (!other || (!one && (!is_own || operation.name != "BitOr"))) return {};
+  const std::string name = one ? StandIn::of(left)->name() : "a set made from " + StandIn::of(right)->name();
+  const py::object members = one ? members_of(operation.name, *one, *other, name)
+                                 : gather_members("all_members", name, left, other->in_any_order());
+  const HeldEntries::Ptr entries = HeldEntries::of(members);
+  if (!entries || !is_plain_type(entries->key_type())) return {};
+  CW_PROBE("frontend.held_set_updated");
+  // No copy of a set need have its order, so the one from before can be updated only once.
+  const auto before = std::make_shared<py::object>(
+      one ? one->whole : py::reinterpret_borrow<py::object>(left));
+  const HeldEntries::Ptr updated = entries->as_set([=, apply = operation.apply] {
+    if (!*before) give_up_holding(name, "its order is needed more than once");
+    return owned(apply(real_object(std::exchange(*before, {}), kItsOrder).ptr(), other->real().ptr()));
+  });
+  if (!one) return StandIn::make(py::set(), updated, name);
+  StandIn::of(left)->replace(updated);
+  return py::reinterpret_borrow<py::object>(left);
+}
+
 py::object operation_in_cluster(std::string_view operation, py::handle left, py::handle right) {
   if (operation == "Eq" || operation == "NotEq") {
     const std::optional<bool> equal = are_equal(left, right);
