@@ -9,6 +9,7 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/scopes.h"
 #include "frontend/sharing.h"
+#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {
@@ -57,6 +58,8 @@ void Lowerer::describe_variables() {
   ClassFlow flow(result_.lowered);
   for (VariableIndex index = 0; index < facts.size(); ++index) {
     describe_uses(index, flow);
+    // Set algebra takes the members from a pass, and their order from elsewhere.
+    if (current_run().holds_any_size && facts[index].may_hold) facts[index].layout_seen = false;
   }
 }
 
@@ -89,6 +92,7 @@ void Lowerer::describe_value(VariableIndex index) {
   if (const auto spot = result_.spots.find(index);
       spot != result_.spots.end() && facts.opaque.empty()) {
     facts.may_hold = !has_other_holders(object.ptr(), spot->second.holders() + 1, mutables);
+    facts.may_hold_values = facts.may_hold && spot->second.may_nest();
   }
   mutables_.push_back(std::move(mutables));
 }

@@ -6,6 +6,7 @@
 #include "analysis/sides.h"
 #include "base/probe.h"
 #include "driver/held/arrange.h"
+#include "driver/results.h"
 #include "frontend/liveness.h"
 #include "frontend/remote/stand_in.h"
 
@@ -185,9 +186,25 @@ void HeldLoop::commit(const Holding& holding, bool stopped) {
       loop_.spots.at(index).install(remote);
     }
   }
+  commit_lists(holding, kin);
   if (const auto index = loop_.new_entries) {
     write_back(holding.variables.contains(*index) ? holding.variables.at(*index) : nullptr,
                kin[*index]);
+  }
+}
+
+void HeldLoop::commit_lists(const Holding& holding, std::map<VariableIndex, Kinship>& kin) {
+  std::set<VariableIndex> dicts;
+  for (const auto& [variable, key, items] : holding.lists) {
+    const std::string name =
+        fmt::format("{}[{}]", loop_.spots.at(variable).name(), text_of(py::repr(key)));
+    loop_.places[variable].get()[key] =
+        StandIn::make(py::list(), HeldRemote::make(context_, items, name, kin[variable]), name);
+    note_collection(name, fmt::format("stays in the cluster, with {} entries", items->size()));
+    dicts.insert(variable);
+  }
+  for (const VariableIndex variable : dicts) {
+    loop_.spots.at(variable).install_groups();
   }
 }
 
@@ -204,11 +221,8 @@ void HeldLoop::commit_elements(Origin& origin, const Holding& holding,
   if (origin.variable) kin[*origin.variable].add(family);
   const Kinship::Outlet outlet = Kinship::new_outlet();
   for (const VariableIndex receiver : origin.receivers) {
-    if (holding.variables.contains(receiver)) {
-      kin[receiver].add(family);
-    } else {
-      lend_new_objects(family, receiver, outlet);
-    }
+    kin[receiver].add(family);
+    if (!holding.variables.contains(receiver)) lend_new_objects(family, receiver, outlet);
   }
 }
 

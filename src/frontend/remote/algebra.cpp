@@ -157,10 +157,14 @@ py::object argument_for_model(const std::string& name, size_t index, py::handle 
   const StandIn* whole = StandIn::of(stand_in);
   const bool is_keyed = whole != nullptr && !PyList_Check(whole->original().ptr());
   const size_t iterable = reads_second_argument(name.substr(name.rfind('.') + 1)) ? 1 : 0;
-  if (name.empty() || !streams_entries(stand_in) || (is_keyed && copiers.contains(name)) ||
-      (name != "itertools.chain" && index != iterable)) {
-    return real_object(stand_in, "a call");
+  const bool loops = !name.empty() && !(is_keyed && copiers.contains(name)) &&
+                     (name == "itertools.chain" || index == iterable);
+  const StandIn* owner = stand_in_behind(stand_in);
+  if (loops && owner != nullptr && owner->has_groups() &&
+      (whole != nullptr || NativeType<StandInView>::of(stand_in.ptr()).part == EntryPart::kKeys)) {
+    return owner->original().attr("keys")();
   }
+  if (!loops || !streams_entries(stand_in)) return real_object(stand_in, "a call");
   return orderers.contains(name) && !has_key_function
              ? in_any_order_if_sortable(stand_in)
              : py::reinterpret_borrow<py::object>(stand_in);
