@@ -9,6 +9,10 @@
 namespace chunkwise {
 namespace {
 
+// More lists than this keep the workers busy with one each, and cost less as the rows of one table,
+// unless they are longer than this.
+constexpr size_t kListsWorthTables = 16;
+constexpr uint64_t kLongestListInARow = 500'000;
 constexpr int kMaxAdaptations = 12;
 constexpr int64_t kMaxPosition = int64_t{1} << 62;
 // A call without a fold runs the analyst's own code, which takes this many times as long.
@@ -177,10 +181,16 @@ std::vector<std::vector<WrittenRun>> Outlets::runs_by_table(const Outlet& outlet
                                                             const Link& link) const {
   std::vector<std::vector<WrittenRun>> tables(1);
   GroupIndex groups(1, {});
+  uint64_t rows = 0;
+  for (const WrittenRun& written : link.runs) {
+    if (has_sink(*outlet.log, written.sink)) rows += written.run.rows;
+  }
+  const size_t most_tables =
+      std::clamp<size_t>(rows / kLongestListInARow, kListsWorthTables, kFewGroups);
   for (const WrittenRun& written : link.runs) {
     if (!has_sink(*outlet.log, written.sink)) continue;
     const size_t table = written.group.bound() ? groups.insert({&written.group, 1}) : 0;
-    if (table == kFewGroups) {
+    if (table == most_tables) {
       const Sink& sink = plan_.program.sinks[written.sink];
       const size_t arguments = sink.keys + sink.operands;
       throw Misfit{{{written.sink, std::vector<Type>(arguments), std::vector(arguments, true)}}};

@@ -79,6 +79,24 @@ py::object combine_held(std::string_view operation, py::handle left, py::handle 
   return is_new ? py::set() : build();
 }
 
+// Makes the real set for `left op= right`. No copy of a set need have its order, so it works on the
+// operands themselves, and can do so only once.
+struct Update {
+  py::object operator()() const {
+    if (!*left || (right_members && !right_members.equal(py::list(right)))) {
+      give_up_holding(name, "its order is needed after it has changed");
+    }
+    return owned(apply(real_object(std::exchange(*left, {}), kItsOrder).ptr(),
+                       real_object(right, kItsOrder).ptr()));
+  }
+
+  binaryfunc apply;
+  std::string name;
+  std::shared_ptr<py::object> left;
+  py::object right;
+  py::object right_members;  // If the job has `right` too: as they were.
+};
+
 // CPython goes through the smaller set, and adds to a new one as these models do.
 py::object combine_with_smaller(std::string_view operation, py::handle left, py::handle right) {
   const bool held_first = is_stand_in(left);
@@ -135,24 +153,30 @@ py::object set_of_keys(py::handle stand_in, const std::string& name) {
 }
 
 py::object update_in_cluster(const Operator& operation, py::handle left, py::handle right) {
-  // Its holders are the variable and this call.
-  const bool is_own = PySet_CheckExact(left.ptr()) && left.ref_count() == 2;
-  const auto one = is_any_set(left) ? Members::of(left) : std::nullopt;
-  const auto other = is_any_set(right) && !left.is(right) ? Members::of(right) : std::nullopt;
-  if (!other || (!one && (!is_own || operation.name != "BitOr"))) return {};
-  const std::string name = one ? StandIn::of(left)->name() : "a set made from " + StandIn::of(right)->name();
-  const py::object members = one ? members_of(operation.name, *one, *other, name)
-                                 : gather_members("all_members", name, left, other->in_any_order());
+  // A real set's holders must be the variable and this call, since a stand-in takes its place.
+  if (!is_any_set(left) || !is_any_set(right) || left.is(right) ||
+      (!is_stand_in(left) && left.ref_count() != 2)) {
+    return {};
+  }
+  const auto one = Members::of(left);
+  const auto other = Members::of(right);
+  const py::handle real = one ? right : left;
+  if (!(one && other) && (is_stand_in(real) || (!one && !other) || operation.name != "BitOr"))
+    return {};
+  if (one && !other && py::len(right) == 0) return py::reinterpret_borrow<py::object>(left);
+  const std::string name =
+      one ? StandIn::of(left)->name() : "a set made from " + StandIn::of(right)->name();
+  const py::object members =
+      one && other ? members_of(operation.name, *one, *other, name)
+                   : gather_members("all_members", name, real, (one ? one : other)->in_any_order());
   const HeldEntries::Ptr entries = HeldEntries::of(members);
   if (!entries || !is_plain_type(entries->key_type())) return {};
   CW_PROBE("frontend.held_set_updated");
-  // No copy of a set need have its order, so the one from before can be updated only once.
-  const auto before = std::make_shared<py::object>(
-      one ? one->whole : py::reinterpret_borrow<py::object>(left));
-  const HeldEntries::Ptr updated = entries->as_set([=, apply = operation.apply] {
-    if (!*before) give_up_holding(name, "its order is needed more than once");
-    return owned(apply(real_object(std::exchange(*before, {}), kItsOrder).ptr(), other->real().ptr()));
-  });
+  const HeldEntries::Ptr updated = entries->as_set(Update{
+      operation.apply, name,
+      std::make_shared<py::object>(one ? one->whole : py::reinterpret_borrow<py::object>(left)),
+      other ? other->whole : py::reinterpret_borrow<py::object>(right),
+      other ? py::object() : py::list(py::reinterpret_borrow<py::object>(right))});
   if (!one) return StandIn::make(py::set(), updated, name);
   StandIn::of(left)->replace(updated);
   return py::reinterpret_borrow<py::object>(left);
