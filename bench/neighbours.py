@@ -1,6 +1,6 @@
 """One analyst's wait, alone and beside another's 100 heavy jobs.
 
-    python3 bench/neighbours.py [--records 4000000] [--seconds 5]
+    python3 bench/neighbours.py [--records 4000000] [--seconds 5] [--nodes 3]
 """
 
 import argparse
@@ -48,7 +48,8 @@ def heavy_in_the_driver(rows: Iterable[Any]) -> None:
 
 
 def waits(table: chunkwise.Table, job: Callable[..., Any], seconds: float) -> str:
-    expected, taken = table.run(job), []
+    expected = table.run(job)
+    taken: list[float] = []
     end = time.monotonic() + seconds
     while (started := time.monotonic()) < end or len(taken) < 2:
         assert table.run(job) == expected
@@ -62,8 +63,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--records", type=int, default=4_000_000)
     parser.add_argument("--seconds", type=float, default=5)
+    parser.add_argument("--nodes", type=int, default=3)
     options = parser.parse_args()
-    with chunkwise.local(nodes=3) as db:
+    with chunkwise.local(nodes=options.nodes) as db:
         ids = numpy.arange(options.records)
         db.load("payments", pandas.DataFrame({"id": ids, "cents": ids * 7919 % 100_000}), "id")
         views = []

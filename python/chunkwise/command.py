@@ -17,16 +17,12 @@ def find_program() -> str:
     home = Path(__file__).resolve().parents[2]
     beside = [home / "build/bin/chunkwise", home / "bin/chunkwise"]
     chosen = os.environ.get("CHUNKWISE_BIN")
-    program = next(
-        filter(None, map(shutil.which, [chosen] if chosen else [*map(str, beside), "chunkwise"])),
-        None,
+    for candidate in [chosen] if chosen else [*map(str, beside), "chunkwise"]:
+        if program := shutil.which(candidate):
+            return program
+    raise InvalidInput(
+        "the chunkwise program was not found; install it, put it on PATH, or set CHUNKWISE_BIN"
     )
-    if program is None:
-        raise InvalidInput(
-            "the chunkwise program was not found; install it, put it on PATH, or set "
-            "CHUNKWISE_BIN"
-        )
-    return program
 
 
 def run_program(*arguments: object, environment: Mapping[str, str] | None = None) -> str:

@@ -114,7 +114,7 @@ def unpack(body: bytes) -> list[Record]:
     count, columns = unpack_columns(body)
     names = [column.name for column in columns]
     rows = zip(*(column.to_list() for column in columns)) if columns else [()] * count
-    return list(map(Record, map(zip, itertools.repeat(names), rows)))
+    return [Record(zip(names, row)) for row in rows]
 
 
 def _blobs(body: bytes, position: int) -> Iterator[bytes]:

@@ -3,6 +3,7 @@
 
 #include "exchange/depot.h"
 #include "ingest/store_node.h"
+#include "jobs/crowding.h"
 #include "jobs/peers.h"
 #include "jobs/programs.h"
 #include "jobs/settings.h"
@@ -19,6 +20,7 @@ struct Context {
   Peers peers{env, view, settings.silence_limit};
   Programs programs{env, executor};
   Traces traces;
+  Crowding crowding{env, executor};
   // Giving up on a node's scratch tables costs a whole job, so it gets longer than a piece does.
   exchange::Depot depot{env,
                         view,

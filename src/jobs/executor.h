@@ -81,6 +81,9 @@ class Executor {
   // How many pieces are worth running at once.
   virtual size_t slots() const = 0;
 
+  // That user's processes get only the time that others leave over. Empty for nobody.
+  virtual void set_background_user(const std::string& /*user*/) {}
+
   // Runs a job's own code, and serves its requests from `link`. Throws the link's kScratchLost.
   virtual Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) = 0;
 

@@ -83,7 +83,8 @@ struct HolderRole::Work {
 
 HolderRole::HolderRole(Context& context)
     : context_(context),
-      queue_(context.env, context.executor.slots(), context.settings.waiting_pieces),
+      queue_(context.env, context.crowding, context.executor.slots(),
+             context.settings.waiting_pieces),
       service_(context.env.rpc()) {
   service_.serve<RunOnHolder>([this](RunOnHolder call) {
     const Duration left(call.sent.nanoseconds_left);
@@ -192,6 +193,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
   const Round& round = *order.round;
   Work work{round, answer, context_.env.now() - Duration(round.seniority_nanoseconds),
             co_await load_code(round)};
+  const auto counted = context_.crowding.count(round.user);
   work.trace = context_.traces.begin(order, parts);
   const Time planning = context_.env.now();
   work.pieces = plan_pieces(round, order.share, parts, [&](double cost) {
@@ -248,7 +250,7 @@ size_t HolderRole::piece_count(const Round& round, double cost) const {
   const double most = std::min(kMostPieces, seconds / to_seconds(settings.least_piece_time));
   const double repeated = std::max(context_.programs.repeated_seconds(round), 1e-9);
   // While other rounds keep every worker busy, more pieces would only add their fixed costs.
-  if (queue_.waiting() > 0)
+  if (queue_.waiting_beside(round.user) > 0)
     return static_cast<size_t>(std::min(most, std::ceil(seconds / longest)));
   // Pieces share the work, but what they repeat is merged in one place.
   const double width = std::min(slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));

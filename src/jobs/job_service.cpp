@@ -41,6 +41,7 @@ struct JobService::Parts {
     result.check();
     const Time queued = context.env.now();
     const jobs::Admission::Place place = co_await admission.enter(user);
+    const auto counted = context.crowding.count(user);
     point.progress->started = true;
     report.queue_seconds = to_seconds(context.env.now() - queued);
     // The catalog is brought up to date while the driver reads the job's source.

@@ -20,13 +20,16 @@ constexpr size_t kAsidePerSlot = 4;
 
 }  // namespace
 
-PieceQueue::Turn::Turn(PieceQueue& queue, Duration patience) : queue_(queue) {
+PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Duration patience)
+    : queue_(queue), user_(std::move(user)) {
   ++queue_.running_;
+  ++queue_.users_[user_].running;
   timer_.spawn(step_aside(patience));
 }
 
 PieceQueue::Turn::~Turn() {
   --(aside_ ? queue_.aside_ : queue_.running_);
+  if (!aside_) --queue_.users_.at(user_).running;
   if (aside_) queue_.stepped_back_.wake_all();
   queue_.wake_next();
 }
@@ -40,6 +43,7 @@ Task<> PieceQueue::Turn::step_aside(Duration patience) {
   aside_ = true;
   ++queue_.aside_;
   --queue_.running_;
+  --queue_.users_.at(user_).running;
   queue_.wake_next();
 }
 
@@ -53,7 +57,8 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
     throw Error(ErrorCode::kOverloaded, "{} pieces are waiting on {}", waiting_, env_.address());
   }
   std::erase_if(users_, [&](const auto& entry) {
-    return entry.second.waiting.empty() && entry.second.served <= clock_;
+    return entry.second.waiting.empty() && entry.second.running == 0 &&
+           entry.second.served <= clock_;
   });
   User& user = users_[ticket.user];
   user.served = std::max(user.served, clock_);
@@ -73,14 +78,27 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
   }
   clock_ = user.served;
   user.served += ticket.predicted;
-  co_return std::make_unique<Turn>(*this, std::clamp<Duration>(kOverrunFactor * ticket.predicted,
-                                                               kLeastPatience, kMostPatience));
+  co_return std::make_unique<Turn>(
+      *this, ticket.user,
+      std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience));
+}
+
+const PieceQueue::User* PieceQueue::background() const {
+  const auto found = users_.find(crowding_.background_user());
+  return found == users_.end() || found->first.empty() ? nullptr : &found->second;
+}
+
+size_t PieceQueue::waiting_beside(const std::string& user) const {
+  const User* apart = user == crowding_.background_user() ? nullptr : background();
+  return waiting_ - (apart == nullptr ? 0 : apart->waiting.size());
 }
 
 WaitList* PieceQueue::next() const {
-  if (running_ >= slots_) return nullptr;
+  const User* apart = background();
+  const size_t running_apart = apart == nullptr ? 0 : apart->running;
   const User* poorest = nullptr;
   for (const auto& [name, user] : users_) {
+    if ((&user == apart ? running_apart : running_ - running_apart) >= slots_) continue;
     if (!user.waiting.empty() && (poorest == nullptr || user.served < poorest->served)) {
       poorest = &user;
     }

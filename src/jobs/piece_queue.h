@@ -1,12 +1,14 @@
 // Decides whose piece a node's workers run next. Users get equal shares. Within a user's share the
 // piece that is due first runs first. A piece is due later the larger its round is and the more of
-// it has run: short rounds pass long ones, and nothing starves. For the node's thread only.
+// it has run: short rounds pass long ones, and nothing starves. The pieces of a
+// background user (crowding.h) have slots of their own. For the node's thread only.
 #pragma once
 
 #include <map>
 #include <string>
 
 #include "io/env.h"
+#include "jobs/crowding.h"
 
 namespace chunkwise::jobs {
 
@@ -22,7 +24,7 @@ class PieceQueue {
   // runs on beside the others, so that an endless loop does not hold up other jobs.
   class Turn {
    public:
-    Turn(PieceQueue& queue, Duration patience);
+    Turn(PieceQueue& queue, std::string user, Duration patience);
     Turn(const Turn&) = delete;
     ~Turn();
 
@@ -30,12 +32,13 @@ class PieceQueue {
     Task<> step_aside(Duration patience);
 
     PieceQueue& queue_;
+    std::string user_;
     bool aside_ = false;
     TaskGroup timer_;
   };
 
-  PieceQueue(Env& env, size_t slots, size_t capacity)
-      : env_(env), slots_(slots), capacity_(capacity) {}
+  PieceQueue(Env& env, const Crowding& crowding, size_t slots, size_t capacity)
+      : env_(env), crowding_(crowding), slots_(slots), capacity_(capacity) {}
 
   // When a piece is due. Its round has `total` work here, and `so_far` up to and including it.
   Time due(Time arrival, Duration total, Duration so_far) const;
@@ -43,7 +46,8 @@ class PieceQueue {
   // Throws kOverloaded if the queue is full.
   Task<std::unique_ptr<Turn>> enter(Ticket ticket);
 
-  size_t waiting() const { return waiting_; }
+  // The pieces that one of this user's would wait among.
+  size_t waiting_beside(const std::string& user) const;
   // How long the waiting pieces should take.
   Duration backlog() const { return backlog_ / slots_; }
 
@@ -51,6 +55,7 @@ class PieceQueue {
   using Place = std::pair<Time, uint64_t>;
   struct User {
     Duration served{};
+    size_t running = 0;
     std::map<Place, WaitList*> waiting;
   };
 
@@ -58,7 +63,10 @@ class PieceQueue {
   WaitList* next() const;
   void wake_next() const;
 
+  const User* background() const;
+
   Env& env_;
+  const Crowding& crowding_;
   size_t slots_;
   size_t capacity_;
   size_t running_ = 0;

@@ -17,7 +17,8 @@ DriverPool::DriverPool(Env& env, Nursery& nursery, Duration idle_time)
     : env_(env), nursery_(nursery), idle_time_(idle_time) {}
 
 DriverPool::Driver DriverPool::take(const std::string& user) {
-  idle_.remove_if([](const Idle& idle) { return idle.driver->ended(); });
+  idle_.remove_if(
+      [](const Idle& idle) { return idle.driver->ended() || idle.driver->stuck_in_background(); });
   if (const auto idle = std::ranges::find(idle_, user, &Idle::user); idle != idle_.end()) {
     CW_PROBE("worker.driver_reused");
     Driver driver = std::move(idle->driver);
@@ -27,10 +28,11 @@ DriverPool::Driver DriverPool::take(const std::string& user) {
   std::erase_if(fresh_, [](const Driver& driver) { return driver->ended(); });
   if (fresh_.empty()) {
     fresh_wanted_ = std::clamp(fresh_wanted_ + 1, kLeastFresh, kMostFresh);
-    return nursery_.fork(Role::kDriver);
+    fresh_.push_back(nursery_.fork(Role::kDriver));
   }
   Driver driver = std::move(fresh_.front());
   fresh_.pop_front();
+  driver->work_for(user);
   return driver;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -65,6 +66,30 @@ uint64_t Nursery::Child::private_bytes() const {
   if (!born_ || ended()) return 0;
   const uint64_t bytes = private_bytes_of(born_->pid);
   return bytes - std::min(bytes, born_->inherited_bytes);
+}
+
+void Nursery::Child::work_for(std::string user) {
+  user_ = std::move(user);
+  settle_priority();
+}
+
+bool Nursery::Child::belongs_in_background() const {
+  return !user_.empty() && user_ == nursery_.background_user_;
+}
+
+void Nursery::Child::settle_priority() {
+  const bool wanted = belongs_in_background();
+  if (!born_ || ended() || wanted == in_background_) return;
+  const sched_param none{};
+  if (sched_setscheduler(born_->pid, wanted ? SCHED_IDLE : SCHED_OTHER, &none) == 0)
+    in_background_ = wanted;
+}
+
+void Nursery::set_background_user(std::string user) {
+  background_user_ = std::move(user);
+  for (const auto& [id, child] : children_) {
+    child->settle_priority();
+  }
 }
 
 void Nursery::Child::kill() {
@@ -188,6 +213,7 @@ Task<> Nursery::receive_news() {
       child->second->exit_status_.set(exited->status);
     } else {
       child->second->born_ = std::get<Born>(news);
+      child->second->settle_priority();
     }
   }
 }

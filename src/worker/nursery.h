@@ -29,6 +29,9 @@ class Nursery {
 
     bool ended() const { return exit_status_.done(); }
     void kill();
+    void work_for(std::string user);
+    // Leaving the background takes a privilege (RLIMIT_NICE) that the node may lack.
+    bool stuck_in_background() const { return in_background_ && !belongs_in_background(); }
     // How far it has grown since it was forked.
     uint64_t private_bytes() const;
 
@@ -38,10 +41,14 @@ class Nursery {
     template <class T>
     Task<T> explain_failure(Task<T> step);
     Error cause_of(int status) const;
+    bool belongs_in_background() const;
+    void settle_priority();
 
     Nursery& nursery_;
     uint64_t id_;
     std::optional<Born> born_;
+    std::string user_;
+    bool in_background_ = false;
     Pipe pipe_;
     Descriptor errors_;
     Promise<int> exit_status_;
@@ -52,6 +59,7 @@ class Nursery {
 
   // The child can be written to at once, before it exists. Throws kUnreachable.
   std::unique_ptr<Child> fork(Role role);
+  void set_background_user(std::string user);
 
  private:
   struct Order {
@@ -72,6 +80,7 @@ class Nursery {
   std::deque<Order> orders_;  // A few at most for each child.
   Signal ordered_;
   uint64_t last_child_ = 0;
+  std::string background_user_;
   std::map<uint64_t, Child*> children_;
   TaskGroup tasks_;
 };

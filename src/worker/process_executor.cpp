@@ -97,6 +97,8 @@ class ProcessExecutor final : public Executor {
     co_return outcome.take();
   }
 
+  void set_background_user(const std::string& user) override { nursery_.set_background_user(user); }
+
   Task<PieceResult> run_piece(PieceTask task) override { return workers_.run(std::move(task)); }
 
   MachineCode compile(std::string_view program) const override {

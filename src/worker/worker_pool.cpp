@@ -31,7 +31,9 @@ Error believable(const JobFailure& failure) {
 class WorkerPool::Worker {
  public:
   Worker(std::unique_ptr<Nursery::Child> child, std::string user)
-      : child(std::move(child)), user(std::move(user)) {}
+      : child(std::move(child)), user(std::move(user)) {
+    this->child->work_for(this->user);
+  }
 
   Task<> start(PieceTask& task) {
     // The task is lent to the message, and is needed again if the piece must be run again.
@@ -77,7 +79,9 @@ class WorkerPool::Worker {
     return count;
   }
 
-  bool reusable() const { return !child->ended() && images_.size() < kMaxMappings; }
+  bool reusable() const {
+    return !child->ended() && !child->stuck_in_background() && images_.size() < kMaxMappings;
+  }
 
   std::unique_ptr<Nursery::Child> child;
   std::string user;

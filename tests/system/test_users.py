@@ -1,7 +1,10 @@
 """Tokens, rights and the record of who did what, on every node of a real cluster."""
 
+import contextlib
 import itertools
 import json
+import os
+from pathlib import Path
 
 import pytest
 from local_cluster import wait_until
@@ -18,6 +21,11 @@ def total(records):
 def forever(records):
     while True:
         pass
+
+
+def children_of(pid):
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for listed in lists for child in listed.read_text().split()]
 
 
 @pytest.fixture
@@ -188,3 +196,30 @@ def test_one_users_flood_is_refused_and_leaves_room_for_another(start_cluster):
         for _ in range(10_000):
             greedy.get(5)
     assert modest.get(5) == {"n": 5}
+
+
+def test_a_flooding_users_processes_go_to_the_background_and_nobody_elses(start_cluster):
+    cluster = start_cluster(1, workers=1)
+    db = cluster.connect()
+    numbers = db.create_table("numbers", {"n": "int"}, "n")
+    numbers.write([{"n": 5}])
+    token = db.users.add("greedy", admin=True)
+    greedy = chunkwise.connect(cluster.folder, token=token).table("numbers")
+
+    def in_background():
+        (zygote,) = children_of(cluster.nodes[0]["pid"])
+        policies = []
+        for child in children_of(zygote):
+            with contextlib.suppress(ProcessLookupError):
+                policies.append(os.sched_getscheduler(child))
+        return policies.count(os.SCHED_IDLE)
+
+    jobs = [greedy.submit(forever) for _ in range(16)]
+    wait_until(lambda: [job.state for job in db.jobs()] == ["running"] * 16)
+    assert in_background() == 0
+    assert numbers.run(total) == 5
+    wait_until(lambda: in_background() == 16)
+    for job in jobs:
+        job.cancel()
+    assert greedy.run(total) == 5
+    wait_until(lambda: in_background() == 0)

@@ -1,18 +1,17 @@
-// What a sandboxed process may say to its node: a driver's requests with the programs in them, and
-// the pieces' results that the node merges.
+// What a node reads inside the replies of sandboxed processes: a driver's program, and the pieces'
+// results that it merges. The replies' envelopes are in wire.cpp.
 
 #include "fuzz/decoders/harness.h"
 #include "fuzz/decoders/records.h"
 #include "runtime/collector.h"
 #include "runtime/link.h"
 #include "runtime/partial.h"
-#include "worker/messages.h"
 
 namespace chunkwise::fuzz {
 namespace {
 
 struct Conversation {
-  Bytes from_driver;
+  PieceCode from_driver;
   std::vector<Bytes> from_workers;
 
   CW_FIELDS(from_driver, from_workers)
@@ -26,7 +25,7 @@ Bytes result_of(const Sink& sink, const SinkOptions& options, int64_t first, boo
     collector.emit(tick, std::vector{Value::integer((first + tick) % 3), operand});
   }
   const Links links{{Link{.records = 4, .calls = {collector.take()}}}};
-  return encode(worker::FromWorker(PieceResult{{.body = encode(links)}}));
+  return encode(links);
 }
 
 Bytes conversation(Fold fold, bool floats) {
@@ -37,17 +36,15 @@ Bytes conversation(Fold fold, bool floats) {
       .functions = {{.name = "body", .registers = 1, .body = {{.op = Op::kField, .result = 0}}},
                     {.name = "handler", .parameters = 2, .registers = 2}},
       .sinks = {sink}};
-  const RoundRequest round{.code = {encode(program), encode(std::vector{options})}};
-  return encode(
-      Conversation{encode(worker::FromDriver(round)),
-                   {result_of(sink, options, 0, floats), result_of(sink, options, 1, floats)}});
+  const PieceCode code{encode(program), encode(std::vector{options})};
+  return encode(Conversation{
+      code, {result_of(sink, options, 0, floats), result_of(sink, options, 1, floats)}});
 }
 
 }  // namespace
 
 std::vector<Bytes> seeds() {
-  std::vector<Bytes> seeds = {
-      encode(Conversation{encode(worker::FromDriver(JobOutcome{.passes = {{}}}))})};
+  std::vector<Bytes> seeds;
   for (const Fold fold :
        {Fold::kAll, Fold::kFirst, Fold::kLast, Fold::kSum, Fold::kExactSum, Fold::kBest}) {
     seeds.push_back(conversation(fold, false));
@@ -58,15 +55,8 @@ std::vector<Bytes> seeds() {
 
 void decode_input(std::string_view input) {
   const auto said = decode<Conversation>(input);
-  const auto request = decode<worker::FromDriver>(said.from_driver);
-  std::vector<Bytes> bodies;
-  for (const Bytes& bytes : said.from_workers) {
-    auto reply = decode<worker::FromWorker>(bytes);
-    if (auto* result = std::get_if<PieceResult>(&reply)) bodies.push_back(result->partial.body);
-  }
-  if (const auto* round = std::get_if<RoundRequest>(&request)) {
-    merge_partials(round->code, std::vector<std::string_view>(bodies.begin(), bodies.end()));
-  }
+  merge_partials(said.from_driver,
+                 std::vector<std::string_view>(said.from_workers.begin(), said.from_workers.end()));
 }
 
 }  // namespace chunkwise::fuzz

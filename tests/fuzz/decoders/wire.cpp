@@ -1,27 +1,30 @@
-// Frames from a peer, and the log's commands inside them.
+// Frames, and messages from peers, drivers and workers.
 
 #include "cluster/commands.h"
 #include "cluster/feed.h"
 #include "fuzz/decoders/harness.h"
 #include "fuzz/decoders/records.h"
 #include "io/real/frames.h"
+#include "worker/messages.h"
 
 namespace chunkwise::fuzz {
 namespace {
 
 constexpr ClusterId kCluster{7};
 
-using Message = std::variant<Command, Feed, WriteBatch>;
+using Message = std::variant<Command, Feed, WriteBatch, worker::FromDriver, worker::FromWorker>;
 
 }  // namespace
 
 std::vector<Bytes> seeds() {
   const LayoutChange change{.nodes = {{.address = "a:1"}}, .tables = {{.schema = schema()}}};
   std::vector<Bytes> seeds;
-  for (const Message& message :
-       std::vector<Message>{Command(CreateTable{.name = "t", .schema = schema(), .cuts = {{"k"}}}),
-                            Command(CommitChunk{.batches = {{}, {}}}), Feed{.changes = {change}},
-                            WriteBatch::make(schema(), records(4, 2))}) {
+  for (const Message& message : std::vector<Message>{
+           Command(CreateTable{.name = "t", .schema = schema(), .cuts = {{"k"}}}),
+           Command(CommitChunk{.batches = {{}, {}}}), Feed{.changes = {change}},
+           WriteBatch::make(schema(), records(4, 2)),
+           worker::FromDriver(RoundRequest{.keys = KeySet::all(), .seeds = {{}}}),
+           worker::FromDriver(JobOutcome{.passes = {{}}}), worker::FromWorker(PieceResult{})}) {
     FrameWriter writer(kCluster);
     writer.add(encode(message));
     writer.add(encode(message));
