@@ -1,7 +1,8 @@
 """Scores batches of unseen jobs on a real cluster, and checks each answer against CPython.
 
 A job counts as parallel if every pass is and, with --copies, if it is also at least three times
-faster on 8 cores than on one, on that many copies of its table.
+faster on 8 cores than on one, on that many copies of its table. A job that takes under half a second
+on one core, where fixed costs decide, is timed again on the next number of copies.
 """
 
 import argparse
@@ -27,7 +28,8 @@ from chunkwise.columns import pack_column  # noqa: E402
 from chunkwise.records import pack  # noqa: E402
 
 LEAST_SPEEDUP = 3
-TIMEOUT = 120
+TIMEOUT = 90
+SHORT_SECONDS = 0.5
 
 
 @dataclasses.dataclass
@@ -35,7 +37,7 @@ class Score:
     job: batches.Job
     exact: bool
     passes: list
-    seconds: dict = dataclasses.field(default_factory=dict)  # By cores.
+    seconds: dict = dataclasses.field(default_factory=dict)  # By copies, then by cores.
     narrowed: bool = False
 
     def every_pass(self, field, value):
@@ -46,12 +48,17 @@ class Score:
         return self.every_pass("mode", "parallel")
 
     @property
-    def speedup(self):
-        return self.seconds[1] / self.seconds[8] if self.seconds else None
+    def sequential(self):
+        return any(p["mode"] == "sequential" for p in self.passes)
 
     @property
-    def parallel(self):
-        return self.split and (self.narrowed or not self.seconds or self.speedup >= LEAST_SPEEDUP)
+    def speedups(self):
+        """With the time on one core, on each table that it was timed on."""
+        return [(each[1] / each[8], each[1]) for each in self.seconds.values() if 1 in each]
+
+    def is_parallel(self, table=-1):
+        timed = self.speedups and not self.narrowed
+        return self.split and (not timed or self.speedups[table][0] >= LEAST_SPEEDUP)
 
 
 def pages(table, copies):
@@ -101,18 +108,24 @@ def check(stored, table, job):
     return Score(job, answer == expected, passes, narrowed=narrowed)
 
 
-def best_seconds(stored, job):
+def best_run(stored, job):
+    """The least time of a few runs, and a run's passes. None if it does not finish."""
     times = []
     with imported(job) as function, contextlib.redirect_stdout(None):
-        while len(times) < 5 and sum(times) < 3:
+        while len(times) < 5 and sum(times) < 1.5:
             started = time.monotonic()
-            with contextlib.suppress(chunkwise.LimitExceeded):
-                stored.submit(function, job.parameters, timeout=TIMEOUT).result()
+            running = stored.submit(function, job.parameters, timeout=TIMEOUT)
+            try:
+                running.result()
+            except chunkwise.Error as error:
+                print(f"{job}: {type(error).__name__}: {error}", file=sys.stderr)
+                return None
             times.append(time.monotonic() - started)
-    return min(times)
+    return min(times), running.receipt["passes"]
 
 
 def time_on_cores(table, scores, copies):
+    """Also takes each job's passes from this table, since large state changes how they run."""
     cores = sorted(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory() as folder:
         with chunkwise.local(1, folder) as db:
@@ -122,7 +135,24 @@ def time_on_cores(table, scores, copies):
             with chunkwise.local(1, folder, workers=count) as db:
                 os.sched_setaffinity(0, cores)
                 for score in scores:
-                    score.seconds[count] = best_seconds(db.table("t"), score.job)
+                    if count == 1 and not score.split:
+                        continue
+                    seconds, passes = best_run(db.table("t"), score.job) or (TIMEOUT, [])
+                    score.seconds.setdefault(copies, {})[count] = seconds
+                    if count == 8:
+                        score.passes = passes
+
+
+def check_all(name, table, jobs):
+    """A second cluster holds even small collections, as a large table would make it."""
+    rounds = []
+    for settings in ({}, {"hold_above": 200}):
+        with chunkwise.local(3, **settings) as db:
+            stored = load(db, name, table, 1)
+            rounds.append([check(stored, table, job) for job in jobs])
+    for score, held in zip(*rounds):
+        score.exact &= held.exact
+    return rounds[0]
 
 
 def score_batch(batch, options):
@@ -132,12 +162,12 @@ def score_batch(batch, options):
         if options.table not in (None, number):
             continue
         table = tables.Table(*batches.table(batch, name, options.records))
-        with chunkwise.local(3) as db:
-            stored = load(db, name, table, 1)
-            scores = [check(stored, table, job) for job in group]
-        timed = [s for s in scores if s.split and s.job.splittable]
-        if options.copies and timed:
-            time_on_cores(table, timed, options.copies)
+        scores = check_all(name, table, list(group))
+        timed = [s for s in scores if s.job.splittable and s.passes and not s.sequential]
+        for copies in options.copies:
+            if timed:
+                time_on_cores(table, timed, copies)
+            timed = [s for s in timed if s.seconds[copies].get(1, TIMEOUT) < SHORT_SECONDS]
         yield from scores
 
 
@@ -146,7 +176,7 @@ def describe(score):
     label = "large state" if job.large_state else "splittable"
     ways = sorted({f"{p['mode']} {p['engine']}" for p in score.passes})
     reasons = dict.fromkeys(p["reason"] for p in score.passes if p["reason"])
-    timing = f"{score.speedup:.1f}x of {score.seconds[1]:.2f} s" if score.seconds else ""
+    timing = ", then ".join(f"{ratio:.1f}x of {seconds:.2f} s" for ratio, seconds in score.speedups)
     verdict = "" if score.exact else "WRONG ANSWER"
     parts = [
         str(job),
@@ -163,7 +193,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("batches", nargs="*", default=batches.names())
     parser.add_argument("--records", type=int, default=150_000)
-    parser.add_argument("--copies", type=int, default=0)
+    parser.add_argument("--copies", type=int, nargs="+", default=[])
     parser.add_argument("--only", default="", help="the jobs whose names contain this")
     parser.add_argument("--table", type=int, help="only the jobs of this table, counting from 0")
     options = parser.parse_args()
@@ -176,7 +206,8 @@ def main():
         pool = [s for s in scores if s.job.splittable and s.job.large_state in large]
         print(
             f"{title}: {len(pool)} jobs, {sum(s.split for s in pool)} with every pass parallel, "
-            f"{sum(s.parallel for s in pool)} parallel, "
+            f"{sum(s.is_parallel() for s in pool)} parallel "
+            f"({sum(s.is_parallel(0) for s in pool)} on the first table), "
             f"{sum(s.every_pass('engine', 'native') for s in pool)} native"
         )
     wrong = sum(not score.exact for score in scores)
