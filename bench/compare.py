@@ -14,7 +14,7 @@ from pathlib import Path
 
 import chunkwise
 from peers.remote import DEFAULT_ENVIRONMENT, MixResult, Peer, install
-from rig import report, scorecard, small_table
+from rig import cold, report, scorecard, small_table
 from rig.alone import cluster_cpu_seconds
 from rig.dataset import Dataset
 from rig.ingest import Ingest, WriteLog
@@ -25,7 +25,7 @@ from rig.traffic import JOBS, Mix, Run, draw_params, run_job
 from run import RECORDS_PER_SECOND_PER_NODE, choose_checked, positive
 
 PEERS = {"duck": "DuckDB", "native": "C++", "spark": "PySpark"}
-PARTS = ["small", "alone", "mix", "ingest"]
+PARTS = ["small", "cold", "alone", "mix", "ingest"]
 NOT_IN_SQL = "unusual_amounts"
 
 
@@ -40,6 +40,7 @@ def parse_options() -> argparse.Namespace:
     add("--jobs", nargs="+", choices=JOBS, default=list(JOBS), metavar="JOB", help="only these")
     add("--rounds", type=positive, default=3, help="turns that each system takes (3)")
     add("--repeats", type=positive, default=5, help="runs of a job alone in each turn (5)")
+    add("--warmups", type=int, default=5, help="runs before those, for every worker's sake (5)")
     add("--seconds", type=positive, default=20, help="how long the mix runs in each turn (20)")
     add("--clients", type=positive, default=40, help="jobs in flight (40)")
     add("--check", type=int, default=1, metavar="N", help="answers to check for each job (1)")
@@ -78,21 +79,31 @@ class Comparison:
                         timings[job][name].append(self._peer_turn(name, ours))
         scorecard.print_alone(timings, cpu_ns)
 
+    def time_cold(self) -> None:
+        rng = random.Random(self.dataset.seed)
+        cold.measure(
+            self.target.folder,
+            self.dataset.records,
+            self.options.rounds,
+            lambda job: self._run(job, rng),
+        )
+
+    def _run(self, job: str, rng: random.Random) -> Run:
+        self.runs.append(run_job(self.table, job, draw_params(job, rng, self.dataset.accounts)))
+        return self.runs[-1]
+
     def _our_turn(self, job: str, turn: int) -> tuple[list[Run], float]:
         rng = random.Random(f"{self.dataset.seed} {job} {turn}")
 
-        def once() -> Run:
-            self.runs.append(run_job(self.table, job, draw_params(job, rng, self.dataset.accounts)))
-            return self.runs[-1]
-
-        once()
+        for _ in range(self.options.warmups):
+            self._run(job, rng)
         before = cluster_cpu_seconds(self.target.folder)
-        runs = [once() for _ in range(self.options.repeats)]
+        runs = [self._run(job, rng) for _ in range(self.options.repeats)]
         return runs, cluster_cpu_seconds(self.target.folder) - before
 
     def _peer_turn(self, name: str, ours: list[Run]) -> list[Run]:
         peer = self.peers[name]
-        peer.run(ours[0].job, ours[0].params)  # Like ours, the first run is not timed.
+        peer.run(ours[0].job, ours[0].params)  # It warms up in one run.
         theirs = [peer.run(run.job, run.params) for run in ours]
         for our, their in zip(ours, theirs):
             if our.error is None and not scorecard.agree(our.value, their.value):
@@ -158,6 +169,8 @@ def main() -> int:
         started = time.monotonic()
         comparison = Comparison(options, db, peers)
         print(f"the table was ready in {time.monotonic() - started:.0f} s", flush=True)
+        if "cold" in options.parts:
+            comparison.time_cold()
         if "alone" in options.parts:
             comparison.time_alone()
         if {"mix", "ingest"} & set(options.parts):

@@ -6,6 +6,7 @@ ingest.py     live writes, and a record of what was acknowledged
 traffic.py    clients that run the mix of jobs
 reference.py  the right answers, from plain CPython and without the store
 alone.py      each job by itself, against CPython
+cold.py       jobs on a table that is not in memory
 report.py     the printed tables
 scorecard.py  those that set us beside the peers and the targets
 small_table.py  first and later waits on a small table

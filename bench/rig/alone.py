@@ -34,8 +34,8 @@ class Timing:
     cpython_ns: float
 
 
-def cluster_cpu_seconds(folder: Path) -> float:
-    """Of the nodes and all their descendants, living or waited for."""
+def cluster_processes(folder: Path) -> dict[int, int]:
+    """The nodes and their descendants, each with its clock ticks and those that it waited for."""
     children = defaultdict(list)
     ticks = {}
     for stat in Path("/proc").glob("[0-9]*/stat"):
@@ -48,7 +48,11 @@ def cluster_cpu_seconds(folder: Path) -> float:
     family = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
     for process in family:
         family += children[process]
-    return sum(ticks.get(process, 0) for process in family) / os.sysconf("SC_CLK_TCK")
+    return {process: ticks.get(process, 0) for process in family}
+
+
+def cluster_cpu_seconds(folder: Path) -> float:
+    return sum(cluster_processes(folder).values()) / os.sysconf("SC_CLK_TCK")
 
 
 def time_cpython(seed: int, records: int, jobs: Sequence[str]) -> dict[str, float]:
