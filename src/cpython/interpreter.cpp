@@ -1,10 +1,12 @@
 #include "cpython/interpreter.h"
 
+#include <absl/container/fixed_array.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
 
 #include "cpython/objects.h"
+#include "cpython/slot.h"
 #include "cpython/step.h"
 
 namespace chunkwise {
@@ -12,13 +14,29 @@ namespace {
 
 enum class Flow : uint8_t { kNext, kLeave, kContinue, kReturn, kRaise };
 
-struct Frame {
-  absl::InlinedVector<py::object, 32> registers;
+class Frame {
+ public:
+  explicit Frame(size_t count) : slots_(count) { std::memset(slots_.data(), 0, slots_.memsize()); }
+  Frame(const Frame&) = delete;
+  ~Frame() {
+    for (Slot& slot : slots_)
+      slot.clear();
+  }
+
+  Slot& operator[](Register r) { return slots_[r]; }
+
   uint32_t label = 0;  // Of a kLeave or kContinue on its way out.
   py::object result;
+
+ private:
+  absl::FixedArray<Slot, 48> slots_;
 };
 
-using Arguments = absl::InlinedVector<PyObject*, 8>;
+using Arguments = std::span<PyObject* const>;
+using ArgumentList = absl::InlinedVector<PyObject*, 8>;
+
+// A batch's strs are kept by code if its dictionary is no larger than this.
+constexpr size_t kMostKeptTexts = 256;
 
 // Carries a kStop, or a C++ exception, through CPython's own frames, such as sorted()'s.
 py::handle interruption() {
@@ -39,9 +57,15 @@ Flow stop() {
 
 Flow assign(Frame& frame, const Step& step, PyObject* value) {
   if (value == nullptr) return Flow::kRaise;
-  auto owned = py::reinterpret_steal<py::object>(value);
-  if (step.result != kNoRegister) frame.registers[step.result] = std::move(owned);
+  frame[step.result].take(value);
   return Flow::kNext;
+}
+
+// So that every step has a register to write.
+void send_unwanted_results(std::vector<Step>& steps, Register spare) {
+  for_each_instruction(steps, [&](Step& step) {
+    if (step.result == kNoRegister) step.result = spare;
+  });
 }
 
 }  // namespace
@@ -80,7 +104,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     throw StopRequested{};
   }
 
-  py::object evaluate(const Step& step, const Arguments& arguments) {
+  py::object evaluate(const Step& step, Arguments arguments) {
     turns_ = 0;
     if (bounded && is_too_much_work(step.growth, arguments)) throw StopRequested{};
     return checked(apply(step, arguments.data(), definitions_));
@@ -89,11 +113,17 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   Definitions& definitions() { return definitions_; }
   std::span<const py::object> variables() const { return variables_; }
 
-  void set_record(const ColumnBatch& batch, size_t row) {
+  void set_batch(const ColumnBatch& batch) {
     batch_ = &batch;
+    texts_.resize(program_.schema.columns.size());
+    for (std::vector<py::object>& texts : texts_)
+      texts.clear();
+  }
+
+  void set_row(size_t row) {
     row_ = row;
     record_ = {};
-    nans_.clear();
+    if (!nans_.empty()) nans_.clear();
   }
 
   bool bounded = false;
@@ -114,6 +144,25 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   const py::object& record() {
     if (!record_) record_ = definitions_.records->make(*batch_, row_, nullptr);
     return record_;
+  }
+
+  void read_field(ColumnIndex index, Slot& into) {
+    const ColumnView& view = batch_->columns[index];
+    const ColumnType type = program_.schema.columns[index].type;
+    if (view.nulls != nullptr && view.nulls[row_] != 0) return into.share(Py_None);
+    if (type == ColumnType::kInt)
+      return into.set_integer(static_cast<const int64_t*>(view.values)[row_]);
+    if (type == ColumnType::kFloat) {
+      const double value = static_cast<const double*>(view.values)[row_];
+      if (!std::isnan(value)) return into.set_real(value);
+    }
+    if (type != ColumnType::kStr || view.dictionary_size > kMostKeptTexts) {
+      return into.take(field(index).release().ptr());
+    }
+    if (texts_[index].empty()) texts_[index].resize(view.dictionary_size);
+    py::object& text = texts_[index][static_cast<const uint32_t*>(view.values)[row_]];
+    if (!text) text = field(index);
+    into.share(text.ptr());
   }
 
   // A dict finds a NaN only by identity, so each read of one field must give the same object.
@@ -137,6 +186,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       for (const Instruction& instruction : program_.functions[function].body) {
         steps.push_back(resolve(instruction, definitions_));
       }
+      send_unwanted_results(steps, program_.functions[function].registers);
       bodies_[function] = std::move(steps);
     }
     return *bodies_[function];
@@ -150,11 +200,9 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
                           function.parameters);
     }
     if (Py_EnterRecursiveCall("") != 0) return nullptr;
-    Frame frame;
-    frame.registers.resize(function.registers);
-    for (size_t i = 0; i < arguments.size(); ++i) {
-      frame.registers[i] = py::reinterpret_borrow<py::object>(arguments[i]);
-    }
+    Frame frame(function.registers + 1);
+    for (size_t i = 0; i < arguments.size(); ++i)
+      frame[i].share(arguments[i]);
     Flow flow = Flow::kRaise;
     try {
       flow = is_spent() ? stop() : run(body_of(index), frame);
@@ -167,29 +215,69 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     return frame.result ? frame.result.release().ptr() : Py_NewRef(Py_None);
   }
 
+  // The frequent steps are done here, on their registers.
   Flow run(const std::vector<Step>& block, Frame& frame) {
-    Arguments arguments;
     for (const Step& step : block) {
-      arguments.clear();
-      for (const Register argument : step.arguments) {
-        arguments.push_back(frame.registers[argument].ptr());
-        if (arguments.back() == nullptr) {
-          return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
-        }
+      Slot& result = frame[step.result];
+      switch (step.op) {
+        case Op::kConstant:
+          result.share(step.object.ptr());
+          continue;
+        case Op::kField:
+          read_field(step.index, result);
+          continue;
+        case Op::kLoad:
+          if (!variables_[step.index]) break;
+          result.share(variables_[step.index].ptr());
+          continue;
+        case Op::kMove:
+          if (PyObject* const value = frame[step.arguments[0]].object()) {
+            result.share(value);
+            continue;
+          }
+          return Flow::kRaise;
+        case Op::kBinary:
+        case Op::kInPlace:
+        case Op::kCompare:
+          if (step.arithmetic != Arithmetic::kNone &&
+              result.compute(step.arithmetic, frame[step.arguments[0]], frame[step.arguments[1]])) {
+            continue;
+          }
+          break;
+        case Op::kIf:
+          if (const Flow flow = branch(step, frame); flow != Flow::kNext) return flow;
+          continue;
+        default:
+          break;
       }
-      if (const Flow flow = execute(step, arguments, frame); flow != Flow::kNext) return flow;
+      if (const Flow flow = run_on_objects(step, frame); flow != Flow::kNext) return flow;
     }
     return Flow::kNext;
   }
 
-  Flow execute(const Step& step, const Arguments& arguments, Frame& frame) {
+  Flow branch(const Step& step, Frame& frame) {
+    PyObject* const condition = frame[step.arguments[0]].object();
+    if (condition == nullptr) return Flow::kRaise;
+    const int truth = condition == Py_True    ? 1
+                      : condition == Py_False ? 0
+                                              : PyObject_IsTrue(condition);
+    if (truth < 0) return Flow::kRaise;
+    const std::vector<Step>& side = step.blocks[truth != 0 ? 0 : 1];
+    return side.empty() ? Flow::kNext : run(side, frame);
+  }
+
+  [[gnu::noinline]] Flow run_on_objects(const Step& step, Frame& frame) {
+    absl::FixedArray<PyObject*, 8> arguments(step.arguments.size());
+    for (size_t i = 0; i < arguments.size(); ++i) {
+      arguments[i] = frame[step.arguments[i]].object();
+      if (arguments[i] == nullptr) return Flow::kRaise;
+    }
+    return execute(step, {arguments.data(), arguments.size()}, frame);
+  }
+
+  Flow execute(const Step& step, Arguments arguments, Frame& frame) {
     const auto give = [&](py::object value) { return assign(frame, step, value.release().ptr()); };
     switch (step.op) {
-      case Op::kConstant:
-        if (step.result != kNoRegister) frame.registers[step.result] = step.object;
-        return Flow::kNext;
-      case Op::kField:
-        return give(field(step.index));
       case Op::kRecord:
         return give(record());
       case Op::kUnbox: {
@@ -197,7 +285,6 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         return give(to_python(program_.boxes[step.index].open(bytes), definitions_));
       }
       case Op::kLoad:
-        if (variables_[step.index]) return give(variables_[step.index]);
         return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
       case Op::kStore:
         variables_[step.index] =
@@ -221,7 +308,8 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         return give(add_all(arguments.size() == 2 ? arguments[0] : nullptr, arguments.back()));
       default:
         if (step.op >= Op::kIf) return control(step, arguments, frame);
-        if (bounded && is_too_much_work(step.growth, arguments)) return stop();
+        if (bounded && step.growth != Growth::kNone && is_too_much_work(step.growth, arguments))
+          return stop();
         const Flow flow = assign(frame, step, apply(step, arguments.data(), definitions_));
         if (definitions_.arrivals != nullptr && flow == Flow::kNext &&
             adds_to_set(step, arguments)) {
@@ -231,17 +319,13 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     }
   }
 
-  static bool adds_to_set(const Step& step, const Arguments& arguments) {
+  static bool adds_to_set(const Step& step, Arguments arguments) {
     return step.op == Op::kCallMethod && arguments.size() == 2 && PySet_CheckExact(arguments[0]) &&
            PyUnicode_CompareWithASCIIString(step.object.ptr(), "add") == 0;
   }
 
-  Flow control(const Step& step, const Arguments& arguments, Frame& frame) {
+  Flow control(const Step& step, Arguments arguments, Frame& frame) {
     switch (step.op) {
-      case Op::kIf: {
-        const int truth = PyObject_IsTrue(arguments[0]);
-        return truth < 0 ? Flow::kRaise : run(step.blocks[truth != 0 ? 0 : 1], frame);
-      }
       case Op::kBlock:
       case Op::kLoop:
       case Op::kForEach:
@@ -269,7 +353,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     }
   }
 
-  Flow repeat(const Step& step, const Arguments& arguments, Frame& frame) {
+  Flow repeat(const Step& step, Arguments arguments, Frame& frame) {
     py::object iterator;
     if (step.op == Op::kForEach) {
       iterator = py::reinterpret_steal<py::object>(PyObject_GetIter(arguments[0]));
@@ -288,7 +372,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     return Flow::kNext;
   }
 
-  Flow attempt(const Step& step, const Arguments& arguments, Frame& frame) {
+  Flow attempt(const Step& step, Arguments arguments, Frame& frame) {
     py::list types;
     for (PyObject* type : arguments) {
       types.append(type);
@@ -310,7 +394,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     const auto& closure = *static_cast<Closure*>(PyCapsule_GetPointer(self, nullptr));
     const auto machine = closure.machine.lock();
     if (!machine) return PyErr_Format(interruption().ptr(), "a function outlived its pass");
-    Arguments arguments;
+    ArgumentList arguments;
     for (const py::handle capture : closure.captures) {
       arguments.push_back(capture.ptr());
     }
@@ -359,6 +443,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   size_t row_ = 0;
   int64_t turns_ = 0;
   py::object record_;
+  std::vector<std::vector<py::object>> texts_;  // By column and code.
   std::map<ColumnIndex, py::object> nans_;
 };
 
@@ -374,8 +459,12 @@ std::span<const py::object> Interpreter::variables() const {
   return machine_->variables();
 }
 
-void Interpreter::set_record(const ColumnBatch& batch, size_t row) {
-  machine_->set_record(batch, row);
+void Interpreter::set_batch(const ColumnBatch& batch) {
+  machine_->set_batch(batch);
+}
+
+void Interpreter::set_row(size_t row) {
+  machine_->set_row(row);
 }
 
 void Interpreter::bound_work() {
@@ -387,7 +476,7 @@ void Interpreter::set_add_all(AddAll add_all) {
 }
 
 py::object Interpreter::call(FunctionIndex function, std::span<const py::object> arguments) {
-  Arguments raw;
+  ArgumentList raw;
   for (const py::object& argument : arguments) {
     raw.push_back(argument.ptr());
   }
@@ -398,7 +487,7 @@ py::object Interpreter::evaluate(const Instruction& instruction,
                                  std::span<const py::object> arguments) {
   Step step = resolve(instruction, machine_->definitions());
   step.arguments.resize(arguments.size());
-  Arguments raw;
+  ArgumentList raw;
   for (const py::object& argument : arguments) {
     raw.push_back(argument.ptr());
   }

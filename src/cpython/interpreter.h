@@ -32,7 +32,8 @@ class Interpreter {
   void bound_work();
 
   // What kField and kRecord read.
-  void set_record(const ColumnBatch& batch, size_t row);
+  void set_batch(const ColumnBatch& batch);
+  void set_row(size_t row);
 
   // A null argument is an unset register. Throws py::error_already_set and StopRequested.
   py::object call(FunctionIndex function, std::span<const py::object> arguments = {});

@@ -3,10 +3,13 @@
 #include <algorithm>
 
 #include "cpython/classes.h"
+#include "cpython/scalars.h"
 #include "runtime/progress.h"
 
 namespace chunkwise {
 namespace {
+
+constexpr Py_ssize_t kLongestKeptText = 64;
 
 // Values are trees, so one that holds an object twice would come back holding two.
 bool is_tree(std::vector<const void*>& mutables) {
@@ -80,8 +83,9 @@ bool PythonEngine::start(std::span<const Value> carry) {
 size_t PythonEngine::run(const ColumnBatch& batch, size_t begin, size_t end) {
   size_t row = begin;
   attempt([&] {
+    interpreter_.set_batch(batch);
     for (; row < end; ++row) {
-      interpreter_.set_record(batch, row);
+      interpreter_.set_row(row);
       interpreter_.call(program_.body);
       note_progress();
     }
@@ -105,9 +109,33 @@ std::optional<Stretch> PythonEngine::take() {
   return stretch;
 }
 
+// Most keys and operands are numbers, strs that come again and again, or tuples of those.
+Value PythonEngine::simple_value(PyObject* object, bool in_tuple) {
+  if (PyUnicode_CheckExact(object) && PyUnicode_GET_LENGTH(object) <= kLongestKeptText) {
+    auto& [text, value] =
+        recent_texts_[std::bit_cast<uintptr_t>(object) / 16 % recent_texts_.size()];
+    if (text.ptr() != object) {
+      value = scalar_to_value(object);
+      text = py::reinterpret_borrow<py::object>(object);
+    }
+    return value;
+  }
+  if (in_tuple || !PyTuple_CheckExact(object)) return scalar_to_value(object);
+  std::vector<Value> items;
+  items.reserve(PyTuple_GET_SIZE(object));
+  for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(object); ++i) {
+    if (!items.emplace_back(simple_value(PyTuple_GET_ITEM(object, i), true)).bound()) return {};
+  }
+  return Value::tuple(std::move(items));
+}
+
 void PythonEngine::emit(SinkIndex sink, std::span<PyObject* const> arguments) {
   emitted_.clear();
   for (PyObject* argument : arguments) {
+    if (Value simple = simple_value(argument); simple.bound()) {
+      emitted_.push_back(std::move(simple));
+      continue;
+    }
     std::vector<const void*> mutables;
     emitted_.push_back(to_value(argument, definitions_, &mutables));
     // A ranked pair may hold its item twice, once as the key.

@@ -2,6 +2,7 @@
 // native code's calls to the library.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "cpython/interpreter.h"
@@ -29,6 +30,8 @@ class PythonEngine : public Engine, public Library {
   // False if `body` met something that the driver must deal with.
   template <class Body>
   bool attempt(Body body);
+  // Unbound unless it is one.
+  Value simple_value(PyObject* object, bool in_tuple = false);
   void emit(SinkIndex sink, std::span<PyObject* const> arguments);
 
   const Program& program_;
@@ -43,6 +46,7 @@ class PythonEngine : public Engine, public Library {
   bool constants_set_ = false;
   std::vector<Collector> collectors_;
   std::vector<Value> emitted_;
+  std::array<std::pair<py::object, Value>, 61> recent_texts_;  // By address.
   uint64_t tick_ = 0;
   std::string last_raised_;
 };

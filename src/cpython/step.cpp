@@ -1,5 +1,6 @@
 #include "cpython/step.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/error.h"
@@ -68,6 +69,14 @@ binaryfunc comparison_named(const std::string& name) {
       {"not in",
        [](PyObject* a, PyObject* b) { return from_status(PySequence_Contains(b, a), true); }}};
   return kComparisons.at(name);
+}
+
+Arithmetic arithmetic_named(const std::string& name) {
+  constexpr std::array kNames = {"",  "+",  "-", "*",  "/",  "//", "%",
+                                 "<", "<=", ">", ">=", "==", "!="};
+  const auto* found = std::ranges::find(kNames, name);
+  return found == kNames.end() ? Arithmetic::kNone
+                               : static_cast<Arithmetic>(found - kNames.begin());
 }
 
 // Counter, unless the job has changed how it reads and writes items. It defines some of its item
@@ -175,9 +184,11 @@ Step resolve(const Instruction& instruction, Definitions& definitions) {
     case Op::kBinary:
     case Op::kInPlace:
       step.binary = binary_named(instruction.name, instruction.op == Op::kInPlace);
+      step.arithmetic = arithmetic_named(instruction.name);
       break;
     case Op::kCompare:
       step.binary = comparison_named(instruction.name);
+      step.arithmetic = arithmetic_named(instruction.name);
       break;
     case Op::kGetAttribute:
     case Op::kSetAttribute:

@@ -7,6 +7,7 @@
 
 #include "cpython/convert.h"
 #include "cpython/effort.h"
+#include "cpython/slot.h"
 #include "program/ir.h"
 
 namespace chunkwise {
@@ -23,6 +24,7 @@ struct Step {
   py::object keywords;          // A tuple of names; null if there are none.
   unaryfunc unary = nullptr;    // Also the conversion of a kFormat.
   binaryfunc binary = nullptr;  // Also a comparison.
+  Arithmetic arithmetic = Arithmetic::kNone;
   Growth growth = Growth::kNone;
 };
 
