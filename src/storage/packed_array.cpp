@@ -37,7 +37,7 @@ template <class Narrow, class Wide>
 }
 
 template <class Wide>
-[[gnu::always_inline]] inline void widen_to(const char* data, Packing packing, size_t count,
+[[gnu::always_inline]] inline void widen_to(const char* data, NumberPacking packing, size_t count,
                                             Wide* out) {
   const auto base = static_cast<Wide>(packing.base);
   switch (packing.width) {
@@ -52,11 +52,13 @@ template <class Wide>
   }
 }
 
-CW_VECTOR_CLONES void widen_to_32(const char* data, Packing packing, size_t count, uint32_t* out) {
+CW_VECTOR_CLONES void widen_to_32(const char* data, NumberPacking packing, size_t count,
+                                  uint32_t* out) {
   widen_to(data, packing, count, out);
 }
 
-CW_VECTOR_CLONES void widen_to_64(const char* data, Packing packing, size_t count, uint64_t* out) {
+CW_VECTOR_CLONES void widen_to_64(const char* data, NumberPacking packing, size_t count,
+                                  uint64_t* out) {
   widen_to(data, packing, count, out);
 }
 
@@ -72,8 +74,7 @@ template <class T>
 }
 
 // The oldest processors have no vector comparison of 64-bit numbers.
-CW_VECTOR_CLONES Extremes<int64_t> find_wide_extremes(const int64_t* values,
-                                                                size_t count) {
+CW_VECTOR_CLONES Extremes<int64_t> find_wide_extremes(const int64_t* values, size_t count) {
   return find_extremes(values, count);
 }
 
@@ -93,7 +94,7 @@ template Extremes<int64_t> extremes_of(std::span<const int64_t>);
 template Extremes<double> extremes_of(std::span<const double>);
 
 template <class T>
-Packing pack(Bytes& out, std::span<const T> values) {
+NumberPacking pack(Bytes& out, std::span<const T> values) {
   const auto [least, greatest] = extremes_of(values);
   const uint8_t width = width_for(static_cast<uint64_t>(greatest) - static_cast<uint64_t>(least));
   const uint64_t base = width == sizeof(T) ? 0 : static_cast<uint64_t>(least);
@@ -104,9 +105,9 @@ Packing pack(Bytes& out, std::span<const T> values) {
   return {static_cast<int64_t>(base), width};
 }
 
-template Packing pack(Bytes&, std::span<const uint8_t>);
-template Packing pack(Bytes&, std::span<const uint32_t>);
-template Packing pack(Bytes&, std::span<const int64_t>);
+template NumberPacking pack(Bytes&, std::span<const uint8_t>);
+template NumberPacking pack(Bytes&, std::span<const uint32_t>);
+template NumberPacking pack(Bytes&, std::span<const int64_t>);
 
 std::vector<std::vector<Scratch::Line>>& Scratch::spares() {
   thread_local std::vector<std::vector<Line>> buffers;

@@ -18,7 +18,7 @@ constexpr size_t padded(size_t bytes) {
 // Appends `values` and pads `out`. T is uint8_t, uint32_t or int64_t. Values that need all of T
 // are stored as they are, and are later read in place.
 template <class T>
-Packing pack(Bytes& out, std::span<const T> values);
+NumberPacking pack(Bytes& out, std::span<const T> values);
 
 template <class T>
 struct Extremes {
@@ -60,7 +60,7 @@ class Scratch {
 
 struct PackedArray {
   const char* data = nullptr;
-  Packing packing;
+  NumberPacking packing;
 
   int64_t operator[](size_t index) const {
     return static_cast<int64_t>(static_cast<uint64_t>(packing.base) + distance(index));

@@ -34,7 +34,7 @@ std::string_view checked_footer(std::string_view bytes) {
   return footer;
 }
 
-bool fits(const Packing& packing, size_t widest) {
+bool fits(const NumberPacking& packing, size_t widest) {
   if (packing.width == widest) return packing.base == 0;
   return packing.width == 0 || (packing.width < widest && std::has_single_bit(packing.width));
 }

@@ -20,7 +20,7 @@ inline constexpr uint32_t kSegmentFormat = 1;
 inline constexpr uint32_t kSegmentMagic = 0x47535743;  // "CWSG"
 
 // Numbers stored as their distance from `base`, in `width` bytes each: 0, 1, 2, 4 or 8.
-struct Packing {
+struct NumberPacking {
   int64_t base = 0;
   uint8_t width = 0;
 
@@ -33,8 +33,8 @@ struct ColumnBlock {
   uint64_t offset = 0;
   uint64_t size = 0;
   uint64_t checksum = 0;
-  Packing values;
-  Packing nulls;
+  NumberPacking values;
+  NumberPacking nulls;
   uint32_t dictionary_size = 0;
   uint32_t text_bytes = 0;
   uint32_t compressed_bytes = 0;  // Of the text; 0 if it is stored plain.
