@@ -61,7 +61,7 @@ class NativeEngine : public Engine {
       const size_t rows = std::min(kBlockRows, end - base);
       const bool tallied = rows >= kLeastTalliedRows && session_.tallies->wanted(busy_rows_, rows);
       const int64_t reached = tallied ? tally_block(rows) : run_block(rows);
-      if (reached < 0) return base + session_.frame.selection[~reached];
+      if (reached < 0) return base + std::min<size_t>(session_.frame.selection[~reached], rows - 1);
       settle();
     }
     return end;

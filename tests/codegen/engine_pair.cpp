@@ -7,6 +7,7 @@
 #include <map>
 #include <ranges>
 
+#include "analysis/plan.h"
 #include "base/codec.h"
 #include "codegen/compile.h"
 #include "cpython/embed.h"
@@ -138,6 +139,15 @@ TestLoop::TestLoop(const std::string& body, const Schema& schema) {
     variable.type = type_of(lowered.facts[i].value);
     inputs.values.push_back(lowered.facts[i].value);
   }
+}
+
+TestLoop TestLoop::planned(const std::string& body, const Schema& schema) {
+  TestLoop loop(body, schema);
+  Plan plan = plan_loop(lower_source(kPreamble + body + "\n", "job", "{}", schema).at(0));
+  if (plan.mode == Mode::kSequential) throw std::runtime_error(plan.reason);
+  loop.inputs = {std::move(plan.values), std::vector<SinkOptions>(plan.program.sinks.size())};
+  loop.program = std::move(plan.program);
+  return loop;
 }
 
 void TestLoop::add_sink(Sink sink, SinkOptions options, std::string_view function) {

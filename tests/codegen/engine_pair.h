@@ -29,6 +29,9 @@ struct TestLoop {
 
   TestLoop(const std::string& body, const Schema& schema);
 
+  // With the analysis's own choice of sinks and carry.
+  static TestLoop planned(const std::string& body, const Schema& schema);
+
   // Turns each call of `function` into a call of `sink`, which is left out if there is none.
   void add_sink(Sink sink, SinkOptions options = {}, std::string_view function = "math.ulp");
 };

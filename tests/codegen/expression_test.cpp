@@ -189,6 +189,17 @@ TEST(NativeExpressions, RoundingWithoutSse4) {
   check("math.floor(x), math.ceil(y), round(x)", 50, "x86-64");
 }
 
+TEST(NativeExpressions, Interpolation) {
+  check_all({"f'{i}|{x}|{m}|{b}|{s}{n}'", "f'{Decimal(i).scaleb(k * 2)}:{u!r}{k:03}'",
+             "'%d-%s %s' % (i, s, x)", "'%d%%|%5s|%.1f' % (b, u, k)", "'%d' % (s,)",
+             "'%s %s' % (k,)", "'%s' % (k, m)", "'%s%' % (k,)", "'' % ()", "'%s %d' % (m, m)"});
+}
+
+TEST(NativeExpressions, SubstringsOfLongTexts) {
+  check_all({"u in s * 9 + u[:k] + 'x' * 20", "s + u in 'a' * (k + 20) + s + u[1:] + s + u",
+             "'a' * 9 + s + 'a' in 'a' * 300 + u + 'a' * k"});
+}
+
 TEST(NativeExpressions, Text) {
   check_all({"s + u",
              "s * k",
@@ -333,7 +344,8 @@ TEST(NativeExpressions, DecimalsAtTheEdgesOfTheirWords) {
        {"t.a + t.b", "t.a - t.b", "t.a * t.b", "t.a + t.i", "t.i - t.a", "t.a * t.i",
         "t.a * (t.i > 0)", "(t.a < t.b, t.a == t.b, t.a >= t.b)",
         "(t.a < t.i, t.i == t.a, t.a >= 1000)", "(-t.a, abs(t.a), float(t.a), not t.b)",
-        "max(t.a, 0) + 1", "Decimal(str(t.a))"}) {
+        "max(t.a, 0) + 1", "Decimal(str(t.a))", "statistics.median([t.a, t.a + 2, t.a - 1])",
+        "statistics.median([t.a, t.b])"}) {
     SCOPED_TRACE(expression);
     EnginePair pair({fmt::format(kLoop, "pass", expression), table.schema}, table,
                     host_cpu_level());

@@ -1,5 +1,8 @@
 // Python's operators on numbers. An int that leaves 64 bits gives the record up.
+#include <algorithm>
+
 #include "codegen/emit/emitters.h"
+#include "codegen/machine/builtins.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -94,6 +97,13 @@ Ref narrowed_binary(Flow& f, std::string_view name, Ref left, Ref right) {
   if ((left->is(Tag::kNone) || right->is(Tag::kNone)) &&
       (left->tags() | right->tags()).within(kImmediates)) {
     f.raise(Failure::kTypeError);
+  }
+  if (name == "%" && left->is(Tag::kStr) && right->is_spread(Tag::kTuple) &&
+      std::ranges::none_of(right->items, [](Ref item) { return item->tags().has(kCompounds); })) {
+    // Separate arguments can be remembered.
+    Refs arguments = {left};
+    arguments.insert(arguments.end(), right->items.begin(), right->items.end());
+    return apply(f, operation(Op::kCallLibrary, kSpreadFormat), arguments, {Tag::kStr});
   }
   if (const Ref result = emit_time_binary(f, name, left, right)) return result;
   if (const Ref result = emit_decimal_binary(f, name, left, right)) return result;

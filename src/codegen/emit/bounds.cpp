@@ -57,6 +57,7 @@ Lanes::Bounds Lanes::bound_logarithm(llvm::CallInst& call, Bounds x, double scal
         f_.CreateFMul(f_.CreateSIToFP(narrow, value->getType()), splat(scale / kExponentUnit));
     return f_.CreateFAdd(scaled, splat(scale * (gap - kExponentBias)));
   };
+  known_finite_.insert(&call);
   return {estimate(x.low, -kSlack), estimate(x.high, kLogGap + kSlack)};
 }
 
@@ -70,6 +71,7 @@ Lanes::Bounds Lanes::bound_exponential(llvm::CallInst& call, Bounds x, double sc
     const Wire bits = f_.CreateZExt(f_.CreateFPToSI(upper, words->getWithNewBitWidth(32)), words);
     return f_.CreateBitCast(f_.CreateShl(bits, 32), value->getType());
   };
+  known_finite_.insert(&call);
   return {estimate(x.low, -kLogGap - kSlack), estimate(x.high, kSlack)};
 }
 
@@ -77,7 +79,9 @@ Lanes::Bounds Lanes::bound_call(llvm::CallInst& call) {
   llvm::StringRef name = call.getCalledFunction()->getName();
   name.consume_front(kHelperPrefix);
   if (!call.getType()->isDoubleTy() || !call.getArgOperand(0)->getType()->isDoubleTy()) return {};
-  const Bounds x = finite_bounds(call, 0);
+  // These put rows in doubt unless their ends are within limits.
+  const bool limits = name.starts_with("math.exp") || name.starts_with("math.log");
+  const Bounds x = limits ? bounds(call.getArgOperand(0)) : finite_bounds(call, 0);
   if (x.low == nullptr) return {};
   if (name == "math.exp") return bound_exponential(call, x, std::numbers::log2e);
   if (name == "math.exp2") return bound_exponential(call, x, 1);

@@ -49,7 +49,7 @@ class RowSorter {
     const Wire changes = carry_may_change(lanes);
     if (finishing == lanes.none() || changes == lanes.all()) return nullptr;
     passes = f_.either(f_.either(passes, lanes.in_doubt()), f_.both(finishing, changes));
-    return passes == lanes.all() ? nullptr : passes;
+    return passes == lanes.all() ? nullptr : f_.either(passes, paths_.failing());
   }
 
  private:

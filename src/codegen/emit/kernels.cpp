@@ -7,6 +7,7 @@
 #include "codegen/emit/filter.h"
 #include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
+#include "codegen/rewrite/rewrite.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -58,7 +59,13 @@ void restate_current_key(Flow& f) {
   }
 }
 
-void emit_body(Flow& f) {
+void settle(Flow& f, std::span<const FunctionIndex> settlers) {
+  f.site = subsite(kRowLoop, UINT32_MAX - 1);
+  for (const FunctionIndex settler : settlers)
+    emit_function(f, settler, {});
+}
+
+void emit_body(Flow& f, std::span<const FunctionIndex> settlers) {
   load_variables(f);
   const Wire base = f.load_word(f.frame(), offsetof(Frame, base));
   const Wire selection = f.load_pointer(f.frame(), offsetof(Frame, selection));
@@ -75,8 +82,9 @@ void emit_body(Flow& f) {
     for (const Ref slot : std::span(f.slots).subspan(f.program.variables.size())) {
       loop.counters.push_back(slot->payload);
     }
-    f.report_on_failure(position);
     const auto leave = [&] {
+      f.report_on_failure(f.word(0));  // No one row is at fault, and `position` may be past them.
+      settle(f, settlers);
       store_carry(f);
       store_addend_counts(f);
       f.CreateRet(position);
@@ -84,6 +92,7 @@ void emit_body(Flow& f) {
     };
     f.when(f.CreateICmpSGE(position, f.load_word(f.frame(), offsetof(Frame, end))), leave,
            Odds::kUnlikely);
+    f.report_on_failure(position);
     loop.start = f.GetInsertBlock();
     selected = f.CreateZExt(f.CreateLoad(f.getInt16Ty(), f.element(selection, position, 2)),
                             f.getInt64Ty());
@@ -109,14 +118,16 @@ void emit_finish(Flow& f, FunctionIndex finish) {
   f.CreateRet(f.word(0));
 }
 
-std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context, const Program& program,
-                                        Knowledge& knowledge, Manifest& manifest) {
+std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
+                                        const RewrittenProgram& rewritten, Knowledge& knowledge,
+                                        Manifest& manifest) {
+  const Program& program = rewritten.program;
   auto module = std::make_unique<llvm::Module>("piece", context);
   manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size())};
   knowledge.key_indexes.clear();
   knowledge.types.changed = false;
   Flow body(*module, kBodySymbol, program, knowledge, manifest);
-  emit_body(body);
+  emit_body(body, rewritten.settlers);
   if (program.finish) {
     Flow finish(*module, kFinishSymbol, program, knowledge, manifest);
     try {
@@ -133,11 +144,12 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context, const Progra
 
 std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Program& program,
                                            Manifest& manifest) {
-  Knowledge knowledge(program);
+  const RewrittenProgram rewritten = rewrite(program);
+  Knowledge knowledge(rewritten.program);
   try {
     if (program.sinks.size() > kMaxSinks) throw Unsupported("the loop updates too many things");
     for (int emission = 0; emission < kMaxEmissions; ++emission) {
-      auto module = emit_once(context, program, knowledge, manifest);
+      auto module = emit_once(context, rewritten, knowledge, manifest);
       if (!knowledge.types.changed) return module;
     }
     throw Unsupported("the types of the loop's values keep growing");

@@ -169,8 +169,15 @@ Wire Operands::item_address(Ref sequence, Wire position) {
 }
 
 Ref Operands::new_sequence(StaticType type, int64_t number, const Refs& items) {
-  return make(type, call_checked("new_sequence", {frame(), word(type.tags.first()), word(number),
-                                                  spill(items), getInt64(items.size())}));
+  Refs cells;
+  for (const Ref item : items)
+    cells.push_back(boxed(item));
+  const Wire sequence = call_checked(
+      "new_sequence", {frame(), word(type.tags.first()), word(number), getInt64(cells.size())});
+  const Wire first = load_pointer(sequence, offsetof(Sequence, items));
+  for (size_t i = 0; i < cells.size(); ++i)
+    store_cell(cells[i], at(first, i * sizeof(Cell)));
+  return make(type, sequence);
 }
 
 Ref Operands::boxed(Ref value) {

@@ -12,7 +12,11 @@ namespace chunkwise::codegen {
 using llvm::BasicBlock;
 
 Paths::Paths(Flow& f, const RowLoop& loop)
-    : f_(f), head_(loop.head), start_(loop.start), in_loop_({loop.head}) {
+    : f_(f),
+      failing_(llvm::Constant::getNullValue(lanes_of(f.getInt1Ty()))),
+      head_(loop.head),
+      start_(loop.start),
+      in_loop_({loop.head}) {
   std::set<BasicBlock*> later = {loop.head};
   for (BasicBlock* block : llvm::post_order_ext(loop.start, in_loop_)) {
     order_.push_back(block);
@@ -25,32 +29,67 @@ Paths::Paths(Flow& f, const RowLoop& loop)
 }
 
 Reach Paths::enter(Lanes& lanes, BasicBlock& block) {
-  Reach reach{&block == start_ ? lanes.all() : lanes.none()};
+  std::vector<Reach> arriving;
   for (BasicBlock* from : predecessors(&block)) {
-    const Reach edge = edges_[{from, &block}];
-    if (edge.rows != nullptr) reach = {f_.either(reach.rows, edge.rows), reach.exact && edge.exact};
+    Reach edge = edges_[{from, &block}];
+    // Two sides of one branch make up what came to it.
+    while (edge.fork != nullptr &&
+           std::erase_if(arriving, [&](Reach other) { return other.fork == edge.fork; }) > 0) {
+      edge = of(edge.fork);
+    }
+    if (edge.rows != nullptr) arriving.push_back(edge);
   }
+  if (arriving.size() == 1) return blocks_[&block] = arriving[0];
+  Reach reach{&block == start_ ? lanes.all() : lanes.none()};
+  for (const Reach edge : arriving)
+    reach = {f_.either(reach.rows, edge.rows), reach.exact && edge.exact};
   return blocks_[&block] = reach;
+}
+
+bool Paths::is_invariant(Wire value, int depth) const {
+  auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
+  if (instruction == nullptr || !in_loop(instruction->getParent())) return true;
+  return depth < 4 && (llvm::isa<llvm::CmpInst>(instruction) || instruction->isBinaryOp()) &&
+         llvm::all_of(
+             instruction->operands(),
+             [&](Wire operand) { return is_invariant(operand, depth + 1); });
 }
 
 Wire Paths::leave(Lanes& lanes, BasicBlock& block, llvm::function_ref<bool(BasicBlock*)> followed) {
   const Reach reach = of(&block);
   auto* branch = llvm::dyn_cast<llvm::BranchInst>(block.getTerminator());
-  if (reach.rows == lanes.none() || branch == nullptr) return reach.rows;
-  Wire taken = branch->isConditional() ? lanes.widen(branch->getCondition()) : lanes.all();
+  if (reach.rows == lanes.none() || branch == nullptr ||
+      llvm::none_of(successors(&block), followed)) {
+    return reach.rows;
+  }
+  if (branch->isUnconditional()) {
+    edges_[{&block, branch->getSuccessor(0)}] = reach;
+    return lanes.none();
+  }
+  Wire taken = lanes.widen(branch->getCondition());
   // In a row that never gets here the condition may be poison.
   if (taken != nullptr && !llvm::isa<llvm::Constant>(taken)) taken = f_.CreateFreeze(taken);
-  Wire leaving = lanes.none();
-  for (unsigned i = 0; i < branch->getNumSuccessors(); ++i) {
-    const Wire rows =
-        taken == nullptr ? reach.rows : f_.both(reach.rows, i == 0 ? taken : f_.CreateNot(taken));
-    if (!followed(branch->getSuccessor(i))) {
-      leaving = f_.either(leaving, rows);
-    } else if (rows != lanes.none()) {
-      edges_[{&block, branch->getSuccessor(i)}] = {rows, reach.exact && taken != nullptr};
+  const auto rows_on = [&](unsigned side) {
+    return taken == nullptr ? reach.rows
+                            : f_.both(reach.rows, side == 0 ? taken : f_.CreateNot(taken));
+  };
+  if (llvm::all_of(successors(&block), followed)) {
+    for (const unsigned side : {0, 1}) {
+      if (const Wire rows = rows_on(side); rows != lanes.none()) {
+        edges_[{&block, branch->getSuccessor(side)}] = {rows, reach.exact && taken != nullptr,
+                                                        &block};
+      }
     }
+    return lanes.none();
   }
-  return leaving;
+  if (taken == nullptr) return reach.rows;
+  const unsigned way_out = followed(branch->getSuccessor(0)) ? 1 : 0;
+  edges_[{&block, branch->getSuccessor(1 - way_out)}] = reach;
+  const bool guards = way_out == 1 && branch->hasMetadata(llvm::LLVMContext::MD_prof) &&
+                      succ_empty(branch->getSuccessor(1));
+  if (!guards || !is_invariant(branch->getCondition())) return rows_on(way_out);
+  failing_ = f_.either(failing_, f_.CreateNot(taken));
+  return lanes.none();
 }
 
 }  // namespace chunkwise::codegen

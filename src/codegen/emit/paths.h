@@ -12,10 +12,13 @@ namespace chunkwise::codegen {
 
 class Lanes;
 
-// The rows that may come along an edge or to a block. If `exact`, they all do.
+// The rows that may come along an edge or to a block. If `exact`, they all do. Rows that have left
+// by an edge which is not followed may still be among them, since nothing more is asked about
+// those.
 struct Reach {
   Wire rows = nullptr;  // Null for an edge that is not followed.
   bool exact = true;
+  llvm::BasicBlock* fork = nullptr;  // Set if they are all that one side of its branch gets.
 };
 
 class Paths {
@@ -34,13 +37,19 @@ class Paths {
   Wire leave(Lanes& lanes, llvm::BasicBlock& block,
              llvm::function_ref<bool(llvm::BasicBlock*)> followed);
 
+  // All rows if a guard on constants fails, and otherwise none. leave() does not count those.
+  Wire failing() const { return failing_; }
+
   Reach of(llvm::BasicBlock* block) const { return blocks_.at(block); }
   Reach into(llvm::PHINode& phi, unsigned incoming) {
     return edges_[{phi.getIncomingBlock(incoming), phi.getParent()}];
   }
 
  private:
+  bool is_invariant(Wire value, int depth = 0) const;
+
   Flow& f_;
+  Wire failing_;
   llvm::BasicBlock* head_;
   llvm::BasicBlock* start_;
   std::vector<llvm::BasicBlock*> order_;

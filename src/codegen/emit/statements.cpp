@@ -85,6 +85,8 @@ class FunctionEmitter {
       const Instruction* consumer = only_consumer(std::span(block).subspan(i, doomed - i));
       if (consumer != nullptr && needs_no_list(instruction, *consumer)) {
         write(instruction.result, f_.aggregate({}, arguments));
+      } else if (is_left_to_concatenation(std::span(block).subspan(i, doomed - i), arguments)) {
+        write(instruction.result, arguments[0]);
       } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
         write(instruction.result, emit_mapped(f_, arguments[0], arguments[1]));
       } else {
@@ -104,6 +106,19 @@ class FunctionEmitter {
       return reads && liveness_.is_read_once(made) ? &next : nullptr;
     }
     return nullptr;
+  }
+
+  // An f-string writes out its plain numbers itself, so that they need not become strs first.
+  bool is_left_to_concatenation(std::span<const Instruction> run, const Refs& arguments) const {
+    const Register made = run[0].result;
+    if (run[0].op != Op::kFormat || !run[0].name.empty() || made == kNoRegister ||
+        arguments[1]->constant != Value::str("") || !liveness_.is_read_once(made) ||
+        !arguments[0]->is(kNumbers | Tag::kDecimal | Tag::kStr | Tag::kNone)) {
+      return false;
+    }
+    return std::ranges::any_of(run, [&](const Instruction& next) {
+      return next.op == Op::kConcatenate && std::ranges::count(next.arguments, made) > 0;
+    });
   }
 
   // If the consumer takes every item, and any exception gives the record up, laziness cannot show.

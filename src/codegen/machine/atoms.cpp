@@ -1,5 +1,7 @@
 #include "codegen/machine/atoms.h"
 
+#include <bit>
+
 #include "base/checksum.h"
 
 namespace chunkwise::codegen {
@@ -45,6 +47,8 @@ std::pair<Atom&, bool> AtomSet::intern(Tag tag, std::string_view bytes) {
 
 size_t AtomSet::sweep() {
   size_t live_bytes = 0;
+  // About as many will be made before the next sweep.
+  const size_t slots = std::bit_ceil(3 * live_.size() + 64);
   std::erase_if(live_, [&](Atom* atom) {
     if (std::exchange(atom->marked, false)) {
       live_bytes += sizeof(Atom) + atom->bytes.size();
@@ -55,7 +59,7 @@ size_t AtomSet::sweep() {
     spare_.push_back(atom);
     return true;
   });
-  rebuild(slots_.size());
+  rebuild(slots);
   return live_bytes;
 }
 

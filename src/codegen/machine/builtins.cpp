@@ -16,7 +16,7 @@ std::vector<Builtin> builtins_for(const Instruction& operation) {
   for (const auto family :
        {number_builtins, decimal_builtins, statistics_builtins, digest_builtins, item_builtins,
         itertools_builtins, sequence_builtins, ordering_builtins, dict_builtins, set_builtins,
-        text_builtins, pattern_builtins, time_builtins}) {
+        text_builtins, format_builtins, pattern_builtins, time_builtins}) {
     for (const BuiltinEntry& entry : family()) {
       if (entry.op == operation.op && (entry.name.empty() || entry.name == operation.name)) {
         found.push_back(entry.builtin);

@@ -21,6 +21,9 @@ inline constexpr std::array<std::string_view, 3> kHashers = {"hashlib.md5", "has
 // With this keyword, sorted, min, max and list.sort are given their keys as a list.
 inline constexpr std::string_view kKeysKeyword = "native keys";
 
+// `text % (a, b)`, as a call with those three arguments.
+inline constexpr std::string_view kSpreadFormat = "native %";
+
 std::span<const BuiltinEntry> number_builtins();
 std::span<const BuiltinEntry> decimal_builtins();
 std::span<const BuiltinEntry> statistics_builtins();
@@ -33,6 +36,7 @@ std::span<const BuiltinEntry> ordering_builtins();
 std::span<const BuiltinEntry> dict_builtins();
 std::span<const BuiltinEntry> set_builtins();
 std::span<const BuiltinEntry> text_builtins();
+std::span<const BuiltinEntry> format_builtins();
 std::span<const BuiltinEntry> time_builtins();
 
 // Those to try in turn.
@@ -65,6 +69,9 @@ struct SliceRange {
   int64_t step = 1;
   int64_t count = 0;
 };
-SliceRange resolve_slice(Cell slice, int64_t size);
+SliceRange resolve_slice(const Cell* start_stop_step, int64_t size);
+inline SliceRange resolve_slice(Cell slice, int64_t size) {
+  return resolve_slice(sequence_of(slice).items, size);
+}
 
 }  // namespace chunkwise::codegen

@@ -5,8 +5,8 @@
 #include <absl/strings/escaping.h>
 #include <openssl/md5.h>
 #include <openssl/sha.h>
+#include <zlib.h>
 
-#include <boost/crc.hpp>
 #include <charconv>
 
 #include "codegen/machine/builtins.h"
@@ -43,11 +43,11 @@ Cell digest(const Call& call) {
                                          : heap.str(absl::BytesToHexString(bytes));
 }
 
-Cell crc32(const Call& call) {
+Cell cyclic_check(const Call& call) {
   if (!call.takes(1) || call[0].tag != Tag::kBytes) return kDeclined;
-  boost::crc_32_type crc;
-  crc.process_bytes(atom_of(call[0]).text.data(), atom_of(call[0]).text.size());
-  return Cell::integer(crc.checksum());
+  const std::string_view bytes = atom_of(call[0]).text;
+  return Cell::integer(
+      static_cast<int64_t>(crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size())));
 }
 
 Cell encode_text(const Call& call) {
@@ -102,8 +102,8 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallMethod, "digest", digest},
     {Op::kCallMethod, "hexdigest", digest},
     {Op::kCallMethod, "encode", encode_text},
-    {Op::kCallLibrary, "zlib.crc32", crc32},
-    {Op::kCallLibrary, "binascii.crc32", crc32},
+    {Op::kCallLibrary, "zlib.crc32", cyclic_check},
+    {Op::kCallLibrary, "binascii.crc32", cyclic_check},
     {Op::kCallLibrary, "builtins.int", parse_hex},
     {Op::kBinary, "+", join_bytes},
     {Op::kBinary, "%", big_remainder},

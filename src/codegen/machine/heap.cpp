@@ -91,16 +91,23 @@ Cell Heap::atom(const Value& value) {
   return cell;
 }
 
-Cell Heap::sequence(Tag tag, std::span<const Cell> items, int64_t number) {
-  charge(sizeof(Sequence) + items.size_bytes());
+Cell Heap::blank_sequence(Tag tag, int64_t size, int64_t number) {
+  charge(sizeof(Sequence) + size * sizeof(Cell));
   Sequence& sequence = sequences_.take();
   sequence.size = 0;
   sequence.number = number;
   sequence.items = sequence.storage;
-  if (sequence.capacity() < std::ssize(items)) move_items(sequence, std::ssize(items), 0);
-  for (const Cell item : items)
-    sequence.items[sequence.size++] = item;
+  if (sequence.capacity() < size) move_items(sequence, size, 0);
+  sequence.size = size;
   return cell_of(tag, sequence);
+}
+
+Cell Heap::sequence(Tag tag, std::span<const Cell> items, int64_t number) {
+  const Cell cell = blank_sequence(tag, std::ssize(items), number);
+  Cell* next = sequence_of(cell).items;
+  for (const Cell item : items)
+    *next++ = item;
+  return cell;
 }
 
 Cell Heap::table(Tag tag, int64_t number) {

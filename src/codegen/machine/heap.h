@@ -23,6 +23,8 @@ class Heap {
   Cell str(std::string_view text) { return this->text(Tag::kStr, text); }
   Cell atom(const Value& value);
   Cell sequence(Tag tag, std::span<const Cell> items = {}, int64_t number = 0);
+  // Its items must be set before anything reads it.
+  Cell blank_sequence(Tag tag, int64_t size, int64_t number);
   Cell table(Tag tag, int64_t number = 0);
   void charge(size_t bytes);
 
@@ -55,7 +57,7 @@ class Heap {
   void move_items(Sequence& sequence, int64_t capacity, int64_t offset);
 
   // Objects are reused while they are still in the second-level cache.
-  static constexpr size_t kLeastAllowance = size_t{128} << 10;
+  static constexpr size_t kLeastAllowance = size_t{256} << 10;
 
   int64_t& alarm_;
   size_t allocated_ = 0;   // Bytes since the last sweep.

@@ -46,10 +46,10 @@ Cell apply(Frame* frame, uint64_t operation, const Cell* cells, size_t count) {
   return guarded(frame, [&](Session& s) { return s.machine.apply(operation, {cells, count}); });
 }
 
-int64_t new_sequence(Frame* frame, Tag tag, int64_t number, const Cell* cells, size_t count) {
-  return guarded_word(frame, [&](Session& s) {
-    return s.machine.heap().sequence(tag, {cells, count}, number).word;
-  });
+// Compiled code fills in the items.
+int64_t new_sequence(Frame* frame, Tag tag, int64_t number, int64_t size) {
+  return guarded_word(
+      frame, [&](Session& s) { return s.machine.heap().blank_sequence(tag, size, number).word; });
 }
 
 int64_t reserve(Frame* frame, Sequence* sequence) {

@@ -1,4 +1,6 @@
 // Subscripts, attributes, comparisons and iteration on cells of any type.
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -238,6 +240,27 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallLibrary, "builtins.all", any_or_all},
 };
 
+// Tries sixteen places at a time by the part's first and last bytes. It is several times quicker
+// than memmem on the short parts that jobs look for.
+bool has_substring(std::string_view text, std::string_view part) {
+  constexpr size_t kAtOnce = sizeof(__m128i);
+  const auto equal_at = [&](size_t place, char byte) {
+    return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&text[place])),
+                          _mm_set1_epi8(byte));
+  };
+  if (part.empty()) return true;
+  // memmem is linear, which this is not if nearly every place looks right.
+  for (int misses = 0; text.size() >= part.size() + kAtOnce && misses < 64;
+       text.remove_prefix(kAtOnce)) {
+    unsigned places = _mm_movemask_epi8(
+        _mm_and_si128(equal_at(0, part.front()), equal_at(part.size() - 1, part.back())));
+    for (; places != 0; places &= places - 1, ++misses) {
+      if (text.substr(std::countr_zero(places)).starts_with(part)) return true;
+    }
+  }
+  return !text.empty() && memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
+}
+
 }  // namespace
 
 std::span<const BuiltinEntry> item_builtins() {
@@ -253,18 +276,15 @@ bool contains(Machine& machine, Cell container, Cell item) {
   if (container.tag == Tag::kStr) {
     if (item.tag != Tag::kStr)
       raise(is(item, kImmediates) ? Failure::kTypeError : Failure::kGiveUp);
-    const std::string_view text = atom_of(container).text;
-    const std::string_view part = atom_of(item).text;
-    return part.empty() ||
-           (!text.empty() && memmem(text.data(), text.size(), part.data(), part.size()) != nullptr);
+    return has_substring(atom_of(container).text, atom_of(item).text);
   }
   if (container.tag == Tag::kIterator) give_up();
   return std::ranges::any_of(items_of(machine, container),
                              [&](Cell other) { return same_item(machine, other, item); });
 }
 
-SliceRange resolve_slice(Cell slice, int64_t size) {
-  const Cell* parts = sequence_of(slice).items;
+SliceRange resolve_slice(const Cell* start_stop_step, int64_t size) {
+  const Cell* const parts = start_stop_step;
   if (!std::all_of(parts, parts + 3, [](Cell part) { return is(part, kIntegers | Tag::kNone); }))
     give_up();
   const int64_t step = parts[2].tag == Tag::kNone ? 1 : std::max(parts[2].word, -INT64_MAX);

@@ -83,7 +83,8 @@ Machine::Operation Machine::resolve(const Instruction& instruction) {
   const Op op = instruction.op;
   return {&instruction, builtins_for(instruction),
           op == Op::kCallMethod || op == Op::kGetItem || op == Op::kBinary ||
-              op == Op::kConcatenate || op == Op::kFormat || instruction.name.starts_with("re.")};
+              op == Op::kConcatenate || op == Op::kFormat || instruction.name == kSpreadFormat ||
+              instruction.name.starts_with("re.")};
 }
 
 template <class Compute>
@@ -100,11 +101,14 @@ Cell Machine::memoised(const Call& call, Compute compute) {
   if (memos_.empty()) memos_.resize(size_t{1} << kMemoBits);
   Memo& memo = memos_[hash >> (64 - kMemoBits)];
   if (memo.operation != &call.operation || memo.arguments != arguments) {
+    const uint64_t calls_before = library_calls_made_;
     const Cell result = compute();
     if (mutable_depth(result) > (result.tag == Tag::kList ? 1 : 0)) return result;
     if (result.tag == Tag::kIterator) return result;
-    if (memo.operation == nullptr) used_memos_.push_back(&memo);
-    memo = {&call.operation, arguments, result};
+    if (memo.operation == nullptr) filled_memos_.push_back(&memo);
+    memo = {&call.operation, arguments, result, library_calls_made_ != calls_before};
+  } else {
+    memo.used = true;
   }
   // The caller may change a list, such as split() returns.
   if (memo.result.tag != Tag::kList) return memo.result;
@@ -113,6 +117,7 @@ Cell Machine::memoised(const Call& call, Compute compute) {
 
 Cell Machine::ask_library(const Call& call) {
   CW_PROBE("codegen.library_call");
+  ++library_calls_made_;
   int depth = 0;
   std::vector<Value> values;
   for (const Cell argument : call.arguments) {
@@ -195,8 +200,9 @@ Cell Machine::snapshot(Cell cell, bool must_be_tree) {
 }
 
 void Machine::prepare_sweep() {
-  std::erase_if(used_memos_, [&](Memo* memo) {
-    if (!std::ranges::all_of(memo->arguments, is_small) || !is_small(memo->result)) {
+  std::erase_if(filled_memos_, [&](Memo* memo) {
+    const bool earns_room = std::exchange(memo->used, false) || memo->dear;
+    if (!earns_room || !std::ranges::all_of(memo->arguments, is_small) || !is_small(memo->result)) {
       *memo = Memo();
       return true;
     }

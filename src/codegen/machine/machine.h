@@ -69,7 +69,8 @@ class Machine {
   // A cell that later changes to `cell` leave as it is.
   Cell snapshot(Cell cell, bool must_be_tree = false);
 
-  // Marks what the machine itself holds and remembers, and forgets whatever of that is large.
+  // Marks what the machine itself holds and remembers, but forgets what is large or not worth its
+  // room.
   void prepare_sweep();
 
   // What CPython has answered about the job's decimal context.
@@ -94,6 +95,8 @@ class Machine {
     const Instruction* operation = nullptr;
     std::array<Cell, kMaxArguments> arguments;
     Cell result;
+    bool dear = false;  // CPython was asked.
+    bool used = false;  // Again, since the last sweep.
   };
 
   static Operation resolve(const Instruction& instruction);
@@ -110,7 +113,8 @@ class Machine {
   std::vector<Operation> operations_;
   std::map<std::string, std::pair<Instruction, Operation>, std::less<>> library_calls_;
   std::vector<Memo> memos_;  // Direct-mapped.
-  std::vector<Memo*> used_memos_;
+  std::vector<Memo*> filled_memos_;
+  uint64_t library_calls_made_ = 0;
   std::map<std::pair<int64_t, std::string>, Cell> enum_members_;
 };
 

@@ -1,8 +1,11 @@
 // The functions of `math` and `statistics` that CPython implements itself and jobs call for each
 // record. Each is done here only where its exact result is certain.
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 
+#include "base/decimal_word.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/numbers.h"
 
@@ -34,6 +37,27 @@ Cell hypotenuse(const Call& call) {
   constexpr long double kMargin = 0x1p-59L;
   const auto low = static_cast<double>(length * (1 - kMargin));
   return low == static_cast<double>(length * (1 + kMargin)) ? Cell::real(low) : kDeclined;
+}
+
+// Short Decimals with one exponent are in the order of their words, and are the same if equal.
+Cell decimal_median(const Call& call) {
+  static const Instruction kAdd{.op = Op::kBinary, .name = "+"};
+  static const Instruction kDivide{.op = Op::kBinary, .name = "/"};
+  if (!call.takes(1) || !is(call[0], kIndexables) || sequence_of(call[0]).size == 0)
+    return kDeclined;
+  absl::InlinedVector<int64_t, 64> words;
+  for (const Cell item : sequence_of(call[0]).cells()) {
+    if (item.tag != Tag::kDecimal || is_object(item)) return kDeclined;
+    words.push_back(item.word);
+    if (exponent_of(item.word) != exponent_of(words[0])) return kDeclined;
+  }
+  auto* const middle = words.begin() + words.size() / 2;
+  std::nth_element(words.begin(), middle, words.end());
+  if (words.size() % 2 != 0) return {Tag::kDecimal, *middle};
+  const Cell pair[] = {{Tag::kDecimal, *std::max_element(words.begin(), middle)},
+                       {Tag::kDecimal, *middle}};
+  const Cell halving[] = {decimal_arithmetic({call.machine, kAdd, pair}), Cell::integer(2)};
+  return halving[0].bound() ? decimal_arithmetic({call.machine, kDivide, halving}) : kDeclined;
 }
 
 Cell median(const Call& call) {
@@ -85,6 +109,7 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallLibrary, "math.fsum", exact_sum},
     {Op::kCallLibrary, "statistics.fmean", exact_sum},
     {Op::kCallLibrary, "statistics.median", median},
+    {Op::kCallLibrary, "statistics.median", decimal_median},
 };
 
 }  // namespace

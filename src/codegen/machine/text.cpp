@@ -4,10 +4,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "codegen/machine/builtins.h"
-#include "codegen/machine/decimals.h"
 #include "codegen/machine/iterate.h"
 
 namespace chunkwise::codegen {
@@ -41,9 +39,8 @@ Cell subscript(const Call& call) {
 // The bounds come as separate arguments, so that the memo can hold them.
 Cell slice(const Call& call) {
   Heap& heap = call.machine.heap();
-  const Cell bounds =
-      call.size() == 4 ? heap.sequence(Tag::kSlice, call.arguments.subspan(1)) : call[1];
-  if (!is_str(call[0]) || bounds.tag != Tag::kSlice) return kDeclined;
+  if (!is_str(call[0]) || (call.size() != 4 && call[1].tag != Tag::kSlice)) return kDeclined;
+  const Cell* bounds = call.size() == 4 ? &call.arguments[1] : sequence_of(call[1]).items;
   const SliceRange range = resolve_slice(bounds, atom_of(call[0]).size);
   if (is_ascii(call[0]) && range.step == 1)
     return heap.str(text_of(call[0]).substr(range.start, range.count));
@@ -54,8 +51,8 @@ Cell slice(const Call& call) {
   return heap.str(result);
 }
 
-Cell concatenate(const Call& call) {
-  if (!takes_strs(call, call.size())) return kDeclined;
+Cell add_strs(const Call& call) {
+  if (!takes_strs(call, 2)) return kDeclined;
   fmt::memory_buffer result;
   for (const Cell part : call.arguments)
     result.append(text_of(part));
@@ -182,51 +179,10 @@ Cell all_ascii(const Call& call) {
   return takes_strs(call, 1) ? Cell::boolean(is_ascii(call[0])) : kDeclined;
 }
 
-Cell plain_text(Machine& machine, Cell value) {
-  if (is_str(value)) return value;
-  if (const auto decimal = value.tag == Tag::kDecimal ? small_decimal(value) : std::nullopt) {
-    // The context says whether an exponent is written with a capital.
-    const std::string text = to_string(*decimal);
-    return text.find('E') == kNowhere ? machine.heap().str(text) : kDeclined;
-  }
-  if (value.tag == Tag::kFloat) {
-    // In this range neither fmt nor Python uses an exponent.
-    const double number = value.as_float();
-    if (!(std::fabs(number) >= 1e-4 && std::fabs(number) < 1e15)) return kDeclined;
-    return machine.heap().str(
-        fmt::format("{}{}", number, number == std::trunc(number) ? ".0" : ""));
-  }
-  if (value.tag != Tag::kInt) return kDeclined;
-  const fmt::format_int digits(value.word);
-  return machine.heap().str({digits.data(), digits.size()});
-}
-
-Cell make_str(const Call& call) {
-  if (call.takes(0)) return call.machine.heap().str("");
-  return call.takes(1) ? plain_text(call.machine, call[0]) : kDeclined;
-}
-
-Cell format(const Call& call) {
-  const std::string& conversion = call.operation.name;
-  if (call.size() == 2 && !is_str(call[1])) return kDeclined;
-  const std::string_view spec = call.size() == 2 ? text_of(call[1]) : "";
-  if (spec.empty() && (conversion.empty() || conversion == "s"))
-    return plain_text(call.machine, call[0]);
-  // ".2f" and the like.
-  if (!conversion.empty() || call[0].tag != Tag::kFloat || !std::isfinite(call[0].as_float()) ||
-      spec.size() != 3 || spec[0] != '.' || !absl::ascii_isdigit(spec[1]) || spec[2] != 'f') {
-    return kDeclined;
-  }
-  return call.machine.heap().str(fmt::format("{:.{}f}", call[0].as_float(), spec[1] - '0'));
-}
-
 constexpr BuiltinEntry kBuiltins[] = {
     {Op::kGetItem, "", subscript},
     {Op::kGetItem, "", slice},
-    {Op::kConcatenate, "", concatenate},
-    {Op::kBinary, "+", concatenate},
-    {Op::kFormat, "", format},
-    {Op::kCallLibrary, "builtins.str", make_str},
+    {Op::kBinary, "+", add_strs},
     {Op::kCallMethod, "join", join},
     {Op::kCallMethod, "startswith", has_affix},
     {Op::kCallMethod, "endswith", has_affix},

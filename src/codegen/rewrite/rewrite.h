@@ -1,0 +1,29 @@
+// Changes to a copy of a piece program that make its native code quicker. None can be seen from
+// outside a kernel, so the other engine and the driver keep the program as it was.
+#pragma once
+
+#include "program/program.h"
+
+namespace chunkwise::codegen {
+
+struct RewrittenProgram {
+  Program program;
+  // They catch up on what the body has put off, and run before a kernel returns.
+  std::vector<FunctionIndex> settlers;
+};
+
+// An empty container that one branch alone uses, as with `setdefault(key, [])`, is made there.
+void delay_empty_containers(Function& function);
+
+// Trims a sliding window only as far as its one test needs. See windows.cpp.
+void trim_windows_lazily(RewrittenProgram& rewritten);
+
+inline RewrittenProgram rewrite(const Program& program) {
+  RewrittenProgram rewritten{program};
+  for (Function& function : rewritten.program.functions)
+    delay_empty_containers(function);
+  trim_windows_lazily(rewritten);
+  return rewritten;
+}
+
+}  // namespace chunkwise::codegen
