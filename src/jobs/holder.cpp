@@ -85,6 +85,7 @@ HolderRole::HolderRole(Context& context)
     : context_(context),
       queue_(context.env, context.crowding, context.executor.slots(),
              context.settings.waiting_pieces),
+      kept_(context.settings.kept_result_bytes),
       service_(context.env.rpc()) {
   service_.serve<RunOnHolder>([this](RunOnHolder call) {
     const Duration left(call.sent.nanoseconds_left);
@@ -195,6 +196,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
             co_await load_code(round)};
   const auto counted = context_.crowding.count(round.user);
   work.trace = context_.traces.begin(order, parts);
+  answer.tiles = kept_.take(round, order.share, parts);
   const Time planning = context_.env.now();
   work.pieces = plan_pieces(round, order.share, parts, [&](double cost) {
     return std::max(piece_count(round, cost), least_piece_count(round, cost));
@@ -255,8 +257,8 @@ size_t HolderRole::piece_count(const Round& round, double cost) const {
   // Pieces share the work, but what they repeat is merged in one place.
   const double width = std::min(slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
   const double wanted = std::max(kEvenPieceSeconds, kWorkPerRepeat * repeated);
-  const double waves = std::max(std::ceil(seconds / width / longest),
-                                std::min(kMostEvenWaves, std::floor(seconds / width / wanted)));
+  const double even = width > 1 ? std::min(kMostEvenWaves, std::floor(seconds / width / wanted)) : 1;
+  const double waves = std::max(std::ceil(seconds / width / longest), even);
   return static_cast<size_t>(std::min(most, waves * std::ceil(width)));
 }
 
@@ -305,6 +307,7 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
       {work.round.user, queue_.due(work.arrival, work.total, work.started), predicted});
   const Time began = context_.env.now();
   KeyInterval keys = planned.piece.interval;
+  std::optional<KeptResults::Inputs> inputs = kept_.inputs_of(work.round, planned);
   const RunId first_run = context_.depot.name_piece();
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views), std::move(sides), first_run,
@@ -324,6 +327,7 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
     bytes += run.describe({}).bytes;
   }
   context_.programs.observe_size(work.round, planned.cost, bytes);
+  if (inputs && result.runs.empty()) kept_.keep(work.round, std::move(*inputs), result.partial);
   if (!result.runs.empty()) {
     co_await context_.depot.keep_runs(work.round.source.inventory, first_run,
                                       std::move(result.runs));

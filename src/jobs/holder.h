@@ -3,6 +3,7 @@
 #pragma once
 
 #include "jobs/context.h"
+#include "jobs/kept_results.h"
 #include "jobs/piece_queue.h"
 #include "jobs/pieces.h"
 
@@ -31,6 +32,7 @@ class HolderRole {
 
   Context& context_;
   PieceQueue queue_;
+  KeptResults kept_;
   uint64_t rounds_ = 0;
   Service service_;
 };
