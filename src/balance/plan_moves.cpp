@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kSetsPerNode = 2;
 constexpr double kNeighbourBonus = 4;
+constexpr double kHeavyTolerances = 3;
 constexpr double kRounding = 1e-9;
 
 // By how much the nodes that `range` leaves outweigh those that it goes to, even after the move,
@@ -139,8 +140,12 @@ class NodeShares {
 
   const Nodes* best_set(const DraftRange& range, DraftCell& cell, const Nodes* neighbours) {
     const Bounds& bounds = bounds_[&cell - draft_.cells().data()];
-    const double least_gain =
-        std::max(bounds.least_gain, draft_.settings().least_gap() - range.weight);
+    // Light partners hide a heavy node in the sums of its sets, so for it any gain will do.
+    const bool on_heavy_node = std::ranges::any_of(range.holders, [&](NodeId id) {
+      return loads_.at(id) > bounds.mean + kHeavyTolerances * bounds.least_gain;
+    });
+    const double least_gain = std::max(on_heavy_node ? kRounding * range.weight : bounds.least_gain,
+                                       draft_.settings().least_gap() - range.weight);
     auto could_gain = [&](NodeId id) {
       return loads_.at(id) - bounds.lightest - range.weight > least_gain;
     };

@@ -47,13 +47,18 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
   if (copies == 0 || nodes.size() < copies) return sets;
   // As many sets as nodes, so that each node is in `copies` of them when the domains allow it.
   std::vector<size_t> uses(nodes.size());
+  // A node's sets share no other node where they can. Work then passes through them from a slow
+  // node to any in the cell; if they repeated, each would be as slow as its own three nodes.
+  std::vector<std::vector<size_t>> partners(nodes.size());
   while (sets.size() < nodes.size()) {
     Nodes set;
+    std::vector<size_t> members;
+    std::vector<size_t> met(nodes.size());
     auto cost = [&](size_t index) {
       const std::string& domain = layout.node(nodes[index])->domain;
       auto alike = std::ranges::count_if(
           set, [&](NodeId member) { return layout.node(member)->domain == domain; });
-      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index]);
+      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index]);
     };
     while (set.size() < copies) {
       size_t best = 0;
@@ -62,6 +67,13 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
       }
       ++uses[best];
       set.push_back(nodes[best]);
+      members.push_back(best);
+      for (const size_t partner : partners[best]) {
+        ++met[partner];
+      }
+    }
+    for (const size_t member : members) {
+      partners[member].insert(partners[member].end(), members.begin(), members.end());
     }
     sets.push_back(std::move(set));
   }
