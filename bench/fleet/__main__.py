@@ -21,6 +21,7 @@ COMMANDS = {
     "drive": "run one part of a plan's jobs and writes",
     "tend": "run beside the node at --address, noting its costs and injecting its faults",
     "report": "print the figures of a folder of logs",
+    "plot": "draw a folder of logs, with matplotlib",
     "verify": "check answers in a folder of logs",
 }
 
@@ -47,15 +48,15 @@ def parse_options() -> argparse.Namespace:
     add(f"stage {running}", "--parts", int, "how many there are")
     add(running, "--plan", Path, "a file like those in plans/")
     add(running, "--start", float, "when it begins, in Unix time")
-    add(f"{running} report verify", "--logs", Path, "the folder of logs")
+    add(f"{running} report plot verify", "--logs", Path, "the folder of logs")
     add("drive", "--nodes", int, "the cluster's size, by which write rates are multiplied")
-    add("drive", "--without", str, "JOB,... to leave out", "")
     add("drive", "--first-batch", int, "for fresh records on a table that an earlier run wrote", 0)
     add("tend", "--pid-file", Path, "holds the node's process id")
     add("tend", "--restart", str, "a shell command that starts the node and writes that file")
     add("tend", "--dir", Path, "the node's folder")
     add("tend", "--domain", int, "the number of its failure domain; a plan's faults hit 0", 1)
     add("report", "--phases", str, "NAME,... to show by job and by method", "")
+    add("plot", "--to", Path, "the picture's file")
     add("verify", "--each", int, "answers of each job: so many at faults, and so many others", 1)
     return parser.parse_args()
 
@@ -80,7 +81,7 @@ def tend(options: argparse.Namespace, target: Target) -> None:
 
 
 def drive(options: argparse.Namespace, target: Target, dataset: Dataset) -> None:
-    plan = Plan.read(options.plan, options.start, options.without.split(","))
+    plan = Plan.read(options.plan, options.start)
     driver = Driver(target, dataset, plan, options.nodes, options.part, options.parts)
     with contextlib.closing(logbook.Logbook(options.logs / f"clients{options.part}")) as log:
         driver.run(log, options.first_batch)
@@ -106,6 +107,10 @@ def main() -> int:
         return 0 if verify.verify(logbook.read(options.logs), options.each) else 1
     if options.command == "report":
         print_report(logbook.read(options.logs), options.phases.split(","))
+    elif options.command == "plot":
+        from .plots import plot  # The machines under test need not have matplotlib.
+
+        plot(logbook.read(options.logs), options.to)
     elif options.command == "tend":
         tend(options, Target(options.credentials, [options.address]))
     else:

@@ -160,7 +160,6 @@ class Driver:
                     held=[min(held, default=0), max(held, default=0)],
                     untrimmed=status["epoch"] - status["trim_epoch"],
                 )
-            self._log.flush()
             time.sleep(STATUS_INTERVAL)
 
 

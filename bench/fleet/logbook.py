@@ -4,9 +4,12 @@ import contextlib
 import gzip
 import json
 import threading
+import time
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
+
+FLUSH_INTERVAL = 1.0
 
 Entry = dict[str, Any]
 Entries = dict[str, list[Entry]]  # By kind.
@@ -17,11 +20,15 @@ class Logbook:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._file = gzip.open(f"{path}.jsonl.gz", "xt", compresslevel=4)
         self._lock = threading.Lock()
+        self._flushed = 0.0
 
     def add(self, kind: str, **fields: object) -> None:
         line = json.dumps({"kind": kind, **fields}, separators=(",", ":")) + "\n"
         with self._lock:
             self._file.write(line)
+            if time.monotonic() > self._flushed + FLUSH_INTERVAL:
+                self._file.flush()
+                self._flushed = time.monotonic()
 
     def flush(self) -> None:
         with self._lock:

@@ -36,13 +36,13 @@ class Plan:
     clients: int
 
     @staticmethod
-    def read(path: Path, start: float, without: Sequence[str] = ()) -> "Plan":
-        """`without` names jobs to leave out of every phase."""
+    def read(path: Path, start: float) -> "Plan":
         text = tomllib.loads(path.read_text())
         phases = []
         for fields in text["phases"]:
-            times = fields.pop("times", 1)
-            phase = Phase(**{**text.get("defaults", {}), **fields})
+            fields = {**text.get("defaults", {}), **fields}
+            times, without = fields.pop("times", 1), fields.pop("leave_out", ())
+            phase = Phase(**fields)
             jobs = [job for job in phase.jobs if job not in without]
             for number in range(1, times + 1):
                 name = f"{phase.name} {number}" if times > 1 else phase.name
