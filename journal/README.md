@@ -34,6 +34,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Carried state: guess, check, repair](carried-state.md)
 - [Catching a loop at the table, not at the `for`](loop-entry.md)
 - [Finding folds: evaluate the code, do not match it](finding-folds.md)
+- [Views: not building the adjacency dict](views.md)
 - [Native code: values, types and memory](native-types.md)
 - [Native code: the filter and the sums](native-filter.md)
 

@@ -95,3 +95,29 @@ modes and engines.
 The last kind came up twice in 15,608 programs, but in 10 of 132 written for it, so a clean run says little
 about faults that need three statements to agree. The generator has no helper functions, `try`, `del` of
 entries, early exits or second loop.
+
+## Generators for the new state
+
+`random_aliases.py` gained helpers, `try`, deletions, exits and a second loop. Of 2,500 jobs 8 were wrong, all for one
+reason: a list that had to stay in the driver did, but a tuple around it was sent as a copy. After the fix, none of 8,000 were.
+
+Three generators were written for views and held collections. `soak.py` shrinks a wrong job by deleting statements.
+
+| generator | jobs | really held or a view | wrong |
+|---|--:|--:|--:|
+| `random_collections.py`, plain keys | 15,000 | 68% | 0 |
+| the same, with colliding and awkward keys and shared lists | 14,500 | 71% | 1 |
+| `random_sources.py`: the old generator's loops over a held collection | 1,000 | 68% | 0 |
+| `random_views.py` | 7,500 | 26% | 0 |
+
+About 170 jobs written by reading the code found far more than the generators did:
+
+| job | what went wrong |
+|---|---|
+| `v = d.items(); v is v` | each use made a new real view |
+| an instance whose attribute is held, returned or deep-copied beside that collection | the stand-in and the real one were pickled as two objects |
+| a Counter with an attribute; a subclass of `UserDict` | library code saw what the flow analysis had not followed |
+| `defaultdict(lambda: z[0])`, looked into by a pass before `z` changes | the insertions were skipped as unseen |
+| a set that had been emptied, or made by `a \| b`, and that a pass then adds to | its order depends on its table's history |
+| `getcontext().flags` after a pass | pieces raise flags in contexts of their own |
+| a key with a lone surrogate | an internal error |

@@ -18,8 +18,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// Building costs about as much as this many records for each entry that a stand-in counts.
-constexpr uint64_t kRecordsPerEntry = 8;
+// A whole pass gets through about this many records in a stand-in's unit of cost.
+constexpr uint64_t kRecordsPerEntry = 16;
 
 // Hears how large the table is, which every round says.
 class SizedLink : public TableLink {

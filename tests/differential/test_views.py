@@ -1,6 +1,7 @@
 """Dicts and sets by the leading key that are never built; see src/driver/view.h."""
 
 import functools
+import pickle
 import random
 
 import pytest
@@ -40,6 +41,29 @@ def test_a_walk_reads_only_its_community_in_batches(source):
     assert run.modes == {"parallel"}, run.reasons
     assert 0 < records_read(run) <= len(payments().rows) / 4
     assert sum(each["rounds"] for each in run.passes) <= 20
+
+
+def test_a_recursive_walk_reads_no_further_than_its_depth():
+    source = """
+        from collections import defaultdict
+        def job(txns):
+            graph, seen, visited = defaultdict(list), {3}, set()
+            for t in txns:
+                graph[t.account].append(2 * t.account + t.seq % 2)
+            def visit(node, depth):
+                visited.add(node)
+                for other in graph[node]:
+                    if other not in seen:
+                        seen.add(other)
+                        if depth < 4:
+                            visit(other, depth + 1)
+            visit(3, 0)
+            return sorted(visited)
+    """
+    rows = [{**payments().rows[0], "account": i // 2, "seq": i} for i in range(800)]
+    run = check(source, tables.Table(payments().columns, payments().key, rows), cuts=[40])
+    assert records_read(run) == 2 * len(pickle.loads(run.value)) == 62
+    assert run.passes[0]["rounds"] == 5
 
 
 @pytest.mark.parametrize("source", load("not_views.txt"))

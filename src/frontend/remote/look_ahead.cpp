@@ -17,12 +17,12 @@ constexpr int kFramesSearched = 3;
 constexpr int64_t kCreditPerTrip = 20'000;
 constexpr size_t kLargestBatch = 1 << 18;
 constexpr size_t kLongestEntry = 6;
-constexpr uint64_t kLeastBatch = 256;
-constexpr uint64_t kGuessesPerLookup = 16;
-// A walk by levels needs no more trips than this for most questions.
-constexpr uint64_t kTripsBeforeFollowing = 4;
-constexpr uint64_t kFollowedPerTrip = 16;
-constexpr size_t kMostFollowed = 1024;
+constexpr uint64_t kFirstGuesses = 256;
+constexpr uint64_t kGuessesPerLookup = 12;
+// This many keys cost about as much as the trip itself.
+constexpr uint64_t kLeastGuesses = 32;
+constexpr size_t kMostParents = 8;
+constexpr size_t kMostKeysKept = 1 << 16;
 
 // Lower is likelier to hold what comes next. None for what is no container.
 std::optional<int> rank_of(py::handle object) {
@@ -60,6 +60,12 @@ std::span<PyObject* const> items_of(py::handle object) {
   PyObject* const raw = object.ptr();
   if (!PyList_Check(raw) && !PyTuple_Check(raw)) return {};
   return {PySequence_Fast_ITEMS(raw), static_cast<size_t>(Py_SIZE(raw))};
+}
+
+// Such a set or dict is no frontier. One of the job's own objects is not asked for equality.
+bool holds_what_was_seen(const py::object& container, py::handle first_key) {
+  return py::len(container) > 0 && is_like(*container.begin(), first_key) &&
+         container.contains(first_key);
 }
 
 // Visits each item of a container at position 0, and then its own items, fields or attributes. Runs
@@ -105,14 +111,28 @@ bool is_plain_key(py::handle object) {
 
 class LookAhead::Batch {
  public:
-  Batch(py::handle key, const py::dict& known) : needed_(key), known_(known) { add(key); }
+  Batch(py::handle key, const py::dict& known, size_t most)
+      : needed_(key), known_(known), most_(most) {
+    add(key);
+  }
 
   py::handle needed() const { return needed_; }
   size_t size() const { return keys_.size(); }
+  bool is_full() const { return keys_.size() >= most_; }
   std::vector<py::object> take() { return std::move(keys_); }
 
   void consider(py::handle item) {
-    if (is_like(item, needed_) && !known_.contains(item) && !taken_.contains(item)) add(item);
+    if (is_full() || !is_like(item, needed_)) return;
+    if (!known_.contains(item) && !taken_.contains(item)) add(item);
+  }
+
+  // A queue's or a heap's entry often holds a key beside its priority, or the path to it.
+  void consider_entry(py::handle entry) {
+    consider(entry);
+    const std::span<PyObject* const> parts = items_of(entry);
+    for (PyObject* part : parts.size() <= kLongestEntry ? parts : parts.last(1)) {
+      consider(part);
+    }
   }
 
  private:
@@ -123,52 +143,82 @@ class LookAhead::Batch {
 
   py::handle needed_;
   const py::dict& known_;
+  size_t most_;
   py::set taken_;
   std::vector<py::object> keys_;
 };
 
-void LookAhead::note_arrival(py::handle value) {
-  if (!rank_of(value)) return;
-  arrivals_.push_back(py::reinterpret_borrow<py::object>(value));
-  if (arrivals_.size() > kMostFollowed) arrivals_.pop_front();
+void LookAhead::remember_level(const std::vector<py::object>& keys) {
+  if (level_of_.size() + keys.size() > kMostKeysKept) {
+    levels_.clear();
+    level_of_.clear();
+  }
+  if (keys.size() > kMostKeysKept) return;
+  const py::int_ index(levels_.size());
+  levels_.emplace_back(keys.begin(), keys.end());
+  for (const py::object& key : keys) {
+    level_of_[key] = index;
+  }
 }
 
 std::vector<py::object> LookAhead::keys_like(py::handle key, const py::dict& known) {
-  Batch batch(key, known);
+  const uint64_t earned = kFirstGuesses + kGuessesPerLookup * lookups_;
+  Batch batch(
+      key, known,
+      std::clamp<uint64_t>(earned - std::min(earned, guesses_), kLeastGuesses, kLargestBatch));
   credit_ += kCreditPerTrip;
   add_from_containers(batch);
-  if (++trips_ > kTripsBeforeFollowing) add_from_values(batch);
-  return batch.take();
+  if (batch.size() < kLeastGuesses) add_from_values(batch, known);
+  guesses_ += batch.size();
+  if (!first_key_) first_key_ = py::reinterpret_borrow<py::object>(key);
+  std::vector<py::object> keys = batch.take();
+  remember_level(keys);
+  return keys;
 }
 
-// A container that has nothing to do with the walk costs no more than the walk has so far.
 void LookAhead::add_from_containers(Batch& batch) {
-  const size_t most = std::min<uint64_t>(kLeastBatch + kGuessesPerLookup * lookups_, kLargestBatch);
+  const auto has_room = [&] { return !batch.is_full() && --credit_ > 0; };
   for (const py::object& container : containers_at_hand()) {
-    for (py::handle item : container) {
-      if (batch.size() >= most || credit_ <= 0) return;
-      --credit_;
-      batch.consider(item);
-      // A queue's or a heap's entries often hold a key beside its priority, or the path to it.
-      const std::span<PyObject* const> parts = items_of(item);
-      for (PyObject* part : parts.size() <= kLongestEntry ? parts : parts.last(1)) {
-        batch.consider(part);
+    // A heap is taken from its front, and a stack from its back.
+    if (const std::span<PyObject* const> items = items_of(container); !items.empty()) {
+      for (size_t i = 0; i < items.size() && has_room(); ++i) {
+        batch.consider_entry(items[i % 2 == 0 ? i / 2 : items.size() - 1 - i / 2]);
       }
+      continue;
+    }
+    if (*rank_of(container) > 1 && first_key_ && holds_what_was_seen(container, first_key_))
+      continue;
+    for (auto item = container.begin(); item != container.end() && has_room(); ++item) {
+      batch.consider_entry(*item);
     }
   }
 }
 
-void LookAhead::add_from_values(Batch& batch) {
-  if (!followed_ && last_used_ && rank_of(last_used_)) {
-    for_each_part(last_used_, credit_, [&](size_t position, py::handle part) {
-      if (is_like(part, batch.needed()) && part.equal(batch.needed())) followed_ = position;
+void LookAhead::add_from_values(Batch& batch, const py::dict& known) {
+  const auto search = [&](py::handle key, auto visit) {
+    PyObject* const value = PyDict_GetItem(known.ptr(), key.ptr());
+    if (value != nullptr && rank_of(value)) for_each_part(value, credit_, visit);
+  };
+  std::optional<size_t> followed;
+  const auto names_it = [&](py::handle key) {
+    search(key, [&](size_t position, py::handle part) {
+      if (is_like(part, batch.needed()) && part.equal(batch.needed())) followed = position;
     });
-  }
-  const size_t most = std::min<uint64_t>(kFollowedPerTrip * trips_, kMostFollowed);
-  for (; followed_ && batch.size() < most && !arrivals_.empty(); arrivals_.pop_front()) {
-    for_each_part(arrivals_.front(), credit_, [&](size_t position, py::handle part) {
-      if (position == followed_ && batch.size() < 2 * most) batch.consider(part);
-    });
+    return followed.has_value();
+  };
+  if (previous_ && names_it(previous_)) parents_.push_front(previous_);
+  if (parents_.size() > kMostParents) parents_.pop_back();
+  const auto parent = std::ranges::find_if(parents_, names_it);
+  if (parent == parents_.end()) return;
+
+  const auto add = [&](size_t position, py::handle part) {
+    if (position == followed) batch.consider(part);
+  };
+  search(*parent, add);
+  if (!level_of_.contains(*parent)) return;
+  for (auto& level = levels_[level_of_[*parent].cast<size_t>()];
+       !level.empty() && !batch.is_full() && credit_ > 0; level.pop_front()) {
+    search(level.front(), add);
   }
 }
 

@@ -1,14 +1,14 @@
 // Guesses which keys the job will look up next, so that they are fetched with the one that it needs
 // now. They are those in the queues, lists and sets of the running functions: a walk's frontier is
-// in one of them, whatever it is called. A walk that keeps missing, as a recursive one does, also
-// gets the keys that are named in the values fetched so far. A wrong guess costs only time. For the
-// driver's thread.
+// in one of them, whatever it is called. A depth-first walk has no frontier, so it gets the keys
+// that are named beside the one it needs: the rest of that level. A wrong guess costs only time,
+// and guesses are rationed by the lookups so far. For the driver's thread.
 #pragma once
 
 #include <pybind11/pybind11.h>
 
 #include <deque>
-#include <optional>
+#include <utility>
 #include <vector>
 
 namespace chunkwise {
@@ -21,11 +21,11 @@ bool is_plain_key(py::handle object);
 class LookAhead {
  public:
   // Each lookup pays for some searching, so that a large set is not searched at every miss.
-  void count_lookup() { ++lookups_, credit_ += kCreditPerLookup; }
-
-  // A value that the job has been given, and one that has been fetched.
-  void note_use(py::handle value) { last_used_ = py::reinterpret_borrow<py::object>(value); }
-  void note_arrival(py::handle value);
+  void count_lookup(py::handle key) {
+    ++lookups_;
+    credit_ += kCreditPerLookup;
+    previous_ = std::exchange(current_, py::reinterpret_borrow<py::object>(key));
+  }
 
   // `key`, and then others of its type that are not in `known`.
   std::vector<py::object> keys_like(py::handle key, const py::dict& known);
@@ -40,15 +40,20 @@ class LookAhead {
   class Batch;
 
   void add_from_containers(Batch& batch);
-  void add_from_values(Batch& batch);
+  void add_from_values(Batch& batch, const py::dict& known);
+  void remember_level(const std::vector<py::object>& keys);
 
+  // It keeps keys and no values, whose reference counts must show who else holds them.
   int64_t credit_ = 0;
   uint64_t lookups_ = 0;
-  uint64_t trips_ = 0;
-  py::object last_used_;
-  std::deque<py::object> arrivals_;  // The latest, if they have not been searched.
-  // Which part of a value's items is the next key, if the job has been seen to follow one.
-  std::optional<size_t> followed_;
+  uint64_t guesses_ = 0;
+  py::object first_key_;
+  py::object previous_;
+  py::object current_;
+  std::deque<py::object> parents_;  // Those whose values named a key that was missed; newest first.
+  // Each batch's keys, as far as their values have not been searched; and the batch of each key.
+  std::vector<std::deque<py::object>> levels_;
+  py::dict level_of_;
   uint64_t run_ = 1;
 };
 

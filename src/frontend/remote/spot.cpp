@@ -12,14 +12,20 @@
 namespace chunkwise {
 namespace {
 
+// The order of what is added to it depends on what it once had.
+bool is_emptied_set(PyObject* object) {
+  const auto* set = reinterpret_cast<PySetObject*>(object);
+  return set->used == 0 && (set->fill > 0 || set->mask >= PySet_MINSIZE || set->finger > 0);
+}
+
 bool can_be_remote(py::handle object) {
   static const py::handle counter = for_ever(library_object("collections.Counter"));
   static const py::handle default_dict = for_ever(library_object("collections.defaultdict"));
   PyObject* const raw = object.ptr();
   const py::handle type = py::type::handle_of(object);
-  return PyDict_CheckExact(raw) || PySet_CheckExact(raw) || PyList_CheckExact(raw) ||
-         (type.is(counter) && py::len(object.attr("__dict__")) == 0) || type.is(default_dict) ||
-         StandIn::of(object) != nullptr;
+  return PyDict_CheckExact(raw) || (PySet_CheckExact(raw) && !is_emptied_set(raw)) ||
+         PyList_CheckExact(raw) || (type.is(counter) && py::len(object.attr("__dict__")) == 0) ||
+         type.is(default_dict) || StandIn::of(object) != nullptr;
 }
 
 // What the flow calls the variable at `place`; empty if it is no variable.

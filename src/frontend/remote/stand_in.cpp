@@ -113,7 +113,7 @@ std::optional<py::object> StandIn::find(py::handle key) {
     fill(fmt::format("a lookup of a {}", Py_TYPE(key.ptr())->tp_name));
     return std::nullopt;
   }
-  ahead_.count_lookup();
+  ahead_.count_lookup(key);
   PyObject* value = PyDict_GetItemWithError(known_.ptr(), key.ptr());
   if (value == nullptr) {
     if (PyErr_Occurred() != nullptr) throw py::error_already_set();
@@ -123,9 +123,7 @@ std::optional<py::object> StandIn::find(py::handle key) {
     if (!fetched) return std::nullopt;
     value = PyDict_GetItem(known_.ptr(), key.ptr());
   }
-  if (value == absent().ptr()) return py::object();
-  ahead_.note_use(value);
-  return borrowed(value);
+  return value == absent().ptr() ? py::object() : borrowed(value);
 }
 
 void StandIn::prefetch(py::handle keys) {
@@ -148,7 +146,6 @@ bool StandIn::fetch(std::span<const py::object> keys) {
   CW_PROBE("frontend.stand_in_fetch");
   for (size_t i = 0; i < keys.size(); ++i) {
     known_[keys[i]] = (*values)[i] ? py::handle((*values)[i]) : absent();
-    if ((*values)[i]) ahead_.note_arrival((*values)[i]);
   }
   return true;
 }
