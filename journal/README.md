@@ -37,6 +37,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Views: not building the adjacency dict](views.md)
 - [Native code: values, types and memory](native-types.md)
 - [Native code: the filter and the sums](native-filter.md)
+- [What a record costs](cost-per-record.md)
 
 ## Checking and measuring
 

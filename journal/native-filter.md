@@ -59,3 +59,5 @@ surviving row; an array for small int keys, in place of the probe, is the next t
 velocity takes 8 to 10 ns against 0.9. The C++ compares each record with the one `limit` places back
 and has no deque, while we run the analyst's `while` loop. Loops that change the carry on every row,
 as all per-key loops do, get no filter.
+
+[What a record costs](cost-per-record.md) takes these up, and removes the prefetches.
