@@ -94,6 +94,14 @@ bool worth_summarising(size_t addends, size_t groups, size_t min_addends) {
   return addends >= min_addends && addends >= kAddendsPerRun * groups && addends > 0;
 }
 
+// What `run` adds to a sum, to within an ulp.
+double move_of(const FloatRun& run) {
+  if (run.binade == kNanBinade) return NAN;
+  const auto power = std::bit_cast<double>(run.binade << kMantissaBits);
+  if (std::isinf(power)) return power;
+  return std::ldexp(static_cast<double>(run.delta[0]), -kMantissaBits) * power;
+}
+
 FloatAddends floats_of(const CallTable& table) {
   const auto* floats = table.addends.floats();
   return floats != nullptr ? FloatAddends{table.addend_rows, *floats, table.size()}
@@ -267,6 +275,10 @@ void add_roughly(const CallTable& table, std::span<const uint32_t> groups, std::
   }
   for_each_mixed_addend(
       table, [&](uint32_t row, double addend, const Value&) { sums[groups[row]] += addend; });
+  // A retry that was cut differently needs guesses after its neighbours have become runs.
+  for (const FloatRun& run : table.runs) {
+    sums[groups[table.addend_rows[run.position]]] += move_of(run);
+  }
 }
 
 std::unique_ptr<AddendStream> make_rough_sums() {
@@ -281,7 +293,8 @@ bool extend(FloatRun& run, const FloatRun& next) {
   const auto is_near = [](int64_t ulps) {
     return ulps > -int64_t{kBinadeSize} && ulps < int64_t{kBinadeSize};
   };
-  const std::array distances{run.delta[0], run.delta[1], next.delta[0], next.delta[1], next.low, next.high};
+  const std::array distances{run.delta[0],  run.delta[1], next.delta[0],
+                             next.delta[1], next.low,     next.high};
   if (run.binade != next.binade || !std::ranges::all_of(distances, is_near)) return false;
   run.low = std::min(run.low, std::ranges::min(run.delta) + next.low);
   run.high = std::max(run.high, std::ranges::max(run.delta) + next.high);

@@ -66,6 +66,18 @@ TEST(FloatSum, RunsOfNeighbouringPiecesBecomeOne) {
   EXPECT_LT(sum_in_pieces(std::vector(400'000, 0.1), 400).listed, 60);
 }
 
+TEST(FloatSum, RunsCountInTheGuessForALaterPiece) {
+  for (const double addend : {0.1, -0.1}) {
+    CallTable table{.addend_rows = std::vector<uint32_t>(10'000)};
+    table.addends = ValueColumn(std::vector(10'000, addend));
+    double sum = 3000 * addend;
+    make_summariser(std::span(&sum, 1))->finish(table);
+    ASSERT_FALSE(table.runs.empty());
+    add_roughly(table, std::array{0U}, std::span(&sum, 1));
+    EXPECT_NEAR(sum, 13'000 * addend, 1e-8);
+  }
+}
+
 TEST(FloatSum, AddendsThatTie) {
   expect_exact_and_small(
       [](auto& random) { return std::ldexp(static_cast<double>(random() >> 24), -30); });
