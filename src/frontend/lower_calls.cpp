@@ -31,6 +31,15 @@ bool is_bare_super(const Node& node) {
          node.list("args").empty();
 }
 
+// Whether its one argument seems to be an iterator that the library makes, and so no mapping.
+bool takes_tuples(const Node& call) {
+  static const Names makers = {"combinations", "permutations", "product", "pairwise", "zip"};
+  const Nodes arguments = call.list("args");
+  return arguments.size() == 1 && call.list("keywords").empty() &&
+         arguments[0]->kind == Syntax::kCall &&
+         makers.contains(last_name(arguments[0]->at("func")));
+}
+
 const Node& root_of(const Node& expression) {
   const Node* node = &expression;
   while (node->kind == Syntax::kAttribute || node->kind == Syntax::kSubscript) {
@@ -160,10 +169,19 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
     const bool lazy =
         arguments.positional.size() == 1 && arguments.positional.front().form == Form::kGenerator;
     Arguments given = arguments;
-    if (const auto live = lazy && name == "update" ? settled_value(object) : std::nullopt) {
+    const bool loops = name == "update" && (lazy || takes_tuples(call_node));
+    if (const auto live = loops ? settled_value(object) : std::nullopt) {
+      if (!lazy) {
+        const Operand dict = Operand::live(library_object("builtins.dict"));
+        when(emit(Op::kCallLibrary, {given.positional.front(), dict}, "builtins.isinstance"),
+             [&] { out_->stop(""); });
+      }
+      const std::string type = library_name(py::type::handle_of(*live)).value_or("");
+      if (!lazy && type == "collections.Counter") {
+        return call_helper("update_counter", {object, given.positional.front()});
+      }
       Arguments all = given;
       all.prepend(object);
-      const std::string type = library_name(py::type::handle_of(*live)).value_or("");
       if (auto result = call_model(type + ".update", {}, std::move(all))) return *result;
     }
     if (lazy && name == "extend") return call_helper("extend", {object, given.positional.front()});

@@ -26,6 +26,37 @@ OrderHolder holder_of(ClassFlow& flow, VariableIndex variable, const Value& valu
   return flow.is_flat_below(variable, 1) ? OrderHolder::kDictOfFlat : OrderHolder::kDict;
 }
 
+// Whether the variable is a local that only has its items got and set, from the statement with the
+// nest's loop to the end of its function.
+bool is_only_indexed_from_now(const Nest& nest, const Place& place, const std::string& name) {
+  const auto level = std::ranges::find_if(nest, [&](const NestedLoop& each) {
+    return !Models::get().holds(*each.loop) && Place::in_frame(each.frame, name) == place;
+  });
+  const Node* function =
+      level != nest.end() ? owner_of(name, level->loop->enclosing_scope()) : nullptr;
+  if (function == nullptr || function->scope->escaping.contains(name)) return false;
+  // What a loop at the top of the function goes through has been evaluated for the last time.
+  const Node* whole = level->loop->parent->is_comprehension() ? level->loop->parent : level->loop;
+  const Node* source = whole->child("iter");
+  for (const Node* above = whole->parent; above != function; above = above->parent) {
+    if (above->is_loop() || above->scope) source = nullptr;
+  }
+  bool reached = false;
+  bool only = true;
+  for (const Node* statement : function->list("body")) {
+    reached = reached || level->loop->is_inside(*statement);
+    if (!reached) continue;
+    walk(*statement, [&](const Node& node) {
+      if (&node == source) return false;
+      only = only &&
+             (!node.is_name(name) || (node.parent->kind == Syntax::kSubscript &&
+                                      node.role == "value" && node.parent->word("ctx") != "Del"));
+      return only;
+    });
+  }
+  return reached && only;
+}
+
 }  // namespace
 
 void Lowerer::describe_variables() {
@@ -51,7 +82,10 @@ void Lowerer::describe_variables() {
     });
   }
   for (const auto& [index, spot] : result_.spots) {
-    facts[index].keys_seen = spot.uses().searched || spot.uses().whole;
+    facts[index].keys_seen =
+        (spot.uses().searched || spot.uses().whole) &&
+        !(spot.holders() == 1 &&
+          is_only_indexed_from_now(nest_, result_.places[index], program_.variables[index].name));
   }
   // The driver runs code that was not lowered, which may look at anything.
   if (stops_for_code_ || raise_reads_state_) return;

@@ -11,7 +11,7 @@ namespace chunkwise {
 struct WorkerSettings {
   uint32_t workers = 0;  // 0: one for each core that the node may use.
   uint64_t job_memory_bytes = kDefaultJobMemoryBytes;
-  uint64_t hold_above = 200'000;
+  uint64_t hold_above = 32'000;
   Duration worker_idle_time = 5min;
   bool portable_math = false;
 

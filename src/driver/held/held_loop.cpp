@@ -45,14 +45,17 @@ HeldLoop::HeldLoop(const StreamContext& context, const Nest& nest, LiveLoop& loo
 
 bool HeldLoop::prepare() {
   std::vector<VariableIndex> unusable;
+  std::vector<VariableIndex> tiny;
   for (const auto& [index, stand_in] : loop_.stand_ins) {
     if (loop_.lowered.facts[index].held) {
       origins_.push_back({stand_in, HeldRemote::of(stand_in), index});
+      if (source_ == nullptr && origins_.back().remote->is_tiny()) tiny.push_back(index);
     } else {
       unusable.push_back(index);
     }
   }
   if (fill(unusable, "a pass, after the driver's own use of it")) return true;
+  if (fill(tiny, "a pass, whose pieces can all have a copy")) return true;
   if (source_ != nullptr) origins_.push_back({source_->owner, source_->remote});
   if (origins_.empty()) return false;
   trace_elements();
@@ -181,7 +184,9 @@ void HeldLoop::commit(const Holding& holding, bool stopped) {
     note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
     CW_PROBE("driver.held");
     if (old != before.variables.end()) {
-      StandIn::of(loop_.stand_ins.at(index))->replace(remote);
+      StandIn& changed = *StandIn::of(loop_.stand_ins.at(index));
+      remote->succeed(static_cast<const HeldRemote&>(*changed.remote()), name);
+      changed.replace(remote);
     } else {
       loop_.spots.at(index).install(remote);
     }

@@ -14,7 +14,7 @@ struct HeldSource {
   py::object owner;
   EntryPart part = EntryPart::kKeys;
   HeldRemote::Ptr remote;
-  Stretch rows;  // Those that remain.
+  HeldRows rows;  // Those that remain.
   bool write_back = false;
 };
 

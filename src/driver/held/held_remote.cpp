@@ -14,6 +14,9 @@ namespace {
 // A list's first items are read without numbering the rest.
 constexpr uint64_t kHeadRows = 4096;
 
+// For each entry of Holding::threshold.
+constexpr uint64_t kTinyBytesPerEntry = 8;
+
 // What Python's objects take, roughly.
 constexpr uint64_t kBytesPerEntry = 150;
 constexpr uint64_t kGrowthOfBytes = 8;
@@ -61,7 +64,7 @@ HeldCollection::Ptr HeldRemote::whole() {
   return rows_.held;
 }
 
-Stretch HeldRemote::in_order() {
+HeldRows HeldRemote::in_order() {
   if (is_list()) return rows_;
   HeldCollection::Ptr& ordered = *ordered_;
   if (!ordered && rows_.held->format.value) ordered = put_in_order(rows_.held);
@@ -73,6 +76,18 @@ bool HeldRemote::fits_in_driver() const {
   const ScratchTable& table = rows_.held->table->table();
   const double share = static_cast<double>(size_) / std::max<uint64_t>(table.rows, 1);
   return size_ * kBytesPerEntry + share * table.bytes * kGrowthOfBytes < driver_memory() / 2;
+}
+
+bool HeldRemote::is_tiny() const {
+  return rows_.held->table->table().bytes < kTinyBytesPerEntry * Holding::threshold;
+}
+
+// Its rows do not give the order of a set that they were not added to one by one.
+void HeldRemote::succeed(const HeldRemote& before, const std::string& name) {
+  if (!before.build_) return;
+  build_ = [name]() -> py::object {
+    give_up_holding(name, "its order is needed after a pass has changed it");
+  };
 }
 
 uint64_t HeldRemote::fill_cost() const {
@@ -178,6 +193,13 @@ HeldEntries::Ptr HeldRemote::copy(py::handle empty) {
   copy->build_ = build_;
   if (*ordered_ && !PySet_Check(empty.ptr())) *copy->ordered_ = retyped(**ordered_, empty);
   return copy;
+}
+
+HeldEntries::Ptr HeldRemote::copy_keys(py::handle empty) {
+  if (!rows_.held->format.value) return copy(empty);
+  const auto keys = std::make_shared<HeldCollection>(*retyped(*rows_.held, empty));
+  keys->format.value = keys->format.key;
+  return relative(keys);
 }
 
 HeldEntries::Ptr HeldRemote::as_set(std::function<py::object()> build) {

@@ -9,7 +9,7 @@
 namespace chunkwise {
 
 // Some rows of a held collection's table.
-struct Stretch {
+struct HeldRows {
   HeldCollection::Ptr held;
   KeySet keys = KeySet::all();
 };
@@ -27,12 +27,16 @@ class HeldRemote final : public HeldEntries {
   // For a pass that looks into it, or changes it.
   HeldCollection::Ptr whole();
   // For a loop over it. A set that is in order is a list.
-  Stretch in_order();
-  Stretch in_any_order() const { return rows_; }
+  HeldRows in_order();
+  HeldRows in_any_order() const { return rows_; }
 
   Kinship& kin() { return kin_; }
   Kinship::Outlet outlet() const { return outlet_; }
   bool fits_in_driver() const;
+  // Whether it costs less to send it to every piece than to join it.
+  bool is_tiny() const;
+  // For one that a pass has made from `before`.
+  void succeed(const HeldRemote& before, const std::string& name);
 
   std::optional<std::vector<py::object>> fetch(std::span<const py::object> keys) override;
   py::object fill(py::handle collection) override;
@@ -45,6 +49,7 @@ class HeldRemote final : public HeldEntries {
   Type key_type() const override;
   Type value_type() const override;
   HeldEntries::Ptr copy(py::handle empty) override;
+  HeldEntries::Ptr copy_keys(py::handle empty) override;
   HeldEntries::Ptr as_set(std::function<py::object()> build) override;
   HeldEntries::Ptr slice(uint64_t begin, uint64_t end) override;
   HeldEntries::Ptr sorted(bool paired, bool reverse) override;
@@ -64,7 +69,7 @@ class HeldRemote final : public HeldEntries {
   py::object lent(py::object value);
 
   const StreamContext& context_;
-  Stretch rows_;
+  HeldRows rows_;
   uint64_t size_;
   // Set for a list whose positions have no gaps: that of its first item.
   std::optional<int64_t> first_rank_;

@@ -48,6 +48,14 @@ const Node* target_of(const Node& value) {
              : nullptr;
 }
 
+// Whether it is `self.x` in a class without bases, so that no library's methods read it.
+bool is_own_attribute(const Node& attribute) {
+  const Node& method = attribute.enclosing_scope();
+  return attribute.at("value").is_name("self") && method.kind == Syntax::kFunctionDef &&
+         method.enclosing_scope().kind == Syntax::kClassDef &&
+         method.enclosing_scope().child("bases") == nullptr;
+}
+
 // Whether a call of this name gives a collection which its hook may leave in the cluster.
 bool collects(std::string_view name) {
   static const Names names = {"list", "set", "dict", "Counter", "sorted", "fromkeys"};
@@ -176,7 +184,8 @@ class CollectionFlow::Tracer {
   // The variable that is updated with a stand-in may become one.
   bool follow_update(const Node& update) {
     const Node& target = update.at("target");
-    if (target.kind != Syntax::kName || !can_bind(target) || !operator_named(update.word("op"), true) ||
+    if (target.kind != Syntax::kName || !can_bind(target) ||
+        !operator_named(update.word("op"), true) ||
         owner_of(target.word("id"), target.enclosing_scope()) == nullptr) {
       return false;
     }
@@ -210,7 +219,10 @@ class CollectionFlow::Tracer {
     const std::string& name = attribute.word("attr");
     const Node& call = *attribute.parent;
     if (attribute.role != "func") {
-      const bool is_key = call.type == "keyword" && call.word("arg") == "key";
+      const bool is_keyword = call.type == "keyword" && call.parent->kind == Syntax::kCall;
+      const std::string callee(is_keyword ? last_name(call.parent->at("func")) : "");
+      const bool is_key = (callee == "sort" || unit_.modelled_->contains(callee)) &&
+                          !unit_.functions_.contains(callee) && call.word("arg") == "key";
       return is_key && (name == "get" || name == "__getitem__") && (marks & kNests) == 0 &&
              (uses.searched = true);
     }
@@ -347,9 +359,11 @@ class CollectionFlow::Tracer {
   }
 
   bool bind(const Node& value, Nodes targets, Marks marks) {
-    if (!std::ranges::all_of(targets, [&](const Node* each) { return can_bind(*each); })) {
-      return false;
-    }
+    const auto accepts = [&](const Node* target) {
+      return can_bind(*target) &&
+             (marks == kFresh || target->kind == Syntax::kName || is_own_attribute(*target));
+    };
+    if (!std::ranges::all_of(targets, accepts)) return false;
     for (const Node* target : targets) {
       const bool is_local = target->kind == Syntax::kName &&
                             owner_of(target->word("id"), target->enclosing_scope()) != nullptr;

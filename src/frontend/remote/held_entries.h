@@ -27,6 +27,8 @@ class HeldEntries : public Remote {
 
   // The same entries for a container of the same sort: a Counter's for a dict, say.
   virtual Ptr copy(py::handle empty) = 0;
+  // The same for a set, or for a dict whose values do not matter.
+  virtual Ptr copy_keys(py::handle empty) = 0;
   // The keys as a set. `build` makes the real one, which alone knows its order.
   virtual Ptr as_set(std::function<py::object()> build) = 0;
 
