@@ -88,3 +88,12 @@ threads were busy. Milliseconds:
   power of two, about three times the guess's error as a share of all. Keeping the addends in the worker needs the second
   round to find the same worker, and for `outliers` would write about as many bytes as a scan reads.
 - **Ranges** averaged 53,000 records, so each node opened, planned and described 150 of them for each job: 8 ms.
+
+## Reusing results
+
+A cache of whole ranges would have forced one piece a range on every pass. A holder instead keeps pieces as they were
+cut, and plans around those that still hold. With the same parameters again and no writes, in three alternating runs on
+the 24 million records, the histogram went from 22-26 ms to 7-8, `riskiest` from 32-38 to 11-13, `velocity` from 33-40
+to 11-17, and `spend_by_category` from 41-55 to 33-37. The last gained nothing at first, because its second round
+replaced the first's results. Why it still gains little was not looked into; its second round may go to other holders.
+The benchmark's overwrites reach every range within a second, so there the cache would only cost, and it is off by default.

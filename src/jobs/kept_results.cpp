@@ -11,9 +11,11 @@ namespace {
 constexpr size_t kMostShelves = 256;
 constexpr std::string_view kReusedChunk = "reused";
 
-// A worker's word is good only for its own user.
+// A worker's word is good only for its own user. A pass's later rounds are kept apart from its
+// first.
 Bytes name_of(const Round& round) {
-  return encode(round.user) + encode(round.table) + encode(round.code) + encode(round.bounds);
+  return encode(round.user) + encode(round.table) + encode(round.code) + encode(round.bounds) +
+         encode(round.keep_cuts);
 }
 
 // The same for two views that hold the same records because they have the same layers.

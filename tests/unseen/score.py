@@ -157,6 +157,8 @@ def check_all(name, table, jobs):
 
 def score_batch(batch, options):
     jobs = [job for job in batches.jobs(batch) if options.only in job.name]
+    if options.state:
+        jobs = [job for job in jobs if job.large_state == (options.state == "large")]
     groups = itertools.groupby(sorted(jobs, key=lambda j: j.table), lambda j: j.table)
     for number, (name, group) in enumerate(groups):
         if options.table not in (None, number):
@@ -195,6 +197,7 @@ def main():
     parser.add_argument("--records", type=int, default=150_000)
     parser.add_argument("--copies", type=int, nargs="+", default=[])
     parser.add_argument("--only", default="", help="the jobs whose names contain this")
+    parser.add_argument("--state", choices=("small", "large"), help="only the jobs labelled so")
     parser.add_argument("--table", type=int, help="only the jobs of this table, counting from 0")
     options = parser.parse_args()
     scores = []
