@@ -37,7 +37,7 @@ class Classifier {
   Classification run() {
     while (true) {
       Classification result = attempt();
-      if (promote(result.split)) continue;
+      if (promote(result.split) || keep_sums_in_place(result.split)) continue;
       if (result.split.entangled.empty()) {
         result.refusals = refusals_;
         result.state = inference_.written - moved();
@@ -145,8 +145,7 @@ class Classifier {
   // Moves one group of variables that depend on one another, and on none of the driver's.
   bool promote(const Split& split) {
     const IndexSet drivers = inference_.written - moved();
-    for (const VariableIndex variable :
-         (split.logged | split.gated | preferences_.cells) - tried_) {
+    for (const VariableIndex variable : (split.logged | split.gated) - tried_) {
       IndexSet sources;
       for (const VariableIndex other : inference_.written) {
         if (spread({other}).contains(variable)) sources.insert(other);
@@ -155,6 +154,23 @@ class Classifier {
       if (!(group - spread({variable})).empty() || group.intersects(tried_)) continue;
       tried_.merge(group);
       if (move(group, sources - group, split.logged.intersects(group))) return true;
+    }
+    return false;
+  }
+
+  // A float sum for each leading key is quicker to add where it is than to summarise, as long as a
+  // hot key's state is small enough to forecast.
+  bool keep_sums_in_place(const Split& split) {
+    for (const VariableIndex variable : split.summed - split.logged - tried_) {
+      tried_.insert(variable);
+      const auto cell = find_cell(loop_, inference_, variable, leading_key_registers(loop_));
+      if (!cell || cell->position) continue;
+      Loop loop = loop_;
+      std::vector<Cell> cells = {*cell};
+      use_cells(loop, cells);
+      if (!is_bounded_cell(loop, Inference(loop), cells[0].value)) continue;
+      cells_.push_back(*cell);
+      return true;
     }
     return false;
   }

@@ -27,7 +27,6 @@ struct Classification {
 struct Preferences {
   bool one_piece = false;  // So that the carry may be of any size, and needs no guess.
   bool may_prefetch = true;
-  IndexSet cells;  // Keyed if they can be, even if they have folds.
 };
 
 // `loop` is normalised.

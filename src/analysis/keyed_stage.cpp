@@ -11,6 +11,7 @@
 #include "analysis/sides.h"
 #include "analysis/simplify.h"
 #include "analysis/stages.h"
+#include "analysis/unordered_folds.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -60,8 +61,8 @@ int64_t add_positions(Loop& loop, SinkIndex first, ColumnIndex column) {
 
 class KeyedStage {
  public:
-  KeyedStage(Loop loop, const Route& route, VariableIndex key)
-      : loop_(std::move(loop)), route_(route), key_(key) {}
+  KeyedStage(Loop loop, const Route& route, VariableIndex key, bool wants_folds)
+      : loop_(std::move(loop)), route_(route), key_(key), wants_folds_(wants_folds) {}
 
   Staged run() {
     std::ranges::for_each(route_.cells, [&](VariableIndex variable) { empty(variable); });
@@ -75,26 +76,12 @@ class KeyedStage {
     const IndexSet state = before.written - own_;
     simplify(loop_, state);
     const Inference inference(loop_);
-    const SinkIndex first_logged = loop_.program.sinks.size();
-    Split split = log_all(loop_, inference, state);
-    const IndexSet refused = check_cells(inference, split);
-    if (!refused.empty() || !split.entangled.empty()) return {.refused = refused};
-
-    Plan plan{.mode = Mode::kParallel, .logs = logs_};
-    plan.whole_keys = std::ranges::any_of(entries_, [&](const Entry& entry) {
-      return !is_bounded_cell(loop_, inference, entry.cell.value);
-    });
-    plan.stride = add_positions(split.loop, first_logged, route_.format.position);
-    Basis basis{.arguments = settle(split.loop, own_, own_),
-                .state = state,
-                .changed = changed_variables(inference),
-                .in_order = false,
-                .was_folded = route_.way == Route::Way::kThrough,
-                .grouping = route_.format.grouping};
-    if (!add_logs(split, std::move(basis), plan).empty()) return {};
-    if (!split.logged.empty()) plan.mode = Mode::kPartly;
-    assemble(std::move(split.loop), {}, plan);
-    return {std::move(plan)};
+    Staged staged = plan(inference, state, split_logging(loop_, inference, state, state));
+    if (!staged.plan || !wants_folds_ || route_.way != Route::Way::kByKey) return staged;
+    Staged folded = plan(inference, state, split_unordered(loop_, inference, state));
+    if (!folded.plan || folded.plan->limited.empty()) return staged;
+    folded.plan->fallback = std::make_shared<Plan>(std::move(*staged.plan));
+    return folded;
   }
 
  private:
@@ -106,6 +93,32 @@ class KeyedStage {
     std::optional<VariableIndex> key;
     SinkIndex sink = 0;
   };
+
+  Staged plan(const Inference& inference, IndexSet state, Split split) const {
+    const IndexSet refused = check_cells(inference, split);
+    if (!refused.empty() || !split.entangled.empty()) return {.refused = refused};
+    Plan plan{.mode = Mode::kParallel, .logs = logs_};
+    plan.whole_keys = std::ranges::any_of(entries_, [&](const Entry& entry) {
+      return !is_bounded_cell(loop_, inference, entry.cell.value);
+    });
+    const SinkIndex first = loop_.program.sinks.size();
+    plan.stride = add_positions(split.loop, first, route_.format.position);
+    plan.limited = reorder(split.loop, first);
+    const Program& program = split.loop.program;
+    for (const SinkIndex sink : plan.limited) {
+      state = state - variables_in(program.functions[program.sinks[sink].handler]);
+    }
+    Basis basis{.arguments = settle(split.loop, own_, own_),
+                .state = state,
+                .changed = changed_variables(inference),
+                .in_order = false,
+                .was_folded = route_.way == Route::Way::kThrough,
+                .grouping = route_.format.grouping};
+    if (!add_logs(split, std::move(basis), plan).empty()) return {};
+    if (!split.logged.empty()) plan.mode = Mode::kPartly;
+    assemble(std::move(split.loop), {}, plan);
+    return {std::move(plan)};
+  }
 
   // What it held comes first among the rows.
   void empty(VariableIndex variable) {
@@ -280,6 +293,7 @@ class KeyedStage {
   Loop loop_;
   const Route& route_;
   const VariableIndex key_;
+  const bool wants_folds_;
   std::vector<Entry> entries_;
   std::vector<Log> logs_;
   IndexSet own_;  // The variables that pieces keep for the current key.
@@ -287,8 +301,8 @@ class KeyedStage {
 
 }  // namespace
 
-Staged plan_by_key(Loop loop, const Route& route, VariableIndex key) {
-  return KeyedStage(std::move(loop), route, key).run();
+Staged plan_by_key(Loop loop, const Route& route, VariableIndex key, bool wants_folds) {
+  return KeyedStage(std::move(loop), route, key, wants_folds).run();
 }
 
 }  // namespace chunkwise::analysis

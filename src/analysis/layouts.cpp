@@ -32,15 +32,6 @@ Type likely(Type type) {
   return type;
 }
 
-// A total stands for its addends only in a slot that surely holds an int.
-bool needs_each_addend(const Sink& sink, const Function& handler) {
-  bool starts_sum = false;
-  for_each_instruction(handler.body, [&](const Instruction& instruction) {
-    starts_sum |= instruction.op == Op::kAddAll && instruction.arguments.size() == 1;
-  });
-  return sink.fold == Fold::kSum && (sink.peek || starts_sum);
-}
-
 void add_position(RowFormat& format) {
   format.position = add_column(format.schema, ColumnType::kInt);
   format.schema.columns.back().name = "position";

@@ -133,6 +133,14 @@ IndexSet changed_variables(const Inference& inference) {
   return changed;
 }
 
+bool needs_each_addend(const Sink& sink, const Function& handler) {
+  bool starts_sum = false;
+  for_each_instruction(handler.body, [&](const Instruction& instruction) {
+    starts_sum |= instruction.op == Op::kAddAll && instruction.arguments.size() == 1;
+  });
+  return sink.fold == Fold::kSum && (sink.peek || starts_sum);
+}
+
 bool holds_code(const Type& type) {
   return has_shape(type, [](const Shape& shape) {
     return shape.kind == Kind::kFunction ||

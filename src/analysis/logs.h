@@ -33,6 +33,9 @@ Arguments describe_arguments(const Loop& loop, const Inference& inference);
 
 IndexSet changed_variables(const Inference& inference);
 
+// A total stands for a sum's addends only in a slot that surely holds an int.
+bool needs_each_addend(const Sink& sink, const Function& handler);
+
 // Whether such a value may hold a function or a class, which only its own program can name.
 bool holds_code(const Type& type);
 

@@ -213,7 +213,8 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   Plan filter = plan_filter(loop, std::move(bounds), reason);
   if (!stranded.empty()) return filter;
   if (filter.mode == Mode::kSequential) return plan.mode == Mode::kParallel ? plan : filter;
-  filter.unfiltered = std::make_shared<Plan>(std::move(plan));
+  filter.limited = {0};
+  filter.fallback = std::make_shared<Plan>(std::move(plan));
   return filter;
 }
 

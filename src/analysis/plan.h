@@ -146,8 +146,9 @@ struct Plan {
   // The pieces only pick records: sink 0 logs each as its one operand, and has no real handler.
   // The driver then runs the analyst's own loop on them.
   bool filter = false;
-  // For when a filter picks too many: a plan whose logs, exits and all, stay in the cluster.
-  std::shared_ptr<const Plan> unfiltered;
+  // If these sinks, which have no Log, get too many calls for the driver, `fallback` takes over.
+  std::vector<SinkIndex> limited;
+  std::shared_ptr<const Plan> fallback;
 
   // Held variables that the loop needs in the driver. With any, it must be planned again.
   std::vector<VariableIndex> fill;

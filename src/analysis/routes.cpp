@@ -143,7 +143,7 @@ class Router {
   }
 
   std::optional<Choice> attempt(Route route) const {
-    Staged staged = try_stage(basis_, log_, route, false);
+    Staged staged = try_stage(basis_, log_, route, Purpose::kTrial);
     if (!staged.plan) return std::nullopt;
     return Choice{std::move(route), std::move(staged.plan)};
   }
@@ -190,7 +190,7 @@ class Router {
     }
     while (wish.cells.contains(variable)) {
       Route route = layouts_.by_key(wish, std::nullopt);
-      Staged staged = try_stage(basis_, log_, route, false);
+      Staged staged = try_stage(basis_, log_, route, Purpose::kTrial);
       if (staged.plan) return Choice{std::move(route), std::move(staged.plan)};
       if (!staged.refused.intersects(wish.cells)) break;
       wish.cells = wish.cells - staged.refused;
@@ -295,7 +295,8 @@ void note_boxes(Route& route, std::span<const WrittenRun> runs) {
 
 std::optional<Plan> plan_stage(const Plan& plan, const Log& log, const Route& route,
                                bool keeps_all) {
-  return analysis::try_stage(*plan.basis, log, route, keeps_all).plan;
+  using analysis::Purpose;
+  return try_stage(*plan.basis, log, route, keeps_all ? Purpose::kKeepingAll : Purpose::kRun).plan;
 }
 
 }  // namespace chunkwise

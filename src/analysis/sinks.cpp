@@ -64,6 +64,7 @@ class SinkWriter {
       sinks[i] = like < i ? sinks[like] : add_sink(loop, handlers_[i]);
       Sink& sink = loop.program.sinks[sinks[i]];
       sink.subtracts |= update.subtracts;
+      if (sink.peek) split.summed.insert(update.slots[0]->variable());
       if (update.action == Action::kGate) split.gated.insert(update.slots[0]->variable());
       if (like == i && update.action != Action::kTouch) {
         loop.remarks.push_back(
@@ -275,8 +276,9 @@ Split try_to_split(const Loop& loop, const Inference& inference, const IndexSet&
 
 }  // namespace
 
-Split log_all(const Loop& loop, const Inference& inference, const IndexSet& driver_variables) {
-  return try_to_split(loop, inference, driver_variables, {}, driver_variables);
+Split split_logging(const Loop& loop, const Inference& inference, const IndexSet& driver_variables,
+                    const IndexSet& logged) {
+  return try_to_split(loop, inference, driver_variables, {}, logged);
 }
 
 Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables) {

@@ -12,6 +12,7 @@ struct Split {
   Loop loop;  // Its body touches none of the driver's variables.
 
   IndexSet logged;  // Variables that code with no fold uses, for every call.
+  IndexSet summed;  // Variables with a sum whose addends must be added in order.
   IndexSet gated;   // Variables whose test decides whether such code is run.
   std::map<VariableIndex, IndexSet> logged_together;
   SourceLine logged_line;
@@ -22,7 +23,8 @@ struct Split {
 
 Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables);
 
-// With no folds: every call is logged.
-Split log_all(const Loop& loop, const Inference& inference, const IndexSet& driver_variables);
+// With no folds for the `logged` variables.
+Split split_logging(const Loop& loop, const Inference& inference, const IndexSet& driver_variables,
+                    const IndexSet& logged);
 
 }  // namespace chunkwise::analysis

@@ -131,15 +131,15 @@ bool holds_only_data(const Loop& loop, size_t first_box) {
 
 }  // namespace
 
-Staged try_stage(const Basis& basis, const Log& log, const Route& route, bool keeps_all) {
+Staged try_stage(const Basis& basis, const Log& log, const Route& route, Purpose purpose) {
   ReplayWriter writer(basis, route);
   Loop loop = writer.write();
   if (!holds_only_data(loop, basis.split->program.boxes.size())) return {};
   for (const VariableIndex variable : log.variables) {
-    loop.facts[variable].used_after |= keeps_all;
+    loop.facts[variable].used_after |= purpose == Purpose::kKeepingAll;
   }
   if (route.way == Route::Way::kByKey || route.way == Route::Way::kThrough) {
-    return plan_by_key(std::move(loop), route, writer.key());
+    return plan_by_key(std::move(loop), route, writer.key(), purpose != Purpose::kTrial);
   }
   normalize(loop);
   Plan plan = plan_normalised(loop, {.one_piece = route.way == Route::Way::kOneOwner});

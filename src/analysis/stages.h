@@ -20,10 +20,13 @@ struct Staged {
   IndexSet refused;
 };
 
+// A trial only shows that a route is open. kKeepingAll is as plan_stage's `keeps_all`.
+enum class Purpose : uint8_t { kTrial, kRun, kKeepingAll };
+
 // stages.cpp.
-Staged try_stage(const Basis& basis, const Log& log, const Route& route, bool keeps_all);
+Staged try_stage(const Basis& basis, const Log& log, const Route& route, Purpose purpose);
 
 // keyed_stage.cpp. `loop` replays a log, and loads each row's key from the variable `key`.
-Staged plan_by_key(Loop loop, const Route& route, VariableIndex key);
+Staged plan_by_key(Loop loop, const Route& route, VariableIndex key, bool wants_folds);
 
 }  // namespace chunkwise::analysis

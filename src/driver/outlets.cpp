@@ -107,7 +107,9 @@ Program Outlets::program() const {
 
 void Outlets::configure(RoundArguments& arguments) const {
   std::vector<SinkOptions>& options = arguments.inputs.sinks;
-  if (plan_.unfiltered && context_.may_regroup) options[0].most_rows = most_rows_of({});
+  for (const SinkIndex sink : plan_.limited) {
+    if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = !plan_.filter});
+  }
   for (const Outlet& outlet : outlets_) {
     for (const SinkIndex sink : outlet.log->sinks) {
       if (outlet.is_limited) options[sink].most_rows = most_rows_of(*outlet.log);

@@ -26,7 +26,7 @@ class Pass {
         return {stop, finish(stage)};
       } catch (const Misfit&) {
         CW_PROBE("a filter picked too many records");
-        plan_ = plan_->unfiltered.get();
+        plan_ = plan_->fallback.get();
       } catch (const NeedsTrace&) {
         context_.traces = true;
       } catch (const StopAt& at) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/probe.h"
 #include "driver/copies.h"
 #include "driver/replay.h"
@@ -38,7 +39,11 @@ void prepare_replay(const Plan& plan, std::span<CallTable> calls) {
     CallTable& table = calls[index];
     if (table.size() == 0) continue;
     const size_t operands = plan.program.functions[sink.handler].parameters - sink.keys;
-    if (plan.stride != 0) table = sorted_by(table, table.operands.at(operands));
+    if (plan.stride != 0 && sink.fold == Fold::kSum) {
+      std::ranges::fill(table.ticks, INT64_MAX);
+    } else if (plan.stride != 0) {
+      table = sorted_by(table, table.operands.at(operands));
+    }
     table.operands.resize(operands);
   }
 }
@@ -93,7 +98,9 @@ std::vector<GatheredLog> Stage::run_rounds(const KeySet& keys) {
       judge(rounds.serial_records());
       return logs;
     } catch (const Misfit& misfit) {
-      if (plan_.filter) throw;
+      for (const Sighting& sighting : misfit.sightings) {
+        if (std::ranges::count(plan_.limited, sighting.sink) != 0) throw;
+      }
       outlets.adapt(misfit);
     }
   }
@@ -164,19 +171,32 @@ void Stage::follow(const GatheredLog& gathered) {
   std::optional<Plan> plan = plan_stage(plan_, *gathered.log, gathered.route, keeps_all);
   if (!plan) throw CannotRegroup{"its state holds values that cannot be regrouped"};
   context_.stopping = keeps_all;
-  next_.push_back({gathered.log, std::make_unique<Stage>(std::move(*plan), *gathered.table,
-                                                         &gathered, variables_, context_)});
-  Stage& stage = *next_.back().stage;
-  try {
-    stage.prepare(KeySet::all());
-  } catch (const StopAt& stop) {
-    throw StopAt{origin_of(gathered, stop.key)};
-  }
+  Stage& stage = run_next(std::move(*plan), gathered);
   verdict_.is_native &= stage.verdict_.is_native;
   if (gathered.route.way == Route::Way::kOneOwner) {
     stage.verdict_.why_partly = "its updates depend on one another, so one piece made them all";
   }
   if (verdict_.why_partly.empty()) verdict_.why_partly = stage.verdict_.why_partly;
+}
+
+Stage& Stage::run_next(Plan plan, const GatheredLog& gathered) {
+  const std::shared_ptr<const Plan> fallback = plan.fallback;
+  std::map<Bytes, Misfit>* const lessons = fallback ? context_.holding.lessons : nullptr;
+  const Bytes program = lessons != nullptr ? encode(plan.program) + "falls back" : Bytes();
+  if (lessons != nullptr && lessons->contains(program)) return run_next(*fallback, gathered);
+  next_.push_back({gathered.log, std::make_unique<Stage>(std::move(plan), *gathered.table,
+                                                         &gathered, variables_, context_)});
+  try {
+    next_.back().stage->prepare(KeySet::all());
+    return *next_.back().stage;
+  } catch (const StopAt& stop) {
+    throw StopAt{origin_of(gathered, stop.key)};
+  } catch (const Misfit&) {
+    CW_PROBE("folds out of order had too many groups");
+    next_.pop_back();
+    if (lessons != nullptr) lessons->try_emplace(program);
+    return run_next(*fallback, gathered);
+  }
 }
 
 // The key of this stage's row that made the call in the log's `row`.

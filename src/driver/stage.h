@@ -29,8 +29,8 @@ class Stage {
   Stage(const Stage&) = delete;
   ~Stage();
 
-  // Throws StopAt, NeedsTrace, CannotRegroup and PassFailed. A filter that picks too many throws
-  // Misfit.
+  // Throws StopAt, NeedsTrace, CannotRegroup and PassFailed. A plan that must give way to its
+  // fallback throws Misfit.
   void prepare(const KeySet& keys);
   void commit();
 
@@ -54,6 +54,7 @@ class Stage {
   bool carries_more_than_totals() const;
   [[noreturn]] void throw_first_stop();
   void follow(const GatheredLog& gathered);
+  Stage& run_next(Plan plan, const GatheredLog& gathered);
   Key origin_of(const GatheredLog& gathered, const Key& row) const;
   void hold(const GatheredLog& gathered);
   void hand_over(const Made& made);

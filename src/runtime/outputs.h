@@ -87,7 +87,7 @@ struct Misfit {
 std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,
                                       std::span<CallTable> calls, RunWriter& writer);
 
-// The calls of a kAll sink, with `positions` for their ticks. Throws kCorrupt.
+// The calls of a sink that is no sum, with `positions` for their ticks. Throws kCorrupt.
 CallTable sorted_by(const CallTable& table, const ValueColumn& positions);
 
 // Throws Misfit if a table is past its SinkOptions::most_rows.
