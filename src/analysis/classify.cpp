@@ -40,7 +40,7 @@ class Classifier {
       if (promote(result.split) || keep_sums_in_place(result.split)) continue;
       if (result.split.entangled.empty()) {
         result.refusals = refusals_;
-        result.state = inference_.written - moved();
+        result.state = inference_.written - carried_;
         result.changed = changed_variables(inference_);
         return result;
       }

@@ -61,7 +61,7 @@ int64_t add_positions(Loop& loop, SinkIndex first, ColumnIndex column) {
 
 class KeyedStage {
  public:
-  KeyedStage(Loop loop, const Route& route, VariableIndex key, bool wants_folds)
+  KeyedStage(Loop loop, const LogRoute& route, VariableIndex key, bool wants_folds)
       : loop_(std::move(loop)), route_(route), key_(key), wants_folds_(wants_folds) {}
 
   Staged run() {
@@ -69,7 +69,7 @@ class KeyedStage {
     simplify(loop_);
     join_sides();
     if (const IndexSet refused = make_cells(); !refused.empty()) return {.refused = refused};
-    if (route_.way == Route::Way::kByKey && entries_.empty() && loop_.sides.empty()) return {};
+    if (route_.way == LogRoute::Way::kByKey && entries_.empty() && loop_.sides.empty()) return {};
     promote_key();
 
     const Inference before(loop_);
@@ -77,7 +77,7 @@ class KeyedStage {
     simplify(loop_, state);
     const Inference inference(loop_);
     Staged staged = plan(inference, state, split_logging(loop_, inference, state, state));
-    if (!staged.plan || !wants_folds_ || route_.way != Route::Way::kByKey) return staged;
+    if (!staged.plan || !wants_folds_ || route_.way != LogRoute::Way::kByKey) return staged;
     Staged folded = plan(inference, state, split_unordered(loop_, inference, state));
     if (!folded.plan || folded.plan->limited.empty()) return staged;
     folded.plan->fallback = std::make_shared<Plan>(std::move(*staged.plan));
@@ -112,7 +112,7 @@ class KeyedStage {
                 .state = state,
                 .changed = changed_variables(inference),
                 .in_order = false,
-                .was_folded = route_.way == Route::Way::kThrough,
+                .was_folded = route_.way == LogRoute::Way::kThrough,
                 .grouping = route_.format.grouping};
     if (!add_logs(split, std::move(basis), plan).empty()) return {};
     if (!split.logged.empty()) plan.mode = Mode::kPartly;
@@ -147,7 +147,7 @@ class KeyedStage {
   }
 
   void join_sides() {
-    if (route_.way != Route::Way::kByKey) return;
+    if (route_.way != LogRoute::Way::kByKey) return;
     for (const VariableIndex variable : held_among(loop_, Inference(loop_).written)) {
       if (loop_.facts[variable].held->format.grouping == route_.format.grouping &&
           use_side(loop_, Inference(loop_), variable, key_registers(), route_.has_strays)) {
@@ -291,7 +291,7 @@ class KeyedStage {
   }
 
   Loop loop_;
-  const Route& route_;
+  const LogRoute& route_;
   const VariableIndex key_;
   const bool wants_folds_;
   std::vector<Entry> entries_;
@@ -301,7 +301,7 @@ class KeyedStage {
 
 }  // namespace
 
-Staged plan_by_key(Loop loop, const Route& route, VariableIndex key, bool wants_folds) {
+Staged plan_by_key(Loop loop, const LogRoute& route, VariableIndex key, bool wants_folds) {
   return KeyedStage(std::move(loop), route, key, wants_folds).run();
 }
 

@@ -7,7 +7,7 @@
 namespace chunkwise::analysis {
 namespace {
 
-// The arguments of a Route::Base.
+// The arguments of a LogRoute::Base.
 constexpr uint32_t kBaseKey = 0;
 constexpr uint32_t kBaseValue = 1;
 constexpr uint32_t kBasePosition = 2;
@@ -45,7 +45,7 @@ void add_group(RowFormat& format, Grouping grouping, std::string name) {
 }
 
 // The outputs share one schema, which grew as they were made.
-void share_schema(Route& route) {
+void share_schema(LogRoute& route) {
   for (Column& column : route.format.schema.columns) {
     // A blank is no decimal.
     column.nullable |= column.type == ColumnType::kDecimal &&
@@ -54,7 +54,7 @@ void share_schema(Route& route) {
   for (Output& output : route.outputs) {
     output.schema = route.format.schema;
   }
-  for (Route::Base& base : route.bases) {
+  for (LogRoute::Base& base : route.bases) {
     base.output.schema = route.format.schema;
   }
 }
@@ -67,7 +67,7 @@ Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
       log.variables, [&](VariableIndex variable) { return loop_.facts[variable].layout_seen; });
   for (const SinkIndex sink : log.sinks) {
     Call& call = calls_.emplace_back(Call{sink, basis.arguments[sink]});
-    const auto sighting = std::ranges::find(seen.sightings, sink, &Sighting::sink);
+    const auto sighting = std::ranges::find(seen.sightings, sink, &CallSighting::sink);
     const bool is_seen = sighting != seen.sightings.end();
     if (is_seen) call.is_varied = sighting->is_varied;
     for (size_t i = 0; i < call.arguments.size(); ++i) {
@@ -119,7 +119,7 @@ std::optional<Layouts::Call> Layouts::base_of(VariableIndex variable) const {
   return call;
 }
 
-void Layouts::add_output(Route& route, const Call& call, Output output) const {
+void Layouts::add_output(LogRoute& route, const Call& call, Output output) const {
   route.format.orders_sets = shows_sets_;
   output.sink = call.sink;
   output.arguments.resize(call.arguments.size());
@@ -138,7 +138,7 @@ void Layouts::add_output(Route& route, const Call& call, Output output) const {
   }
 }
 
-void Layouts::add_calls(Route& route, const std::vector<Call>& calls) const {
+void Layouts::add_calls(LogRoute& route, const std::vector<Call>& calls) const {
   Schema& schema = route.format.schema;
   const Grouping grouping = route.format.grouping;
   std::optional<ColumnIndex> tag_column;
@@ -168,32 +168,33 @@ void Layouts::add_calls(Route& route, const std::vector<Call>& calls) const {
   share_schema(route);
 }
 
-Route Layouts::by_position(Route::Way way) const {
-  Route route{way};
+LogRoute Layouts::by_position(LogRoute::Way way) const {
+  LogRoute route{way};
   add_position(route.format);
   add_calls(route, calls_);
   return route;
 }
 
-Route Layouts::as_list(const std::vector<uint32_t>& items) const {
+LogRoute Layouts::as_list(const std::vector<uint32_t>& items) const {
   std::vector<std::pair<Call, uint32_t>> calls;
   for (size_t i = 0; i < calls_.size(); ++i) {
     calls.emplace_back(calls_[i], items[i]);
   }
   if (auto base = base_of(log_.variables[0])) calls.emplace_back(std::move(*base), kBaseValue);
-  return of_items({Route::Way::kHeld}, calls);
+  return of_items({LogRoute::Way::kHeld}, calls);
 }
 
-Route Layouts::as_lists(const std::vector<std::optional<Appending>>& appends) const {
+LogRoute Layouts::as_lists(const std::vector<std::optional<Appending>>& appends) const {
   std::vector<std::pair<Call, uint32_t>> calls;
   for (size_t i = 0; i < calls_.size(); ++i) {
     if (!appends[i]) continue;
     calls.emplace_back(calls_[i], *appends[i]->item).first.key = appends[i]->key;
   }
-  return of_items({Route::Way::kLists}, calls);
+  return of_items({LogRoute::Way::kLists}, calls);
 }
 
-Route Layouts::of_items(Route route, const std::vector<std::pair<Call, uint32_t>>& calls) const {
+LogRoute Layouts::of_items(LogRoute route,
+                           const std::vector<std::pair<Call, uint32_t>>& calls) const {
   route.empty = Value::of_items(Kind::kList, {});
   add_position(route.format);
   Type type;
@@ -212,7 +213,7 @@ Route Layouts::of_items(Route route, const std::vector<std::pair<Call, uint32_t>
   return route;
 }
 
-Route Layouts::by_key(Route route, std::optional<Grouping> joined) const {
+LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined) const {
   std::vector<Call> calls = calls_;
   for (size_t i = 0; i < calls.size(); ++i) {
     calls[i].key = route.keys[i];
@@ -243,9 +244,9 @@ Route Layouts::by_key(Route route, std::optional<Grouping> joined) const {
 
 // The sink's arguments are the group, the position, the key unless that is the group, the value
 // unless it is a set's, and then perhaps whether there is an entry at all.
-Route Layouts::as_entries() const {
-  Route route{.way = Route::Way::kHeld,
-              .empty = emptied(loop_.facts[log_.variables[0]].container())};
+LogRoute Layouts::as_entries() const {
+  LogRoute route{.way = LogRoute::Way::kHeld,
+                 .empty = emptied(loop_.facts[log_.variables[0]].container())};
   RowFormat& format = route.format;
   add_group(format, basis_.grouping, loop_.program.schema.columns[0].name);
   add_position(format);

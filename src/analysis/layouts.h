@@ -17,14 +17,14 @@ class Layouts {
   bool has_few(SinkIndex sink, uint32_t argument) const;
 
   // For the ways whose rows are keyed by position.
-  Route by_position(Route::Way way) const;
+  LogRoute by_position(LogRoute::Way way) const;
   // `items` are the appended arguments, by the log's sinks.
-  Route as_list(const std::vector<uint32_t>& items) const;
+  LogRoute as_list(const std::vector<uint32_t>& items) const;
   // By the log's sinks; none for one that only makes empty lists.
-  Route as_lists(const std::vector<std::optional<Appending>>& appends) const;
+  LogRoute as_lists(const std::vector<std::optional<Appending>>& appends) const;
   // `route` has its keys and cells. With `joined`, the rows are grouped as that side is.
-  Route by_key(Route route, std::optional<Grouping> joined) const;
-  Route as_entries() const;
+  LogRoute by_key(LogRoute route, std::optional<Grouping> joined) const;
+  LogRoute as_entries() const;
 
  private:
   struct Call {
@@ -34,13 +34,13 @@ class Layouts {
     std::optional<uint32_t> key;
     std::optional<VariableIndex> base;
     std::vector<uint32_t> unused;
-    std::vector<bool> is_varied;  // As in a Sighting; empty if there is none.
+    std::vector<bool> is_varied;  // As in a CallSighting; empty if there is none.
   };
 
   std::optional<Call> base_of(VariableIndex variable) const;
-  Route of_items(Route route, const std::vector<std::pair<Call, uint32_t>>& calls) const;
-  void add_calls(Route& route, const std::vector<Call>& calls) const;
-  void add_output(Route& route, const Call& call, Output output) const;
+  LogRoute of_items(LogRoute route, const std::vector<std::pair<Call, uint32_t>>& calls) const;
+  void add_calls(LogRoute& route, const std::vector<Call>& calls) const;
+  void add_output(LogRoute& route, const Call& call, Output output) const;
 
   const Basis& basis_;
   const Loop& loop_;

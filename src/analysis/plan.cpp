@@ -229,7 +229,14 @@ Plan plan_loop(const LoweredLoop& lowered) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
   normalize(loop);
-  return plan_normalised(loop, {});
+  Plan plan = plan_normalised(loop, {});
+  if (plan.mode == Mode::kSequential || plan.filter) return plan;
+  if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
+    Plan joined = plan_normalised(loop, {});
+    std::ranges::move(uploads, std::inserter(joined.prefetches, joined.prefetches.begin()));
+    if (joined.mode == plan.mode) plan.with_uploads = std::make_shared<Plan>(std::move(joined));
+  }
+  return plan;
 }
 
 }  // namespace chunkwise

@@ -70,6 +70,8 @@ struct LoweredLoop {
   // the job's table, but kField 0 reads an entry's key and kField 1 its value, or a list's item.
   // Each read makes a fresh copy, and there is no kRecord.
   std::optional<HeldShape> source;
+  // A dict or set with more entries than this is better not sent to every piece.
+  uint64_t most_sent = UINT64_MAX;
 };
 
 enum class Mode : uint8_t { kParallel, kPartly, kSequential };
@@ -109,11 +111,13 @@ struct SideUse {
 
 struct Plan;
 
-// A pass that must run first, to make a held variable of the analysis's own (analysis/prefetch.h).
+// A variable that is held for this pass alone (analysis/prefetch.h). A `plan` makes it, or else the
+// driver uploads its `entries`.
 struct Prefetch {
   VariableIndex variable = 0;
   RowFormat format;
   std::shared_ptr<const Plan> plan;
+  Value entries;
 };
 
 namespace analysis {
@@ -152,6 +156,8 @@ struct Plan {
 
   // Held variables that the loop needs in the driver. With any, it must be planned again.
   std::vector<VariableIndex> fill;
+  // Better where there is a scratch space: each piece gets only its part of the large constants.
+  std::shared_ptr<const Plan> with_uploads;
   std::vector<Prefetch> prefetches;
   std::vector<SideUse> sides;
   std::vector<Log> logs;  // Those that may stay in the cluster.

@@ -6,6 +6,7 @@
 #include "analysis/cell_writer.h"
 #include "analysis/stages.h"
 #include "analysis/taint.h"
+#include "program/compare.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -85,22 +86,41 @@ std::optional<Plan> plan_finder(Loop loop, VariableIndex variable, VariableIndex
   return plan.mode == Mode::kParallel ? std::optional(std::move(plan)) : std::nullopt;
 }
 
-// As Layouts::as_entries will lay it out.
-HeldShape shape_of_found(const Loop& loop, const HeldShape& whole, const Value& empty) {
+// For the source's leading keys, as Layouts::as_entries lays them out.
+HeldShape side_shape(const Loop& loop, const Value& empty, const Type& value) {
   const Schema& source = loop.program.schema;
-  Shape part{.kind = is_set(whole.empty) || whole.empty.kind() == Kind::kCounter
-                         ? whole.empty.kind()
-                         : Kind::kDict,
-             .parts = {whole.key}};
-  if (!is_set(whole.empty)) part.parts.push_back(whole.value);
-  HeldShape shape{
-      .empty = empty, .key = type_of(Packing{source.key[0]}, source), .value = {{part}}};
+  HeldShape shape{.empty = empty, .key = type_of(Packing{source.key[0]}, source), .value = value};
   RowFormat& format = shape.format;
   format.grouping = Grouping::for_keys(shape.key);
   format.schema.key = {add_column(format.schema, format.grouping.type)};
   format.position = add_column(format.schema, ColumnType::kInt);
   format.key = Packing{0};
-  format.value = {.column = add_column(format.schema, ColumnType::kBytes), .boxed = shape.value};
+  std::vector<ColumnIndex> spare;
+  if (!is_set(empty)) format.value = add_packing(format.schema, value, spare);
+  return shape;
+}
+
+HeldShape shape_of_found(const Loop& loop, const HeldShape& whole, const Value& empty) {
+  const Kind kind = whole.empty.kind();
+  Shape part{.kind = kind == Kind::kSet || kind == Kind::kCounter ? kind : Kind::kDict,
+             .parts = {whole.key}};
+  if (kind != Kind::kSet) part.parts.push_back(whole.value);
+  return side_shape(loop, empty, {{part}});
+}
+
+// None unless the value is a dict or set of leading keys that rows can stand for.
+std::optional<HeldShape> shape_of_constant(const Loop& loop, const Value& value) {
+  const Kinds plain = kSets | kinds_of(Kind::kDict, Kind::kCounter);
+  if ((kinds_of(value.kind()) & plain) == 0 || holds_nan(value)) return std::nullopt;
+  const Type type = type_of(value);
+  const std::vector<Type>& parts = type.shapes[0].parts;
+  const bool is_dict = parts.size() > 1;
+  HeldShape shape = side_shape(loop, Value::of_items(is_dict ? value.kind() : Kind::kSet, {}),
+                               is_dict ? parts[1] : Type());
+  shape.size = value.items().size() / parts.size();
+  if (shape.format.grouping.by_identity || parts[0] != shape.key || holds_code(type)) {
+    return std::nullopt;
+  }
   return shape;
 }
 
@@ -143,6 +163,26 @@ std::optional<Prefetch> prefetch(Loop& loop, VariableIndex variable) {
   loop = std::move(main);
   return Prefetch{found, loop.facts[found].held->format,
                   std::make_shared<Plan>(std::move(*finder))};
+}
+
+std::vector<Prefetch> upload_constants(Loop& loop, uint64_t most_sent) {
+  std::vector<Prefetch> uploads;
+  for (const VariableIndex variable : variables_in(loop.body())) {
+    const Value value = loop.facts[variable].value;
+    const size_t stride = (kinds_of(value.kind()) & kDicts) != 0 ? 2 : 1;
+    if (value.items().size() / stride <= most_sent || Inference(loop).written.contains(variable)) {
+      continue;
+    }
+    Loop joined = loop;
+    joined.facts[variable].held = shape_of_constant(loop, value);
+    if (!joined.facts[variable].held) continue;
+    joined.facts[variable].value = {};
+    normalize(joined);
+    if (Inference(joined).written.contains(variable)) continue;
+    loop = std::move(joined);
+    uploads.push_back({variable, loop.facts[variable].held->format, nullptr, value});
+  }
+  return uploads;
 }
 
 }  // namespace chunkwise::analysis

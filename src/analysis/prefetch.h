@@ -12,4 +12,8 @@ namespace chunkwise::analysis {
 // keys follow from the row alone, and neither the variable nor its values can change.
 std::optional<Prefetch> prefetch(Loop& loop, VariableIndex variable);
 
+// Turns the constants with more than `most_sent` entries into sides, where the loop looks into them
+// only at the leading key.
+std::vector<Prefetch> upload_constants(Loop& loop, uint64_t most_sent);
+
 }  // namespace chunkwise::analysis

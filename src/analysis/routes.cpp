@@ -14,11 +14,11 @@ namespace {
 constexpr int kMaxStages = 6;
 
 struct Choice {
-  Route route;
+  LogRoute route;
   std::optional<Plan> stage;
 
   bool is_parallel() const {
-    return route.way != Route::Way::kOneOwner && (!stage || stage->mode == Mode::kParallel);
+    return route.way != LogRoute::Way::kOneOwner && (!stage || stage->mode == Mode::kParallel);
   }
 };
 
@@ -37,7 +37,7 @@ class Router {
 
     // Folds need the calls in order, and shrink a hot key's before they meet.
     const std::optional<Choice> in_order =
-        basis_.in_order ? std::nullopt : attempt(layouts_.by_position(Route::Way::kInOrder));
+        basis_.in_order ? std::nullopt : attempt(layouts_.by_position(LogRoute::Way::kInOrder));
     const auto is_only_folded = [](const Log& log) { return log.is_folded && !log.must_stay; };
     if (in_order && in_order->is_parallel() &&
         std::ranges::all_of(in_order->stage->logs, is_only_folded)) {
@@ -45,7 +45,7 @@ class Router {
     }
     if (auto keyed = by_key()) return keyed;
     if (in_order && in_order->is_parallel()) return in_order;
-    std::optional<Choice> alone = attempt(layouts_.by_position(Route::Way::kOneOwner));
+    std::optional<Choice> alone = attempt(layouts_.by_position(LogRoute::Way::kOneOwner));
     const bool carries_all =
         alone && alone->stage->mode == Mode::kParallel && !alone->stage->program.carry().empty();
     return carries_all ? alone : in_order;
@@ -135,14 +135,14 @@ class Router {
   }
 
   std::optional<Choice> through() const {
-    std::optional<Choice> choice = attempt(layouts_.by_position(Route::Way::kThrough));
+    std::optional<Choice> choice = attempt(layouts_.by_position(LogRoute::Way::kThrough));
     if (!choice || choice->stage->logs.size() != 1) return std::nullopt;
     const Plan& stage = *choice->stage;
     const Router next(*stage.basis, stage.logs[0], {});
     return next.as_list() || next.by_key() ? choice : std::nullopt;
   }
 
-  std::optional<Choice> attempt(Route route) const {
+  std::optional<Choice> attempt(LogRoute route) const {
     Staged staged = try_stage(basis_, log_, route, Purpose::kTrial);
     if (!staged.plan) return std::nullopt;
     return Choice{std::move(route), std::move(staged.plan)};
@@ -159,8 +159,8 @@ class Router {
     return std::nullopt;
   }
 
-  Route keyed_by(VariableIndex variable) const {
-    Route route{Route::Way::kByKey};
+  LogRoute keyed_by(VariableIndex variable) const {
+    LogRoute route{LogRoute::Way::kByKey};
     for (const SinkIndex sink : log_.sinks) {
       const Access access = access_of(handler_of(sink), variable);
       route.keys.push_back(access.keys.empty() ? std::nullopt : std::optional(access.keys[0]));
@@ -168,7 +168,7 @@ class Router {
     return route;
   }
 
-  bool may_be_cell(VariableIndex variable, const Route& route) const {
+  bool may_be_cell(VariableIndex variable, const LogRoute& route) const {
     if ((kinds_of(container_of(variable).kind()) & (kDicts | kinds_of(Kind::kSet))) == 0 ||
         !can_be_remade(variable)) {
       return false;
@@ -184,12 +184,12 @@ class Router {
   }
 
   std::optional<Choice> by_key_of(VariableIndex variable) const {
-    Route wish = keyed_by(variable);
+    LogRoute wish = keyed_by(variable);
     for (const VariableIndex other : log_.variables) {
       if (may_be_cell(other, wish)) wish.cells.insert(other);
     }
     while (wish.cells.contains(variable)) {
-      Route route = layouts_.by_key(wish, std::nullopt);
+      LogRoute route = layouts_.by_key(wish, std::nullopt);
       Staged staged = try_stage(basis_, log_, route, Purpose::kTrial);
       if (staged.plan) return Choice{std::move(route), std::move(staged.plan)};
       if (!staged.refused.intersects(wish.cells)) break;
@@ -213,7 +213,7 @@ class Router {
 void remark_on(const Choice& choice, const Log& log, Split& split) {
   std::vector<Remark>& remarks = split.loop.remarks;
   const IndexSet variables(log.variables);
-  const bool has_cells = choice.route.way == Route::Way::kByKey;
+  const bool has_cells = choice.route.way == LogRoute::Way::kByKey;
   if (!choice.is_parallel() && !has_cells) return;
   split.logged = split.logged - variables;
   if (!choice.is_parallel()) split.logged.merge(choice.stage->basis->tangled);
@@ -253,11 +253,11 @@ IndexSet add_logs(Split& split, Basis basis, Plan& plan) {
 
 }  // namespace analysis
 
-std::optional<Route> choose_route(const Plan& plan, const Log& log, const Misfit& seen) {
+std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Misfit& seen) {
   auto choice = analysis::Router(*plan.basis, log, seen).choose();
   if (!choice) return std::nullopt;
-  Route& route = choice->route;
-  if (route.way != Route::Way::kByKey) return std::move(route);
+  LogRoute& route = choice->route;
+  if (route.way != LogRoute::Way::kByKey) return std::move(route);
   // Folds have shrunk a hot key's calls already, and adding floats is quicker than guessing a sum.
   route.whole_keys = choice->stage->whole_keys || log.is_folded;
   if (!choice->stage->sides.empty()) route.beside = choice->stage->sides[0].variable;
@@ -270,7 +270,7 @@ bool is_plain_data(const RowFormat& format) {
   });
 }
 
-void note_boxes(Route& route, std::span<const WrittenRun> runs) {
+void note_boxes(LogRoute& route, std::span<const WrittenRun> runs) {
   std::map<ColumnIndex, Type> boxes;
   for (const WrittenRun& run : runs) {
     for (const auto& [column, type] : run.boxes) {
@@ -288,12 +288,12 @@ void note_boxes(Route& route, std::span<const WrittenRun> runs) {
   for (Output& output : route.outputs) {
     std::ranges::for_each(output.arguments, note);
   }
-  for (Route::Base& base : route.bases) {
+  for (LogRoute::Base& base : route.bases) {
     std::ranges::for_each(base.output.arguments, note);
   }
 }
 
-std::optional<Plan> plan_stage(const Plan& plan, const Log& log, const Route& route,
+std::optional<Plan> plan_stage(const Plan& plan, const Log& log, const LogRoute& route,
                                bool keeps_all) {
   using analysis::Purpose;
   return try_stage(*plan.basis, log, route, keeps_all ? Purpose::kKeepingAll : Purpose::kRun).plan;

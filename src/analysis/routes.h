@@ -9,7 +9,7 @@
 
 namespace chunkwise {
 
-struct Route {
+struct LogRoute {
   enum class Way : uint8_t {
     kByKey,     // The rows are sorted by a key, then by position, and each key is replayed apart.
     kInOrder,   // They are sorted by position, and split as the job's table would be.
@@ -45,20 +45,20 @@ struct Route {
 };
 
 // None if the log cannot stay in the cluster. `seen` has all that its calls were seen to hold.
-std::optional<Route> choose_route(const Plan& plan, const Log& log, const Misfit& seen);
+std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Misfit& seen);
 
 // Whether another program could read rows of this format.
 bool is_plain_data(const RowFormat& format);
 
 // Narrows the types of the route's boxes to what these runs hold. Throws kCorrupt.
-void note_boxes(Route& route, std::span<const WrittenRun> runs);
+void note_boxes(LogRoute& route, std::span<const WrittenRun> runs);
 
 // The stage that replays the log. With `keeps_all`, the loop will go on afterwards, so that even
 // state which the job never reads again is wanted. None if the rows turned out not to suit it.
-std::optional<Plan> plan_stage(const Plan& plan, const Log& log, const Route& route,
+std::optional<Plan> plan_stage(const Plan& plan, const Log& log, const LogRoute& route,
                                bool keeps_all);
 
-// Reads a held variable's own table, and calls sink 0 as a Route::Base says.
+// Reads a held variable's own table, and calls sink 0 as a LogRoute::Base says.
 Plan plan_copy(const Plan& plan, VariableIndex variable);
 
 // The same plan, but `traced`.

@@ -50,7 +50,7 @@ void add_one(const Sink& sink, const Instruction& add_all, bool may_be_whole, Bu
 
 class ReplayWriter {
  public:
-  ReplayWriter(const Basis& basis, const Route& route)
+  ReplayWriter(const Basis& basis, const LogRoute& route)
       : earlier_(basis.split->program),
         route_(route),
         loop_(next_loop(*basis.split, route.format.schema)),
@@ -109,7 +109,7 @@ class ReplayWriter {
     out_.keep(std::move(handler.body));
   }
 
-  void write_base(const Route::Base& base) {
+  void write_base(const LogRoute::Base& base) {
     const Register key = read(base.output, 0, true);
     const Register container = out_.load(base.variable);
     base.output.arguments[1] ? out_.set_item(container, key, read(base.output, 1, false))
@@ -117,7 +117,7 @@ class ReplayWriter {
   }
 
   const Program& earlier_;
-  const Route& route_;
+  const LogRoute& route_;
   Loop loop_;
   const VariableIndex key_;
   Builder out_;
@@ -131,18 +131,18 @@ bool holds_only_data(const Loop& loop, size_t first_box) {
 
 }  // namespace
 
-Staged try_stage(const Basis& basis, const Log& log, const Route& route, Purpose purpose) {
+Staged try_stage(const Basis& basis, const Log& log, const LogRoute& route, Purpose purpose) {
   ReplayWriter writer(basis, route);
   Loop loop = writer.write();
   if (!holds_only_data(loop, basis.split->program.boxes.size())) return {};
   for (const VariableIndex variable : log.variables) {
     loop.facts[variable].used_after |= purpose == Purpose::kKeepingAll;
   }
-  if (route.way == Route::Way::kByKey || route.way == Route::Way::kThrough) {
+  if (route.way == LogRoute::Way::kByKey || route.way == LogRoute::Way::kThrough) {
     return plan_by_key(std::move(loop), route, writer.key(), purpose != Purpose::kTrial);
   }
   normalize(loop);
-  Plan plan = plan_normalised(loop, {.one_piece = route.way == Route::Way::kOneOwner});
+  Plan plan = plan_normalised(loop, {.one_piece = route.way == LogRoute::Way::kOneOwner});
   if (plan.mode == Mode::kSequential) return {};
   return {std::move(plan)};
 }

@@ -24,9 +24,9 @@ struct Staged {
 enum class Purpose : uint8_t { kTrial, kRun, kKeepingAll };
 
 // stages.cpp.
-Staged try_stage(const Basis& basis, const Log& log, const Route& route, Purpose purpose);
+Staged try_stage(const Basis& basis, const Log& log, const LogRoute& route, Purpose purpose);
 
 // keyed_stage.cpp. `loop` replays a log, and loads each row's key from the variable `key`.
-Staged plan_by_key(Loop loop, const Route& route, VariableIndex key, bool wants_folds);
+Staged plan_by_key(Loop loop, const LogRoute& route, VariableIndex key, bool wants_folds);
 
 }  // namespace chunkwise::analysis

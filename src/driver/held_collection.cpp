@@ -111,6 +111,25 @@ HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held) {
   return ordered;
 }
 
+HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableLink& job) {
+  CW_PROBE("a constant was uploaded");
+  const auto items = entries.items();
+  const size_t stride = format.value ? 2 : 1;
+  std::optional<Packing> value = format.value;
+  GatherRequest request{.schema = format.schema, .beside = ScratchId()};
+  for (size_t next = 0; next < items.size();) {
+    RecordBatch rows = RecordBatch::with_all_columns(format.schema);
+    for (; next < items.size() && rows.size < kPageRows; next += stride, ++rows.size) {
+      rows.columns[format.position].append(static_cast<int64_t>(next));
+      CW_CHECK(append_value(rows.columns[0], items[next]));
+      CW_CHECK(!value || pack(*value, items[next + 1], rows));
+    }
+    request.runs.push_back(job.scratch()->write(format.schema, std::move(rows)));
+  }
+  return std::make_shared<HeldCollection>(
+      HeldCollection{.job = &job, .table = ScratchLink::gather(job, request), .format = format});
+}
+
 void fill(const HeldCollection& held, py::handle container) {
   CW_PROBE("a held collection was filled");
   const std::vector<Entry> entries = read_entries(held);

@@ -37,6 +37,9 @@ HeldShape shape_of(const HeldCollection& held, Definitions& definitions);
 // A loop over a collection reads this one, but only the other can be looked into by key.
 HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held);
 
+// Puts the entries of a dict or set in a table, which serves only as a side.
+HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableLink& job);
+
 // Replaces what is in `container`, which has the specimen's type, with fresh copies of the entries.
 void fill(const HeldCollection& held, py::handle container);
 

@@ -95,6 +95,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   auto& loop = std::get<LiveLoop>(lowered);
   HeldLoop held(context_, nest, loop, source_);
   if (held.prepare()) return std::nullopt;
+  loop.lowered.most_sent = Holding::threshold;
   const Plan plan =
       held.obstacle().empty() ? plan_loop(loop.lowered) : Plan{.reason = held.obstacle()};
   if (plan.mode == Mode::kSequential && held.fill_variables("a loop in which " + plan.reason)) {

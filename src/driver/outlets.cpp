@@ -33,7 +33,7 @@ ScratchId id_of(TableLink& table) {
   return scratch != nullptr ? scratch->table().id : ScratchId();
 }
 
-// As the calls of a Route::Base.
+// As the calls of a LogRoute::Base.
 CallTable calls_of(const Value& container) {
   auto items = container.items();
   if (container.kind() == Kind::kDefaultDict) items = items.first(items.size() - 1);
@@ -135,11 +135,11 @@ void Outlets::adapt(const Misfit& misfit) {
 }
 
 void Outlets::learn(const Misfit& misfit) {
-  for (const Sighting& sighting : misfit.sightings) {
+  for (const CallSighting& sighting : misfit.sightings) {
     seen_.add(sighting);
   }
   for (Outlet& outlet : outlets_) {
-    const auto is_own = [&](const Sighting& seen) { return has_sink(*outlet.log, seen.sink); };
+    const auto is_own = [&](const CallSighting& seen) { return has_sink(*outlet.log, seen.sink); };
     if (std::ranges::none_of(misfit.sightings, is_own)) continue;
     outlet.is_forced = true;
     find_route(outlet);
@@ -206,7 +206,7 @@ std::vector<std::vector<WrittenRun>> Outlets::runs_by_table(const Outlet& outlet
 GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) {
   GatheredLog gathered{outlet.log, *outlet.route};
   if (!runs.empty()) gathered.group = runs.front().group;
-  Route& route = gathered.route;
+  LogRoute& route = gathered.route;
   const int64_t stride = outlet.log->has_entries ? 1 : plan_.stride;
   if (stride != 0 && position_bound_ > kMaxPosition / stride) {
     throw CannotRegroup{"it makes too many changes for one record"};
@@ -225,7 +225,7 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
     }
     gathered.position_bound += bound;
   };
-  for (const Route::Base& base : route.bases) {
+  for (const LogRoute::Base& base : route.bases) {
     int64_t bound = 0;
     std::vector<WrittenRun> written = write_base(base, bound);
     add(std::move(written), bound);
@@ -237,7 +237,7 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
                         .position = route.format.position,
                         .beside = outlet.log->has_entries ? id_of(source_) : neighbour_of(route),
                         .whole_keys = route.whole_keys,
-                        .one_part = route.way == Route::Way::kOneOwner};
+                        .one_part = route.way == LogRoute::Way::kOneOwner};
   std::ranges::transform(all, std::back_inserter(request.runs), &WrittenRun::run);
   gathered.table = ScratchLink::gather(*context_.holding.job, request);
   gathered.in_key_order = route.format.schema.key[0] == route.format.position ||
@@ -245,7 +245,7 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
   return gathered;
 }
 
-std::vector<WrittenRun> Outlets::write_base(const Route::Base& base, int64_t& bound) {
+std::vector<WrittenRun> Outlets::write_base(const LogRoute::Base& base, int64_t& bound) {
   std::vector<WrittenRun> runs;
   try {
     if (base.value.bound()) {
@@ -269,7 +269,7 @@ std::vector<WrittenRun> Outlets::write_base(const Route::Base& base, int64_t& bo
 }
 
 // The table whose rows have the same keys, so that none need move.
-std::optional<ScratchId> Outlets::neighbour_of(const Route& route) const {
+std::optional<ScratchId> Outlets::neighbour_of(const LogRoute& route) const {
   if (route.is_at_leading_key) return id_of(source_);
   if (!route.beside) return std::nullopt;
   return context_.holding.variables.at(*route.beside)->table->table().id;

@@ -29,10 +29,10 @@ struct PassContext {
 // A log as a scratch table.
 struct GatheredLog {
   const Log* log = nullptr;
-  Route route;
+  LogRoute route;
   ScratchLink::Ptr table;
   int64_t position_bound = 0;
-  Value group;                // For Route::Way::kLists: the key of this list.
+  Value group;                // For LogRoute::Way::kLists: the key of this list.
   bool in_key_order = false;  // Positions rise with the table's key.
 };
 
@@ -56,7 +56,7 @@ class Outlets {
  private:
   struct Outlet {
     const Log* log = nullptr;
-    std::optional<Route> route;
+    std::optional<LogRoute> route;
     bool is_forced = false;  // Or else it leaves only if some piece has many calls.
     bool is_limited = true;
   };
@@ -66,8 +66,8 @@ class Outlets {
   void learn(const Misfit& misfit);
   std::vector<std::vector<WrittenRun>> runs_by_table(const Outlet& outlet, const Link& link) const;
   GatheredLog gather(const Outlet& outlet, std::vector<WrittenRun> runs);
-  std::vector<WrittenRun> write_base(const Route::Base& base, int64_t& bound);
-  std::optional<ScratchId> neighbour_of(const Route& route) const;
+  std::vector<WrittenRun> write_base(const LogRoute::Base& base, int64_t& bound);
+  std::optional<ScratchId> neighbour_of(const LogRoute& route) const;
 
   const Plan& plan_;
   TableLink& source_;

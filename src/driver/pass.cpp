@@ -19,7 +19,7 @@ class Pass {
     }
     std::optional<Key> stop;
     while (true) {
-      Stage stage(*plan_, table_, nullptr, variables_, context_);
+      PassStage stage(*plan_, table_, nullptr, variables_, context_);
       try {
         stage.prepare(keys);
         if (stage.link().end == LinkEnd::kStop) stop = stage.link().stop;
@@ -41,27 +41,30 @@ class Pass {
   bool spoiled() const { return spoiled_; }
 
  private:
-  // The loop will stop no later than this pass does.
-  void fetch(const Prefetch& prefetch, const KeySet& keys) {
+  // The loop will stop no later than this does.
+  void run_finder(const Plan& plan, const KeySet& keys) {
     CW_PROBE("entries were fetched for each row");
+    PassStage stage(plan, table_, nullptr, variables_, context_);
     try {
-      Stage stage(*prefetch.plan, table_, nullptr, variables_, context_);
       stage.prepare(keys);
-      stage.commit();
-      finders_are_native_ &= stage.verdict().is_native;
     } catch (const NeedsTrace&) {
       throw CannotRegroup{"looking up its keys raised an exception"};
     }
+    stage.commit();
+    finders_are_native_ &= stage.verdict().is_native;
     context_.stopping = false;
-    HeldCollection::Ptr& found = context_.holding.variables[prefetch.variable];
-    if (!found) {
-      found = std::make_shared<HeldCollection>(HeldCollection{
-          .table = ScratchLink::gather(*context_.holding.job, {prefetch.format.schema})});
-    }
+  }
+
+  void fetch(const Prefetch& prefetch, const KeySet& keys) {
+    if (!context_.may_regroup) throw CannotRegroup{"its lookups must be regrouped"};
+    context_.has_regrouped = true;
+    if (prefetch.plan) run_finder(*prefetch.plan, keys);
+    HeldCollection::Ptr& held = context_.holding.variables[prefetch.variable];
+    if (!held) held = upload(prefetch.entries, prefetch.format, *context_.holding.job);
   }
 
   // Returns the records that a filter picked.
-  std::vector<py::object> finish(Stage& stage) {
+  std::vector<py::object> finish(PassStage& stage) {
     const Link& link = stage.link();
     report(link, stage.verdict());
     std::vector<py::object> picked;
@@ -132,9 +135,10 @@ PassOutcome run_pass(const Plan& plan, Caution caution, const KeySet& keys, Tabl
   if (!plan.fill.empty()) throw PassFailed{.next = caution, .fill = plan.fill};
   ScratchSpace* const scratch = holding.job == nullptr ? nullptr : holding.job->scratch();
   PassContext context{caution, definitions, holding, receipt, scratch != nullptr};
-  auto result = try_pass(Pass(plan, table, variables, context), keys);
+  const Plan& best = scratch != nullptr && plan.with_uploads ? *plan.with_uploads : plan;
+  auto result = try_pass(Pass(best, table, variables, context), keys);
   if (context.has_regrouped) scratch->drop_runs();
-  for (const Prefetch& prefetch : plan.prefetches) {
+  for (const Prefetch& prefetch : best.prefetches) {
     holding.variables.erase(prefetch.variable);
   }
   const PassFailed* failed = std::get_if<PassFailed>(&result);

@@ -172,7 +172,7 @@ std::vector<Link> Rounds::run_round(RoundRequest request) {
     Links body = load_links(partial.body, program_);
     if (body.failure) throw FoldFailed(body.failure->sink, body.failure->why.c_str());
     std::ranges::move(body.links, std::back_inserter(links));
-    for (const Sighting& sighting : body.misfit.sightings) {
+    for (const CallSighting& sighting : body.misfit.sightings) {
       misfit.add(sighting);
     }
   }

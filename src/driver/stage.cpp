@@ -50,8 +50,8 @@ void prepare_replay(const Plan& plan, std::span<CallTable> calls) {
 
 }  // namespace
 
-Stage::Stage(Plan plan, TableLink& table, const GatheredLog* source,
-             std::vector<py::object> variables, PassContext& context)
+PassStage::PassStage(Plan plan, TableLink& table, const GatheredLog* source,
+                     std::vector<py::object> variables, PassContext& context)
     : plan_(context.traces ? trace(plan) : std::move(plan)),
       context_(context),
       joined_(join_sides(plan_, table, context.holding)),
@@ -63,12 +63,12 @@ Stage::Stage(Plan plan, TableLink& table, const GatheredLog* source,
       interpreter_(plan_.program, context.definitions, variables_) {}
 
 // Interpreters must end in the reverse of the order in which they began.
-Stage::~Stage() {
+PassStage::~PassStage() {
   while (!next_.empty())
     next_.pop_back();
 }
 
-void Stage::prepare(const KeySet& keys) {
+void PassStage::prepare(const KeySet& keys) {
   for (size_t i = variables_.size(); i < plan_.program.variables.size(); ++i) {
     variables_.push_back(to_python(plan_.values.at(i), context_.definitions));
   }
@@ -82,7 +82,7 @@ void Stage::prepare(const KeySet& keys) {
   joined_.reset();
 }
 
-std::vector<GatheredLog> Stage::run_rounds(const KeySet& keys) {
+std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
   const Narrowing narrowing = narrow(plan_, keys, interpreter_);
   const std::map<Key, Seed> seeds = plan_.totals ? prefix_seeds(narrowing) : std::map<Key, Seed>();
   Outlets outlets(plan_, table_, position_bound_, context_);
@@ -98,7 +98,7 @@ std::vector<GatheredLog> Stage::run_rounds(const KeySet& keys) {
       judge(rounds.serial_records());
       return logs;
     } catch (const Misfit& misfit) {
-      for (const Sighting& sighting : misfit.sightings) {
+      for (const CallSighting& sighting : misfit.sightings) {
         if (std::ranges::count(plan_.limited, sighting.sink) != 0) throw;
       }
       outlets.adapt(misfit);
@@ -107,7 +107,7 @@ std::vector<GatheredLog> Stage::run_rounds(const KeySet& keys) {
 }
 
 // Runs the totals, and scans them on a copy of the state to get each piece's true carry.
-std::map<Key, Seed> Stage::prefix_seeds(const Narrowing& narrowing) {
+std::map<Key, Seed> PassStage::prefix_seeds(const Narrowing& narrowing) {
   const Program& totals = *plan_.totals;
   const std::vector<VariableIndex> carried = plan_.program.carry();
   const std::vector<VariableIndex> carried_by_totals = totals.carry();
@@ -136,7 +136,7 @@ std::map<Key, Seed> Stage::prefix_seeds(const Narrowing& narrowing) {
 }
 
 // Whether the carry has a part that the totals neither carry nor advance.
-bool Stage::carries_more_than_totals() const {
+bool PassStage::carries_more_than_totals() const {
   std::vector<bool> known(plan_.totals->variables.size());
   for (const Function& function : plan_.totals->functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
@@ -148,7 +148,7 @@ bool Stage::carries_more_than_totals() const {
   });
 }
 
-void Stage::throw_first_stop() {
+void PassStage::throw_first_stop() {
   if (!context_.traces) throw NeedsTrace();
   if (plan_.stride == 0) throw StopAt{link_.stop};
   CW_PROBE("a regrouped loop stopped");
@@ -165,27 +165,27 @@ void Stage::throw_first_stop() {
   throw StopAt{key_of(schema, std::span(fields).last(schema.key.size()))};
 }
 
-void Stage::follow(const GatheredLog& gathered) {
+void PassStage::follow(const GatheredLog& gathered) {
   CW_PROBE("a log was replayed in the cluster");
   const bool keeps_all = context_.stopping || link_.end == LinkEnd::kStop;
   std::optional<Plan> plan = plan_stage(plan_, *gathered.log, gathered.route, keeps_all);
   if (!plan) throw CannotRegroup{"its state holds values that cannot be regrouped"};
   context_.stopping = keeps_all;
-  Stage& stage = run_next(std::move(*plan), gathered);
+  PassStage& stage = run_next(std::move(*plan), gathered);
   verdict_.is_native &= stage.verdict_.is_native;
-  if (gathered.route.way == Route::Way::kOneOwner) {
+  if (gathered.route.way == LogRoute::Way::kOneOwner) {
     stage.verdict_.why_partly = "its updates depend on one another, so one piece made them all";
   }
   if (verdict_.why_partly.empty()) verdict_.why_partly = stage.verdict_.why_partly;
 }
 
-Stage& Stage::run_next(Plan plan, const GatheredLog& gathered) {
+PassStage& PassStage::run_next(Plan plan, const GatheredLog& gathered) {
   const std::shared_ptr<const Plan> fallback = plan.fallback;
   std::map<Bytes, Misfit>* const lessons = fallback ? context_.holding.lessons : nullptr;
   const Bytes program = lessons != nullptr ? encode(plan.program) + "falls back" : Bytes();
   if (lessons != nullptr && lessons->contains(program)) return run_next(*fallback, gathered);
-  next_.push_back({gathered.log, std::make_unique<Stage>(std::move(plan), *gathered.table,
-                                                         &gathered, variables_, context_)});
+  next_.push_back({gathered.log, std::make_unique<PassStage>(std::move(plan), *gathered.table,
+                                                             &gathered, variables_, context_)});
   try {
     next_.back().stage->prepare(KeySet::all());
     return *next_.back().stage;
@@ -200,7 +200,7 @@ Stage& Stage::run_next(Plan plan, const GatheredLog& gathered) {
 }
 
 // The key of this stage's row that made the call in the log's `row`.
-Key Stage::origin_of(const GatheredLog& gathered, const Key& row) const {
+Key PassStage::origin_of(const GatheredLog& gathered, const Key& row) const {
   const Schema& schema = gathered.route.format.schema;
   Page page{.resume = row};
   while (page.records.size == 0 && page.resume) {
@@ -221,7 +221,7 @@ Key Stage::origin_of(const GatheredLog& gathered, const Key& row) const {
   throw CannotRegroup{"merging it raised an exception"};
 }
 
-void Stage::hold(const GatheredLog& gathered) {
+void PassStage::hold(const GatheredLog& gathered) {
   const Log& log = *gathered.log;
   auto held = std::make_shared<HeldCollection>(
       HeldCollection{.job = context_.holding.job,
@@ -237,7 +237,7 @@ void Stage::hold(const GatheredLog& gathered) {
   made_.push_back({&log, std::move(held), gathered.group});
 }
 
-void Stage::hand_over(const Made& made) {
+void PassStage::hand_over(const Made& made) {
   const Log& log = *made.log;
   const VariableIndex variable = log.variables[0];
   auto& held = context_.holding.variables;
@@ -255,7 +255,7 @@ void Stage::hand_over(const Made& made) {
 }
 
 // The replay has made the list, and appended a few of its items.
-void Stage::hand_over_list(const Made& made) {
+void PassStage::hand_over_list(const Made& made) {
   const VariableIndex variable = made.log->variables[0];
   const py::object key = to_python(made.key, context_.definitions);
   const py::object list = variables_[variable][key];
@@ -266,7 +266,7 @@ void Stage::hand_over_list(const Made& made) {
   context_.holding.lists.push_back({variable, key, made.collection});
 }
 
-void Stage::commit() {
+void PassStage::commit() {
   for (; !next_.empty(); next_.pop_back()) {
     const auto& [log, stage] = next_.back();
     stage->commit();
@@ -290,7 +290,7 @@ void Stage::commit() {
   }
 }
 
-void Stage::judge(uint64_t serial_records) {
+void PassStage::judge(uint64_t serial_records) {
   // Whatever the weights, listing an addend for most records is work for each in one place.
   const bool lists_most = std::ranges::any_of(link_.calls, [&](const CallTable& table) {
     return table.addend_rows.size() >= link_.records / 2;

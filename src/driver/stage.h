@@ -20,14 +20,14 @@ struct Verdict {
   bool is_native = true;
 };
 
-class Stage {
+class PassStage {
  public:
   // `variables` are those of the job or of the stage before, and are changed by commit(). `source`
   // is null for the first stage.
-  Stage(Plan plan, TableLink& table, const GatheredLog* source, std::vector<py::object> variables,
-        PassContext& context);
-  Stage(const Stage&) = delete;
-  ~Stage();
+  PassStage(Plan plan, TableLink& table, const GatheredLog* source,
+            std::vector<py::object> variables, PassContext& context);
+  PassStage(const PassStage&) = delete;
+  ~PassStage();
 
   // Throws StopAt, NeedsTrace, CannotRegroup and PassFailed. A plan that must give way to its
   // fallback throws Misfit.
@@ -41,7 +41,7 @@ class Stage {
  private:
   struct Next {
     const Log* log = nullptr;
-    std::unique_ptr<Stage> stage;
+    std::unique_ptr<PassStage> stage;
   };
   struct Made {
     const Log* log = nullptr;
@@ -54,7 +54,7 @@ class Stage {
   bool carries_more_than_totals() const;
   [[noreturn]] void throw_first_stop();
   void follow(const GatheredLog& gathered);
-  Stage& run_next(Plan plan, const GatheredLog& gathered);
+  PassStage& run_next(Plan plan, const GatheredLog& gathered);
   Key origin_of(const GatheredLog& gathered, const Key& row) const;
   void hold(const GatheredLog& gathered);
   void hand_over(const Made& made);

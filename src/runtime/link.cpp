@@ -16,7 +16,7 @@ Links load_links(std::string_view bytes, const Program& program) {
   auto body = decode<Links>(bytes);
   const size_t carried = program.carry().size();
   bool sound = !body.failure || body.failure->sink < program.sinks.size();
-  for (const Sighting& sighting : body.misfit.sightings) {
+  for (const CallSighting& sighting : body.misfit.sightings) {
     sound = sound && sighting.sink < program.sinks.size() &&
             sighting.is_varied.size() == sighting.arguments.size() &&
             sighting.arguments.size() ==
@@ -119,7 +119,7 @@ Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bo
     Links body = load_links(bytes, program);
     if (body.failure) return Bytes(bytes);
     std::ranges::move(body.links, std::back_inserter(links));
-    for (const Sighting& sighting : body.misfit.sightings) {
+    for (const CallSighting& sighting : body.misfit.sightings) {
       misfit.add(sighting);
     }
   }

@@ -111,8 +111,8 @@ std::optional<std::vector<std::vector<uint32_t>>> few_groups(const ValueColumn& 
   return groups;
 }
 
-Sighting sighting_of(SinkIndex sink, const CallTable& table) {
-  Sighting sighting{sink};
+CallSighting sighting_of(SinkIndex sink, const CallTable& table) {
+  CallSighting sighting{sink};
   for (size_t i = 0; i < table.keys.size() + table.operands.size(); ++i) {
     sighting.arguments.push_back(type_of(argument_of(table, i)));
     sighting.is_varied.push_back(!few_groups(argument_of(table, i)));
@@ -233,8 +233,8 @@ CallTable write_apart(const Output& output, const CallTable& calls, const Write&
 
 }  // namespace
 
-void Misfit::add(const Sighting& sighting) {
-  const auto known = std::ranges::find(sightings, sighting.sink, &Sighting::sink);
+void Misfit::add(const CallSighting& sighting) {
+  const auto known = std::ranges::find(sightings, sighting.sink, &CallSighting::sink);
   if (known == sightings.end()) return sightings.push_back(sighting);
   for (size_t i = 0; i < sighting.arguments.size(); ++i) {
     widen(known->arguments.at(i), sighting.arguments[i]);

@@ -65,7 +65,7 @@ struct WrittenRun {
 };
 
 // The types of the arguments in some of a sink's calls.
-struct Sighting {
+struct CallSighting {
   SinkIndex sink = 0;
   std::vector<Type> arguments;
   std::vector<bool> is_varied;  // By argument: it takes more than kFewGroups values.
@@ -75,9 +75,9 @@ struct Sighting {
 
 // These sinks have more calls than may go to the driver, or calls that do not fit their columns.
 struct Misfit {
-  std::vector<Sighting> sightings;
+  std::vector<CallSighting> sightings;
 
-  void add(const Sighting& sighting);
+  void add(const CallSighting& sighting);
 
   CW_FIELDS(sightings)
 };
