@@ -111,10 +111,15 @@ def unpack_columns(body: bytes) -> tuple[int, list[PackedColumn]]:
 
 
 def unpack(body: bytes) -> list[Record]:
+    return list(unpack_lazily(body))
+
+
+def unpack_lazily(body: bytes) -> Iterator[Record]:
+    """Records that are dropped as they come cost the garbage collector nothing."""
     count, columns = unpack_columns(body)
     names = [column.name for column in columns]
     rows = zip(*(column.to_list() for column in columns)) if columns else [()] * count
-    return [Record(zip(names, row)) for row in rows]
+    return (Record(zip(names, row)) for row in rows)
 
 
 def _blobs(body: bytes, position: int) -> Iterator[bytes]:

@@ -15,7 +15,7 @@ from .batches import is_arrow, is_frame, pack_batch
 from .columns import convert
 from .errors import InvalidInput
 from .job import JOB_TIMEOUT, Function, Job
-from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, count_in, unpack
+from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, count_in, unpack_lazily
 from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .writers import Ack, Writers
 
@@ -93,7 +93,7 @@ class Table:
         self, key: Any, *, snapshot: int | None = None, timeout: float = DEFAULT_TIMEOUT
     ) -> Record | None:
         request = self._read_request("get", {"key": self._json_key(key)}, snapshot)
-        return next(iter(unpack(self._transport.call(request, timeout)[0])), None)
+        return next(unpack_lazily(self._transport.call(request, timeout)[0]), None)
 
     def scan(
         self,
@@ -121,11 +121,11 @@ class Table:
             return self._transport.call(request, timeout, PAGE_SHARE)
 
         def records(body: bytes, headers: Mapping[str, str]) -> Iterator[Record]:
-            yield from unpack(body)
+            yield from unpack_lazily(body)
             while "chunkwise-resume" in headers:
                 members["resume"] = headers["chunkwise-resume"]
                 body, headers = fetch(int(headers["chunkwise-snapshot"]))
-                yield from unpack(body)
+                yield from unpack_lazily(body)
 
         # The first page is fetched now, so that the snapshot is that of this call.
         return records(*fetch(snapshot))

@@ -83,7 +83,7 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection) {
   co_return response;
 }
 
-Task<HttpResponse> ApiServer::answer(const Route& route, ApiCall& call) {
+Task<HttpResponse> ApiServer::answer(const ApiRoute& route, ApiCall& call) {
   HttpConnection& connection = call.connection;
   if (route.need != Need::kNothing || connection.body_size() > 0) {
     call.user = co_await context_.access.authenticate(call.request.header("authorization"),
@@ -102,7 +102,7 @@ Task<HttpResponse> ApiServer::answer(const Route& route, ApiCall& call) {
 }
 
 // Jobs are recorded by their book.
-void ApiServer::record(const Route& route, const ApiCall& call, const HttpResponse& response) {
+void ApiServer::record(const ApiRoute& route, const ApiCall& call, const HttpResponse& response) {
   if (call.user.empty() || !(route.audited || response.status == 403)) return;
   const std::string& target = call.request.target;
   const bool on_table = route.path.starts_with("/v1/tables/");

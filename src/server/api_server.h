@@ -17,8 +17,8 @@ class ApiServer {
   Task<> serve_connection(Stream stream);
   Task<> serve_requests(HttpConnection& connection);
   Task<HttpResponse> answer_next(HttpConnection& connection);
-  Task<HttpResponse> answer(const Route& route, ApiCall& call);
-  void record(const Route& route, const ApiCall& call, const HttpResponse& response);
+  Task<HttpResponse> answer(const ApiRoute& route, ApiCall& call);
+  void record(const ApiRoute& route, const ApiCall& call, const HttpResponse& response);
 
   ApiContext context_;
   Semaphore request_memory_;

@@ -14,7 +14,7 @@ constexpr std::string_view kJobParameters =
     "snapshot start_timeout progress stream keep detach replaces";
 constexpr Duration kLongestWait = 24h * 30;
 
-constexpr Route kRoutes[] = {
+constexpr ApiRoute kRoutes[] = {
     {"GET", "/", routes::web_file, kNothing},
     {"GET", "/web/*", routes::web_file, kNothing},
     {"GET", "/health", routes::health, kNothing},
@@ -85,7 +85,7 @@ Right right_for(Need need) {
 RouteMatch find_route(const HttpRequest& request) {
   const auto path = std::string_view(request.target).substr(0, request.target.find('?'));
   RouteMatch found;
-  for (const Route& route : kRoutes) {
+  for (const ApiRoute& route : kRoutes) {
     const std::optional<std::string_view> subject = match(route.path, path);
     if (!subject) continue;
     if (route.method == request.method) return {&route, percent_decode(*subject)};

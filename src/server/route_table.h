@@ -17,7 +17,7 @@ enum class Need : uint8_t {
 
 Right right_for(Need need);
 
-struct Route {
+struct ApiRoute {
   std::string_view method;
   std::string_view path;  // With * for its subject.
   Task<HttpResponse> (*handler)(ApiCall&);
@@ -28,7 +28,7 @@ struct Route {
 };
 
 struct RouteMatch {
-  const Route* route = nullptr;
+  const ApiRoute* route = nullptr;
   std::string subject;
   unsigned status = 404;  // If there is no route.
 };

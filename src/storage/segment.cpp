@@ -1,16 +1,20 @@
 #include "storage/segment.h"
 
+#include <zstd.h>
+
 #include <algorithm>
 #include <bit>
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/decimal_word.h"
 #include "storage/column_reader.h"
 #include "storage/splice.h"
 
 namespace chunkwise {
 namespace {
 
+constexpr size_t kMostBlockRecords = 1 << 20;
 constexpr size_t kHiddenColumns = 2;  // Epochs and marks.
 
 void require(bool condition, std::string_view fault) {
@@ -50,7 +54,9 @@ void check_layout(const ColumnBlock& column, ColumnType type, size_t records, si
 
 void check_layout(const Block& block, const Schema& schema, size_t image_size) {
   const size_t count = schema.columns.size();
-  require(block.records > 0 && block.columns.size() == count + kHiddenColumns, "a block's shape");
+  require(block.records > 0 && block.records <= kMostBlockRecords &&
+              block.columns.size() == count + kHiddenColumns,
+          "a block's shape");
   for (size_t i = 0; i < count; ++i) {
     check_layout(block.columns[i], schema.columns[i].type, block.records, image_size);
   }
@@ -61,6 +67,28 @@ void check_layout(const Block& block, const Schema& schema, size_t image_size) {
     require(index < count && block.columns[index].compressed_bytes == 0 &&
                 is_text(schema.columns[index].type) == (block.columns[index].dictionary_size != 0),
             "a key column");
+  }
+}
+
+// Scans trust the checksum for this, since it would cost them a look at every code.
+void check_dictionary(std::string_view bytes, const ColumnBlock& column, size_t records) {
+  const ColumnParts parts(bytes.data(), column, records);
+  const std::span offsets(parts.offsets, size_t{column.dictionary_size} + 1);
+  require(std::ranges::is_sorted(offsets) && offsets.back() <= column.text_bytes, "its offsets");
+  require(column.compressed_bytes == 0 ||
+              ZSTD_getFrameContentSize(parts.text, column.compressed_bytes) == column.text_bytes,
+          "the size of its text");
+  for (size_t row = 0; row < records; ++row) {
+    require(static_cast<uint64_t>(parts.values[row]) < column.dictionary_size, "a text's code");
+  }
+}
+
+void check_decimal_words(std::string_view bytes, const ColumnBlock& column, size_t records) {
+  const ColumnParts parts(bytes.data(), column, records);
+  for (size_t row = 0; row < (column.decimal_scale != 0 ? 1 : records); ++row) {
+    const int exponent =
+        exponent_of(column.decimal_scale != 0 ? column.decimal_scale : parts.values[row]);
+    require(exponent <= 0 && exponent >= -kMaxDecimalExponent, "a decimal's exponent");
   }
 }
 
@@ -106,9 +134,16 @@ std::string_view Segment::column_bytes(size_t block, size_t column) const {
 
 void Segment::verify() const {
   checked_footer(image_->bytes());
+  const std::vector<Column>& columns = label().schema.columns;
   for (size_t block = 0; block < blocks().size(); ++block) {
     for (size_t column = 0; column < blocks()[block].columns.size(); ++column) {
-      column_bytes(block, column);
+      const std::string_view bytes = column_bytes(block, column);
+      const ColumnBlock& described = blocks()[block].columns[column];
+      if (described.dictionary_size != 0) {
+        check_dictionary(bytes, described, blocks()[block].records);
+      } else if (column < columns.size() && columns[column].type == ColumnType::kDecimal) {
+        check_decimal_words(bytes, described, blocks()[block].records);
+      }
     }
   }
 }

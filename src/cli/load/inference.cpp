@@ -13,13 +13,13 @@ using enum Reading;
 // A column of which only one value in this many spoils a type was probably meant to have it.
 constexpr uint64_t kNearMiss = 3;
 
-std::string about(const SurveyedFile& file, const ColumnSurvey& column, const Sighting& seen,
+std::string about(const SurveyedFile& file, const ColumnSurvey& column, const Example& seen,
                   std::string_view remark) {
   return fmt::format("{}, line {}: column '{}' has {}{}", file.rows.path().string(), seen.line,
                      column.name, seen.text.empty() ? "a value" : '"' + seen.text + '"', remark);
 }
 
-Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Sighting& seen,
+Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Example& seen,
             std::string_view remark) {
   return {ErrorCode::kInvalidInput, "{}", about(file, column, seen, remark)};
 }
@@ -126,7 +126,7 @@ ColumnType Inference::infer_type(const SurveyedFile& file, const ColumnSurvey& c
   if (holds_dates(column)) return column.has_time ? ColumnType::kTimestamp : ColumnType::kStr;
   if (!column.fits(kText)) {
     const bool numbers = column.misfits(kText).count > column.misfits(kPoint).count;
-    const Sighting& odd =
+    const Example& odd =
         column.fits(kPoint) ? column.misfits(kText) : column.misfits(numbers ? kPoint : kText);
     throw fault(file, column, odd,
                 fmt::format(", so no one type fits it; choose one with --type "
@@ -154,12 +154,12 @@ std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
 }
 
 void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& column) {
-  const auto note = [&](const Sighting& seen, std::string_view remark) {
+  const auto note = [&](const Example& seen, std::string_view remark) {
     notes_.push_back(about(file, column, seen, fmt::format("{}, so it stays text", remark)));
   };
-  const Sighting& not_number = column.misfits(likelier(column, kPoint, kComma));
-  const Sighting& not_date = column.misfits(likelier(column, kDayFirst, kMonthFirst));
-  const auto is_rare = [&](const Sighting& seen) {
+  const Example& not_number = column.misfits(likelier(column, kPoint, kComma));
+  const Example& not_date = column.misfits(likelier(column, kDayFirst, kMonthFirst));
+  const auto is_rare = [&](const Example& seen) {
     return seen.count <= ColumnSurvey::kMostMisfits && kNearMiss * seen.count <= column.values;
   };
   if (!not_number && column.currencies.size() > 1) {

@@ -35,13 +35,13 @@ bool is_identifier(const Number& number) {
 
 }  // namespace
 
-void Sighting::add(std::string_view value, uint64_t at) {
+void Example::add(std::string_view value, uint64_t at) {
   if (count++ > 0) return;
   line = at;
   text = is_utf8(value) ? fmt::format("{:.{}}", value, kQuotedBytes) : "";
 }
 
-void Sighting::merge(const Sighting& later) {
+void Example::merge(const Example& later) {
   if (count == 0) std::tie(line, text) = std::tie(later.line, later.text);
   count += later.count;
 }
@@ -117,10 +117,10 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
 void ColumnSurvey::merge(const ColumnSurvey& later) {
   values += later.values;
   blanks += later.blanks;
-  for (const auto sighting :
+  for (const auto example :
        {&ColumnSurvey::identifier, &ColumnSurvey::long_whole, &ColumnSurvey::two_numbers,
         &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::not_utf8}) {
-    (this->*sighting).merge(later.*sighting);
+    (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {
     misfits_.at(i).merge(later.misfits_.at(i));

@@ -10,13 +10,13 @@
 namespace chunkwise {
 
 // The first value of some kind, and how many there are.
-struct Sighting {
+struct Example {
   uint64_t count = 0;
   uint64_t line = 0;
   std::string text;
 
   void add(std::string_view value, uint64_t at);
-  void merge(const Sighting& later);
+  void merge(const Example& later);
   explicit operator bool() const { return count > 0; }
 };
 
@@ -28,18 +28,18 @@ struct ColumnSurvey {
 
   void add(const Cell& cell, uint64_t line);
   void merge(const ColumnSurvey& later);
-  const Sighting& misfits(Reading reading) const { return misfits_.at(size_t(reading)); }
+  const Example& misfits(Reading reading) const { return misfits_.at(size_t(reading)); }
   bool fits(Reading reading) const { return !misfits(reading); }
 
   std::string name;
   uint64_t values = 0;
-  uint64_t blanks = 0;   // Empty fields and markers such as N/A: text in a column of text.
-  Sighting identifier;   // Digits that a number would not keep: leading zeros, or too many.
-  Sighting long_whole;   // An int that a float might not keep.
-  Sighting two_numbers;  // It is another number under each decimal mark.
-  Sighting two_dates;
-  Sighting short_year;
-  Sighting not_utf8;
+  uint64_t blanks = 0;  // Empty fields and markers such as N/A: text in a column of text.
+  Example identifier;   // Digits that a number would not keep: leading zeros, or too many.
+  Example long_whole;   // An int that a float might not keep.
+  Example two_numbers;  // It is another number under each decimal mark.
+  Example two_dates;
+  Example short_year;
+  Example not_utf8;
   bool has_comma = false;
   std::array<bool, 2> has_fraction{};    // Under kPoint and kComma.
   std::array<bool, 2> has_odd_groups{};  // By dots or spaces, as addresses and phone numbers have.
@@ -53,7 +53,7 @@ struct ColumnSurvey {
   void add_number(std::string_view text, uint64_t line);
   void add_date(std::string_view text, uint64_t line);
 
-  std::array<Sighting, 6> misfits_;
+  std::array<Example, 6> misfits_;
   std::string scratch_;
 };
 

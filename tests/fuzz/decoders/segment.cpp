@@ -25,6 +25,7 @@ std::vector<Bytes> seeds() {
 void decode_input(std::string_view input) {
   const Layer layer = bulk_layer(open_segment(make_image(input)), {}, Epoch{1});
   const View view{kTable, schema(), {}, Epoch{1}, {layer}};
+  if (layer.segment->label().schema != schema()) return;  // It is another table's.
   layer.segment->verify();
   view.summarize(schema().all_columns());
   read_page(view, {KeySet::all(), schema().all_columns(), 10'000}).records.validate(schema());
