@@ -6,7 +6,7 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kEntriesAtOnce = 4096;
+constexpr size_t kEntriesAtOnce = 1024;
 constexpr uint64_t kPageRows = 65'536;
 
 void read_held(HeldRemote& remote, py::handle like, const ResultEntries::Take& take) {

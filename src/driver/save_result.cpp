@@ -10,7 +10,7 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kPageBytes = 8 << 20;
+constexpr size_t kPageBytes = 4 << 20;
 constexpr size_t kPageRecords = 500'000;
 
 // The parts of a dict's key, of its value, or of an item.

@@ -23,6 +23,7 @@ struct Round {
   bool merge = false;
   // If not 0 there is no program, and each body is a Page of at most this many records.
   uint64_t page_records = 0;
+  uint64_t page_bytes = 0;  // About the most in one.
   // It is queued as if it had come this much earlier.
   int64_t seniority_nanoseconds = 0;
   JobId job;
@@ -30,7 +31,7 @@ struct Round {
   exchange::PlacedSource source;
 
   CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge,
-            page_records, seniority_nanoseconds, job, number, source)
+            page_records, page_bytes, seniority_nanoseconds, job, number, source)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

@@ -22,6 +22,7 @@ class Space;
 struct JobMemory {
   exchange::SpaceId space;
   std::function<uint64_t()> in_node = [] { return 0; };
+  bool scarce = false;  // It has run out once, and now keeps all that it can in the cluster.
 };
 
 // One table at one snapshot, as a node offers it to a driver.

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "jobs/admission.h"
+#include "jobs/out_of_memory.h"
 #include "jobs/read_ahead.h"
 #include "jobs/reader.h"
 #include "jobs/result_taker.h"
@@ -47,25 +48,37 @@ struct JobService::Parts {
     // The catalog is brought up to date while the driver reads the job's source.
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
-    // The job is the lineage of its scratch tables: at one snapshot it makes the same ones again.
-    for (int losses = 0; true; ++losses) {
+    for (int losses = 0; true;) {
       Result<JobOutcome> outcome = co_await attempt(drive_once(user, request, reader));
-      if (outcome.ok()) co_await result.finish(*outcome);
-      if (outcome.ok() || outcome.error().code() != ErrorCode::kScratchLost) {
+      const std::optional<JobFailure> failure =
+          outcome.ok() ? outcome->failure
+                       : JobFailure{outcome.error().code(), outcome.error().what()};
+      if (failure && jobs::is_out_of_memory(failure->code, failure->message) &&
+          point.progress->rounds > 0 && reader.note_scarce_memory()) {
+        // Collections are held by their number of entries, and these may be large.
+        CW_PROBE("jobs.started_again_to_hold_more");
+      } else if (!outcome.ok() && failure->code == ErrorCode::kScratchLost) {
+        co_await outlive_loss(point, losses++, failure->message);
+      } else {
+        co_await result.finish(*outcome);
         co_return outcome.take();
       }
-      if (losses == kMostLosses) {
-        throw Error(ErrorCode::kUnavailable,
-                    "the job was started {} times, and each time {}; check the nodes and try again",
-                    losses + 1, outcome.error().what());
-      }
-      CW_PROBE("jobs.started_again");
-      spdlog::info("starting job {} again: {}", point.progress->job, outcome.error().what());
       reader.begin_attempt();
-      co_await result.void_parts();
-      // Meanwhile the heartbeats may name the node, so that the next attempt does without it.
-      co_await context.env.sleep(losses * context.settings.silence_limit);
+      co_await result.take({.first = true});
     }
+  }
+
+  // The job is the lineage of its scratch tables: at one snapshot it makes the same ones again.
+  Task<> outlive_loss(const ReadPoint& point, int earlier_losses, std::string what) {
+    if (earlier_losses == kMostLosses) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the job was started {} times, and each time {}; check the nodes and try again",
+                  earlier_losses + 1, what);
+    }
+    CW_PROBE("jobs.started_again");
+    spdlog::info("starting job {} again: {}", point.progress->job, what);
+    // Meanwhile the heartbeats may name the node, so that the next attempt does without it.
+    co_await context.env.sleep(earlier_losses * context.settings.silence_limit);
   }
 
   Task<JobOutcome> drive_once(std::string user, const JobRequest& request, jobs::Reader& reader) {

@@ -24,11 +24,11 @@ std::vector<Result<Bytes>> read_page_parts(const Round& round, std::vector<PageP
   size_t bytes = 0;
   for (PagePart& part : parts) {
     pages.push_back(capture([&] {
-      if (records >= round.page_records || bytes >= kPageBytes) {
+      if (records >= round.page_records || bytes >= round.page_bytes) {
         return encode(Page{.resume = part.view.keys.begin});
       }
       const Page page =
-          read_part(round, std::move(part), round.page_records - records, kPageBytes - bytes);
+          read_part(round, std::move(part), round.page_records - records, round.page_bytes - bytes);
       records += page.records.size;
       bytes += page.records.byte_size();
       return encode(page);
@@ -37,15 +37,14 @@ std::vector<Result<Bytes>> read_page_parts(const Round& round, std::vector<PageP
   return pages;
 }
 
-Page join_pages(const Schema& schema, std::span<const ColumnIndex> columns, const KeySet& keys,
-                uint64_t max_records, std::span<const catalog::Tile> tiles) {
+Page join_pages(const Round& round, const Schema& schema, const KeySet& keys, std::span<const catalog::Tile> tiles) {
   Page page = decode<Page>(tiles.front().partial.body);
-  if (page.records.size == 0) page.records = RecordBatch::with_columns(schema, columns);
+  if (page.records.size == 0) page.records = RecordBatch::with_columns(schema, round.code.columns);
   std::optional<Key> end = tiles.front().partial.interval.end;
   for (const catalog::Tile& tile : tiles.subspan(1)) {
-    if (page.resume || page.records.byte_size() >= kPageBytes) break;
+    if (page.resume || page.records.byte_size() >= round.page_bytes) break;
     const Page next = decode<Page>(tile.partial.body);
-    if (page.records.size + next.records.size > max_records) break;
+    if (page.records.size + next.records.size > round.page_records) break;
     page.records.append(next.records.view(schema), 0, next.records.size);
     page.resume = next.resume;
     end = tile.partial.interval.end;

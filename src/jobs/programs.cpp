@@ -93,7 +93,7 @@ void Programs::observe_merge(const Round& round, uint64_t saved_bytes) {
 
 void Programs::observe_size(const Round& round, double cost, uint64_t bytes) {
   // The fixed part of a small piece's result says nothing of a large one's.
-  constexpr double kTellingCost = 20'000;
+  constexpr double kTellingCost = 10'000;
   if (cost < kTellingCost) return;
   Pace pace = pace_of(round);
   pace.bytes_per_record = std::max(pace.bytes_per_record / 2, static_cast<double>(bytes) / cost);

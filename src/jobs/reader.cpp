@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "jobs/pages.h"
+#include "storage/scanner.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -20,6 +21,9 @@ uint64_t place_in_cell(const ClusterView& view) {
   if (cell == view.layout().cells().end()) return 0;
   return std::ranges::lower_bound(cell->second, view.self()) - cell->second.begin();
 }
+
+// A driver holds a page several times over, and once as objects.
+constexpr uint64_t kMemoryPerPageByte = 64;
 
 // Pieces begin at keys of the round, so a seed moves up to the first such key.
 std::map<Key, Bytes> place_seeds(std::map<Key, Bytes> seeds, const KeySet& keys) {
@@ -138,6 +142,7 @@ Task<Page> Reader::read_page(PageRequest request) {
   const Order order = order_for({.code = {.columns = std::move(request.columns)},
                                  .keep_cuts = true,
                                  .page_records = max_records,
+ .page_bytes = std::min(kPageBytes, context_.settings.job_memory_bytes / kMemoryPerPageByte),
                                  .source = std::move(source)},
                                 keys);
   Route route = request.scattered ? route_to_heads(order) : head_.route_to_holders(order);
@@ -145,7 +150,7 @@ Task<Page> Reader::read_page(PageRequest request) {
     layout_with_table();
     return plan(runs, avoid);
   };
-  Page page = join_pages(joined, order.round->code.columns, request.keys, max_records,
+  Page page = join_pages(*order.round, joined, request.keys,
                          (co_await gather_all(order, route)).tiles);
   point_.progress->paged_records += page.records.size;
   co_return page;

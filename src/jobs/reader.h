@@ -29,10 +29,13 @@ class Reader final : public JobLink {
   Task<Page> read_page(PageRequest request) override;
   exchange::Space& space() override { return *space_; }
   JobMemory memory() override {
-    return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); }};
+    return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); }, memory_is_scarce_};
   }
 
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
+
+  // False if that was known.
+  bool note_scarce_memory() { return !std::exchange(memory_is_scarce_, true); }
 
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() { space_.emplace(context_.depot, schema()); }
@@ -62,6 +65,7 @@ class Reader final : public JobLink {
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;
   std::optional<exchange::Space> space_;
+  bool memory_is_scarce_ = false;
   KeySet reading_;
   std::optional<Obstacle> obstacle_;
   double plan_seconds_ = 0;

@@ -50,11 +50,8 @@ Task<> ResultTaker::take(ResultPart part) {
   }
 }
 
-Task<> ResultTaker::void_parts() {
-  if (!save_as_) co_await take({.first = true});
-}
-
 Task<> ResultTaker::stage(ResultPart part) {
+  if (part.records.size == 0) co_return;
   StoreNode& store = context_.store;
   if (!table_) {
     table_ = (co_await store.client().create_table(save_as_->table, std::move(part.schema),
@@ -67,7 +64,6 @@ Task<> ResultTaker::stage(ResultPart part) {
     load_ = LoadId{context_.env.random().nonzero()};
     pages_ = 0;
   }
-  if (part.records.size == 0) co_return;
   stages_.add(store.stage_load(load_, *table_, pages_++, std::move(part.records), deadline_));
   co_await await_stages(kPagesInFlight - 1);
 }

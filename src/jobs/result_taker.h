@@ -18,7 +18,6 @@ class ResultTaker {
   // Throws kInvalidInput if the result could not be saved, whatever it turns out to be.
   void check() const;
   Task<> take(ResultPart part);
-  Task<> void_parts();
   // Completes the value, or commits the table.
   Task<> finish(JobOutcome& outcome);
 

@@ -1,4 +1,5 @@
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "driver/driver.h"
 #include "driver/traces.h"
@@ -33,11 +34,20 @@ class NodeLink final : public TableLink, public ScratchSpace {
   template <class Reply>
   Reply ask(const FromDriver& request) {
     node_.send_now(encode(request));
-    auto reply = decode<ToDriver>(node_.receive_now());
+    auto reply = decode<ToDriver>(receive());
     if (const auto* failure = std::get_if<JobFailure>(&reply)) {
       throw Error(failure->code, "{}", failure->message);
     }
     return std::get<Reply>(std::move(reply));
+  }
+
+  // After half a message, nothing more can be said.
+  Bytes receive() {
+    try {
+      return node_.receive_now();
+    } catch (const std::bad_alloc&) {
+      _exit(kExitNoMemory);
+    }
   }
 
   Pipe& node_;

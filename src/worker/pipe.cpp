@@ -121,6 +121,8 @@ bool Pipe::read_some(Side side) {
     }
   }
   received_.append(buffer.data(), static_cast<size_t>(size));
+  // Growing step by step would copy a long message again, and need up to three times its size.
+  if (const auto length = next_size()) received_.reserve(sizeof(Length) + *length);
   return true;
 }
 
