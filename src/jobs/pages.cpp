@@ -37,7 +37,8 @@ std::vector<Result<Bytes>> read_page_parts(const Round& round, std::vector<PageP
   return pages;
 }
 
-Page join_pages(const Round& round, const Schema& schema, const KeySet& keys, std::span<const catalog::Tile> tiles) {
+Page join_pages(const Round& round, const Schema& schema, const KeySet& keys,
+                std::span<const catalog::Tile> tiles) {
   Page page = decode<Page>(tiles.front().partial.body);
   if (page.records.size == 0) page.records = RecordBatch::with_columns(schema, round.code.columns);
   std::optional<Key> end = tiles.front().partial.interval.end;

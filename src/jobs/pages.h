@@ -16,6 +16,7 @@ struct PagePart {
 std::vector<Result<Bytes>> read_page_parts(const Round& round, std::vector<PagePart> parts);
 
 // The leading `tiles` that make one page of `keys`.
-Page join_pages(const Round& round, const Schema& schema, const KeySet& keys, std::span<const catalog::Tile> tiles);
+Page join_pages(const Round& round, const Schema& schema, const KeySet& keys,
+                std::span<const catalog::Tile> tiles);
 
 }  // namespace chunkwise::jobs

@@ -139,19 +139,20 @@ Task<Page> Reader::read_page(PageRequest request) {
                           ? request.keys
                           : request.keys.intersect(first_holding(source, request.keys));
   const uint64_t max_records = std::max<uint64_t>(request.max_records, 1);
-  const Order order = order_for({.code = {.columns = std::move(request.columns)},
-                                 .keep_cuts = true,
-                                 .page_records = max_records,
- .page_bytes = std::min(kPageBytes, context_.settings.job_memory_bytes / kMemoryPerPageByte),
-                                 .source = std::move(source)},
-                                keys);
+  const Order order = order_for(
+      {.code = {.columns = std::move(request.columns)},
+       .keep_cuts = true,
+       .page_records = max_records,
+       .page_bytes = std::min(kPageBytes, context_.settings.job_memory_bytes / kMemoryPerPageByte),
+       .source = std::move(source)},
+      keys);
   Route route = request.scattered ? route_to_heads(order) : head_.route_to_holders(order);
   route.plan = [this, plan = std::move(route.plan)](const auto& runs, const auto& avoid) {
     layout_with_table();
     return plan(runs, avoid);
   };
-  Page page = join_pages(*order.round, joined, request.keys,
-                         (co_await gather_all(order, route)).tiles);
+  Page page =
+      join_pages(*order.round, joined, request.keys, (co_await gather_all(order, route)).tiles);
   point_.progress->paged_records += page.records.size;
   co_return page;
 }

@@ -29,7 +29,8 @@ class Reader final : public JobLink {
   Task<Page> read_page(PageRequest request) override;
   exchange::Space& space() override { return *space_; }
   JobMemory memory() override {
-    return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); }, memory_is_scarce_};
+    return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); },
+            memory_is_scarce_};
   }
 
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }

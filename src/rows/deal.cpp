@@ -22,16 +22,35 @@ double weight_of(std::span<const SampledKey> sample) {
 // A key's first eight bytes. Where two keys' heads differ, they compare as the keys do.
 uint64_t head_of(std::string_view key) {
   uint64_t head = 0;
-  key.copy(reinterpret_cast<char*>(&head), sizeof head);
+  if (key.size() >= sizeof head) {
+    std::memcpy(&head, key.data(), sizeof head);
+  } else {
+    key.copy(reinterpret_cast<char*>(&head), sizeof head);
+  }
   return __builtin_bswap64(head);
+}
+
+// The str or bytes that `key` starts with, as it was before it was encoded.
+std::optional<Bytes> leading_text(std::string_view key) {
+  Bytes text;
+  for (size_t i = 0; i + 1 < key.size(); ++i) {
+    if (key[i] == '\0' && key[i + 1] != '\xff') {
+      return key[i + 1] == '\1' ? std::optional(text) : std::nullopt;
+    }
+    text += key[i];
+    if (key[i] == '\0') ++i;
+  }
+  return std::nullopt;
 }
 
 class Router {
  public:
   Router(const Schema& schema, const ColumnBatch& rows, std::span<const Key> cuts)
       : schema_(schema), rows_(rows), cuts_(cuts) {
-    for (const Key& cut : cuts) {
-      heads_.push_back(head_of(cut.bytes));
+    const ColumnType type = schema.columns[schema.key.front()].type;
+    if (type == ColumnType::kStr || type == ColumnType::kBytes) take_heads_from_texts();
+    for (size_t i = 0; !stem_ && i < cuts.size(); ++i) {
+      heads_.push_back(head_of(cuts[i].bytes));
     }
     heads_.resize(size_t{1} << std::bit_width(cuts.size()), UINT64_MAX);
   }
@@ -45,7 +64,7 @@ class Router {
       count_below(heads, &hands[first]);
       for (size_t i = 0; i < heads.size(); ++i) {
         uint32_t& hand = hands[first + i];
-        if (heads_[hand] == heads[i]) hand = route_by_key(first + i, hand);
+        if (hand < cuts_.size() && heads_[hand] == heads[i]) hand = route_by_key(first + i, hand);
       }
     }
     return hands;
@@ -53,6 +72,30 @@ class Router {
 
  private:
   static constexpr size_t kRowsAtOnce = 256;
+
+  // Encoding a text is slow, and texts often start alike. So their heads are the eight bytes after
+  // what all the cuts share.
+  void take_heads_from_texts() {
+    std::vector<Bytes> texts;
+    for (const Key& cut : cuts_) {
+      std::optional<Bytes> text = leading_text(cut.bytes);
+      if (!text) return;
+      texts.push_back(std::move(*text));
+    }
+    // One cut shares all of itself, and every row before it would then tie with it.
+    const size_t shared =
+        std::ranges::mismatch(texts.front(), texts.back()).in1 - texts.front().begin();
+    stem_ = texts.front().substr(0, shared == texts.front().size() && shared > 0 ? shared - 1 : shared);
+    for (const Bytes& text : texts) {
+      heads_.push_back(head_after_stem(text));
+    }
+  }
+
+  uint64_t head_after_stem(std::string_view text) const {
+    const int order = text.substr(0, stem_->size()).compare(*stem_);
+    if (order != 0) return order < 0 ? 0 : UINT64_MAX;
+    return head_of(text.substr(stem_->size()));
+  }
 
   void load_heads(size_t first, std::span<uint64_t> heads) {
     const Column& column = schema_.columns[schema_.key.front()];
@@ -64,10 +107,10 @@ class Router {
       }
       return;
     }
+    const auto* codes = static_cast<const uint32_t*>(leading.values);
     for (size_t i = 0; i < heads.size(); ++i) {
-      key_.clear();
-      append_key_field(key_, column, leading.field(column.type, first + i));
-      heads[i] = head_of(key_.size() < sizeof(uint64_t) ? key_of(first + i) : key_);
+      heads[i] =
+          stem_ ? head_after_stem(leading.entry(codes[first + i])) : head_of(key_of(first + i));
     }
   }
 
@@ -96,6 +139,7 @@ class Router {
   const ColumnBatch& rows_;
   std::span<const Key> cuts_;
   std::vector<uint64_t> heads_;
+  std::optional<Bytes> stem_;
   Bytes key_;
 };
 

@@ -90,7 +90,8 @@ class ProcessExecutor final : public Executor {
     MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
     seat.take(*driver, /*fresh=*/true);
     const uint64_t hold_above =
-        std::min(settings_.hold_above, link.memory().scarce ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
+        std::min(settings_.hold_above,
+                 link.memory().scarce ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
     Result<JobOutcome> outcome =
         co_await attempt(serve(*driver, {request, link.schema(), hold_above}, link));
     if (seat.verdict() != MemoryWatch::Verdict::kNone) throw memory_.too_large();

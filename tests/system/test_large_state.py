@@ -15,7 +15,7 @@ from workload import jobs, large_jobs
 import chunkwise
 
 SIXTEEN_NODES = dict(nodes=16, cell_size=4, workers=1, **FIXED_RANGES)
-MEMORY = 32 << 20
+MEMORY = 64 << 20
 Payment = namedtuple("Payment", "account n payee amount")
 
 
