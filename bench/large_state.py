@@ -63,7 +63,9 @@ class Peaks(threading.Thread):
                 ) + sum(kibibytes_of(node["pid"], "RssShmem") for node in self._nodes)
                 before = memory if before is None else min(before, memory)
                 self.memory = max(self.memory, (memory - before) >> 10)
-                files = (file for node in self._nodes for file in Path(node["dir"]).glob("scratch/*"))
+                files = (
+                    file for node in self._nodes for file in Path(node["dir"]).glob("scratch/*")
+                )
                 self.disk = max(self.disk, sum(file.stat().st_size for file in files) >> 20)
 
 

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "catalog/intervals.h"
 #include "jobs/merge.h"
+#include "jobs/out_of_memory.h"
 #include "jobs/outline.h"
 #include "jobs/pages.h"
 #include "jobs/scratch_reads.h"
@@ -198,8 +199,10 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
   work.trace = context_.traces.begin(order, parts);
   answer.tiles = kept_.take(round, order.share, parts);
   const Time planning = context_.env.now();
+  const double record_bytes = std::max(context_.programs.bytes_per_record(round),
+                                       round.source.table ? mean_record_bytes(parts) : 0);
   work.pieces = plan_pieces(round, order.share, parts, [&](double cost) {
-    return std::max(piece_count(round, cost), least_piece_count(round, cost));
+    return std::max(piece_count(round, cost), least_piece_count(round, cost * record_bytes));
   });
   join_uncuttable(round, order.share, work.pieces);
   std::ranges::sort(work.pieces, [](const PlannedPiece& a, const PlannedPiece& b) {
@@ -257,20 +260,34 @@ size_t HolderRole::piece_count(const Round& round, double cost) const {
   // Pieces share the work, but what they repeat is merged in one place.
   const double width = std::min(slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
   const double wanted = std::max(kEvenPieceSeconds, kWorkPerRepeat * repeated);
-  const double even = width > 1 ? std::min(kMostEvenWaves, std::floor(seconds / width / wanted)) : 1;
+  const double even =
+      width > 1 ? std::min(kMostEvenWaves, std::floor(seconds / width / wanted)) : 1;
   const double waves = std::max(std::ceil(seconds / width / longest), even);
   return static_cast<size_t>(std::min(most, waves * std::ceil(width)));
 }
 
 // A worker holds a piece's result several times over, and all the node's workers may have one.
-size_t HolderRole::least_piece_count(const Round& round, double cost) const {
+size_t HolderRole::least_piece_count(const Round& round, double bytes) const {
   constexpr double kMemoryPerResultByte = 12;
   if (round.keep_cuts || !context_.settings.cut_ranges) return 1;
   const double share = static_cast<double>(context_.settings.job_memory_bytes) /
                        static_cast<double>(context_.executor.slots());
-  const double bytes = cost * context_.programs.bytes_per_record(round);
   return static_cast<size_t>(
       std::min(kMostPieces, std::ceil(kMemoryPerResultByte * bytes / share)));
+}
+
+// Turns a piece's want of memory into a refusal, so that its keys are planned again.
+Error HolderRole::cut_smaller_if_it_helps(const Round& round, const PlannedPiece& planned,
+                                          Error error) {
+  constexpr double kLeastCostToCut = 10'000;  // Over two blocks.
+  const std::optional<exchange::Placement>& table = round.source.table;
+  const bool can_be_cut = !round.keep_cuts && context_.settings.cut_ranges &&
+                          planned.cost >= kLeastCostToCut &&
+                          !(table && (table->one_part || table->whole_keys));
+  if (!can_be_cut || !is_out_of_memory(error.code(), error.what())) return error;
+  CW_PROBE("jobs.piece_too_large");
+  context_.programs.observe_size(round, planned.cost, context_.settings.job_memory_bytes / 2);
+  return {ErrorCode::kOverloaded, "{}", error.what()};
 }
 
 JobMemory HolderRole::memory_of(const Work& work) const {
@@ -287,7 +304,8 @@ Task<> HolderRole::run_lane(Work& work) {
     const KeyInterval keys = planned.piece.interval;
     Result<PartialResult> result = co_await attempt(run_piece(work, planned));
     if (!result.ok()) {
-      work.answer.refusals.push_back(refuse(work.round, keys, result.error()));
+      work.answer.refusals.push_back(
+          refuse(work.round, keys, cut_smaller_if_it_helps(work.round, planned, result.error())));
       continue;
     }
     context_.check_results(work.result_bytes += result->body.size());

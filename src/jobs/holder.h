@@ -23,7 +23,8 @@ class HolderRole {
   Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, Answer& answer);
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
   size_t piece_count(const Round& round, double cost) const;
-  size_t least_piece_count(const Round& round, double cost) const;
+  size_t least_piece_count(const Round& round, double bytes) const;
+  Error cut_smaller_if_it_helps(const Round& round, const PlannedPiece& planned, Error error);
   JobMemory memory_of(const Work& work) const;
   Task<> run_lane(Work& work);
   Task<PartialResult> run_piece(Work& work, PlannedPiece& planned);

@@ -94,7 +94,8 @@ void Programs::observe_merge(const Round& round, uint64_t saved_bytes) {
 void Programs::observe_size(const Round& round, double cost, uint64_t bytes) {
   // The fixed part of a small piece's result says nothing of a large one's.
   constexpr double kTellingCost = 10'000;
-  if (cost < kTellingCost) return;
+  constexpr uint64_t kTellingBytes = 1 << 20;
+  if (cost <= 0 || (cost < kTellingCost && bytes < kTellingBytes)) return;
   Pace pace = pace_of(round);
   pace.bytes_per_record = std::max(pace.bytes_per_record / 2, static_cast<double>(bytes) / cost);
   remember(round, pace);

@@ -3,6 +3,17 @@
 #include "catalog/intervals.h"
 
 namespace chunkwise::jobs {
+namespace {
+
+uint64_t mean_text_bytes(const Block& block) {
+  uint64_t bytes = 0;
+  for (const ColumnBlock& column : block.columns) {
+    bytes += column.text_bytes / std::max<uint32_t>(column.dictionary_size, 1);
+  }
+  return bytes;
+}
+
+}  // namespace
 
 std::vector<LocalPart> open_scratch(Context& context, const Order& order) {
   const exchange::PlacedSource& source = order.round->source;
@@ -18,6 +29,19 @@ std::vector<LocalPart> open_scratch(Context& context, const Order& order) {
     }
   }
   return parts;
+}
+
+double mean_record_bytes(std::span<const LocalPart> parts) {
+  uint64_t bytes = 0;
+  uint64_t records = 1;
+  for (const LocalPart& part : parts) {
+    for (const Block& block : part.view.layers.front().segment->blocks()) {
+      // A block stores a repeated text once, but each row that is written has its own.
+      bytes += std::max(block.plain_bytes, block.records * mean_text_bytes(block));
+      records += block.records;
+    }
+  }
+  return static_cast<double>(bytes) / static_cast<double>(records);
 }
 
 Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys) {

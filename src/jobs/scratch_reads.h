@@ -10,6 +10,9 @@ namespace chunkwise::jobs {
 // The order's keys of its scratch table, in key order.
 std::vector<LocalPart> open_scratch(Context& context, const Order& order);
 
+// Of such parts. A loop over a scratch table mostly writes its rows again.
+double mean_record_bytes(std::span<const LocalPart> parts);
+
 // What the records in `keys` join.
 Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys);
 

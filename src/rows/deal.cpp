@@ -85,7 +85,8 @@ class Router {
     // One cut shares all of itself, and every row before it would then tie with it.
     const size_t shared =
         std::ranges::mismatch(texts.front(), texts.back()).in1 - texts.front().begin();
-    stem_ = texts.front().substr(0, shared == texts.front().size() && shared > 0 ? shared - 1 : shared);
+    stem_ =
+        texts.front().substr(0, shared == texts.front().size() && shared > 0 ? shared - 1 : shared);
     for (const Bytes& text : texts) {
       heads_.push_back(head_after_stem(text));
     }

@@ -113,7 +113,7 @@ def test_a_cancelled_job_frees_what_it_spilled(start_cluster):
             pass
 
     cluster = start_cluster(3, workers=1, job_memory_bytes=MEMORY, **FIXED_RANGES)
-    table = load(cluster.connect(), payments(40_000, 2), ranges=30)
+    table = load(cluster.connect(), payments(40_000, 5), ranges=30)
     job = table.submit(never_ends)
     wait_until(lambda: all(spilled(cluster, node) for node in range(3)))
     job.cancel()
@@ -128,12 +128,14 @@ def test_pieces_that_fit_only_one_at_a_time_take_turns(start_cluster):
             total += sum(len(each.replace("1", "11")) for each in kept)
         return total
 
-    cluster = start_cluster(1, workers=4, job_memory_bytes=200 << 20, **FIXED_RANGES)
+    cluster = start_cluster(
+        1, workers=4, job_memory_bytes=200 << 20, cut_ranges="false", **FIXED_RANGES
+    )
     records = payments(8, 1)
     table = load(cluster.connect(), records, ranges=8)
-    table.run(hoard, size=1)
     run = table.submit(hoard, {"size": 500_000})
     assert run.result() == hoard(records, 500_000)
+    assert probe(cluster, "worker.evicted") > 0
 
 
 def test_a_held_result_is_streamed_or_saved_and_never_whole_in_the_driver(start_cluster):
@@ -148,12 +150,12 @@ def test_a_held_result_is_streamed_or_saved_and_never_whole_in_the_driver(start_
         return lines
 
     cluster = start_cluster(3, workers=1, job_memory_bytes=MEMORY, **FIXED_RANGES)
-    records = payments(50_000, 1)
+    records = payments(80_000, 1)
     table = load(cluster.connect(), records, ranges=30)
     for shape in ("dict", "list", "set"):
         parameters = {"width": 1000, "shape": shape}
         assert identical(table.run(by_payee, **parameters), by_payee(records, **parameters))
-    assert table.save(by_payee, {"width": 1000, "shape": "dict"}, to="lines") == 50_000
+    assert table.save(by_payee, {"width": 1000, "shape": "dict"}, to="lines") == 80_000
     saved = {record.key: record.value for record in cluster.connect().table("lines").scan()}
     assert saved == by_payee(records, 1000, "dict")
 
