@@ -262,7 +262,7 @@ class Transport:
         with self._lock:
             if self._closed:
                 raise InvalidInput("this connection has been closed")
-            while self._familiar and len(self._addresses) > FEW_NODES:
+            while self._familiar:
                 node = self._familiar.pop()
                 if node not in tried and self._failed_at.get(node, forgiven) <= forgiven:
                     return node
@@ -306,7 +306,9 @@ class Transport:
             idle = self._idle.setdefault(address, [])
             if clean and connection.sock and not self._closed and len(idle) < MAX_IDLE_CONNECTIONS:
                 idle.append(connection)
-                self._familiar.append(address)
+                # Not the node that it first asked for the others, which all clients were given.
+                if len(self._addresses) > FEW_NODES:
+                    self._familiar.append(address)
                 return
         connection.close()
 
