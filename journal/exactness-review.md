@@ -108,7 +108,7 @@ Three generators were written for views and held collections. `soak.py` shrinks 
 | `random_collections.py`, plain keys | 15,000 | 68% | 0 |
 | the same, with colliding and awkward keys and shared lists | 14,500 | 71% | 1 |
 | `random_sources.py`: the old generator's loops over a held collection | 1,000 | 68% | 0 |
-| `random_views.py` | 7,500 | 26% | 0 |
+| `random_views.py` | 10,500 | 25% | 0 |
 
 About 170 jobs written by reading the code found far more than the generators did:
 

@@ -27,9 +27,10 @@ again, so it was left out (reasoned).
 Hand-written jobs found three things that the inference had always taken to be safe: an int that doubles until it no longer
 fits a float, a signalling Decimal NaN, and `append` with a keyword.
 
-The first generator found nothing, and also missed three of five bugs planted in the proof. It looked up the two largest
-accounts, whose own records raised, so the view was given up before it could be wrong. It now often looks up a key that
-has no records.
+The first generator found nothing, and also missed three of five bugs planted in the proof. The first guess was that it
+looked up accounts whose own records raised, so that the view was given up in time; looking up an absent key changed
+nothing. The real cause was length: in a long loop some other step nearly always spoils the proof. With half its loops cut
+to four steps on one entry, it finds two of those three, each once in 1,500 jobs.
 
 ## Guessing the next keys
 

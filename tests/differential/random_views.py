@@ -72,12 +72,24 @@ def block(e, depth):
     return "\n".join(statement(e, depth) for _ in range(e.pick(1, 1, 2, 2, 3)))
 
 
+def spare_block(e):
+    """A few steps on one entry. In a long loop, some other step nearly always spoils the proof."""
+    steps = ["g[t.k] = {}", "g[t.k][0] = 1", "g[t.k] = {0: 1}", "g.pop(t.k, None)", "h[t.k] = 1"]
+    steps += ["g[t.k].pop(0, None)", "g.setdefault(t.k, {})[t.small] = 1", "g[t.k][t.small] = 1"]
+    tests = [*RARE, "t.k in g", "t.k not in g", "t.small in g[t.k]", "t.small not in g[t.k]"]
+    chosen = [e.pick(*steps) for _ in range(e.pick(1, 2, 3))]
+    chosen.append(e.pick("g[t.k][t.small] += 1", "g[t.k][t.small] = 2", "h[t.k] = g[t.k][0]"))
+    return "\n".join(
+        f"if {e.pick(*tests)}:\n    {step}" if e.chance(0.4) else step for step in chosen
+    )
+
+
 def write(seed):
     r = random.Random(seed)
     e = Expressions(r, wildness=r.choice([0, 0, 0.2]))
-    steps = block(e, 2)
+    steps = block(e, 2) if seed % 2 else spare_block(e)
     openings = ["row = g.setdefault(t.k, {})"] * ("row" in steps) + ["key = 0"] * ("key" in steps)
-    if e.chance(0.5):
+    if e.chance(0.3):
         openings.insert(0, f"if t.k not in g:\n    g[t.k] = {e.pick(*ENTRIES)}")
     steps = "\n".join([line for line in openings if e.chance(0.9)] + [steps])
     lines = [
