@@ -1,5 +1,6 @@
 #include "driver/driver.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/probe.h"
@@ -42,7 +43,14 @@ class InterruptingLink : public TableLink {
   TableLink& link_;
 };
 
-Error out_of_memory() {
+Error out_of_memory(std::span<const CollectionNote> notes = {}) {
+  for (const CollectionNote& note : notes | std::views::reverse) {
+    if (note.text.starts_with("stays") || note.text.starts_with("is a view")) continue;
+    return {ErrorCode::kLimitExceeded,
+            "the job needs more memory than job_memory_bytes allows on one node, since at line {} "
+            "`{}` {}; change that, or raise the setting",
+            note.line, note.name, note.text};
+  }
   return {ErrorCode::kLimitExceeded,
           "the job needs more memory than job_memory_bytes allows on one node; keep less for each "
           "record, or raise that setting"};
@@ -129,7 +137,7 @@ class Job {
       outcome_.value = send_value(function(table.object(), **parameters), table);
     } catch (const py::error_already_set& error) {
       if (job_interrupted()) return;
-      if (error.matches(PyExc_MemoryError)) throw out_of_memory();
+      if (error.matches(PyExc_MemoryError)) throw out_of_memory(current_run().notes);
       if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
       outcome_.exception = describe_exception(error, request_, table_.schema());
     }

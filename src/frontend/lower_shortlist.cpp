@@ -39,6 +39,12 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
   if (!PyLong_CheckExact(limit.get().ptr()) || limit.get() <= py::int_(0)) return std::nullopt;
 
   Operand item = expression(call.at("args"));
+  // A variable that starts as None seldom is one here, but would make the keys seem unordered.
+  const bool is_key = shortlist->sorts_all && shortlist->key == nullptr;
+  for (const Operand& part : is_key ? item.items : std::vector<Operand>()) {
+    if (part.form != Form::kRegister || !part.place) continue;
+    when(compare("is", part, Operand::none()), [&] { out_->stop(""); });
+  }
   if (item.form == Form::kTuple) item.reg = reg(item);
   const Operand key =
       shortlist->key != nullptr ? this->call(closure(*shortlist->key), {{item}}) : item;
@@ -46,8 +52,9 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
     const Place fresh = Place::in_cell(owned(PyCell_New(py::int_(0).ptr())));
     const Place length = result_.shortlist_lengths.try_emplace(*local->place, fresh).first->second;
     const std::string label = "len(" + name + ")";
-    write_place(length, label,
-                emit(Op::kBinary, {read_place(length, label), Operand::constant(py::int_(1))}, "+"));
+    write_place(
+        length, label,
+        emit(Op::kBinary, {read_place(length, label), Operand::constant(py::int_(1))}, "+"));
   }
   const py::object pairs = result_.shortlists.try_emplace(*local->place, py::list()).first->second;
   const VariableIndex index = variable(Place::fixed(pairs), name, nullptr);
