@@ -189,6 +189,7 @@ void CellWriter::add_sink(const std::string& name) {
   put_back(loop_, cell_, out, 0, 1, cell_.deleted ? 2 : kNoRegister,
            cell_.deleted ? 3 : kNoRegister);
   cell_.sink = loop_.program.sinks.size();
+  loop_.cell_sinks.insert(*cell_.sink);
   loop_.program.sinks.push_back({.name = name,
                                  .fold = Fold::kLast,
                                  .keys = 1,

@@ -131,6 +131,8 @@ void Layouts::add_output(LogRoute& route, const Call& call, Output output) const
   if (call.base) {
     return route.bases.push_back({*call.base, loop_.facts[*call.base].value, std::move(output)});
   }
+  // Only the last of a cell's calls may be replayed: an earlier one may have entries since deleted.
+  output.keeps_ends = loop_.cell_sinks.contains(call.sink);
   route.outputs.push_back(std::move(output));
   const Sink& sink = loop_.program.sinks[call.sink];
   if (needs_each_addend(sink, loop_.program.functions[sink.handler])) {

@@ -64,6 +64,7 @@ struct Loop {
   std::vector<Deferral> deferrals;
   // Cells that are ordinary variables, each with the variable that holds its key.
   std::vector<std::pair<Cell, VariableIndex>> plain_cells;
+  IndexSet cell_sinks;
   std::vector<SideUse> sides;
   std::vector<bool> logs_loose_sets;  // By sink, once it is settled.
   std::vector<Remark> remarks;

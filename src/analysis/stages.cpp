@@ -27,6 +27,7 @@ Loop next_loop(const Loop& earlier, const Schema& schema) {
   }
   loop.deferrals.clear();
   loop.plain_cells.clear();
+  loop.cell_sinks = {};
   loop.sides.clear();
   loop.remarks.clear();
   loop.given_variables = loop.facts.size();
