@@ -5,6 +5,7 @@
 
 import argparse
 import json
+import os
 import statistics
 import subprocess
 import sys
@@ -35,12 +36,23 @@ JOBS: list[Job] = [
 
 def family_of(pid: int) -> Iterator[int]:
     yield pid
-    for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
-        yield from family_of(int(child))
+    with suppress(OSError):
+        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            yield from family_of(int(child))
 
 
 def kibibytes_of(pid: int, field: str) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split(field + ":")[1].split()[0])
+
+
+def cpu_seconds_of(folder: Path) -> float:
+    """Of the nodes and their processes, ended ones included."""
+    ticks = 0
+    for node in json.loads((folder / "cluster.json").read_text())["nodes"]:
+        for pid in family_of(node["pid"]):
+            with suppress(OSError):
+                ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:17]))
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 class Peaks(threading.Thread):
@@ -89,6 +101,7 @@ def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Na
     seconds = []
     peaks = Peaks(folder)
     peaks.start()
+    cpu_before = cpu_seconds_of(folder)
     try:
         for _ in range(options.runs):
             started = time.perf_counter()
@@ -101,12 +114,14 @@ def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Na
         return
     finally:
         peaks.done.set()
+    cpu = (cpu_seconds_of(folder) - cpu_before) / options.runs
     if options.check and not identical(value, function(narrow.Records(dataset), **parameters)):
         raise SystemExit(f"{function.__name__} gave a wrong answer")
     passes = (run.receipt or {})["passes"]
     print(
         f"{function.__name__:22} {statistics.median(seconds[1:] or seconds):8.3f} s"
-        f" {seconds[0]:8.3f} s first {peaks.memory:6} MiB {peaks.disk:6} MiB spilled "
+        f" {seconds[0]:8.3f} s first {cpu:7.2f} CPU s"
+        f" {peaks.memory:6} MiB {peaks.disk:6} MiB spilled "
         f" {'/'.join(sorted({each['mode'] for each in passes}))}",
         flush=True,
     )

@@ -12,6 +12,8 @@ constexpr int kMostMissedInventories = 3;
 // Of job_memory_bytes. The rest is for the driver, the workers and the rounds' results.
 constexpr uint64_t kShelfDivisor = 4;
 constexpr uint64_t kWorkingDivisor = 8;
+constexpr uint64_t kLooseDivisor = 64;
+constexpr uint64_t kMostLooseBytes = 16 << 20;
 
 View view_of(const SegmentPtr& part) {
   const SegmentLabel& label = part->label();
@@ -29,6 +31,7 @@ Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptio
       view_(view),
       shelf_(env, options.job_memory_bytes / kShelfDivisor, options.job_memory_bytes),
       shuffler_(env, shelf_, options.threads, options.job_memory_bytes / kWorkingDivisor),
+      most_loose_bytes_(std::min(kMostLooseBytes, options.job_memory_bytes / kLooseDivisor)),
       // So that a run from before a restart is never taken for a new one.
       last_piece_(env.random().next() >> 1),
       courier_(env, view, std::move(is_down), options.patience) {
@@ -170,7 +173,7 @@ Task<rows::Sample> Depot::take_sample(TakeSample call) {
 
 Task<Empty> Depot::deal(Deal call) {
   co_await once(call.step, [this, call](Stock& stock, Stock::Table&) -> Task<uint64_t> {
-    co_await shuffler_.deal(call.step.schema, stock.take(call.step, call.input), call.cuts,
+    co_await shuffler_.deal(call.step.schema, co_await take_input(stock, call.step, call.input), call.cuts,
                             [&](size_t, auto hands) { return send_hands(call, std::move(hands)); });
     co_return 0;
   });
@@ -191,26 +194,39 @@ Task<> Depot::send_hands(const Deal& call, std::vector<RecordBatch> hands) {
 }
 
 Task<Empty> Depot::deliver(Deliver call) {
-  Step step = call.step;
-  co_await once(
-      std::move(step),
-      [this, call = std::move(call)](Stock& stock, Stock::Table& table) mutable -> Task<uint64_t> {
-        std::vector<RecordBatch> batches;
-        batches.push_back(std::move(call.rows));
-        auto bundles =
-            co_await shuffler_.bundle(stock.account(), call.step.schema, std::move(batches),
-                                      /*trusted=*/true);
-        table.inboxes[call.inbox].push_back(std::move(bundles.front()));
-        co_return 0;
-      });
+  const Step step = call.step;
+  auto take_in = [this, call = std::move(call)](Stock& stock,
+                                                Stock::Table& table) mutable -> Task<uint64_t> {
+    Stock::Inbox& inbox = table.inboxes[call.inbox];
+    inbox.loose_bytes += inbox.loose.emplace_back(std::move(call.rows)).byte_size();
+    if (inbox.loose_bytes >= most_loose_bytes_) {
+      co_await shelve(stock.account(), call.step.schema, inbox);
+    }
+    co_return 0;
+  };
+  co_await once(step, std::move(take_in));
   co_return {};
+}
+
+Task<> Depot::shelve(Account job, Schema schema, Stock::Inbox& inbox) {
+  inbox.loose_bytes = 0;
+  std::vector<Bundle> bundles = co_await shuffler_.bundle(
+      std::move(job), std::move(schema), std::exchange(inbox.loose, {}), /*trusted=*/true);
+  std::ranges::move(bundles, std::back_inserter(inbox.shelved));
+}
+
+Task<std::vector<Bundle>> Depot::take_input(Stock& stock, const Step& step, const Input& input) {
+  if (input.inbox) {
+    co_await shelve(stock.account(), step.schema, stock.table(step.table)->inboxes[*input.inbox]);
+  }
+  co_return stock.take(step, input);
 }
 
 Task<uint64_t> Depot::sort(Sort call) {
   return once(call.step, [this, call](Stock& stock, Stock::Table& table) -> Task<uint64_t> {
     uint64_t rows = 0;
     for (const SegmentPtr& part : co_await shuffler_.sort(
-             stock.account(), call.step.schema, stock.take(call.step, call.input), call.keys)) {
+             stock.account(), call.step.schema, co_await take_input(stock, call.step, call.input), call.keys)) {
       table.parts[part->label().keys.begin] = part;
       rows += part->records();
     }

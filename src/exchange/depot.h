@@ -50,6 +50,8 @@ class Depot {
   Task<Empty> deal(Deal call);
   Task<> send_hands(const Deal& call, std::vector<RecordBatch> hands);
   Task<Empty> deliver(Deliver call);
+  Task<> shelve(Account job, Schema schema, Stock::Inbox& inbox);
+  Task<std::vector<Bundle>> take_input(Stock& stock, const Step& step, const Input& input);
   Task<uint64_t> sort(Sort call);
   Task<SegmentPtr> fetch(FetchPart call, NodeId from);
 
@@ -57,6 +59,7 @@ class Depot {
   const ClusterView& view_;
   Shelf shelf_;
   Shuffler shuffler_;
+  uint64_t most_loose_bytes_;
   uint64_t last_piece_;
   std::map<SpaceId, const Inventory*> driven_;  // The jobs that this node drives.
   Courier courier_;

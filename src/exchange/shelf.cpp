@@ -2,11 +2,11 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "io/scratch_folder.h"
 
 namespace chunkwise::exchange {
 namespace {
 
-constexpr const char* kFolder = "scratch";
 // Workers get a copy of an image this small, so it needs no descriptor.
 constexpr size_t kSmallImageBytes = 32 << 10;
 // Each larger one holds a descriptor, and each file a mapping; a process has only so many.
@@ -51,12 +51,12 @@ Shelf::Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance)
     : env_(env),
       job_allowance_(job_allowance),
       node_allowance_(node_allowance),
-      prefix_(fmt::format("{}/{:016x}-", kFolder, env.random().next())) {
+      prefix_(fmt::format("{}/{:016x}-", kScratchFolder, env.random().next())) {
   tasks_.spawn(remove_leftovers());
 }
 
 Task<> Shelf::remove_leftovers() {
-  auto files = co_await attempt(env_.disk().list(kFolder));
+  auto files = co_await attempt(env_.disk().list(std::string(kScratchFolder)));
   if (!files.ok()) co_return;
   for (const FileInfo& file : *files) {
     if (!file.name.starts_with(prefix_)) co_await attempt(env_.disk().remove(file.name));

@@ -68,7 +68,7 @@ std::vector<const Bundle*> Stock::look(const Step& step, const Input& input) {
 
 std::vector<Bundle> Stock::take(const Step& step, const Input& input) {
   std::vector<Bundle> bundles;
-  if (input.inbox) bundles = std::exchange(table(step.table)->inboxes[*input.inbox], {});
+  if (input.inbox) bundles = std::exchange(table(step.table)->inboxes[*input.inbox].shelved, {});
   for (const RowRun& run : input.runs) {
     std::ranges::move(bundles_of(run, step, input), std::back_inserter(bundles));
     runs_.erase(run.id);

@@ -10,8 +10,15 @@ namespace chunkwise::exchange {
 
 class Stock {
  public:
+  struct Inbox {
+    std::vector<Bundle> shelved;
+    // Deliveries are small, and go on the shelf together so that they can share a file.
+    std::vector<RecordBatch> loose;
+    uint64_t loose_bytes = 0;
+  };
+
   struct Table {
-    std::map<uint32_t, std::vector<Bundle>> inboxes;
+    std::map<uint32_t, Inbox> inboxes;
     std::map<Key, SegmentPtr> parts;  // Its own, and copies of other nodes'; by their first key.
     std::map<NodeId, Semaphore> fetching;
     std::map<uint64_t, Promise<uint64_t>> steps;

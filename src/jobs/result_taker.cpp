@@ -45,7 +45,7 @@ Task<> ResultTaker::take(ResultPart part) {
   if (value_.size() > context_.settings.job_memory_bytes) {
     throw Error(ErrorCode::kLimitExceeded,
                 "the job's result is over job_memory_bytes ({} MiB), too much to keep for later; "
-                "wait for it, or save it as a table",
+                "run the job without keeping it, or save the result as a table",
                 context_.settings.job_memory_bytes >> 20);
   }
 }

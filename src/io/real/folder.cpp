@@ -8,6 +8,8 @@
 
 #include <algorithm>
 
+#include "io/scratch_folder.h"
+
 namespace chunkwise {
 
 namespace fs = std::filesystem;
@@ -91,8 +93,11 @@ void Folder::rename(const std::string& from, const std::string& to) {
 void Folder::remove(const std::string& name) {
   detach(name);
   const fs::path path = root_ / name;
-  if (unlink(path.c_str()) == 0) return posix::sync_folder(path.parent_path());
-  if (errno != ENOENT) posix::fail("remove", path);
+  if (unlink(path.c_str()) != 0) {
+    if (errno != ENOENT) posix::fail("remove", path);
+  } else if (fs::path(name).parent_path() != kScratchFolder) {
+    posix::sync_folder(path.parent_path());
+  }
 }
 
 std::optional<Bytes> Folder::read(const std::string& name, uint64_t offset, uint64_t size) const {
