@@ -173,7 +173,8 @@ Task<rows::Sample> Depot::take_sample(TakeSample call) {
 
 Task<Empty> Depot::deal(Deal call) {
   co_await once(call.step, [this, call](Stock& stock, Stock::Table&) -> Task<uint64_t> {
-    co_await shuffler_.deal(call.step.schema, co_await take_input(stock, call.step, call.input), call.cuts,
+    co_await shuffler_.deal(call.step.schema, co_await take_input(stock, call.step, call.input),
+                            call.cuts,
                             [&](size_t, auto hands) { return send_hands(call, std::move(hands)); });
     co_return 0;
   });
@@ -225,8 +226,9 @@ Task<std::vector<Bundle>> Depot::take_input(Stock& stock, const Step& step, cons
 Task<uint64_t> Depot::sort(Sort call) {
   return once(call.step, [this, call](Stock& stock, Stock::Table& table) -> Task<uint64_t> {
     uint64_t rows = 0;
-    for (const SegmentPtr& part : co_await shuffler_.sort(
-             stock.account(), call.step.schema, co_await take_input(stock, call.step, call.input), call.keys)) {
+    for (const SegmentPtr& part :
+         co_await shuffler_.sort(stock.account(), call.step.schema,
+                                 co_await take_input(stock, call.step, call.input), call.keys)) {
       table.parts[part->label().keys.begin] = part;
       rows += part->records();
     }
