@@ -121,7 +121,7 @@ class Bench {
     written_ = (number + 1) * records;
   }
 
-  View latest() { return replica_->view({}, replica_->complete()); }
+  View latest() { return replica_->view({}, replica_->complete(), {.recurring = true}); }
 
   // The median time of a scan, in nanoseconds a record.
   double time_scans(bool live, const KeySet& keys, std::span<const ColumnIndex> columns) {

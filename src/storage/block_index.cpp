@@ -2,12 +2,20 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
+#include <utility>
 
 namespace chunkwise {
 
 void BlockIndex::open(const Segment& segment, size_t block) {
   if (segment_ == &segment && number_ == block) return;
-  segment_ = &segment;
+  if (std::exchange(segment_, &segment) != &segment) {
+    const auto is_int = [&](ColumnIndex index) {
+      const ColumnType type = schema().columns[index].type;
+      return type == ColumnType::kInt || type == ColumnType::kTimestamp;
+    };
+    leading_ints_ = std::ranges::find_if_not(schema().key, is_int) - schema().key.begin();
+  }
   number_ = block;
   loaded_ = 0;
 }
@@ -48,8 +56,21 @@ int BlockIndex::compare(size_t row, std::string_view key) {
   if (loaded_ >> kFirstKey == 0) {
     if (const int order = compare_all(key)) return order;
   }
+  // Most searches are decided here, with no look at the schema.
+  size_t position = 0;
+  for (; position < leading_ints_ && is_loaded(kFirstKey + position) && key.size() >= kIntKeyBytes;
+       ++position) {
+    const int64_t mine = parts_[kFirstKey + position].values[row];
+    const int64_t theirs = read_key_int(key);
+    if (mine != theirs) return mine < theirs ? -1 : 1;
+    key.remove_prefix(kIntKeyBytes);
+  }
+  return compare_rest(row, position, key);
+}
+
+[[gnu::noinline]] int BlockIndex::compare_rest(size_t row, size_t position, std::string_view key) {
   const Schema& table = schema();
-  for (size_t position = 0; position < table.key.size(); ++position) {
+  for (; position < table.key.size(); ++position) {
     if (key.empty()) return 1;
     const ColumnType type = table.columns[table.key[position]].type;
     if ((type == ColumnType::kInt || type == ColumnType::kTimestamp) &&
@@ -95,8 +116,12 @@ uint32_t BlockIndex::gallop(uint32_t begin, uint32_t end, std::string_view key) 
 }
 
 void BlockIndex::read_key(size_t row, Bytes& key) {
-  key.clear();
-  for (size_t position = 0; position < schema().key.size(); ++position) {
+  key.resize(leading_ints_ * kIntKeyBytes);
+  for (size_t position = 0; position < leading_ints_; ++position) {
+    const uint64_t word = __builtin_bswap64(part(kFirstKey + position).values[row] ^ INT64_MIN);
+    std::memcpy(key.data() + position * kIntKeyBytes, &word, kIntKeyBytes);
+  }
+  for (size_t position = leading_ints_; position < schema().key.size(); ++position) {
     append_key_column(key, position, row);
   }
 }

@@ -49,12 +49,15 @@ class BlockIndex {
   void load(size_t slot);
   int64_t mark(size_t row) { return part(kMarks).values[row]; }
   void append_key_column(Bytes& out, size_t position, size_t row);
+  // From the key column at `position` on.
+  int compare_rest(size_t row, size_t position, std::string_view key);
   // The order of every row to `key`, if the footer alone decides it, and otherwise 0.
   int compare_all(std::string_view key) const;
 
   const Segment* segment_ = nullptr;
   size_t number_ = 0;
-  uint32_t loaded_ = 0;  // A bit for each slot.
+  uint32_t loaded_ = 0;        // A bit for each slot.
+  uint32_t leading_ints_ = 0;  // How many of the first key columns are ints or timestamps.
   std::vector<ColumnParts> parts_;
   Bytes buffer_;
 };
