@@ -16,8 +16,8 @@ from rig.dataset import Dataset
 from rig.ingest import Ingest
 
 FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
-FRAMES = 10
-FRAME_RECORDS = 50_000
+FRAMES = 50
+FRAME_RECORDS = 10_000
 
 
 def cpu_seconds(pid: int) -> float:
@@ -55,11 +55,13 @@ def write_frames(table: chunkwise.Table, dataset: Dataset) -> None:
         dataset.pages(writers=1, writer=0, page_records=FRAME_RECORDS)
     ) as pages:
         frames = [pandas.DataFrame(unpack(page)) for page in itertools.islice(pages, FRAMES)]
-    started = time.monotonic()
-    for frame in frames:
-        table.write(frame)
-    rate = FRAMES * FRAME_RECORDS / (time.monotonic() - started)
-    print(f"one client wrote {rate:,.0f} records a second, as DataFrames of {FRAME_RECORDS:,}")
+    whole = pandas.concat(frames, ignore_index=True)
+    for send, parts in ((table.write, frames), (table.load, [whole])):
+        started = time.monotonic()
+        for part in parts:
+            send(part)
+        rate = len(whole) / (time.monotonic() - started)
+        print(f"{send.__name__} of {len(parts)} DataFrames: {rate:,.0f} records a second")
 
 
 def main() -> None:
@@ -70,6 +72,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--fault", choices=FAULTS, help="what happens halfway")
     parser.add_argument("--victim", type=int, default=1, help="to which node; 0 leads the log")
+    parser.add_argument("--prepared", action="store_true", help="generate the load beforehand")
     parser.add_argument("--frames", action="store_true", help="write DataFrames from one client")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     options = parser.parse_args()
@@ -77,8 +80,9 @@ def main() -> None:
     dataset = Dataset(options.records, seed=1)
     with chunkwise.local(options.nodes, None, **settings) as db:
         assert db.folder is not None
+        pages = list(dataset.all_pages()) if options.prepared else None
         started = time.monotonic()
-        table, _ = dataset.load(db)
+        table, _ = dataset.load(db, pages=pages)
         print(f"loaded {dataset.records / (time.monotonic() - started):,.0f} records a second")
         if options.frames:
             return write_frames(table, dataset)

@@ -1,1 +1,57 @@
 # What a written record costs
+
+The target is 250,000 records a second on one machine, with jobs running and a p99 of 50 ms. With 40 jobs
+in flight on 12 cores the cluster took 115,000, and jobs fell from 194 a second to 19. Nodes used 72% of
+all processor time, and their main threads ran up to 112 ms late.
+
+## Where it went
+
+Each job sealed the newest batches of every replica that it read, with all 18 columns, on the node's
+thread. Memory layers were then merged by the rule of four, so `raw` (most of a record's bytes, and read by no job) was
+copied about ten times on each of three replicas before it reached a file. Slices crossed the node's thread
+uncompressed, even from a node to itself. Files were rewritten 17 times.
+
+| option | outcome |
+|---|---|
+| keep wide values in separate files, by pointer | reasoned only: scans of that column become random reads of compressed blocks |
+| one memory table for a node, shared by its replicas | reasoned only: saves fixed costs, but not the copying, and replicas are at different epochs |
+| **keep batches as they came, and make reads' layers on demand, with only the columns read** | built |
+| **a budget for compaction, with a lazier rule beyond it** | built |
+| **fetch a chunk compressed, and cut it off the node's thread** | built, for up to nine nodes |
+| **copy a flush's rows together before interleaving them** | built. Gathering from hundreds of cold batches was 15% of the nodes' time; its gain was not measured apart |
+| **short scheduler turns for a node's threads** | built, in the same step |
+| an inline path for int keys in the splice | about 10% off a cold scan at 10% new records, near the noise |
+
+## Result
+
+`bench/run.py --records 16e6 --seconds 15 --ingest 250000` with the first six native jobs, 5 nodes on an idle
+32-thread AMD EPYC VM, three alternating runs of 6c4e7a9 and 5b74d8d:
+
+| jobs | | written a second | write p50 | write p99 | jobs a second | job p50 |
+|---|---|--:|--:|--:|--:|--:|
+| 10 a second | before | 163,000-216,000 | 211-2,927 ms | 2.6-5.9 s | 10 | 336-694 ms |
+| | after | 248,000 | 15-33 ms | 94-201 ms | 10 | 91-152 ms |
+| 40 in flight | before | 142,000-146,000 | 3.6-3.9 s | 7.7-8.2 s | 32-33 | 1.1 s |
+| | after | 235,000-244,000 | 370-606 ms | 1.1-1.8 s | 42-44 | 0.9 s |
+
+Waits count from when a batch was due. Each of 25 writers sends one batch at a time, so once a write
+takes over 100 ms the waits are mostly that writer's backlog.
+
+At 1,250 records a second with 40 jobs in flight on 12 cores, p99 went from 48 ms to 32 ms (one run each).
+
+## Why the p99 is still missed
+
+No single stage is slow. At 200,000 a second on 12 busy cores, inside the node (p50 / p99): packing 1.7 / 27 ms,
+two synced copies 8 / 50, the commit 10 / 49, of which one sync of the disk is 3 / 21; the main thread
+ran 0.6 / 10 ms late. A write is a dozen wake-ups and two syncs, on a disk that also takes every flush.
+The client saw 38 / 561 ms where the node saw 24 / 109: one Python process, with 25 generators beside it.
+
+Each local node is a session of its own, so with the kernel's autogroups the workers' niceness counts only
+against their own node's threads. Not tried: a pool of low priority for flushes, intake files that are
+written in place so that a sync needs no journal commit, and a client that generates its batches beforehand.
+
+## Scans under heavy writes
+
+Each worker keeps its own splices, so every new or merged layer is searched into the blocks below it by
+every worker that reads the range. In the runs above that was about a quarter of the workers' time.
+Computing a file's splice once, when it is written, is the next thing to try.

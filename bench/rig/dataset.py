@@ -3,7 +3,7 @@
 import os
 import subprocess
 from collections import deque
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,7 +15,7 @@ from workload import data
 BUILD = Path(os.environ.get("CHUNKWISE_BUILD") or Path(__file__).resolve().parents[2] / "build")
 RECORD_BYTES = 625
 LOAD_PAGE_RECORDS = 65_536
-PAGES_AHEAD = 4
+PAGES_AHEAD = 8  # Fewer generators are slower than the cluster.
 SAMPLE_RECORDS = 20_000
 MOST_SAMPLE_STRIDE = 5_000  # About a tenth of a range.
 
@@ -45,11 +45,11 @@ class Dataset:
             raise subprocess.CalledProcessError(generator.returncode, line)
 
     def load(
-        self, db: chunkwise.Database, name: str = "txns"
+        self, db: chunkwise.Database, name: str = "txns", pages: Iterable[bytes] | None = None
     ) -> tuple[chunkwise.Table, chunkwise.Ack]:
         """Creates the table, and fills it by the bulk path."""
         table = self.create(db, name)
-        return table, table.load_pages(self._all_pages())
+        return table, table.load_pages(pages or self.all_pages())
 
     def create(self, db: chunkwise.Database, name: str) -> chunkwise.Table:
         """An empty table, cut into the ranges that it will need."""
@@ -61,7 +61,7 @@ class Dataset:
         )
         return table
 
-    def _all_pages(self) -> Iterator[bytes]:
+    def all_pages(self) -> Iterator[bytes]:
         def make(begin: int) -> bytes:
             end = begin + LOAD_PAGE_RECORDS
             (page,) = self.pages(begin=begin, end=end, page_records=LOAD_PAGE_RECORDS)

@@ -127,8 +127,11 @@ def _pack_series(name: str, declared: str, series: Any, first: int) -> PackedCol
     kind = declared.rstrip("?")
     if kind == "int" and str(series.dtype) == "float64":
         # Whole numbers become floats in pandas as soon as one is missing.
-        if (series.isna() | ((series % 1 == 0) & (series.abs() < 2**53))).all():
+        numbers = series.fillna(0).to_numpy()
+        if ((numbers == numbers.round()) & (abs(numbers) < 2**53)).all():
             series = series.astype("Int64")
+    if kind == "str" and (packed := _pack_ascii(name, series)):
+        return packed
     if (values := _stored_values(kind, series)) is not None:
         keeps_nan = declared == "float" and not hasattr(series.dtype, "na_value")
         nulls = b"" if keeps_nan else _nulls_of(declared, series.isna().to_numpy())
@@ -138,6 +141,20 @@ def _pack_series(name: str, declared: str, series: Any, first: int) -> PackedCol
     if listed is None or (declared != "float" and set(map(type, listed)) != {str}):
         listed = series.to_numpy(object, na_value=None).tolist()
     return pack_column(name, declared, listed, first)
+
+
+def _pack_ascii(name: str, series: Any) -> PackedColumn | None:
+    """The usual text, without looking for missing values first: `join` refuses those."""
+    values = series.tolist()
+    try:
+        text = "".join(values)
+    except TypeError:
+        return None
+    if not text.isascii() or len(text) >= 2**32:
+        return None
+    lengths = sys.modules["numpy"].fromiter(map(len, values), "uint32", len(values))
+    offsets = bytes(4) + lengths.cumsum(dtype="uint32").tobytes()
+    return PackedColumn(name, "str", offsets=offsets, text=text.encode())
 
 
 def _pack_arrow(name: str, declared: str, column: Any, first: int) -> PackedColumn:
