@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "driver/guards.h"
+#include "driver/held/held_remote.h"
 #include "driver/held_collection.h"
 #include "driver/job_world.h"
 #include "driver/results.h"
@@ -206,7 +207,8 @@ void prepare_driver() {
   py::module_::import("gc").attr("freeze")();
 }
 
-void hold_above(uint64_t entries) {
+void hold_above(uint64_t entries, uint64_t memory_bytes) {
+  HeldRemote::driver_memory = memory_bytes;
   Holding::threshold = entries;
 }
 

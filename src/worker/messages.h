@@ -58,8 +58,9 @@ struct StartJob {
   JobRequest request;
   Schema schema;
   uint64_t hold_above = 0;
+  uint64_t memory_bytes = UINT64_MAX;
 
-  CW_FIELDS(request, schema, hold_above)
+  CW_FIELDS(request, schema, hold_above, memory_bytes)
 };
 
 // It has no answer.

@@ -92,8 +92,8 @@ class ProcessExecutor final : public Executor {
     const uint64_t hold_above =
         std::min(settings_.hold_above,
                  link.memory().scarce ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
-    Result<JobOutcome> outcome =
-        co_await attempt(serve(*driver, {request, link.schema(), hold_above}, link));
+    Result<JobOutcome> outcome = co_await attempt(
+        serve(*driver, {request, link.schema(), hold_above, settings_.job_memory_bytes}, link));
     if (seat.verdict() != MemoryWatch::Verdict::kNone) throw memory_.too_large();
     if (outcome.ok()) drivers_.give_back(std::move(driver), std::move(user));
     co_return outcome.take();

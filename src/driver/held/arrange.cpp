@@ -1,7 +1,5 @@
 #include "driver/held/arrange.h"
 
-#include <sys/resource.h>
-
 #include "driver/outlets.h"
 #include "program/sort_key.h"
 #include "runtime/outputs.h"
@@ -137,12 +135,6 @@ HeldCollection::Ptr retyped(const HeldCollection& held, py::handle empty) {
   copy->specimen = empty.attr("copy")();
   if (PySet_Check(empty.ptr())) copy->format.value.reset();
   return copy;
-}
-
-uint64_t driver_memory() {
-  rlimit limit{};
-  getrlimit(RLIMIT_DATA, &limit);
-  return limit.rlim_cur;
 }
 
 }  // namespace chunkwise

@@ -21,7 +21,4 @@ HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys);
 // The same rows as a container like `empty`. A set takes only the keys.
 HeldCollection::Ptr retyped(const HeldCollection& held, py::handle empty);
 
-// What the driver may allocate in all.
-uint64_t driver_memory();
-
 }  // namespace chunkwise

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "driver/held/held_loop.h"
 #include "driver/loop_runner.h"
+#include "frontend/remote/set_algebra.h"
 
 namespace chunkwise {
 namespace {
@@ -43,6 +44,9 @@ class EntryStream : public RecordStream {
   py::object after_pass(const Asker& asker) {
     const bool first = !source_.rows.held;
     if (first && HeldRemote::of(view_.owner) == nullptr) return read_real(asker, "a loop over it");
+    if (first && is_any_set(view_.owner) && !view_.any_order && !source_.remote->fits_in_driver()) {
+      return read_real(asker, "the order of a loop over it");
+    }
     if (first) {
       source_.rows = view_.any_order ? source_.remote->in_any_order() : source_.remote->in_order();
     }

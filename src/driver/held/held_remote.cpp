@@ -19,6 +19,7 @@ constexpr uint64_t kTinyBytesPerEntry = 8;
 
 // What Python's objects take, roughly.
 constexpr uint64_t kBytesPerEntry = 150;
+constexpr uint64_t kLeastBytesPerEntry = 32;
 constexpr uint64_t kGrowthOfBytes = 8;
 constexpr uint64_t kBytesPerUnitOfCost = 32;
 
@@ -72,14 +73,17 @@ HeldRows HeldRemote::in_order() {
   return {ordered};
 }
 
-bool HeldRemote::fits_in_driver() const {
+uint64_t HeldRemote::bytes() const {
   const ScratchTable& table = rows_.held->table->table();
-  const double share = static_cast<double>(size_) / std::max<uint64_t>(table.rows, 1);
-  return size_ * kBytesPerEntry + share * table.bytes * kGrowthOfBytes < driver_memory() / 2;
+  return size_ == table.rows ? table.bytes : table.bytes / table.rows * size_;
+}
+
+bool HeldRemote::fits_in_driver() const {
+  return size_ * kBytesPerEntry + bytes() * kGrowthOfBytes < driver_memory / 2;
 }
 
 bool HeldRemote::is_tiny() const {
-  return rows_.held->table->table().bytes < kTinyBytesPerEntry * Holding::threshold;
+  return bytes() < kTinyBytesPerEntry * Holding::threshold;
 }
 
 // Its rows do not give the order of a set that they were not added to one by one.
@@ -91,12 +95,13 @@ void HeldRemote::succeed(const HeldRemote& before, const std::string& name) {
 }
 
 uint64_t HeldRemote::fill_cost() const {
-  return fits_in_driver() ? size_ + rows_.held->table->table().bytes / kBytesPerUnitOfCost
-                          : UINT64_MAX;
+  return fits_in_driver() ? size_ + bytes() / kBytesPerUnitOfCost : UINT64_MAX;
 }
 
 py::object HeldRemote::fill(py::handle collection) {
   if (build_) return build_();
+  // Trying would get the process ended, with no chance to say what for.
+  if (size_ * kLeastBytesPerEntry + bytes() > driver_memory / 4 * 3) throw std::bad_alloc();
   kin_.lend_unwatched(outlet_);
   chunkwise::fill(size_ == rows_.held->size() ? *rows_.held : *whole(), collection);
   return py::reinterpret_borrow<py::object>(collection);

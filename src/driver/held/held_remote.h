@@ -18,6 +18,8 @@ class HeldRemote final : public HeldEntries {
  public:
   using Ptr = std::shared_ptr<HeldRemote>;
 
+  static inline uint64_t driver_memory = UINT64_MAX;
+
   // `kin` is that of the elements that it shares with other collections.
   static Ptr make(const StreamContext& context, HeldCollection::Ptr held, const std::string& name,
                   const Kinship& kin = {});
@@ -63,6 +65,7 @@ class HeldRemote final : public HeldEntries {
   // One with the same elements.
   Ptr relative(HeldCollection::Ptr held) const;
   bool is_list() const { return !rows_.held->format.key; }
+  uint64_t bytes() const;
   void rank();
   std::optional<std::vector<std::optional<Key>>> row_keys(std::span<const py::object> keys);
   std::vector<py::object> fetch_head(std::span<const py::object> indexes, uint64_t end);
