@@ -7,6 +7,7 @@
 
 #include "cpython/convert.h"
 #include "frontend/interrupt.h"
+#include "frontend/remote/stand_in.h"
 
 namespace chunkwise {
 namespace {
@@ -86,6 +87,7 @@ bool is_json_scalar(py::handle value) {
 // A copy of `value` that holds only what JSON has.
 py::object for_json(py::handle value, int depth) {
   if (is_json_scalar(value)) return py::reinterpret_borrow<py::object>(value);
+  if (is_stand_in(value)) return for_json(real_object(value, "the job's result"), depth);
   if (depth > kMaxJsonDepth) {
     throw Error(ErrorCode::kInvalidInput,
                 "the job's result holds itself, or nests too deeply for JSON");

@@ -224,6 +224,16 @@ def test_job_keeps_big_integers_and_has_a_receipt(api, path):
     assert [(p["line"], p["records"]) for p in report["receipt"]["passes"]] == [(2, 10)]
 
 
+def test_job_returns_an_object_whose_dict_was_never_built(api, path):
+    api.post(f"{path}/write", [row(account) for account in range(2)])
+    source = (
+        "class Seen:\n    pass\ndef f(t):\n    seen = Seen()\n    seen.twice = {}\n"
+        "    for r in t:\n        seen.twice[r.account] = r.account + r.account\n    return seen"
+    )
+    report = api.post(f"{path}/jobs", {"source": source, "function": "f"})
+    assert report["value"] == {"twice": {"0": 0, "1": 2}}
+
+
 def test_job_exception_and_timeout(api, path):
     report = api.post(f"{path}/jobs", {"source": "def f(t):\n    return 1 // 0", "function": "f"})
     assert report["exception"]["type"].endswith("ZeroDivisionError")
