@@ -93,7 +93,6 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     try {
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
-      check_sizes(rounds.arguments().inputs.sinks, link_.calls);
       std::vector<GatheredLog> logs = outlets.gather(link_);
       judge(rounds.serial_records());
       return logs;

@@ -124,7 +124,9 @@ std::unique_ptr<SinkFolder> make_folder(const FoldContext& context) {
 
 Collector::Collector(const Sink& sink, SinkIndex index, SinkOptions options,
                      std::span<const Class> classes)
-    : index_(index), folder_(make_folder({sink, options, classes})) {}
+    : index_(index),
+      most_rows_(options.most_rows),
+      folder_(make_folder({sink, options, classes})) {}
 Collector::Collector(Collector&&) noexcept = default;
 Collector::~Collector() = default;
 
@@ -147,6 +149,10 @@ void Collector::absorb(const CallTable& table, uint64_t tick_offset) {
 
 const Value* Collector::threshold() const {
   return folder_->threshold();
+}
+
+bool Collector::is_over() const {
+  return folder_->least_size() > most_rows_;
 }
 
 CallTable Collector::take() {

@@ -39,11 +39,15 @@ class Collector {
   // Adds a later stretch's table, with `tick_offset` added to its ticks. Throws FoldFailed.
   void absorb(const CallTable& table, uint64_t tick_offset);
 
+  // Whether take() would surely give more than SinkOptions::most_rows.
+  bool is_over() const;
+
   // Leaves the collector empty.
   CallTable take();
 
  private:
   SinkIndex index_;
+  uint64_t most_rows_;
   std::unique_ptr<SinkFolder> folder_;
 };
 

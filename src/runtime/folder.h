@@ -1,6 +1,7 @@
 // The part of a Collector that depends on the fold. Methods throw CannotFold.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 
@@ -31,6 +32,7 @@ class SinkFolder {
   virtual void absorb(const CallTable& table, uint64_t tick_offset);
   virtual CallTable take() = 0;
   virtual const Value* threshold() const { return nullptr; }
+  size_t least_size() const { return std::max(table_.size(), groups_.size()); }
 
  protected:
   uint32_t group_of(std::span<const Value> arguments) {

@@ -64,6 +64,7 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
     collectors.emplace_back(program.sinks[i], i, options[i], program.classes);
   }
   uint64_t ticks = 0;
+  bool is_over = false;
   for (Link& link : chain) {
     if (!fused.first_key.bound()) fused.first_key = link.first_key;
     fused.records += link.records;
@@ -79,10 +80,14 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
       ticks = std::max(ticks, written.run.first_position + written.ticks);
       fused.runs.push_back(written);
     }
+    is_over = std::ranges::any_of(collectors, &Collector::is_over);
+    if (is_over) break;
   }
   for (Collector& collector : collectors) {
     fused.calls.push_back(collector.take());
   }
+  check_sizes(options, fused.calls);
+  CW_CHECK(!is_over);
   return fused;
 }
 
@@ -125,11 +130,7 @@ Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bo
   }
   if (!misfit.sightings.empty()) return encode(Links{.misfit = std::move(misfit)});
   try {
-    links = fuse_where_possible(program, options, std::move(links));
-    for (const Link& link : links) {
-      check_sizes(options, link.calls);
-    }
-    return encode(Links{std::move(links)});
+    return encode(Links{fuse_where_possible(program, options, std::move(links))});
   } catch (Misfit& found) {
     return encode(Links{.misfit = std::move(found)});
   } catch (const FoldFailed& failed) {

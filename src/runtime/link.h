@@ -97,7 +97,7 @@ Links load_links(std::string_view bytes, const Program& program);
 // Whether `link` did what it would have done had it started from `carry`.
 bool follows(const Program& program, std::span<const Value> carry, const Link& link);
 
-// One link for a chain of them, none rough. Throws FoldFailed.
+// One link for a chain of them, none rough. Throws FoldFailed and Misfit.
 Link fuse(const Program& program, std::span<const SinkOptions> options, std::span<Link> chain);
 
 // `links` have no records between them. Fuses neighbours wherever that loses nothing that a repair
