@@ -56,12 +56,13 @@ def write_frames(table: chunkwise.Table, dataset: Dataset) -> None:
     ) as pages:
         frames = [pandas.DataFrame(unpack(page)) for page in itertools.islice(pages, FRAMES)]
     whole = pandas.concat(frames, ignore_index=True)
-    for send, parts in ((table.write, frames), (table.load, [whole])):
-        started = time.monotonic()
-        for part in parts:
-            send(part)
-        rate = len(whole) / (time.monotonic() - started)
-        print(f"{send.__name__} of {len(parts)} DataFrames: {rate:,.0f} records a second")
+    started = time.monotonic()
+    for frame in frames:
+        table.write(frame)
+    written = time.monotonic()
+    table.load(whole)
+    print(f"write of {FRAMES} DataFrames: {len(whole) / (written - started):,.0f} records a second")
+    print(f"load of one: {len(whole) / (time.monotonic() - written):,.0f} records a second")
 
 
 def main() -> None:

@@ -18,7 +18,7 @@ uncompressed, even from a node to itself. Files were rewritten 17 times.
 | **keep batches as they came, and make reads' layers on demand, with only the columns read** | built |
 | **a budget for compaction, with a lazier rule beyond it** | built |
 | **fetch a chunk compressed, and cut it off the node's thread** | built, for up to nine nodes |
-| **copy a flush's rows together before interleaving them** | built. Gathering from hundreds of cold batches was 15% of the nodes' time; its gain was not measured apart |
+| **copy a flush's rows together before interleaving them** | built. Gathering from hundreds of cold batches was about a tenth of the nodes' time; its gain was not measured apart |
 | **short scheduler turns for a node's threads** | built, in the same step |
 | an inline path for int keys in the splice | about 10% off a cold scan at 10% new records, near the noise |
 

@@ -106,7 +106,7 @@ def _nulls_of(declared: str, missing: Any) -> bytes | None:
 
 
 def _stored_values(kind: str, series: Any) -> Any:
-    """The series as a NumPy array in the column's stored form, if that takes no look at each value."""
+    """The series as a NumPy array in the column's stored form, if no value needs a look."""
     dtype = series.dtype
     if kind == "timestamp" and dtype.kind == "M":
         times = series.values

@@ -160,6 +160,9 @@ void Replica::check_sound() const {
 void Replica::mark_damaged(const Error& cause) {
   if (!damaged_) spdlog::warn("the copy of range {} is lost: {}", label_.range, cause.what());
   damaged_ = true;
+  // They will never be flushed, and would count against the node's memory.
+  ++seals_;
+  recent_.drop_first(recent_.batches().size());
 }
 
 MergeRules Replica::merge_rules(size_t first) const {
