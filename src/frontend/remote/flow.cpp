@@ -230,7 +230,9 @@ class CollectionFlow::Tracer {
     (by_key.contains(name) ? uses.searched : uses.whole) = true;
     if (derived.contains(name)) reach(call, kStandIn);
     if ((marks & kNests) == 0) return true;
-    if (name == "get" || name == "setdefault" || name == "pop") reach_element(call);
+    if (name == "get" || name == "setdefault" || name == "pop" || name == "__getitem__") {
+      reach_element(call);
+    }
     if (name == "items" || name == "values") follow_groups(call, name == "items");
     return true;
   }
