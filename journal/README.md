@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Sinks and handlers: what a pass sends back](effect-logs.md)
 - [Carried state: guess, check, repair](carried-state.md)
 - [Catching a loop at the table, not at the `for`](loop-entry.md)
+- [Standing in for a collection that is not in the driver](held-collections.md)
 - [Finding folds: evaluate the code, do not match it](finding-folds.md)
 - [Views: not building the adjacency dict](views.md)
 - [Native code: values, types and memory](native-types.md)

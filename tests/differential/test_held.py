@@ -2,7 +2,7 @@
 
 import pytest
 import tables
-from harness import answer_of, check, job_module, reference, split
+from harness import answer_of, job_module, reference, split
 from test_language import load
 
 LARGE_SOURCE = (tables.ROOT / "bench" / "workload" / "large_jobs.py").read_text()
