@@ -6,6 +6,8 @@
 import argparse
 import json
 import os
+import random
+import signal
 import statistics
 import subprocess
 import sys
@@ -27,11 +29,21 @@ from rig.reference import identical  # noqa: E402
 from workload import jobs, large_jobs  # noqa: E402
 
 Job = tuple[Callable[..., Any], Callable[[int], dict[str, Any]]]
-JOBS: list[Job] = [
+JOBS: list[Any] = [
     (jobs.follow_the_money, lambda n: dict(source=n // 2, floor=150.0, depth=3)),
     (jobs.account_rank, lambda n: dict(rounds=3, floor=300.0, k=20)),
     *large_jobs.LARGE,
 ]
+
+
+def nodes_of(folder: Path) -> Any:
+    return json.loads((folder / "cluster.json").read_text())["nodes"]
+
+
+def start(folder: Path, options: argparse.Namespace) -> None:
+    """Starts every node that is not running."""
+    up = ["up", f"--nodes={options.nodes}", *(f"--set={each}" for each in options.set)]
+    subprocess.run([find_program(), *up, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
 
 
 def family_of(pid: int) -> Iterator[int]:
@@ -48,7 +60,7 @@ def kibibytes_of(pid: int, field: str) -> int:
 def cpu_seconds_of(folder: Path) -> float:
     """Of the nodes and their processes, ended ones included."""
     ticks = 0
-    for node in json.loads((folder / "cluster.json").read_text())["nodes"]:
+    for node in nodes_of(folder):
         for pid in family_of(node["pid"]):
             with suppress(OSError):
                 ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:17]))
@@ -60,12 +72,12 @@ class Peaks(threading.Thread):
 
     def __init__(self, folder: Path):
         super().__init__()
-        self._nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+        self._nodes = nodes_of(folder)
         self.done = threading.Event()
         self.memory = self.disk = 0
 
     def run(self) -> None:
-        before = None
+        before: int | None = None
         while not self.done.wait(0 if before is None else 0.05):
             with suppress(OSError, IndexError):  # A process or a file has just gone.
                 memory = sum(
@@ -87,8 +99,7 @@ def cluster(options: argparse.Namespace) -> Iterator[Path]:
         yield options.dir
         return
     with tempfile.TemporaryDirectory() as folder:
-        up = ["up", f"--nodes={options.nodes}", *(f"--set={each}" for each in options.set)]
-        subprocess.run([find_program(), *up, "--dir", folder], check=True)
+        start(Path(folder), options)
         try:
             yield Path(folder)
         finally:
@@ -98,7 +109,7 @@ def cluster(options: argparse.Namespace) -> Iterator[Path]:
 def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Namespace) -> None:
     dataset = Dataset(options.records, options.seed)
     function, parameters = job[0], job[1](dataset.accounts)
-    seconds = []
+    seconds: list[float] = []
     peaks = Peaks(folder)
     peaks.start()
     cpu_before = cpu_seconds_of(folder)
@@ -106,9 +117,14 @@ def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Na
         for _ in range(options.runs):
             started = time.perf_counter()
             run = table.submit(function, parameters, timeout=options.timeout)
+            if options.kill and seconds:
+                time.sleep(seconds[0] / 2)
+                os.kill(random.choice(nodes_of(folder))["pid"], signal.SIGKILL)
             value = run.result()
             seconds.append(time.perf_counter() - started)
             peaks.done.set()
+            if options.kill:
+                start(folder, options)
     except chunkwise.Error as error:
         print(f"{function.__name__:22} {type(error).__name__}: {error}", flush=True)
         return
@@ -143,6 +159,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=4, help="the first is reported apart")
     parser.add_argument("--timeout", type=float, default=600)
     parser.add_argument("--check", action="store_true", help="compare with CPython, which is slow")
+    parser.add_argument("--kill", action="store_true", help="a node, halfway through later runs")
     parser.add_argument("--passes", action="store_true", help="show each receipt's passes")
     options = parser.parse_args()
     with cluster(options) as folder, chunkwise.connect(folder) as db:
