@@ -1,0 +1,77 @@
+# The first runs on separate machines
+
+Everything before had run in the simulator, or as processes on one machine. These runs were on one-core
+virtual machines whose traffic goes through tunnels, and whose speeds differ by a factor of two. Current
+figures are in [scale](../docs/scale.md) and [checking](../docs/checking.md#results).
+
+## A power cut that the cluster did not come back from
+
+The first history run, on 32 machines, stopped serving after about six minutes and stayed so for the
+other twelve. The log was healthy all along. Its five members had been replaced, one fault at a time,
+by nodes that were not seeds. Then every machine lost power. A restarted node knows only its seeds, and the restarted
+seeds knew only each other, so 25 nodes never found the log. Restarting one seed with a member as a
+further seed healed the cluster, and the record showed no lost write or wrong answer.
+
+Neither the simulator nor `chunkwise up` had met it; the simulator gave each node every other as a seed.
+
+| option | why or why not |
+|---|---|
+| each node saves the members that it last knew | only reasoned about. It needs a file, and fails for a node that was away while the log moved |
+| the leader calls out to its seeds, and to 16 silent nodes a heartbeat | chosen: no state, and it also reaches a node with an empty disk |
+
+The same run found four errors of `get` that named a table but no range. They now name it.
+
+## Five bottlenecks, in the order met
+
+Each row is one run of the mix with 40 in flight and 1.25 million records a node, as jobs a second with
+few writes / at the full write rate. Other work went into the builds between runs too.
+
+| run | nodes | jobs/s | what the counters showed |
+|---|--:|--:|---|
+| all 11 jobs | 30 | 12 / 9 | `account_rank` took 25 s, and each node sent 8 MB/s of results |
+| without `account_rank` | 30 | 55 / 36 | half of all messages asked for progress; the busiest machine was at 100% and the idlest at 52% |
+| after 1 and 2 | 30 | 72 / 42 | the busiest still at 100%, the mean at 79% |
+| the same, larger, with 5 | 77 | 22 / 2.5 | results of 6 to 12 MB/s a node; nodes taken for silent 7,000 times in 40 s |
+| after 3 and 4 | 62 | 70 / 42 | the five seeds took most requests, and the leader was one |
+
+1. **Progress.** A running job asked every node how far it was, four times a second, so 40 jobs cost
+   each node 235 messages a second. It now asks once a second, from its second second.
+2. **Slow machines.** A head believed a quarter of each holder's reported backlog, and let that decay
+   within a second. So it sent a slow node either nothing or a full share. It now also learns a lasting
+   handicap from who answers last, and the backlog only trims it. I considered having holders report their speed; that
+   would miss a relay's duties, which are spent outside pieces.
+3. **Repeated holder sets.** Handicaps helped less than I expected. The greedy choice of a cell's 30 sets
+   made only 14.5 different ones, mostly disjoint, so work could not leave a slow triple. In a model with
+   random speeds and two busy nodes, the best plan used 76% of the cell (45% at worst). Preferring new
+   partners gives 30 sets and 99.8%. The price is twice as many triples whose loss takes a range. It also
+   left the balancer stuck at 1.28 times the mean in one test, since light partners hid a heavy node; a node 15% above the mean now takes
+   any move that helps.
+4. **Float sums.** My first guess was that small pieces fell under the threshold for summarising. Receipts
+   refuted it: the same job with the same parameters took 3.8 s in one round and then 0.2 s in two, in as many pieces.
+   The "one round" was the fall-back that lists every addend. If a piece of the second round is cut
+   differently, as by a hedge, a third round is needed, and its guesses left out the pieces that had already become
+   runs. The check caught every such guess, so no answer was wrong. The chance grows with the number of
+   pieces, and the fall-back's traffic caused more hedges.
+5. **Clients.** Taking the nodes in turn, 300 clients opened a TLS connection for nearly every job: 15 ms
+   of each wait. A client now keeps to the nodes that have answered it. My first version counted the
+   node that it had asked for the list of nodes, so all clients settled on the seeds.
+
+## From the simulator
+
+Heads were drawn afresh for each job, which in time connects every node to every other. A node now uses
+the head with its own place in each cell. Connections close after three idle minutes, with a goodbye from
+each side, because an abrupt close would fail the calls that cross it and mark a healthy peer as silent.
+
+One alarm was my own: jobs took seconds at 128 simulated nodes, because the fault simulation makes 40% of
+nodes slow on purpose.
+
+## Checking answers at full size
+
+CPython takes about 350 ns a record with decoding, which at 1.25 billion records is over seven minutes a pass
+(arithmetic, not measured). So `exact_answers` repeats the 11 jobs as sequential C++ over the generator's pages, with every
+version of every record marked by the snapshots that hold it. All checked jobs share each page. A test compares it with CPython.
+
+## Getting machines
+
+A start of 33 machines was refused. Starting three and adding the rest worked, though a tenth to a fifth of each
+addition failed to start, as did most replacements. That is why the sizes are 30 and 107, and why there was no run of 1,000.
