@@ -66,6 +66,11 @@ BUGS = {
     "trust-the-relays-keys": Patch(
         "src/ingest/relay.cpp", "|| !round->keys->contains(pull.keys)", ""
     ),
+    "expire-later-writes": Patch(
+        "src/storage/version_merge.cpp",
+        "may_expire = true;",
+        "may_expire = false;",
+    ),
 }
 
 

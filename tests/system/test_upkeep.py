@@ -1,6 +1,8 @@
 """Backup and restore, retention, new columns and rolling restarts, on real processes."""
 
 import json
+import socket
+import struct
 import threading
 import time
 import urllib.error
@@ -151,3 +153,17 @@ def test_a_node_may_stop_only_while_the_others_are_whole(start_cluster):
     assert can_stop(2)
     cluster.up()
     wait_until(lambda: can_stop(1))
+
+
+def test_a_peer_with_no_protocol_in_common_is_refused_by_name(shared_cluster):
+    name = b"newer:7000"
+    greeting = struct.pack("<IIQI", 99, 98, 0, len(name)) + name + struct.pack("<I", 0)
+    host, port = shared_cluster.nodes[0]["address"].split(":")
+    with socket.create_connection((host, int(port)), timeout=30) as peer:
+        peer.sendall(b"\x01" + struct.pack("<H", len(greeting)) + greeting)
+        while peer.recv(4096):
+            pass
+    refusal = "newer:7000 speaks versions 98 to 99"
+    wait_until(
+        lambda: any(refusal in log.read_text() for log in shared_cluster.folder.rglob("*.log"))
+    )
