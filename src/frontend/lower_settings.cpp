@@ -23,7 +23,9 @@ class AttributeCensus {
   explicit AttributeCensus(const LoweredLoop& loop) : loop_(loop) {
     for (const VariableFacts& facts : loop.facts) {
       count(facts.value);
+      if (facts.held) count_unseen({facts.held->key, facts.held->value});
     }
+    if (loop.source) count_unseen({loop.source->key, loop.source->value});
     for (const Function& function : loop.program.functions) {
       count(function);
     }
@@ -72,6 +74,16 @@ class AttributeCensus {
     }
     for (const Value& item : items) {
       count(item);
+    }
+  }
+
+  // The instances in a held collection, whose attributes may be anything.
+  void count_unseen(const std::vector<Type>& types) {
+    for (const Type& type : types) {
+      for (const Shape& shape : type.shapes) {
+        if (shape.kind == Kind::kObject) ++instances_[static_cast<uint32_t>(shape.number)];
+        count_unseen(shape.parts);
+      }
     }
   }
 
