@@ -1,0 +1,47 @@
+"""That logs really stay in the cluster. The cases check the answers, which a fallback gets too."""
+
+import harness
+import pytest
+import random_regroupings
+import tables
+import test_cases
+
+CASES = {
+    case.title: case
+    for name in ("regrouped.txt", "held.txt")
+    for case in test_cases.read_cases(test_cases.CASES / name)
+}
+
+
+@pytest.mark.parametrize(
+    "title, mode, probe",
+    [
+        ("the time since each merchant's last payment", "parallel", "a log was replayed"),
+        ("sets whose order is seen", "parallel", "a log was replayed"),
+        ("a break that depends on regrouped state", "parallel", "a regrouped loop stopped"),
+        ("an exception that depends on regrouped state", "parallel", "a regrouped loop stopped"),
+        ("an exit two stages on", "parallel", "a regrouped loop stopped"),
+        ("transfers between two keys", "partly", "a log was replayed"),
+        ("a join at keys of other types", "parallel", "a held collection was joined"),
+        ("lookups from an inner loop", "parallel", "entries were fetched for each row"),
+        ("a few long lists", "parallel", "a list in a dict was held"),
+        ("pairs that hold the leading key", "parallel", "a collection was held"),
+        ("large constants at the leading key", "parallel", "a constant was uploaded"),
+    ],
+)
+def test_runs_natively_in_the_cluster(title, mode, probe):
+    def count(run, name):
+        return sum(times for each, times in run.probes.items() if each.startswith(name))
+
+    before = harness.split("def job(txns): pass")
+    source = test_cases.PRELUDE + CASES[title].job
+    run = harness.split(source, tables.transactions(600), threshold=0)
+    assert (run.modes, run.engines) == ({mode}, {"native"}), run.reasons
+    assert count(run, probe) > count(before, probe)
+    given_up = "a pass could not be regrouped"
+    assert count(run, given_up) == count(before, given_up)
+
+
+def test_random_regroupings_give_cpythons_answer():
+    replayed = [random_regroupings.check_seed(seed) for seed in range(60)]
+    assert replayed[-1] - replayed[0] >= 200
