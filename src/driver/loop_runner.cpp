@@ -98,7 +98,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   loop.lowered.most_sent = Holding::threshold;
   const Plan plan =
       held.obstacle().empty() ? plan_loop(loop.lowered) : Plan{.reason = held.obstacle()};
-  if (plan.mode == Mode::kSequential && held.fill_variables("a loop in which " + plan.reason)) {
+  if (plan.mode == Mode::kSequential && held.fill_variables("a pass (" + plan.reason + ")")) {
     return std::nullopt;
   }
   if (review_nest(nest, &loop, &plan)) return std::nullopt;
@@ -115,7 +115,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
     try {
       return run_plan(plan, setback.next, keys, loop, held);
     } catch (const PassFailed& failure) {
-      if (held.fill(failure.fill, "a loop in which " + failure.reason)) return std::nullopt;
+      if (held.fill(failure.fill, "a pass (" + failure.reason + ")")) return std::nullopt;
       CW_PROBE("driver.pass_failed");
       setback = failure;
       if (failure.spoiled) throw StartOver{};

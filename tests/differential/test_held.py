@@ -32,6 +32,11 @@ def test_stays_in_the_cluster(source):
     assert_nothing_came_to_the_driver(run_held(source, tables.awkward()))
 
 
+@pytest.mark.parametrize("source", load("graphs.txt"))
+def test_graph_and_regrouping_work_stays_in_the_cluster(source):
+    assert_nothing_came_to_the_driver(run_held(source, tables.transactions(4000)))
+
+
 @pytest.mark.parametrize("source", load("held_traps.txt"))
 def test_cannot_be_told_from_the_real_thing(source):
     run_held(source, tables.awkward())
@@ -44,8 +49,6 @@ def test_large_job_is_exact_and_parallel(job, draw):
     run = run_held(LARGE_SOURCE, table, job.__name__, parameters)
     if job.__name__ == "rings":
         assert run.passes[0]["mode"] == "partly"
-    elif job.__name__ == "communities":
-        assert run.modes == {"parallel"}, run.reasons
     else:
         assert_nothing_came_to_the_driver(run)
     assert run.engines == {"native"}, run.reasons

@@ -22,7 +22,8 @@ struct Members {
       return std::nullopt;
     const StandIn& owner = *stand_in_behind(object);
     const py::object empty = owner.original().attr("copy")();
-    return Members{StandIn::make(empty, entries->copy_keys(empty), owner.name()), *entries->size()};
+    const std::string name = owner.name() + (PyDict_Check(empty.ptr()) ? ".keys()" : "");
+    return Members{StandIn::make(empty, entries->copy_keys(empty), name), *entries->size()};
   }
 
   py::object in_any_order() const {
