@@ -5,6 +5,7 @@
 
 import argparse
 import json
+import math
 import os
 import random
 import signal
@@ -130,7 +131,7 @@ def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Na
         return
     finally:
         peaks.done.set()
-    cpu = (cpu_seconds_of(folder) - cpu_before) / options.runs
+    cpu = math.nan if options.kill else (cpu_seconds_of(folder) - cpu_before) / options.runs
     if options.check and not identical(value, function(narrow.Records(dataset), **parameters)):
         raise SystemExit(f"{function.__name__} gave a wrong answer")
     passes = (run.receipt or {})["passes"]

@@ -36,6 +36,7 @@ const Address& Courier::address_of(NodeId node) const {
 
 bool Courier::is_lost(Watch& watch) const {
   const NodeInfo* info = view_.layout().node(watch.node);
+  if (view_.is_suspect(watch.node)) return true;  // It has been silent for seconds already.
   if (info != nullptr && !is_down_(watch.node, watch.since)) {
     watch.down_since.reset();
     return false;

@@ -1,6 +1,8 @@
 """Jobs whose state stays in the cluster, on real processes: exact through spills, retries and lost
 nodes, within their memory, and leaving nothing behind."""
 
+import importlib
+import json
 from collections import defaultdict, namedtuple
 from pathlib import Path
 
@@ -158,6 +160,42 @@ def test_a_held_result_is_streamed_or_saved_and_never_whole_in_the_driver(start_
     assert table.save(by_payee, {"width": 1000, "shape": "dict"}, to="lines") == 80_000
     saved = {record.key: record.value for record in cluster.connect().table("lines").scan()}
     assert saved == by_payee(records, 1000, "dict")
+
+
+SHAPES = """
+from collections import Counter, defaultdict, namedtuple
+
+Pair = namedtuple("Pair", "account amount")
+
+def shaped(txns, shape):
+    counts, amounts = Counter(), defaultdict(list)
+    for t in txns:
+        counts[t.payee] += 1
+        amounts[t.payee].append(t.amount)
+    if shape == "counter":
+        return counts
+    if shape == "lists":
+        return amounts
+    if shape == "pairs":
+        return [Pair(payee, each[0]) for payee, each in amounts.items()]
+    return {str(payee): count for payee, count in counts.items()}
+"""
+
+
+def test_a_held_result_is_the_same_in_every_format(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster(1, hold_above=0)
+    records = payments(2_500, 2)
+    table = load(cluster.connect(), records, ranges=3)
+    (tmp_path / "shapes.py").write_text(SHAPES)
+    monkeypatch.syspath_prepend(tmp_path)
+    shaped = importlib.import_module("shapes").shaped
+    for shape in ("counter", "lists", "pairs", "dict"):
+        expected = shaped(records, shape)
+        line = [f"{tmp_path}/shapes.py:shaped", "--table=payments", f"--param=shape={shape}"]
+        assert repr(table.run(shaped, shape=shape)) == repr(expected)
+        assert cluster.command("run", *line).stdout == f"{expected!r}\n"
+        as_json = cluster.command("run", *line, "--json").stdout
+        assert identical(json.loads(as_json), json.loads(json.dumps(expected)))
 
 
 @pytest.mark.parametrize(
