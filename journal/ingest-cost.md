@@ -55,3 +55,17 @@ written in place so that a sync needs no journal commit, and a client that gener
 Each worker keeps its own splices, so every new or merged layer is searched into the blocks below it by
 every worker that reads the range. In the runs above that was about a quarter of the workers' time.
 Computing a file's splice once, when it is written, is the next thing to try.
+
+## Bulk load and DataFrames
+
+A loaded record costs the nodes 5 to 6 µs in all, and about a third of that is page faults. I guessed
+that buffers of over 16 MB, which the allocator maps afresh each time, were the cause. Neither pages of
+20,480 records in place of 65,536 (11.5-11.7 processor seconds for 2.5 million records, against 12.0-15.1)
+nor a reserved arena (12.7-13.7) gained more than the noise of a busy machine, so both were left out.
+The benchmark's load stayed at 830,000-910,000 a second on an idle 32-thread machine with four generators,
+so it now runs eight; that has not been timed there.
+
+Packing a DataFrame of 50,000 records took 132-143 ms. Joining a text column before looking for missing
+values, and checking whole numbers with NumPy, brought it to 93 ms, of which 41 are `raw`. One `write` is
+packed, sent, sorted, compressed and synced in turn, so it reaches half of the target. `load` overlaps its
+pages, and passes it.
