@@ -55,7 +55,8 @@ can show. Pieces could not have computed it.
   | a table pass that looks into a set of 2,900 | 0.065 s | 0.135 s |
 
   The lower one wins more than it loses, and leaves less in the driver. For the last row, a collection under 256 KB is
-  now filled and sent whole to a pass over the table.
+  now filled and sent whole to a pass over the table. This was measured on one node only, which was a mistake: on 107
+  nodes it sent two interactive jobs of the mix through an exchange, whose fixed cost grows with the nodes.
 - **A few long lists are held one by one.** As five rows, quartiles by category took 18.8 s, of which 12 s were outside
   any pass. As five lists they took 2.9 s on 8 cores (but on less crowded ones) and 14.9 s on one. Each list costs
   several exchanges, so more than 16 lists stay rows unless they are very long.
