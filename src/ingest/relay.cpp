@@ -14,6 +14,10 @@ constexpr Duration kLinger = 1s;
 // A round costs a message for each node and each holder. Spacing rounds by this much for each keeps
 // the relay from spending its whole core on a busy log, and costs a small cell almost no delay.
 constexpr Duration kPausePerMessage = 250us;
+// A message can take all of that on a small virtual machine. A large cell therefore pauses longer,
+// which also spares the log's leader, since it answers every relay once a round.
+constexpr size_t kSmallCell = 8;
+constexpr Duration kPausePerFurtherNode = 750us;
 
 }  // namespace
 
@@ -124,7 +128,8 @@ Task<> Relay::fetch_round(Feed feed) {
 
   auto cell = view_.layout().cells().find(view_.cell());
   const size_t nodes = cell == view_.layout().cells().end() ? 0 : cell->second.size();
-  co_await env_.sleep_until(started + (nodes + sources.size()) * kPausePerMessage);
+  co_await env_.sleep_until(started + (nodes + sources.size()) * kPausePerMessage +
+                            (std::max(nodes, kSmallCell) - kSmallCell) * kPausePerFurtherNode);
 }
 
 void Relay::restart() {
