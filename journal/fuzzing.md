@@ -1,0 +1,14 @@
+# Fuzzing the decoders
+
+The fuzzers link a checksum that is always zero. With the real one nearly every mutation stops at the checksum.
+They share the sanitizer build, with coverage counters in six libraries, so CI needs no third build.
+
+In 15 s each (31,000 to 64,000 inputs on a busy machine), the fuzzers of frames and messages, values, workers' results
+and clients' records found nothing. That is a short run. The one for segments found two faults within seconds:
+
+- a text column's code beyond its dictionary, which read out of bounds;
+- a decimal's exponent beyond 40, which wrote out of bounds.
+
+Both need a segment whose checksums are right and whose contents are wrong, which only a faulty node can write. A
+check in the scan would look at every code of every pass. So `Segment::verify` checks them, once, when a segment is
+written or copied, and scans go on trusting the checksum. After that, 274,000 inputs in 60 s found nothing.

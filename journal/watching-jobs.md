@@ -1,0 +1,39 @@
+# Progress, listings and pictures, at no cost to the job
+
+A holder answers once for its whole share, so the node that drives a job knew nothing between the start and the end
+of a round. A progress bar and a timeline both need more.
+
+| option | |
+|---|---|
+| holders push progress, and return each piece's times with the result | every job pays in messages and bytes, and few are ever looked at. Reasoned about only |
+| **holders write it down, and whoever wants it asks** | a holder keeps a ring of its last 2,048 shares. A job that ends within 250 ms causes no message at all |
+
+One mechanism, the inquiry, then serves progress, the job list, the audit record, nodes' gauges and the pictures: the
+asker talks to one node in each cell, and that one to its cell. Nodes' clocks differ, so pieces are timed back from
+the job's deadline, which every order already carries.
+
+On 1,000 node processes on one machine, with a job of three passes over 1,000 ranges:
+
+| | |
+|---|---|
+| all nodes' gauges | 43 to 256 ms, 372 kB |
+| the job list | 27 to 30 ms |
+| the job's 3,100 pieces | 49 to 129 ms, 1.3 MB |
+| until Chromium had drawn the cluster; the job | 0.2 s; 0.7 s |
+| connections of the node that served the page | 14 before, 70 after |
+
+Looking at screenshots found two faults that the assertions had passed. Each holder reported whole segments, so a
+range shared by three holders showed three times. And keys were spaced by rank, so the sliver between a segment's last
+key and the end of its range looked like a hole of a quarter of the range. Segments are now cut to the share, and keys
+within a piece are spaced by value.
+
+## Jobs that outlive their client
+
+A job belongs to its node's book and its id names that node. Nothing is replicated: running it again gives the same
+answer. `run` still stops when its connection closes, since a killed script should not hold the cluster for ten
+minutes; `submit` is kept. Unclaimed results have a shelf of their own, or a stream of small jobs would push them out
+in seconds.
+
+A test in a real notebook kernel found that Debian's IPython registers its cells differently from the stand-in in
+the unit tests, so a class without methods could not be sent. The plain prompt keeps no source before Python 3.13;
+statements are recovered from readline's history and compared with the function's bytecode.
