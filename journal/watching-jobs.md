@@ -6,7 +6,7 @@ of a round. A progress bar and a timeline both need more.
 | option | |
 |---|---|
 | holders push progress, and return each piece's times with the result | every job pays in messages and bytes, and few are ever looked at. Reasoned about only |
-| **holders write it down, and whoever wants it asks** | a holder keeps a ring of its last 2,048 shares. A job that ends within 250 ms causes no message at all |
+| **holders write it down, and whoever wants it asks** | a holder keeps a ring of its last 2,048 shares. Only a job that lasts over 250 ms, with a terminal or notebook watching, causes any message |
 
 One mechanism, the inquiry, then serves progress, the job list, the audit record, nodes' gauges and the pictures: the
 asker talks to one node in each cell, and that one to its cell. Nodes' clocks differ, so pieces are timed back from

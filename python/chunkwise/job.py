@@ -12,7 +12,7 @@ from typing import Any
 
 from .errors import Cancelled, Error, error_from
 from .packing import Source, pack_job
-from .progress import ProgressBar
+from .progress import ProgressBar, is_watched
 from .results import Definitions, load_exception, load_value
 from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeout
 
@@ -33,7 +33,8 @@ class Job:
         self, transport: Transport, request: Request, timeout: float, definitions: Definitions
     ) -> None:
         check_timeout(timeout)
-        self.progress: dict[str, Any] = {}
+        if is_watched():  # Measuring it means asking every node.
+            request.query["progress"] = 1
         self._transport = transport
         self._request = request
         self._timeout = timeout
@@ -65,7 +66,7 @@ class Job:
         packed = pack_job(function, params)
         body = {"result_format": "pickle", "python_minor": sys.version_info.minor}
         body |= packed.members | members
-        request = Request("POST", f"{table_path}/jobs", json.dumps(body).encode(), {"progress": 1})
+        request = Request("POST", f"{table_path}/jobs", json.dumps(body).encode())
         if snapshot is not None:
             request.query["snapshot"] = snapshot
         return cls(transport, request, timeout, packed.definitions)
@@ -73,7 +74,7 @@ class Job:
     @classmethod
     def pick_up(cls, transport: Transport, job_id: str, function: Function | None) -> "Job":
         described = transport.get_json(job_path(job_id))
-        request = Request("GET", f"{job_path(job_id)}/result", query={"progress": 1})
+        request = Request("GET", f"{job_path(job_id)}/result")
         definitions = {} if function is None else pack_job(function, {}).definitions
         job = cls(transport, request, described["timeout"] + DEFAULT_TIMEOUT, definitions)
         job._id, job._picked_up = job_id, True
@@ -97,6 +98,13 @@ class Job:
         """For `Database.job`; this waits until a node has taken the job. None if none did."""
         self._accepted.wait()
         return self._id
+
+    @property
+    def progress(self) -> dict[str, Any]:
+        """Asks the cluster for "state", "fraction" and "text". Empty once the job has ended."""
+        if (job_id := self.id) is None or self.done():
+            return {}
+        return dict(self._transport.inquire(job_path(job_id)).get("progress", {}))
 
     def done(self) -> bool:
         return self._done.is_set()
@@ -198,9 +206,8 @@ class Job:
                 return message, b"".join(
                     [response.read(), *(parts if "streamed" in message else ())]
                 )
-            self.progress = message["progress"]
             if self._bar is not None:
-                self._bar.show_job(self.progress)
+                self._bar.show_job(message["progress"])
         raise http.client.IncompleteRead(line)
 
     def _watch(self, connection: socket.socket | None) -> None:

@@ -14,7 +14,7 @@ WIDTH = 78
 _screen = threading.Lock()
 
 
-def _is_watched() -> bool:
+def is_watched() -> bool:
     if (choice := os.environ.get("CHUNKWISE_PROGRESS")) is not None:
         return choice != "0"
     return "ipykernel" in sys.modules or (sys.stderr is not None and sys.stderr.isatty())
@@ -52,7 +52,7 @@ class ProgressBar:
 
     def show(self, text: str, fraction: float | None) -> None:
         with self._lock:
-            if not (self._open and _is_watched()):
+            if not (self._open and is_watched()):
                 return
             if self._bar is None:
                 if not _screen.acquire(blocking=False):

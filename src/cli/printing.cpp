@@ -4,6 +4,14 @@
 #include <unistd.h>
 
 namespace chunkwise {
+namespace {
+
+std::string_view progress_setting() {
+  const char* setting = std::getenv("CHUNKWISE_PROGRESS");
+  return setting == nullptr ? "" : setting;
+}
+
+}  // namespace
 
 std::string text_of(const Json& json, bool keep_lines) {
   std::string text = json.is_string() ? json.get<std::string>() : to_text(json);
@@ -40,12 +48,16 @@ void print_rows(const Json& objects, const std::vector<std::string>& members) {
   }
 }
 
+bool ProgressLine::is_watched() {
+  return progress_setting().empty() ? isatty(STDERR_FILENO) != 0 : progress_setting() != "0";
+}
+
 void ProgressLine::show(std::string_view text, std::optional<double> fraction) {
   constexpr int kWidth = 20;
-  const char* setting = std::getenv("CHUNKWISE_PROGRESS");
-  const std::string_view choice = setting == nullptr ? "" : setting;
-  if (choice == "lines") return fmt::print(stderr, "progress: {} {}\n", fraction.value_or(0), text);
-  if (choice == "0" || (choice.empty() && isatty(STDERR_FILENO) == 0)) return;
+  if (!is_watched()) return;
+  if (progress_setting() == "lines") {
+    return fmt::print(stderr, "progress: {} {}\n", fraction.value_or(0), text);
+  }
   shown_ = true;
   fmt::print(stderr, "\r\x1b[K{}", text);
   if (!fraction) return;

@@ -19,6 +19,7 @@ class ProgressLine {
   ProgressLine(const ProgressLine&) = delete;
   ~ProgressLine() { clear(); }
 
+  static bool is_watched();
   void show(std::string_view text, std::optional<double> fraction);
   void clear();
 

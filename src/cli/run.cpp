@@ -47,7 +47,8 @@ Json make_request(const RunOptions& options) {
 
 std::string make_target(const RunOptions& options) {
   std::string target =
-      table_path(options.table, options.detach ? "jobs?detach=1&" : "jobs?progress=1&stream=1&");
+      table_path(options.table, options.detach ? "jobs?detach=1&" : "jobs?stream=1&");
+  target += fmt::format("progress={}&", ProgressLine::is_watched());
   if (options.snapshot) target += fmt::format("snapshot={}&", *options.snapshot);
   if (options.timeout_seconds) target += fmt::format("timeout={:f}", *options.timeout_seconds);
   return target;
@@ -166,7 +167,8 @@ bool pick_up_job(const Target& target, const std::string& id, bool show_receipt)
     throw Error(ErrorCode::kInvalidInput,
                 "job {0} came from Python; pick it up with db.job(\"{0}\")", id);
   }
-  return follow(*client, "GET", path + "/result?progress=1", "",
+  return follow(*client, "GET",
+                fmt::format("{}/result?progress={}", path, ProgressLine::is_watched()), "",
                 {.as_json = format == "json", .show_receipt = show_receipt});
 }
 
