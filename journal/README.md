@@ -40,6 +40,15 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Native code: the filter and the sums](native-filter.md)
 - [What a record costs](cost-per-record.md)
 
+## The service
+
+- [Tokens and rights without a round trip](access.md)
+- [Progress, listings and pictures, at no cost to the job](watching-jobs.md)
+- [One analyst's 100 heavy jobs](noisy-neighbours.md)
+- [Reading files as people save them](messy-files.md)
+- [Timing each way in and out](interfaces.md)
+- [Fuzzing the decoders](fuzzing.md)
+
 ## Checking and measuring
 
 - [The baseline](baseline.md)

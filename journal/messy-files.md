@@ -19,4 +19,4 @@ with the files in `tests/system/test_load.py`.
 
 libarchive would have read every compression with one call, but it loads 14 more shared libraries into every command
 and node. zlib and zstd were already linked. Dates have a reader of their own, because the library's formats must be
-tried in turn for each value. The ceiling is recorded with the other [interfaces](interfaces.md).
+tried in turn for each value. Its speed is recorded with the other [interfaces](interfaces.md).

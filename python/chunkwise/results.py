@@ -3,13 +3,17 @@
 A pickle can name any callable, so only plain data types and the job's own classes are let through.
 """
 
+import collections
+import copy
+import dataclasses
 import enum
+import functools
 import importlib
 import io
 import pickle
 import re
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from types import TracebackType
 from typing import Any
 
@@ -52,6 +56,29 @@ def _enum_member(kind: Any, name: str) -> Any:
     return kind[name]
 
 
+def _named_tuple(name: str, fields: Iterable[str]) -> type:
+    return collections.namedtuple(name, tuple(map(str, fields)), rename=True)
+
+
+def _dataclass(name: str, fields: Iterable[str]) -> type:
+    return dataclasses.make_dataclass(name, list(map(str, fields)), unsafe_hash=True)
+
+
+def _factory(copier: Any, *value: Any) -> Any:
+    if copier is not copy.deepcopy:
+        raise Refused("the job's result holds a functools.partial; return plain data")
+    return functools.partial(copy.deepcopy, *value)
+
+
+# What the cluster sends in place of a class or a factory that was defined inside a function.
+_STAND_INS = {
+    ("collections", "namedtuple"): _named_tuple,
+    ("dataclasses", "make_dataclass"): _dataclass,
+    ("functools", "partial"): _factory,
+    ("copy", "deepcopy"): copy.deepcopy,
+}
+
+
 def _find(module: str, name: str, definitions: Definitions) -> Any:
     """None unless it is one of the job's definitions, a plain data type or a standard exception."""
     outer, *inner = name.split(".")
@@ -61,6 +88,8 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
         return found if not inner or isinstance(found, type) else None
     if (module, name) == ("builtins", "getattr"):
         return _enum_member
+    if (module, name) in _STAND_INS:
+        return _STAND_INS[module, name]
     if module not in _EXCEPTION_MODULES:
         return None
     found = getattr(importlib.import_module(module), name, None)

@@ -158,3 +158,20 @@ def test_a_large_result_is_streamed_or_saved(shared_cluster, db, numbers):
     assert numbers.save(squares, {"count": 9}, to="squares", columns=["n", "square"]) == 9
     assert db.table("squares").get(3) == {"n": 3, "square": 9}
     db.drop_table("squares")
+
+
+def test_types_defined_inside_the_job_come_back_as_lookalikes(numbers):
+    def job(records):
+        from collections import defaultdict, namedtuple
+
+        @dataclass
+        class Box:
+            n: int
+
+        table = defaultdict(lambda: [0])
+        for r in records:
+            table[r.n].append(Box(r.n))
+        return namedtuple("Pair", "name table")("x", table)
+
+    pair = numbers.submit(job, timeout=30).result()
+    assert (pair.name, pair.table[2][1].n, pair.table[9]) == ("x", 2, [0])
