@@ -70,3 +70,26 @@ among the workers would fail a piece that fits easily alone, and control groups 
 node may lack. So the node reads its children's sizes every 10 ms and, when a job is over, kills its
 largest worker and halves its width. A piece is pure, so it just runs again. A process can pass the
 sum by what it touches in 10 ms.
+
+The first tests with entries of 1 KB and limits of 32 to 256 MiB failed in three ways.
+
+| what happened | why | what was done |
+|---|---|---|
+| a piece ran out, and the loop fell back to the driver, which ran out too | pieces were cut by time alone | they are also cut by the bytes that a record has shown, and again after an overflow |
+| the driver ran out with 40,000 entries | holding is decided by counting entries | the job starts once more and holds everything over 64 entries |
+| "crashed (exit status 0)" | the driver failed to allocate in the middle of a message, and spoke before the node had finished | it exits as out of memory |
+
+## Spilling
+
+Each delivery first had a file of its own. At 32 nodes a cell a delivery is about 32 KB, so a node
+would have met its limit on files within a gigabyte (worked out, not seen). Deliveries now share
+files of up to 16 MiB. Removing a spilled file also synced its folder, and no longer does.
+
+## A node killed in each job
+
+16 nodes of one worker in four cells, 6 million records, `job_memory_bytes` 48 MiB, on a machine
+that was busy with other work. A random node was killed halfway through the second run of each of
+17 jobs. Sixteen gave CPython's answer, and a kill added up to about 5 s, mostly the wait for
+another cell's node to miss its heartbeats. `distinct_counts` got `LimitExceeded` at that limit, and
+had passed at 64 MiB on half the records. Since then a node that has missed its heartbeats is given
+up on at once, which should save 1.2 s of that wait.
