@@ -112,7 +112,7 @@ def best_run(stored, job):
     """The least time of a few runs, and a run's passes. None if it does not finish."""
     times = []
     with imported(job) as function, contextlib.redirect_stdout(None):
-        while len(times) < 5 and sum(times) < 1.5:
+        while len(times) < 2 or (len(times) < 6 and sum(times[1:]) < 1.5):  # The first is cold.
             started = time.monotonic()
             running = stored.submit(function, job.parameters, timeout=TIMEOUT)
             try:
@@ -139,7 +139,7 @@ def time_on_cores(table, scores, copies):
                         continue
                     seconds, passes = best_run(db.table("t"), score.job) or (TIMEOUT, [])
                     score.seconds.setdefault(copies, {})[count] = seconds
-                    if count == 8:
+                    if count == 8 or not passes:
                         score.passes = passes
 
 
