@@ -93,3 +93,9 @@ that was busy with other work. A random node was killed halfway through the seco
 another cell's node to miss its heartbeats. `distinct_counts` got `LimitExceeded` at that limit, and
 had passed at 64 MiB on half the records. Since then a node that has missed its heartbeats is given
 up on at once, which should save 1.2 s of that wait.
+
+In that run `merchant_outliers` had a sequential loop: its results passed the limit, and the driver
+took that as a reason to run the loop itself (7.2 s). Such a job now starts again and holds more
+(3.4 s, all parallel). `distinct_counts` still fails at 48 and 64 MiB on 6 million records, with its
+first loop's results over the limit on one node. The likely cause, not confirmed, is that holders
+count results before they merge them.

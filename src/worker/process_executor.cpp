@@ -6,6 +6,7 @@
 #include "codegen/compile.h"
 #include "exchange/space.h"
 #include "io/real/real_env.h"
+#include "jobs/out_of_memory.h"
 #include "runtime/partial.h"
 #include "worker/driver_pool.h"
 #include "worker/worker_pool.h"
@@ -51,6 +52,12 @@ Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
     ToDriver reply;
     if (auto* round = std::get_if<RoundRequest>(&message)) {
       reply = reply_of(co_await attempt(link.run_round(std::move(*round))));
+      // The driver would run the loop by itself. Starting again and holding more is far quicker.
+      const auto* failure = std::get_if<JobFailure>(&reply);
+      if (failure != nullptr && jobs::is_out_of_memory(failure->code, failure->message) &&
+          !link.memory().scarce) {
+        throw Error(failure->code, "{}", failure->message);
+      }
     } else if (auto* page = std::get_if<PageRequest>(&message)) {
       reply = reply_of(co_await attempt(link.read_page(std::move(*page))));
     } else if (auto* rows = std::get_if<RunRows>(&message)) {
