@@ -106,11 +106,14 @@ Three generators were written for views and held collections. `soak.py` shrinks 
 | generator | jobs | really held or a view | wrong |
 |---|--:|--:|--:|
 | `random_collections.py`, plain keys | 15,000 | 68% | 0 |
-| the same, with colliding and awkward keys and shared lists | 14,500 | 71% | 1 |
-| `random_sources.py`: the old generator's loops over a held collection | 1,000 | 68% | 0 |
+| the same, with colliding and awkward keys and shared lists | 19,500 | 72% | 1 |
+| `random_sources.py`: the old generator's loops over a held collection | 13,500 | 54% | 1 |
 | `random_views.py` | 10,500 | 25% | 0 |
 
-About 170 jobs written by reading the code found far more than the generators did:
+The one from `random_sources.py` mattered most. An attribute that is the same in every instance is read from a variable, and
+the instances in a held collection were not counted. So one `best = Row(0, 0)` in the driver stood for every row.
+
+About 230 jobs written by reading the code found more faults than the generators did, though rarer ones:
 
 | job | what went wrong |
 |---|---|
@@ -120,4 +123,5 @@ About 170 jobs written by reading the code found far more than the generators di
 | `defaultdict(lambda: z[0])`, looked into by a pass before `z` changes | the insertions were skipped as unseen |
 | a set that had been emptied, or made by `a \| b`, and that a pass then adds to | its order depends on its table's history |
 | `getcontext().flags` after a pass | pieces raise flags in contexts of their own |
+| a JSON result with a held dict in an attribute | it came out as a list of its keys |
 | a key with a lone surrogate | an internal error |

@@ -1,9 +1,11 @@
-"""The jobs of random_programs.py, run over a held collection in place of the table.
+"""The jobs of random_programs.py, run over a held collection in place of the table. Half run
+their loop twice, so that it starts from state that is held too.
 
     random_sources.py FIRST_SEED COUNT [PROCESSES]    checks each against plain CPython
     random_sources.py SEED                            prints and checks one
 """
 
+import ast
 import random
 import sys
 import warnings
@@ -22,6 +24,7 @@ Entry = dataclasses.make_dataclass("Entry", {FIELDS}, namespace={{"__module__": 
 """
 # Each makes `rows`.
 SOURCES = [
+    *["rows = table"] * 6,
     "rows = sorted(table, key=lambda r: r.x)",
     "rows = sorted(table, key=lambda r: (r.tag, -r.small), reverse=True)",
     "rows = sorted(table, key=lambda r: r.small)[3:-2]",
@@ -39,11 +42,19 @@ SOURCES = [
 ]
 
 
+class LoopTwice(ast.NodeTransformer):
+    def visit_For(self, loop):
+        return [loop, loop] if "rows" in ast.unparse(loop.iter) else self.generic_visit(loop)
+
+
 def write(seed):
+    r = random.Random(seed)
     top, job = random_programs.generate(seed)[0].split("def job(txns")
+    job = "def job(table" + job.replace("txns", "rows")
+    if r.random() < 0.5:
+        job = ast.unparse(LoopTwice().visit(ast.parse(job)))
     header, body = job.split("\n", 1)
-    source = random_programs.indent(random.Random(seed).choice(SOURCES))
-    return f"{top}{CLASSES}def job(table{header}\n{source}\n{body.replace('txns', 'rows')}"
+    return f"{top}{CLASSES}{header}\n{random_programs.indent(r.choice(SOURCES))}\n{body}\n"
 
 
 def check(source, seed):

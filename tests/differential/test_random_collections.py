@@ -21,4 +21,4 @@ def test_only_a_loop_that_cannot_raise_becomes_a_view():
 
 
 def test_a_loop_over_a_held_collection_has_every_class_of_state():
-    assert outcomes_of(random_sources, 100).count("held") >= 50
+    assert outcomes_of(random_sources, 150).count("held") >= 50
