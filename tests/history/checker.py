@@ -68,6 +68,8 @@ def _count_read(figures, op, verdict):
     if op["kind"] == "job":
         ways = sorted({f"{one['mode']} {one['engine']}" for one in op["passes"]})
         figures["jobs"][f"{op['job']} ({', '.join(ways)})"] += 1
+        for note in {re.sub(r"\d[\d,]*", "N", note) for note in op.get("collections", ())}:
+            figures["large collections"][f"{op['job']}: {note}"] += 1
         figures["passes"]["pieces"] += sum(one["pieces"] or 0 for one in op["passes"])
         figures["passes"]["duplicates dropped"] += sum(one["dropped"] or 0 for one in op["passes"])
 

@@ -121,6 +121,32 @@ def walk(txns, account, steps):
     return path
 
 
+def rises_by_slot(txns, slots):
+    last = {}
+    rises = 0
+    hashed = 0
+    for t in txns:
+        slot = t.ts % slots
+        if t.amount > last.get(slot, 0.0):
+            rises += 1
+            hashed += t.id % 1000
+        last[slot] = t.amount
+    return rises, hashed, len(last)
+
+
+def above_own_batch(txns, share):
+    largest = {}
+    for t in txns:
+        largest[t.batch] = max(largest.get(t.batch, 0.0), t.amount)
+    above = 0
+    batches = 0
+    for t in txns:
+        if t.amount > share * largest[t.batch]:
+            above += 1
+            batches += t.batch
+    return above, batches
+
+
 def chained(txns, state):
     for t in txns:
         if state % 3 == 0:
@@ -165,6 +191,8 @@ PARAMETERS = {
     "one_account": lambda rng, account: {"account": account},
     "heaviest_batches": lambda rng, account: {"k": rng.randrange(1, 9)},
     "walk": lambda rng, account: {"account": account, "steps": rng.randrange(1, 6)},
+    "rises_by_slot": lambda rng, account: {"slots": rng.randrange(500, 5000)},
+    "above_own_batch": lambda rng, account: {"share": rng.uniform(0, 0.5)},
     "chained": lambda rng, account: {"state": rng.randrange(1000)},
     "digest": lambda rng, account: {"device": rng.randrange(12)},
     "raise_at_first": lambda rng, account: {"least": rng.uniform(1e5, 1e6)},

@@ -51,7 +51,8 @@ def _as_lists(records):
 def _from_receipt(receipt):
     wanted = ("mode", "engine", "pieces", "nodes", "dropped")
     passes = [{name: one.get(name) for name in wanted} for one in receipt["passes"]]
-    return {"snapshot": receipt["snapshot"], "passes": passes}
+    collections = [f"{note['name']} {note['text']}" for note in receipt["collections"]]
+    return {"snapshot": receipt["snapshot"], "passes": passes, "collections": collections}
 
 
 class Library:
