@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Catching a loop at the table, not at the `for`](loop-entry.md)
 - [Standing in for a collection that is not in the driver](held-collections.md)
 - [Finding folds: evaluate the code, do not match it](finding-folds.md)
+- [Regrouping: a log's replay is one more loop](regrouping.md)
 - [Views: not building the adjacency dict](views.md)
 - [Native code: values, types and memory](native-types.md)
 - [Native code: the filter and the sums](native-filter.md)
