@@ -153,6 +153,8 @@ def connect(
 
     With addresses, `token` defaults to $CHUNKWISE_TOKEN, and `ca_file` turns on TLS.
     """
+    if token is not None and not (token := token.strip()):
+        raise Denied("the token is empty")
     if isinstance(where, os.PathLike) or (
         isinstance(where, str) and (":" not in where or os.path.isdir(where))
     ):

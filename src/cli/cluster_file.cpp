@@ -22,8 +22,8 @@ std::optional<ClusterFile> ClusterFile::read(const std::filesystem::path& folder
     }
     ClusterFile file{canonical(folder), json.at("founded"), json.at("settings")};
     for (const Json& node : json.at("nodes")) {
-      file.add_node(node.at("address"));
-      file.nodes.back().pid = node.at("pid");
+      const std::filesystem::path dir = node.at("dir").get<std::string>();
+      file.nodes.push_back({node.at("pid"), file.folder / dir.filename(), node.at("address")});
     }
     return file;
   } catch (const std::exception& error) {
@@ -51,7 +51,11 @@ void ClusterFile::write() const {
 }
 
 void ClusterFile::add_node(Address address) {
-  nodes.push_back({0, folder / fmt::format("node{}", nodes.size() + 1), std::move(address)});
+  for (size_t number = nodes.size() + 1;; ++number) {
+    const std::filesystem::path dir = folder / fmt::format("node{}", number);
+    if (exists(dir) || std::ranges::count(nodes, dir, &LocalNode::dir) > 0) continue;
+    return nodes.push_back({0, dir, std::move(address)});
+  }
 }
 
 std::vector<Address> ClusterFile::addresses() const {

@@ -23,7 +23,7 @@ struct ClusterFile {
   static ClusterFile require(const std::filesystem::path& folder);
   void write() const;
 
-  // Its folder follows from its number.
+  // It gets a numbered folder that is not in use.
   void add_node(Address address);
   std::vector<Address> addresses() const;
 

@@ -22,6 +22,8 @@ void start_local_cluster(const UpOptions& options);
 // One node at a time, each when the others can do without it.
 void restart_local_cluster(const UpOptions& options);
 void stop_local_cluster(const std::filesystem::path& folder);
+// Stops a drained node, and takes it out of cluster.json.
+void retire_local_node(const std::filesystem::path& folder, const Address& address);
 
 // target.cpp
 // A local cluster's folder, or addresses with a credential.

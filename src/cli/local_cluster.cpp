@@ -92,7 +92,8 @@ class Launch {
                   kExtraTimePerNode * wanted_nodes_) {
     if (wanted_nodes_ < file_.nodes.size()) {
       throw Error(ErrorCode::kInvalidInput,
-                  "the cluster in {} has {} nodes, and `up` cannot remove any",
+                  "the cluster in {} has {} nodes, and `up` cannot remove any; drain one, and then "
+                  "use `down --node`",
                   file_.folder.string(), file_.nodes.size());
     }
     merge_settings(file_.settings, options.settings);
@@ -198,6 +199,14 @@ class Launch {
   std::vector<LocalNode> started_;
 };
 
+bool has_left(const fs::path& folder, const Address& address) {
+  const Json status = Target{folder}.connect()->get("/v1/status");
+  const Json& nodes = status["nodes"];
+  return status["serving"] == true &&
+         std::none_of(nodes.begin(), nodes.end(),
+                      [&](const Json& node) { return node["address"] == address; });
+}
+
 }  // namespace
 
 void start_local_cluster(const UpOptions& options) {
@@ -227,6 +236,10 @@ void restart_local_cluster(const UpOptions& options) {
   start_local_cluster(options);
   const std::vector<LocalNode> nodes = ClusterFile::require(options.folder).nodes;
   for (const LocalNode& node : nodes) {
+    if (has_left(options.folder, node.address)) {
+      fmt::print("{0} has left the cluster; `chunkwise down --node {0}` stops it\n", node.address);
+      continue;
+    }
     // Fewer nodes have no majority without each other, however long one waits.
     if (nodes.size() >= kDefaultNodes) {
       wait_until_stoppable({options.folder}, node.address, from_seconds(options.timeout_seconds));
@@ -241,6 +254,27 @@ void stop_local_cluster(const fs::path& folder) {
   ClusterFile::require(folder);
   const Descriptor lock = lock_folder(folder);
   stop_nodes(ClusterFile::require(folder).nodes);
+}
+
+void retire_local_node(const fs::path& folder, const Address& address) {
+  ClusterFile::require(folder);
+  const Descriptor lock = lock_folder(folder);
+  ClusterFile file = ClusterFile::require(folder);
+  const auto found = std::ranges::find(file.nodes, address, &LocalNode::address);
+  if (found == file.nodes.end()) {
+    throw Error(ErrorCode::kInvalidInput, "{} has no node at {}", folder.string(), address);
+  }
+  if (!has_left(folder, address)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{0} has not left the cluster; run `chunkwise drain {0}`, and wait until "
+                "`chunkwise status` no longer lists it",
+                address);
+  }
+  const LocalNode node = *found;
+  stop_nodes({node});
+  file.nodes.erase(found);
+  file.write();
+  fmt::print("{} has stopped for good, and {} may be deleted\n", address, node.dir.string());
 }
 
 }  // namespace chunkwise

@@ -62,7 +62,8 @@ class CommandLine {
     add_list(command, "--address", target_.addresses, "HOST:PORT of nodes of a remote cluster")
         ->delimiter(',');
     command.add_option("--credentials", target_.credentials, "A folder with its token and ca.pem");
-    command.add_option("--token", target_.token, "Or a token; by default $CHUNKWISE_TOKEN");
+    command.add_option("--token", target_.token, "Or a token; by default $CHUNKWISE_TOKEN")
+        ->check([](const std::string& token) { return token.empty() ? "it is empty" : ""; });
     command.add_option("--ca", target_.authority, "And its ca.pem")->envname("CHUNKWISE_CA");
     return command;
   }
@@ -91,8 +92,11 @@ class CommandLine {
     restart.add_option("--dir", up_.folder, "The cluster's folder")->required();
     add_list(restart, "--set", up_.settings, "NAME=VALUE; kept for later starts");
 
-    CLI::App& down = add_command("down", "Stop a local cluster; its data stays",
-                                 [this] { stop_local_cluster(up_.folder); });
+    CLI::App& down = add_command("down", "Stop a local cluster; its data stays", [this] {
+      if (drained_.empty()) return stop_local_cluster(up_.folder);
+      retire_local_node(up_.folder, drained_);
+    });
+    down.add_option("--node", drained_, "Stop only the drained node at this HOST:PORT, for good");
     down.add_option("--dir", up_.folder, "The cluster's folder")->required();
   }
 
@@ -220,7 +224,8 @@ class CommandLine {
         .add_flag("--json", as_json_, "Print JSON");
     add_user_command(user, "remove", "Remove a user, and stop their jobs", remove_user);
 
-    CLI::App* token = app_.add_subcommand("token", "Add and revoke tokens")->require_subcommand(1);
+    CLI::App* token = app_.add_subcommand("token", "Add and revoke tokens; `user list` shows them")
+                          ->require_subcommand(1);
     add_user_command(token, "add", "Print another token for a user", add_token)
         .add_option("--label", user_.label, "What it is for");
     add_user_command(token, "revoke", "Make a token worthless", revoke_token)

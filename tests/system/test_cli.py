@@ -106,9 +106,16 @@ def test_grow_then_drain(start_cluster, file):
     cluster.command("up", "--nodes", 4)
     assert "cannot remove" in complaint(cluster.command("up", "--nodes", 3, check=False))
     leaving = cluster.nodes[0]["address"]
+    assert "has not left" in complaint(cluster.command("down", "--node", leaving, check=False))
     cluster.command("drain", leaving)
     wait_until(lambda: leaving not in [node["address"] for node in cluster.status()["nodes"]])
-    cluster.kill(0)
+    assert f"{leaving} has left" in cluster.command("restart").stdout
+    cluster.command("down", "--node", leaving)
+    cluster.command("down")
+    cluster.command("up")
+    assert len(cluster.status()["nodes"]) == 3
+    cluster.command("up", "--nodes", 4)
+    assert [Path(node["dir"]).name for node in cluster.nodes] == [f"node{n}" for n in (2, 3, 4, 5)]
     assert records(cluster.connect(), "t") == [{"id": 1}]
 
 

@@ -113,6 +113,14 @@ def test_only_administrators_manage_the_cluster(shared_cluster, db, user, number
             db.users.add(bad)
 
 
+def test_a_token_may_end_a_line_but_an_empty_one_is_not_the_folders(shared_cluster, db, numbers):
+    line = db.users.add("from-a-file") + "\n"
+    assert chunkwise.connect(shared_cluster.folder, token=line).tables() == []
+    with pytest.raises(chunkwise.Denied, match="empty"):
+        chunkwise.connect(shared_cluster.folder, token="")
+    assert "empty" in shared_cluster.command("tables", "--token", "", check=False).stderr
+
+
 def test_a_revoked_token_fails_on_every_node_at_once(shared_cluster, db, user, numbers):
     name, first = user()
     db.users.grant(name, "write", "*")
