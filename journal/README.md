@@ -60,3 +60,4 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Simulating the whole store](simulating-the-store.md)
 - [First scores on unseen jobs](unseen-jobs.md)
 - [The first runs on separate machines](separate-machines.md)
+- [A new user's trial](new-user-trial.md)

@@ -45,6 +45,8 @@ def load_text_files(
 ) -> Ack:
     """CSV and JSON Lines are read by the chunkwise program, so both read a file alike. `reading`
     has that program's options."""
+    if "dry_run" in reading:
+        raise InvalidInput("a dry run is for the command line: `chunkwise load --dry-run`")
     options, environment = transport.command_options()
     for name, value in reading.items():
         if name == "types":

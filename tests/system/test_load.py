@@ -208,6 +208,10 @@ def test_the_client_makes_a_table_from_a_file_or_a_frame(db, tmp_path, capsys):
     (tmp_path / "a.csv").write_text("ID;Day;USD\n1;02/03/2026;1,50")
     with pytest.raises(chunkwise.InvalidInput, match="day or the month"):
         db.load(next(_names), tmp_path / "a.csv", "id")
+    with pytest.raises(chunkwise.InvalidInput, match="they have id, day, usd"):
+        db.load(next(_names), tmp_path / "a.csv", "id", dates="dmy", types={"eur": "decimal"})
+    with pytest.raises(chunkwise.InvalidInput, match="--dry-run"):
+        db.load(next(_names), tmp_path / "a.csv", "id", dry_run=True)
     made = db.load(next(_names), tmp_path / "a.csv", "id", dates="dmy", types={"usd": "decimal"})
     assert made.get(1) == {"id": 1, "day": "2026-03-02", "usd": Decimal("1.50")}
     assert "(id: int, day: str, usd: decimal)" in capsys.readouterr().err

@@ -90,8 +90,11 @@ std::vector<Column> Inference::columns() {
   }
   for (const auto& [name, type] : chosen_) {
     if (std::ranges::count(columns, name, &Column::name) > 0) continue;
-    throw Error(ErrorCode::kInvalidInput, "--type names the column '{}', which the files lack",
-                name);
+    std::vector<std::string> names(columns.size());
+    std::ranges::transform(columns, names.begin(), &Column::name);
+    throw Error(ErrorCode::kInvalidInput,
+                "--type names the column '{}', which the files lack; they have {}", name,
+                fmt::join(names, ", "));
   }
   return columns;
 }
