@@ -270,11 +270,11 @@ void retire_local_node(const fs::path& folder, const Address& address) {
                 "`chunkwise status` no longer lists it",
                 address);
   }
-  const LocalNode node = *found;
-  stop_nodes({node});
+  stop_nodes({*found});
+  const std::string dir = found->dir.string();
   file.nodes.erase(found);
   file.write();
-  fmt::print("{} has stopped for good, and {} may be deleted\n", address, node.dir.string());
+  fmt::print("{} has stopped for good, and {} may be deleted\n", address, dir);
 }
 
 }  // namespace chunkwise

@@ -16,6 +16,11 @@ constexpr int kFailed = 1;
 constexpr int kMisused = 2;
 constexpr uint32_t kMaxLocalNodes = 5000;
 
+// For options whose absence means more than any value, since a script's variable may be unset.
+std::string refuse_empty(const std::string& value) {
+  return value.empty() ? "it is empty" : "";
+}
+
 class CommandLine {
  public:
   CommandLine() {
@@ -63,7 +68,7 @@ class CommandLine {
         ->delimiter(',');
     command.add_option("--credentials", target_.credentials, "A folder with its token and ca.pem");
     command.add_option("--token", target_.token, "Or a token; by default $CHUNKWISE_TOKEN")
-        ->check([](const std::string& token) { return token.empty() ? "it is empty" : ""; });
+        ->check(refuse_empty);
     command.add_option("--ca", target_.authority, "And its ca.pem")->envname("CHUNKWISE_CA");
     return command;
   }
@@ -96,7 +101,8 @@ class CommandLine {
       if (drained_.empty()) return stop_local_cluster(up_.folder);
       retire_local_node(up_.folder, drained_);
     });
-    down.add_option("--node", drained_, "Stop only the drained node at this HOST:PORT, for good");
+    down.add_option("--node", drained_, "Stop only the drained node at this HOST:PORT, for good")
+        ->check(refuse_empty);
     down.add_option("--dir", up_.folder, "The cluster's folder")->required();
   }
 

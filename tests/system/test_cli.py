@@ -107,6 +107,7 @@ def test_grow_then_drain(start_cluster, file):
     assert "cannot remove" in complaint(cluster.command("up", "--nodes", 3, check=False))
     leaving = cluster.nodes[0]["address"]
     assert "has not left" in complaint(cluster.command("down", "--node", leaving, check=False))
+    assert "empty" in cluster.command("down", "--node", "", check=False).stderr
     cluster.command("drain", leaving)
     wait_until(lambda: leaving not in [node["address"] for node in cluster.status()["nodes"]])
     assert f"{leaving} has left" in cluster.command("restart").stdout
