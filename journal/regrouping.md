@@ -10,7 +10,7 @@ State at a key other than the leading one was replayed by the driver, one call a
 | Plan the loop with the other key as its leading key, and sort all its calls by position afterwards | Reasoned only. It handles one key, and no carried state beside it |
 | Make the log a table, and plan its handlers as a loop over that table | Chosen. Large sinks, joins, chains of keys and union-find are all routes of one mechanism |
 
-The first 18 hand-written jobs that reached it were right on the first run. It also covered a case that was not designed
+The first 18 test jobs that reached it were right on the first run. It also covered a case that was not designed
 for: a test's "tangled" loop, which read one key and wrote another in separate steps, became parallel.
 
 Whether a log is large is found by running the round with a limit and running it again. Letting each piece decide was the
