@@ -10,7 +10,8 @@ namespace {
 
 // The sanitizers make a seed 15 times slower, and then too few run to reach every rare path.
 constexpr bool kSanitized = __has_feature(address_sanitizer);
-constexpr uint64_t kSeeds = kSanitized ? 25 : 250;
+// Three seeds in ten expire records, which can hide a lost write from the final read.
+constexpr uint64_t kSeeds = kSanitized ? 38 : 380;
 
 TEST(Simulation, EveryPromiseIsKept) {
   spdlog::set_level(spdlog::level::off);

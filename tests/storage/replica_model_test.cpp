@@ -25,8 +25,10 @@ class Trial {
   void step() {
     const uint64_t draw = random_.below(100);
     if (draw < 35) return write();
-    if (draw < 55) return check_read();
-    if (draw < 65) return check_one_column();
+    if (draw < 65) {
+      if (draw >= 55) check_one_column();
+      return check_read();
+    }
     if (draw < 75) return simulator_.run_for(random_.between(0ms, 10ms));
     if (draw < 81) return sync_in_background();
     if (draw < 85) return split();

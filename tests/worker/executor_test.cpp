@@ -104,27 +104,32 @@ TEST_F(ExecutorTest, HashesWithSeedZeroAndImportsTheStandardLibrary) {
 
 TEST_F(ExecutorTest, AJobLeavesNoTraceForTheNext) {
   with_executor([&]() -> Task<> {
-    const std::vector<std::pair<std::string, std::string>> changes_and_looks = {
-        {"math.pi = 3", "math.pi"},
-        {"math.extra = 3", "hasattr(math, 'extra')"},
-        {"collections.Counter.total = len", "collections.Counter('aa').total()"},
+    EXPECT_EQ(co_await run("import math; math.pi = 3; return math.pi"), "3");
+    const std::string third = "Decimal('0.3333333333333333333333333333')";
+    const std::vector<std::array<std::string, 3>> cases = {
+        {"math.pi = 3", "math.pi", "3.141592653589793"},
+        {"math.extra = 3", "hasattr(math, 'extra')", "False"},
+        {"collections.Counter.total = len", "collections.Counter('aa').total()", "2"},
         {"collections.Counter.most_common.__defaults__ = (1,)",
-         "collections.Counter('ab').most_common()"},
-        {"decimal.DefaultContext.prec = 3", "decimal.Decimal(1) / 3"},
-        {"decimal.getcontext().prec = 3", "decimal.Decimal(1) / 3"},
-        {"collections.abc.Mapping.register(int)", "isinstance(1, collections.abc.Mapping)"},
-        {"json.decoder._CONSTANTS['NaN'] = 0", "json.loads('NaN')"},
-        {"json._default_encoder.item_separator = ';'", "json.dumps([1, 2])"},
-        {"statistics.sys.set_int_max_str_digits(640)", "len(str(10**700))"},
-        {"import csv; csv.field_size_limit(1)", "__import__('csv').field_size_limit()"},
-        {"random.seed(1)", "random.random()"}};
+         "collections.Counter('ab').most_common()", "[('a', 1), ('b', 1)]"},
+        {"decimal.DefaultContext.prec = 3", "decimal.Decimal(1) / 3", third},
+        {"decimal.getcontext().prec = 3", "decimal.Decimal(1) / 3", third},
+        {"collections.abc.Mapping.register(int)", "isinstance(1, collections.abc.Mapping)",
+         "False"},
+        {"json.decoder._CONSTANTS['NaN'] = 0", "json.loads('NaN')", "nan"},
+        {"json._default_encoder.item_separator = ';'", "json.dumps([1, 2])", "'[1, 2]'"},
+        {"statistics.sys.set_int_max_str_digits(640)", "len(str(10**700))", "701"},
+        {"import csv; csv.field_size_limit(1)", "__import__('csv').field_size_limit()", "131072"},
+        {"random.seed(1)", "random.random()",
+         "Refused: job.py, line 2: a job may not use unseeded randomness; call random.seed(n) or "
+         "use random.Random(n)"}};
     const std::string imports = "import collections, decimal, json, math, random, statistics; ";
-    for (const auto& [change, look] : changes_and_looks) {
-      const std::string before = co_await run(imports + "return " + look);
+    for (const auto& [change, look, expected] : cases) {
+      EXPECT_EQ(co_await run(imports + "return " + look), expected) << look;
       co_await env->sleep(50ms);
       EXPECT_EQ(co_await run(imports + change), "None");
       co_await env->sleep(50ms);
-      EXPECT_EQ(co_await run(imports + "return " + look), before) << change;
+      EXPECT_EQ(co_await run(imports + "return " + look), expected) << change;
     }
   });
 }

@@ -298,13 +298,13 @@ Task<> Clients::load_once() {
     }
   }
   whole.refused = false;
-  const Epoch floor = world_.model.newest();
+  whole.floor = world_.model.newest();
   while (true) {
     auto epoch = co_await attempt(
         world_.call(any_machine(), any_timeout(), [id, pages](Server& server, Time deadline) {
           return server.store.commit_load(id, pages, deadline);
         }));
-    if (epoch) co_return world_.model.acknowledge(whole, *epoch, floor);
+    if (epoch) co_return world_.model.acknowledge(whole, *epoch, whole.floor);
     expect_failure(epoch.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown});
     spdlog::debug("load {}: {}", id, epoch.error().what());
     whole.refused =

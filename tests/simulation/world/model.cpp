@@ -50,22 +50,25 @@ class Checker {
   };
 
   void check_key(const Reading& reading, int64_t key, KeyHistory& history, const Value& found) {
+    const auto later = history.acknowledged.upper_bound(reading.snapshot);
+    const Epoch written = later == history.acknowledged.begin() ? Epoch{} : std::prev(later)->first;
     for (const auto& [batch, value] : history.unknown) {
       if (found == value) {
         if (value) note_sighting(reading, batch, true);
         return;
       }
-      if (!found && is_purged(value, {}, reading.snapshot)) return;
+      // To explain a gap, it must have replaced the acknowledged value and expired after that.
+      const Epoch earliest = std::max(Epoch{batch->floor.value + 1}, written);
+      if (!found && is_purged(value, earliest, reading.snapshot)) return;
     }
     if (history.acknowledged.empty() && history.unknown.size() == 1 && !found) {
       note_sighting(reading, history.unknown[0].first, false);
     }
     std::vector<Value> nothing{std::nullopt};
-    auto later = history.acknowledged.upper_bound(reading.snapshot);
     std::vector<Value>& allowed =
         later == history.acknowledged.begin() ? nothing : std::prev(later)->second;
     const auto purged = [&](const Value& value) {
-      return value && is_purged(value, std::prev(later)->first, reading.snapshot);
+      return is_purged(value, written, reading.snapshot);
     };
     if (!found && std::ranges::any_of(allowed, purged)) return;
     if (std::ranges::count(allowed, found) == 0 || purged(found)) {

@@ -28,6 +28,7 @@ struct Batch {
   Epoch acknowledged;
   bool refused = false;
   bool has_twins = false;
+  Epoch floor;  // If it is written at all, then in a later epoch.
 };
 
 // It deleted the values below `before` that were written through `epoch`.
@@ -48,7 +49,7 @@ struct Reading {
 class Model {
  public:
   int64_t fresh_value() { return ++last_value_; }
-  Batch& add_batch() { return batches_.emplace_back(); }
+  Batch& add_batch() { return batches_.emplace_back(Batch{.floor = newest_}); }
   // `floor` is newest() from before the batch was first sent.
   void acknowledge(Batch& batch, Epoch epoch, Epoch floor);
   // A latest snapshot, which was asked for when newest() was `floor`.

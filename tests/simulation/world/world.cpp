@@ -90,7 +90,11 @@ bool World::log_has_recovered() {
   if (server == nullptr) return false;
   const auto seats = server->store.member().status().seats;
   size_t staying = 0;
-  bool has_spare = false;
+  // The machines count too, or a leader could excuse a dead seat by forgetting a healthy node.
+  bool has_spare = std::ranges::any_of(machines, [&](Machine& machine) {
+    return machine.in_service() &&
+           std::ranges::count(seats, machine.node.address(), &LogSeatStatus::address) == 0;
+  });
   for (const auto& [id, node] : server->store.leader_layout().nodes()) {
     if (node.draining) continue;
     ++staying;
