@@ -113,11 +113,22 @@ mean), and a fifth of them were slower than CPython. Profiles showed three cause
 | batch2/largest_risky_transfers | 418 | 8 |
 
 CPython itself ran up to twice as fast in the later run, as the machine's load had changed, so halve
-these gains to be safe.
+these gains to be safe. The mean over the 120 jobs rose to 5.4; cheaper drivers and merges share in that.
 
 ## The Python engine
 
-It ran at 0.3 to 0.4 times CPython on jobs with recursion. A third of its time went to building frames
-and argument lists, and much of the rest to boxing floats. Registers now hold ints and floats unboxed
+It ran at 0.3 to 0.4 times CPython on jobs with recursion. Its profile was led by dispatch, by building
+frames and argument lists, and by freeing floats. Registers now hold ints and floats unboxed
 until something other than arithmetic reads them. Translating piece programs back into Python source
 was considered; it could at best match CPython, and would still have to make an object for each field.
+
+On an idle machine it now runs at 0.4 to 0.65 times CPython, with one job at 0.66 to 1.2, so the target of
+0.7 is missed. Runs on the busy machine had shown 0.9 to 1.1, because CPython was the one that was slowed.
+Dispatch, arithmetic and clearing frames are the top of its profile.
+
+## What is left
+
+On 16 threads the whole cluster spends 7.7 ns a record on the histogram, where one core alone spends 2.7 on the
+scan and the loop. That run was on a slower processor and could not be profiled, so how much of the gap is the
+processor, shared cores, or the cost of each piece and file is not known. Compiling for AVX2 costs the histogram
+0.7 ns and riskiest 2.5.
