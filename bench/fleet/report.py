@@ -1,6 +1,7 @@
 """Waits by phase and after each fault. A failure counts as an infinite wait."""
 
 import bisect
+import itertools
 import math
 import statistics
 from collections import Counter
@@ -127,10 +128,9 @@ def print_faults(entries: Entries) -> None:
 
 def _whole_again(statuses: Sequence[Entry], begin: float, end: float) -> str:
     seen = [one for one in statuses if begin < one["time"] < end]
-    short = [number for number, one in enumerate(seen) if one["short"]]
-    if not short:
-        return "-"
-    return f"{seen[short[-1] + 1]['time'] - begin:.0f}" if short[-1] + 1 < len(seen) else "not yet"
+    since_short = list(itertools.dropwhile(lambda one: not one["short"], seen))
+    whole = [f"{one['time'] - begin:.0f}" for one in since_short if one["short"] == 0]
+    return whole[0] if whole else "not yet" if since_short else "-"
 
 
 def print_failures(entries: Entries) -> None:
