@@ -6,7 +6,7 @@ figures are in [scale](../docs/scale.md) and [checking](../docs/checking.md#resu
 
 ## A power cut that the cluster did not come back from
 
-The first history run, on 32 machines, stopped serving after about six minutes and stayed so for the
+The first history run, on 32 machines, lost most of its nodes after about six minutes and stayed so for the
 other twelve. The log was healthy all along. Its five members had been replaced, one fault at a time,
 by nodes that were not seeds. Then every machine lost power. A restarted node knows only its seeds, and the restarted
 seeds knew only each other, so 25 nodes never found the log. Restarting one seed with a member as a
@@ -21,7 +21,7 @@ Neither the simulator nor `chunkwise up` had met it; the simulator gave each nod
 
 The same run found four errors of `get` that named a table but no range. They now name it.
 
-## Five bottlenecks, in the order met
+## Bottlenecks, in the order met
 
 Each row is one run of the mix with 40 in flight and 1.25 million records a node, as jobs a second with
 few writes / at the full write rate. Other work went into the builds between runs too.
@@ -33,6 +33,9 @@ few writes / at the full write rate. Other work went into the builds between run
 | after 1 and 2 | 30 | 72 / 42 | the busiest still at 100%, the mean at 79% |
 | the same, larger, with 5 | 77 | 22 / 2.5 | results of 6 to 12 MB/s a node; nodes taken for silent 7,000 times in 40 s |
 | after 3 and 4 | 62 | 70 / 42 | the five seeds took most requests, and the leader was one |
+| after 5 was mended | 107 | 40 / 22 | relays at 98%; half of all messages regrouped two jobs' small results |
+| after 6 and 7 | 77 | 67 / 44 | relays at 86%, other nodes at 68% |
+| the same | 30 | 85 / 57 | the busiest at 92%, the mean at 76% |
 
 1. **Progress.** A running job asked every node how far it was, four times a second, so 40 jobs cost
    each node 235 messages a second. It now asks once a second, from its second second.
@@ -55,6 +58,14 @@ few writes / at the full write rate. Other work went into the builds between run
 5. **Clients.** Taking the nodes in turn, 300 clients opened a TLS connection for nearly every job: 15 ms
    of each wait. A client now keeps to the nodes that have answered it. My first version counted the
    node that it had asked for the list of nodes, so all clients settled on the seeds.
+6. **Relays.** Rounds were spaced by 250 µs a message, about what one seems to cost on these machines, so a relay
+   could fill its core and its cell lagged. Large cells now wait 1 ms for each node. In the simulator that took a
+   relay from 3,350 messages a second to 1,380. It costs lookups: their time outside passes at peak went from 35 ms to 69.
+7. **Regrouping.** With a fixed `hold_above`, `most_declined_merchants` and `velocity` regrouped across all 107 nodes. It now grows with the cluster.
+   6 and 7 were measured together, and on fewer nodes, so I do not know each one's share.
+
+Not mended: a burst of writes leaves relays behind and stalls all jobs, since writers feel no lag. And more than a third of the throughput
+goes when writes run, which I did not trace beyond a profile that showed splicing of recent writes.
 
 ## From the simulator
 
@@ -74,4 +85,4 @@ version of every record marked by the snapshots that hold it. All checked jobs s
 ## Getting machines
 
 A start of 33 machines was refused. Starting three and adding the rest worked, though a tenth to a fifth of each
-addition failed to start, as did most replacements. That is why the sizes are 30 and 107, and why there was no run of 1,000.
+addition failed to start, as did most replacements. That is why the sizes run from 30 to 107, and why there was no run of 1,000.
