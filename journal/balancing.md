@@ -83,3 +83,11 @@ This was reasoned, and tested only in the simulator. Adding each range's read ti
 move data whenever the mix of jobs changed, though a full scan loads ranges by their size, which is
 weighed already. So only the excess over twice the table's median counts. A threshold for each range
 would flap: its parts fall under it, and merge again. The threshold is on the table's whole excess.
+
+## A split that merges kept putting off
+
+The 10,000-chunk test failed once on a loaded machine: in 120 s, one of its three layout changes never came. Copies of it on
+four threads showed 2,746 merges and no split. A merged range is new, and until its holders reported it, it was taken for an
+average one. When reports took longer than `merge_after`, the hot range could be merged again in every round, and its size was
+never known. A range is no longer merged until it has been reported. Six copies on ten threads then each split within their
+first two jobs. That the failed run had this cause is likely, not shown: its counters were gone.

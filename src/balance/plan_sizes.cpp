@@ -60,7 +60,9 @@ void plan_split(Draft& draft, DraftTable& table, DraftRange& range, double limit
   draft.add(table, range, {.split = split});
 }
 
+// A range that has not been reported may be large, and merging it again would put off its split.
 bool may_merge(Draft& draft, const DraftRange& range) {
+  if (!range.condition->bytes) return false;
   const DraftCell* cell = draft.cell_of(range.holders);
   return range.condition->settled && draft.is_free(range) && cell != nullptr && cell->calm;
 }

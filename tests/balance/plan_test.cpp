@@ -87,6 +87,17 @@ TEST(Plan, ManySmallTablesAreEvenInTotal) {
   EXPECT_LT(world.imbalance(), 1.1);
 }
 
+TEST(Plan, RangesOfUnknownSizeAreNotMerged) {
+  World world(3);
+  world.create(kMiB, 10);
+  ASSERT_FALSE(world.plan().empty());
+  Survey survey = world.survey();
+  for (auto& [id, condition] : survey.ranges) {
+    condition.bytes.reset();
+  }
+  EXPECT_TRUE(balance::plan(world.layout, survey, {}, world.settings).empty());
+}
+
 TEST(Plan, ATableThatShrinksIsMerged) {
   World world(5);
   const TableId table = world.create(2 * kGiB, 50);

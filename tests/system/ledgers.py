@@ -130,4 +130,4 @@ class Ledger:
         finally:
             stop.set()
             thread.join()
-        assert not failures
+            assert not failures
