@@ -218,7 +218,9 @@ def reciprocal_pairs(txns, floor, k):
         if t.amount_usd >= floor:
             flow[t.account, t.counterparty] += t.amount_usd
     both = [
-        (min(amount, flow[b, a]), a, b) for (a, b), amount in flow.items() if a < b and (b, a) in flow
+        (min(amount, flow[b, a]), a, b)
+        for (a, b), amount in flow.items()
+        if a < b and (b, a) in flow
     ]
     return len(flow), len(both), heapq.nlargest(k, both)
 

@@ -9,10 +9,11 @@
 namespace chunkwise {
 
 std::span<const char* const> preloaded_modules() {
-  static constexpr std::array kNames{"ast",      "bisect",    "collections", "copy",    "dataclasses", "datetime",   "decimal",
-        "enum",     "fractions", "functools",   "hashlib", "heapq",       "itertools",  "json",
-        "math",     "operator",  "pickle",      "random",  "re",          "statistics", "string",
-        "symtable", "traceback", "types",       "typing",  "_strptime", "__future__"};
+  static constexpr std::array kNames{
+      "ast",      "bisect",    "collections", "copy",    "dataclasses", "datetime",   "decimal",
+      "enum",     "fractions", "functools",   "hashlib", "heapq",       "itertools",  "json",
+      "math",     "operator",  "pickle",      "random",  "re",          "statistics", "string",
+      "symtable", "traceback", "types",       "typing",  "_strptime",   "__future__"};
   return kNames;
 }
 

@@ -1,5 +1,5 @@
-// Whether jobs have left a trace in this interpreter that a later job could see. Jobs have their own
-// modules and built-ins, but share the standard library, and can change it. Single-threaded.
+// Whether jobs have left a trace in this interpreter that a later job could see. Jobs have their
+// own modules and built-ins, but share the standard library, and can change it. Single-threaded.
 //
 // This guards an analyst against accidents. It is no wall: a process serves one user.
 #pragma once

@@ -73,7 +73,8 @@ void index_words(CompiledUnit& unit) {
 
 py::object compile_part(const SourceUnit& part, py::handle source, int flags) {
   try {
-    return py::module_::import("builtins").attr("compile")(source, part.filename, "exec", flags, true);
+    return py::module_::import("builtins")
+        .attr("compile")(source, part.filename, "exec", flags, true);
   } catch (const py::error_already_set& error) {
     throw NotPython{part, error};
   }
@@ -129,7 +130,8 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& 
 
   for (size_t i = 0; i < parts.size(); ++i) {
     const size_t count = firsts[i + 1] - firsts[i];
-    const py::object own = body[py::slice(static_cast<ssize_t>(firsts[i]), static_cast<ssize_t>(firsts[i + 1]), 1)];
+    const py::object own =
+        body[py::slice(static_cast<ssize_t>(firsts[i]), static_cast<ssize_t>(firsts[i + 1]), 1)];
     unit->code.push_back(compile_part(parts[i], make_module(own, py::list()), 0));
     index_code(unit->code.back(), functions_in(statements.subspan(firsts[i], count)), *unit);
   }
@@ -215,8 +217,10 @@ std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema,
 }
 
 bool JobSource::owns_file(std::string_view filename) const {
-  return std::ranges::any_of(units_,
-                             [&](const auto& unit) { return std::ranges::any_of(unit->tree->files, [&](const auto& file) { return file.second == filename; }); });
+  return std::ranges::any_of(units_, [&](const auto& unit) {
+    return std::ranges::any_of(unit->tree->files,
+                               [&](const auto& file) { return file.second == filename; });
+  });
 }
 
 }  // namespace chunkwise

@@ -96,7 +96,7 @@ struct Node {
 
 struct SyntaxTree {
   std::map<uint32_t, std::string> files;  // By the id of the first node of each.
-  std::deque<Node> nodes;  // By id; the module is first.
+  std::deque<Node> nodes;                 // By id; the module is first.
 };
 
 // The tree of `module`, an ast.Module. `origins` gains the node that each ast object became.

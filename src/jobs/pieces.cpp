@@ -41,8 +41,10 @@ catalog::Catalog catalog_of(const Round& round, const KeySet& needed,
   for (size_t i = 0; i < parts.size(); ++i) {
     const View& view = parts[i].view;
     const size_t steps =
-        all_whole ? static_cast<size_t>(std::min<double>(kMostSteps, kStepsPerSmall * costs[i] / small)) + 1
-                  : kMostSteps / kStepsPerSmall / parts.size() + kStepsPerSmall;
+        all_whole
+            ? static_cast<size_t>(std::min<double>(kMostSteps, kStepsPerSmall * costs[i] / small)) +
+                  1
+            : kMostSteps / kStepsPerSmall / parts.size() + kStepsPerSmall;
     add_outlined(chunks, {size_of(parts[i]), view.keys},
                  all_whole && costs[i] <= small ? Outline{{view.keys.begin, costs[i]}}
                                                 : outline_of(view, round.bounds, steps));

@@ -166,10 +166,12 @@ Value Forecaster::forecast(Samples samples, const Value& in, uint64_t place,
   const std::array<uint32_t, kRules> votes =
       found == votes_.end() ? std::array<uint32_t, kRules>{} : found->second;
   const auto shown = moduli_.find(place);
-  const int64_t modulus = shown != moduli_.end() && shown->second.size() == 1 ? *shown->second.begin() : 0;
+  const int64_t modulus =
+      shown != moduli_.end() && shown->second.size() == 1 ? *shown->second.begin() : 0;
   std::optional<size_t> best;
   for (size_t rule = 0; rule < kRules; ++rule) {
-    if ((!best || votes[rule] > votes[*best]) && fits(static_cast<Rule>(rule), usable, modulus)) best = rule;
+    if ((!best || votes[rule] > votes[*best]) && fits(static_cast<Rule>(rule), usable, modulus))
+      best = rule;
   }
   explained = explained && best;
   const Value guess = best ? apply(static_cast<Rule>(*best), usable, in, modulus) : out;

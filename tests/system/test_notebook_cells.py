@@ -1,4 +1,4 @@
-"""Definitions from several cells of one notebook are analysed together, and keep their own lines."""
+"""Definitions from several cells of a notebook are analysed together, and keep their lines."""
 
 import linecache
 import traceback

@@ -1,4 +1,4 @@
-"""A repeated pass reuses the results of unchanged pieces, and still answers for its own snapshot."""
+"""A repeated pass reuses the results of unchanged pieces, and answers for its own snapshot."""
 
 import random
 from types import SimpleNamespace

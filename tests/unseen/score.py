@@ -1,8 +1,8 @@
 """Scores batches of unseen jobs on a real cluster, and checks each answer against CPython.
 
 A job counts as parallel if every pass is and, with --copies, if it is also at least three times
-faster on 8 cores than on one, on that many copies of its table. A job that takes under half a second
-on one core, where fixed costs decide, is timed again on the next number of copies.
+faster on 8 cores than on one, on that many copies of its table. A job that takes under half a
+second on one core, where fixed costs decide, is timed again on the next number of copies.
 """
 
 import argparse

@@ -28,9 +28,9 @@ inline const std::array<Operator, 9>& operators() {
                                                {"Sub", PyNumber_Subtract},
                                                {"Eq", compare_by<Py_EQ>},
                                                {"NotEq", compare_by<Py_NE>},
-{"BitAnd", PyNumber_InPlaceAnd, true},
-{"BitOr", PyNumber_InPlaceOr, true},
-{"Sub", PyNumber_InPlaceSubtract, true}}};
+                                               {"BitAnd", PyNumber_InPlaceAnd, true},
+                                               {"BitOr", PyNumber_InPlaceOr, true},
+                                               {"Sub", PyNumber_InPlaceSubtract, true}}};
   return all;
 }
 

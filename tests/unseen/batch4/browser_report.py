@@ -18,4 +18,7 @@ def job(records, oldest_supported):
         row[0] += 1
         row[1] += not e.success
         row[2] += 0 < version < oldest_supported
-    return {k: {"events": n, "fail_rate": round(f / n, 4), "outdated": o} for k, (n, f, o) in report.items()}
+    return {
+        k: {"events": n, "fail_rate": round(f / n, 4), "outdated": o}
+        for k, (n, f, o) in report.items()
+    }

@@ -14,5 +14,7 @@ def job(records, min_cards):
         hit = first_fraud.get(r.card_id)
         if hit and 0 <= (hit - r.auth_at).days < 30:
             victims[r.merchant_id].add(r.card_id)
-    rates = [(len(victims[m]) / len(c), len(c), m) for m, c in visitors.items() if len(c) >= min_cards]
+    rates = [
+        (len(victims[m]) / len(c), len(c), m) for m, c in visitors.items() if len(c) >= min_cards
+    ]
     return sorted(rates, reverse=True)[:15]

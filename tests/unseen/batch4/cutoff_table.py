@@ -12,5 +12,7 @@ def job(records, cutoffs):
                     fp += 1
             elif r.is_fraud:
                 fn += 1
-        table.append({"cutoff": cutoff, "precision": tp / max(tp + fp, 1), "recall": tp / max(tp + fn, 1)})
+        table.append(
+            {"cutoff": cutoff, "precision": tp / max(tp + fp, 1), "recall": tp / max(tp + fn, 1)}
+        )
     return table

@@ -7,13 +7,27 @@ START = datetime(2024, 1, 1, tzinfo=timezone.utc)
 CENT = Decimal("0.01")
 COUNTRIES = ["GB"] * 10 + ["US"] * 5 + ["DE"] * 3 + "FR ES BR NG SG".split()
 PLACES = {
-    "GB": (51.5, -0.1), "US": (40.7, -74.0), "DE": (52.5, 13.4), "FR": (48.9, 2.4),
-    "ES": (40.4, -3.7), "BR": (-23.5, -46.6), "NG": (6.5, 3.4), "SG": (1.3, 103.8),
+    "GB": (51.5, -0.1),
+    "US": (40.7, -74.0),
+    "DE": (52.5, 13.4),
+    "FR": (48.9, 2.4),
+    "ES": (40.4, -3.7),
+    "BR": (-23.5, -46.6),
+    "NG": (6.5, 3.4),
+    "SG": (1.3, 103.8),
 }
 SHOPS = [
-    (5411, "FRESHMART"), (5812, "SQ *Corner Cafe"), (5541, "Fuelstop"), (5999, "PP*GADGETHUB"),
-    (4899, "STREAMLY.COM"), (5732, "Volt  Electronics"), (7995, "LUCKY BET"), (6011, "ATM"),
-    (4511, "SKYWAYS AIR"), (5814, "ZTL*Burger Van"), (6051, "CoinDoor crypto"),
+    (5411, "FRESHMART"),
+    (5812, "SQ *Corner Cafe"),
+    (5541, "Fuelstop"),
+    (5999, "PP*GADGETHUB"),
+    (4899, "STREAMLY.COM"),
+    (5732, "Volt  Electronics"),
+    (7995, "LUCKY BET"),
+    (6011, "ATM"),
+    (4511, "SKYWAYS AIR"),
+    (5814, "ZTL*Burger Van"),
+    (6051, "CoinDoor crypto"),
 ]
 REASONS = ["insufficient_funds"] * 4 + ["do_not_honour"] * 2 + ["bad_cvv", "expired", "fraud_rule"]
 AGENTS = (
@@ -59,24 +73,32 @@ def auth_rows(size, seed):
                 amount = (7.99, 9.99, 14.99)[merchant % 3]
             elif mcc == 6011:
                 amount = 20.0 * rng.randint(1, 15)
-            mode = "ecom" if fraud else rng.choice(["contactless"] * 4 + ["ecom"] * 3 + ["chip", "chip", "swipe"])
+            mode = (
+                "ecom"
+                if fraud
+                else rng.choice(["contactless"] * 4 + ["ecom"] * 3 + ["chip", "chip", "swipe"])
+            )
             approved = rand() > (0.5 if fraud else 0.07)
-            out.append({
-                "card_id": card,
-                "auth_at": when,
-                "merchant_id": 7000 + merchant,
-                "mcc": mcc,
-                "descriptor": "%s #%04d" % (shop, merchant) if merchant % 4 else shop,
-                "amount": amount,
-                "country": rng.choice(COUNTRIES) if fraud or rand() < 0.08 else home,
-                "home_country": home,
-                "entry_mode": mode,
-                "approved": approved,
-                "decline_reason": None if approved else rng.choice(REASONS),
-                "risk_score": None if rand() < 0.03 else round(rand() ** (0.4 if fraud else 4), 4),
-                "credit_limit": limit,
-                "is_fraud": fraud,
-            })
+            out.append(
+                {
+                    "card_id": card,
+                    "auth_at": when,
+                    "merchant_id": 7000 + merchant,
+                    "mcc": mcc,
+                    "descriptor": "%s #%04d" % (shop, merchant) if merchant % 4 else shop,
+                    "amount": amount,
+                    "country": rng.choice(COUNTRIES) if fraud or rand() < 0.08 else home,
+                    "home_country": home,
+                    "entry_mode": mode,
+                    "approved": approved,
+                    "decline_reason": None if approved else rng.choice(REASONS),
+                    "risk_score": None
+                    if rand() < 0.03
+                    else round(rand() ** (0.4 if fraud else 4), 4),
+                    "credit_limit": limit,
+                    "is_fraud": fraud,
+                }
+            )
     return out
 
 
@@ -94,31 +116,46 @@ def settlement_rows(size, seed):
         reserve = rng.choice((0.05, 0.1)) if risky or category == "travel" else None
         status = "paid"
         for number in range(1, count + 1):
-            when += timedelta(days=rng.randint(10, 60) if rand() < 0.01 else rng.choice((1, 1, 1, 3)))
+            when += timedelta(
+                days=rng.randint(10, 60) if rand() < 0.01 else rng.choice((1, 1, 1, 3))
+            )
             level *= rng.lognormvariate(0, 0.03)
             gross = 100 + int(level * rng.lognormvariate(0, 0.4) * (7 if rand() < 0.008 else 1))
             refunds = int(gross * (1.6 * rand() if rand() < 0.03 else 0.06 * rand()))
             disputed = int(gross * 0.15 * rand()) if rand() < (0.35 if risky else 0.03) else 0
             fees = gross * bps // 10000 + (rng.randint(1, 900) if rand() < 0.02 else 0)
-            status = "held" if rand() < (0.6 if status == "held" else 0.02) else "failed" if rand() < 0.015 else "paid"
-            ref = rng.choice(["STL-%d-%05d"] * 12 + ["stl %d/%d", "MANUAL %d %d"]) % (when.year, number)
-            out.append({
-                "merchant_id": merchant,
-                "batch_no": number,
-                "closed_at": when,
-                "paid_at": when + timedelta(hours=10 + int(rng.expovariate(1 / 28))) if status == "paid" else None,
-                "category": category,
-                "currency": currency,
-                "gross": gross * CENT,
-                "refunds": refunds * CENT,
-                "chargebacks": disputed * CENT,
-                "fees": fees * CENT,
-                "contract_bps": bps,
-                "txn_count": 1 + gross // rng.randint(1500, 6000),
-                "status": status,
-                "reserve_rate": reserve,
-                "bank_ref": ref if status == "paid" and rand() < 0.98 else None,
-            })
+            status = (
+                "held"
+                if rand() < (0.6 if status == "held" else 0.02)
+                else "failed"
+                if rand() < 0.015
+                else "paid"
+            )
+            ref = rng.choice(["STL-%d-%05d"] * 12 + ["stl %d/%d", "MANUAL %d %d"]) % (
+                when.year,
+                number,
+            )
+            out.append(
+                {
+                    "merchant_id": merchant,
+                    "batch_no": number,
+                    "closed_at": when,
+                    "paid_at": when + timedelta(hours=10 + int(rng.expovariate(1 / 28)))
+                    if status == "paid"
+                    else None,
+                    "category": category,
+                    "currency": currency,
+                    "gross": gross * CENT,
+                    "refunds": refunds * CENT,
+                    "chargebacks": disputed * CENT,
+                    "fees": fees * CENT,
+                    "contract_bps": bps,
+                    "txn_count": 1 + gross // rng.randint(1500, 6000),
+                    "status": status,
+                    "reserve_rate": reserve,
+                    "bank_ref": ref if status == "paid" and rand() < 0.98 else None,
+                }
+            )
     return out
 
 
@@ -148,20 +185,28 @@ def login_rows(size, seed):
             country = bad_country if attack else home
             ip = bad_address if attack else address if rand() < 0.8 else rng.randrange(pool)
             located = rand() < 0.95
-            out.append({
-                "user_id": user,
-                "at": when,
-                "event": event,
-                "success": rand() > (0.75 if attack > 3 else 0.08),
-                "ip": "10.%d.%d.%d" % (ip // 12800 % 256, ip // 50 % 256, 1 + ip % 50),
-                "device_id": None if rand() < 0.05 else "x%06x" % rng.randrange(pool) if attack else rng.choice(devices),
-                "country": country,
-                "lat": round(PLACES[country][0] + rand() * 0.2, 3) if located else None,
-                "lon": round(PLACES[country][1] + rand() * 0.2, 3) if located else None,
-                "mfa": mfa if not attack and rand() < 0.8 else None,
-                "user_agent": rng.choice(AGENTS[-3:]) % rng.randint(20, 31) if attack else agent,
-                "latency_ms": int(rng.lognormvariate(5.2, 0.7)),
-            })
+            out.append(
+                {
+                    "user_id": user,
+                    "at": when,
+                    "event": event,
+                    "success": rand() > (0.75 if attack > 3 else 0.08),
+                    "ip": "10.%d.%d.%d" % (ip // 12800 % 256, ip // 50 % 256, 1 + ip % 50),
+                    "device_id": None
+                    if rand() < 0.05
+                    else "x%06x" % rng.randrange(pool)
+                    if attack
+                    else rng.choice(devices),
+                    "country": country,
+                    "lat": round(PLACES[country][0] + rand() * 0.2, 3) if located else None,
+                    "lon": round(PLACES[country][1] + rand() * 0.2, 3) if located else None,
+                    "mfa": mfa if not attack and rand() < 0.8 else None,
+                    "user_agent": rng.choice(AGENTS[-3:]) % rng.randint(20, 31)
+                    if attack
+                    else agent,
+                    "latency_ms": int(rng.lognormvariate(5.2, 0.7)),
+                }
+            )
             attack = max(0, attack - 1)
     return out
 
@@ -169,30 +214,59 @@ def login_rows(size, seed):
 TABLES = {
     "auths": (
         {
-            "card_id": "int", "auth_at": "timestamp", "merchant_id": "int", "mcc": "int",
-            "descriptor": "str", "amount": "float", "country": "str", "home_country": "str",
-            "entry_mode": "str", "approved": "bool", "decline_reason": "str?",
-            "risk_score": "float?", "credit_limit": "int", "is_fraud": "bool",
+            "card_id": "int",
+            "auth_at": "timestamp",
+            "merchant_id": "int",
+            "mcc": "int",
+            "descriptor": "str",
+            "amount": "float",
+            "country": "str",
+            "home_country": "str",
+            "entry_mode": "str",
+            "approved": "bool",
+            "decline_reason": "str?",
+            "risk_score": "float?",
+            "credit_limit": "int",
+            "is_fraud": "bool",
         },
         ("card_id", "auth_at"),
         auth_rows,
     ),
     "settlements": (
         {
-            "merchant_id": "int", "batch_no": "int", "closed_at": "timestamp",
-            "paid_at": "timestamp?", "category": "str", "currency": "str", "gross": "decimal",
-            "refunds": "decimal", "chargebacks": "decimal", "fees": "decimal",
-            "contract_bps": "int", "txn_count": "int", "status": "str",
-            "reserve_rate": "float?", "bank_ref": "str?",
+            "merchant_id": "int",
+            "batch_no": "int",
+            "closed_at": "timestamp",
+            "paid_at": "timestamp?",
+            "category": "str",
+            "currency": "str",
+            "gross": "decimal",
+            "refunds": "decimal",
+            "chargebacks": "decimal",
+            "fees": "decimal",
+            "contract_bps": "int",
+            "txn_count": "int",
+            "status": "str",
+            "reserve_rate": "float?",
+            "bank_ref": "str?",
         },
         ("merchant_id", "batch_no"),
         settlement_rows,
     ),
     "logins": (
         {
-            "user_id": "int", "at": "timestamp", "event": "str", "success": "bool", "ip": "str",
-            "device_id": "str?", "country": "str", "lat": "float?", "lon": "float?",
-            "mfa": "str?", "user_agent": "str", "latency_ms": "int",
+            "user_id": "int",
+            "at": "timestamp",
+            "event": "str",
+            "success": "bool",
+            "ip": "str",
+            "device_id": "str?",
+            "country": "str",
+            "lat": "float?",
+            "lon": "float?",
+            "mfa": "str?",
+            "user_agent": "str",
+            "latency_ms": "int",
         },
         ("user_id", "at"),
         login_rows,

@@ -22,4 +22,9 @@ def job(records, attempts, lock_minutes):
                 lockouts += 1
                 failures[u] = 0
                 locked_until[u] = e.at + timedelta(minutes=lock_minutes)
-    return {"lockouts": lockouts, "users": len(locked_until), "blocked_good": blocked_good, "blocked_bad": blocked_bad}
+    return {
+        "lockouts": lockouts,
+        "users": len(locked_until),
+        "blocked_good": blocked_good,
+        "blocked_bad": blocked_bad,
+    }

@@ -1,6 +1,12 @@
 from datetime import date, timedelta
 
-HOLIDAYS = {date(2024, 3, 29), date(2024, 4, 1), date(2024, 5, 6), date(2024, 5, 27), date(2024, 12, 25)}
+HOLIDAYS = {
+    date(2024, 3, 29),
+    date(2024, 4, 1),
+    date(2024, 5, 6),
+    date(2024, 5, 27),
+    date(2024, 12, 25),
+}
 
 
 def deadline(day, n):

@@ -16,4 +16,7 @@ def points(a):
 
 def job(records, size=20):
     worst = heapq.nlargest(size, (a for a in records if a.approved), key=points)
-    return [{"card": a.card_id, "when": a.auth_at.isoformat(), "points": round(points(a), 1)} for a in worst]
+    return [
+        {"card": a.card_id, "when": a.auth_at.isoformat(), "points": round(points(a), 1)}
+        for a in worst
+    ]

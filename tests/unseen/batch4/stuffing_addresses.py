@@ -6,4 +6,8 @@ def job(records, min_users):
     bad = {ip for ip, users in tried.items() if len(users) >= min_users}
     exposed = {e.user_id for e in records if e.success and e.mfa is None and e.ip in bad}
     top = sorted(bad, key=lambda ip: (-len(tried[ip]), ip))[:10]
-    return {"bad_ips": len(bad), "exposed_users": len(exposed), "top": [(ip, len(tried[ip])) for ip in top]}
+    return {
+        "bad_ips": len(bad),
+        "exposed_users": len(exposed),
+        "top": [(ip, len(tried[ip])) for ip in top],
+    }

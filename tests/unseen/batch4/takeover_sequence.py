@@ -24,5 +24,9 @@ def taken_over(events):
 
 
 def job(records):
-    hits = [(when, user) for user, events in groupby(records, lambda e: e.user_id) if (when := taken_over(events))]
+    hits = [
+        (when, user)
+        for user, events in groupby(records, lambda e: e.user_id)
+        if (when := taken_over(events))
+    ]
     return {"users": len(hits), "latest": sorted(hits)[-10:]}

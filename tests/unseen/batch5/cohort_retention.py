@@ -13,4 +13,7 @@ def job(records):
         for i, days in enumerate((0, 90, 180, 365)):
             if lifetime >= days:
                 row[i] += 1
-    return {c: [row[0]] + [round(100 * x / row[0], 1) for x in row[1:]] for c, row in sorted(cohorts.items())}
+    return {
+        c: [row[0]] + [round(100 * x / row[0], 1) for x in row[1:]]
+        for c, row in sorted(cohorts.items())
+    }

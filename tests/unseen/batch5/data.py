@@ -71,8 +71,14 @@ def withdrawal_rows(size, seed):
             fee = 0 if on_us or outcome != "ok" else 175 if country == "GB" else 200 + amount * 2
             journal = None
             if outcome == "hardware_fault":
-                fault = rng.choice(["E101 note jam", "E204 cassette empty", "e310 Shutter", "timeout"])
-                journal = "%s; cassette=%d; retries=%d" % (fault, rng.randint(1, 4), rng.randrange(4))
+                fault = rng.choice(
+                    ["E101 note jam", "E204 cassette empty", "e310 Shutter", "timeout"]
+                )
+                journal = "%s; cassette=%d; retries=%d" % (
+                    fault,
+                    rng.randint(1, 4),
+                    rng.randrange(4),
+                )
             out.append(
                 {
                     "card_id": card,
@@ -88,7 +94,9 @@ def withdrawal_rows(size, seed):
                     "outcome": outcome,
                     "entry_mode": rng.choices(["chip", "contactless", "magstripe"], [80, 15, 5])[0],
                     "on_us": on_us,
-                    "dispense_secs": round(rng.lognormvariate(2.2, 0.4), 2) if outcome == "ok" else None,
+                    "dispense_secs": round(rng.lognormvariate(2.2, 0.4), 2)
+                    if outcome == "ok"
+                    else None,
                     "journal": journal,
                 }
             )
@@ -113,7 +121,9 @@ def dispute_rows(size, seed):
                 status = "accepted"
             else:
                 status = "won" if rand() < skill + docs * 0.08 else "lost"
-            reason = rng.choices(["10.4", "13.1", "13.3", "12.6", "13.2", "11.3"], [40, 22, 13, 8, 14, 3])[0]
+            reason = rng.choices(
+                ["10.4", "13.1", "13.3", "12.6", "13.2", "11.3"], [40, 22, 13, 8, 14, 3]
+            )[0]
             text = rng.choice(NARRATIVES)
             out.append(
                 {
@@ -121,17 +131,24 @@ def dispute_rows(size, seed):
                     "case_no": number,
                     "opened_at": when,
                     "purchased_at": when - timedelta(hours=12 + int(rng.lognormvariate(6.2, 0.9))),
-                    "closed_at": None if status == "open" else when + timedelta(hours=rng.randint(24, 1800)),
+                    "closed_at": None
+                    if status == "open"
+                    else when + timedelta(hours=rng.randint(24, 1800)),
                     "card_id": 400000 + int(rand() ** 2 * size),
                     "network": rng.choices(["visa", "mastercard", "amex"], [55, 37, 8])[0],
                     "reason_code": reason,
                     "sector": sector,
                     "amount": cents * CENT,
-                    "recovered": ((cents if rand() < 0.85 else cents // 2) if status == "won" else 0) * CENT,
+                    "recovered": (
+                        (cents if rand() < 0.85 else cents // 2) if status == "won" else 0
+                    )
+                    * CENT,
                     "status": status,
                     "three_ds": rand() < (0.15 if reason == "10.4" else 0.5),
                     "evidence_docs": docs,
-                    "fraud_score": None if rand() < 0.07 else rand() ** (0.6 if reason == "10.4" else 2.5),
+                    "fraud_score": None
+                    if rand() < 0.07
+                    else rand() ** (0.6 if reason == "10.4" else 2.5),
                     "narrative": text and text.format(n=rng.randrange(10000, 99999)),
                 }
             )
@@ -142,7 +159,14 @@ def charge_rows(size, seed):
     rng = random.Random(seed)
     rand = rng.random
     plans = list(PRICES)
-    domains = ["gmail.com", "Outlook.com", "yahoo.co.uk", "acme.example", "mailinator.com", "tempmail.io"]
+    domains = [
+        "gmail.com",
+        "Outlook.com",
+        "yahoo.co.uk",
+        "acme.example",
+        "mailinator.com",
+        "tempmail.io",
+    ]
     out = []
     for subscriber, count in entities(size, rng, 100, 2.5):
         when = START - timedelta(seconds=rng.randrange(700 * 86400))
@@ -163,7 +187,9 @@ def charge_rows(size, seed):
                 level = max(0, min(3, level + rng.choice((-1, 1, 1))))
             if rand() < 0.04:
                 renew = not renew
-            coupon = rng.choice(["WELCOME10", "save20", "BF-50", "FRIEND15 "]) if rand() < 0.1 else None
+            coupon = (
+                rng.choice(["WELCOME10", "save20", "BF-50", "FRIEND15 "]) if rand() < 0.1 else None
+            )
             cents = PRICES[plans[level]] * (seats if level >= 2 else 1)
             if coupon:
                 cents -= cents * int(coupon.strip()[-2:]) // 100
@@ -181,7 +207,9 @@ def charge_rows(size, seed):
                     "currency": currency,
                     "status": "failed" if failed else "refunded" if rand() < 0.025 else "paid",
                     "attempt": attempt,
-                    "decline_code": rng.choices(["no_funds", "expired", "do_not_honor"], [6, 2, 3])[0]
+                    "decline_code": rng.choices(["no_funds", "expired", "do_not_honor"], [6, 2, 3])[
+                        0
+                    ]
                     if failed
                     else None,
                     "coupon": coupon,
@@ -192,7 +220,9 @@ def charge_rows(size, seed):
                 }
             )
             attempt = attempt + 1 if failed and attempt < 4 else 1
-            when += timedelta(days=3 if attempt > 1 else 30 if rand() < 0.97 else rng.randint(60, 200))
+            when += timedelta(
+                days=3 if attempt > 1 else 30 if rand() < 0.97 else rng.randint(60, 200)
+            )
     return out
 
 

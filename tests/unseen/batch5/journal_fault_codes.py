@@ -15,4 +15,6 @@ def job(records):
         table[code]["faults"] += 1
         table[code]["retries"] += int(fields["retries"])
         table[code]["cassettes"].add(int(fields["cassette"]))
-    return [(c, v["faults"], v["retries"], sorted(v["cassettes"])) for c, v in sorted(table.items())]
+    return [
+        (c, v["faults"], v["retries"], sorted(v["cassettes"])) for c, v in sorted(table.items())
+    ]

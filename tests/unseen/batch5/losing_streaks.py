@@ -3,7 +3,10 @@ from itertools import groupby
 
 def longest_loss(cases):
     decided = (c.status for c in cases if c.status != "open")
-    return max((sum(1 for _ in run) for won, run in groupby(decided, lambda s: s == "won") if not won), default=0)
+    return max(
+        (sum(1 for _ in run) for won, run in groupby(decided, lambda s: s == "won") if not won),
+        default=0,
+    )
 
 
 def job(records):

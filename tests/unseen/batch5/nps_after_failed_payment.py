@@ -10,6 +10,9 @@ def job(records):
         if r.nps is not None:
             answers[group][0 if r.nps <= 6 else 1 if r.nps <= 8 else 2] += 1
     return {
-        name: {"answers": bad + neutral + good, "nps": round(100 * (good - bad) / (bad + neutral + good), 1)}
+        name: {
+            "answers": bad + neutral + good,
+            "nps": round(100 * (good - bad) / (bad + neutral + good), 1),
+        }
         for name, (bad, neutral, good) in answers.items()
     }

@@ -14,7 +14,9 @@ def job(records, stop_after=40):
         checked += 1
         due = (r.amount * rate).quantize(Decimal("0.01"), rounding=ROUND_HALF_UP)
         if due != r.tax:
-            errors.append("{}/{}: charged {} expected {}".format(r.subscriber_id, r.charge_no, r.tax, due))
+            errors.append(
+                "{}/{}: charged {} expected {}".format(r.subscriber_id, r.charge_no, r.tax, due)
+            )
             if len(errors) == stop_after:
                 break
     return {"checked": checked, "errors": errors}

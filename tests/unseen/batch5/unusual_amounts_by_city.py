@@ -6,7 +6,7 @@ def job(records, sigmas=3.5):
     for r in records:
         n[r.city] = n.get(r.city, 0) + 1
         s[r.city] = s.get(r.city, 0) + r.amount
-        ss[r.city] = ss.get(r.city, 0) + r.amount ** 2
+        ss[r.city] = ss.get(r.city, 0) + r.amount**2
 
     cutoff = {}
     for city in n:

@@ -14,6 +14,10 @@ def job(records, alpha=0.3):
             drop = 1 - latest.usage_gb / usual
             if drop > 0.4:
                 weight = 1 if latest.auto_renew else 2
-                yield {"subscriber": subscriber, "plan": latest.plan, "risk": round(drop * weight * float(latest.amount), 2)}
+                yield {
+                    "subscriber": subscriber,
+                    "plan": latest.plan,
+                    "risk": round(drop * weight * float(latest.amount), 2),
+                }
 
     return heapq.nlargest(20, at_risk(), key=lambda row: row["risk"])

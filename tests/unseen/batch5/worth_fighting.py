@@ -23,4 +23,7 @@ def job(records, per_network=5):
         if case.status == "open":
             gain = round(float(case.amount) * win_chance(case) - HANDLING_COST, 2)
             queues[case.network].append(Candidate(gain, case.merchant_id, case.case_no))
-    return {net: [c._asdict() for c in sorted(q, reverse=True)[:per_network]] for net, q in queues.items()}
+    return {
+        net: [c._asdict() for c in sorted(q, reverse=True)[:per_network]]
+        for net, q in queues.items()
+    }

@@ -16,4 +16,6 @@ def job(records):
         if order.status == "delivered":
             earned[order.category] = earned.get(order.category, Decimal(0)) + commission(order)
     total = sum(earned.values())
-    return [f"{name:<12}{value:>16,.2f}{value / total:>8.1%}" for name, value in sorted(earned.items())]
+    return [
+        f"{name:<12}{value:>16,.2f}{value / total:>8.1%}" for name, value in sorted(earned.items())
+    ]

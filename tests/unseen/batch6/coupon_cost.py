@@ -11,5 +11,7 @@ def job(records):
         code = o.coupon.upper().replace("-", "")
         percent = re.search(r"\d+$", code)
         uses[code] += 1
-        cost[code] += o.price * o.quantity * int(percent.group()) / 100 if percent else Decimal("3.99")
+        cost[code] += (
+            o.price * o.quantity * int(percent.group()) / 100 if percent else Decimal("3.99")
+        )
     return [(code, n, round(cost[code], 2)) for code, n in uses.most_common()]

@@ -26,5 +26,7 @@ def job(records, min_size):
     members = defaultdict(list)
     for account in list(sets.parent):
         members[sets.find(account)].append(account)
-    rings = sorted((sorted(m) for m in members.values() if len(m) >= min_size), key=lambda m: (-len(m), m[0]))
+    rings = sorted(
+        (sorted(m) for m in members.values() if len(m) >= min_size), key=lambda m: (-len(m), m[0])
+    )
     return {"rings": len(rings), "largest": [(len(m), m[:5]) for m in rings[:10]]}

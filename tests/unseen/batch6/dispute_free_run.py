@@ -9,4 +9,9 @@ def job(records):
             run = 0
         else:
             run += 1
-    return {"disputes": disputes, "longest_closed_run": best, "broken_by": broken_by, "current_run": run}
+    return {
+        "disputes": disputes,
+        "longest_closed_run": best,
+        "broken_by": broken_by,
+        "current_run": run,
+    }

@@ -12,7 +12,10 @@ def longest_rise(amounts):
 
 
 def job(records):
-    rises = {p: longest_rise([c.claimed for c in cs]) for p, cs in groupby(records, attrgetter("policy_id"))}
+    rises = {
+        p: longest_rise([c.claimed for c in cs])
+        for p, cs in groupby(records, attrgetter("policy_id"))
+    }
     return {
         "histogram": sorted(Counter(rises.values()).items()),
         "worst": sorted(rises, key=rises.get, reverse=True)[:10],

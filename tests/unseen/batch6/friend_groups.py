@@ -17,4 +17,7 @@ def job(records, rounds):
     for _ in range(rounds):
         labels = {n: vote(near[n] | {n}, labels) for n in near}
     sizes = Counter(labels.values())
-    return {"groups": len(sizes), "largest": sorted(sizes.items(), key=lambda g: (-g[1], g[0]))[:10]}
+    return {
+        "groups": len(sizes),
+        "largest": sorted(sizes.items(), key=lambda g: (-g[1], g[0]))[:10],
+    }

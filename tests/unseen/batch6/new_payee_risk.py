@@ -10,4 +10,8 @@ def job(records):
         stats[kind][0] += 1
         if t.reported:
             stats[kind][1] += 1
-    return {k: {"transfers": n, "reports_per_10k": round(10000 * bad / n, 1)} for k, (n, bad) in stats.items() if n}
+    return {
+        k: {"transfers": n, "reports_per_10k": round(10000 * bad / n, 1)}
+        for k, (n, bad) in stats.items()
+        if n
+    }

@@ -8,7 +8,9 @@ def job(records, z):
     for c in records:
         if c.provider_id is not None:
             bills[c.provider_id, c.line].append(float(c.claimed))
-    norms = {k: (statistics.fmean(v), statistics.stdev(v)) for k, v in bills.items() if len(v) >= 10}
+    norms = {
+        k: (statistics.fmean(v), statistics.stdev(v)) for k, v in bills.items() if len(v) >= 10
+    }
     odd = []
     for c in records:
         mean, sd = norms.get((c.provider_id, c.line), (0, 0))

@@ -9,5 +9,8 @@ def drawdown(balances):
 def job(records):
     return nlargest(
         15,
-        ((drawdown([p.balance_cents for p in rows]), wallet) for wallet, rows in groupby(records, lambda p: p.wallet_id)),
+        (
+            (drawdown([p.balance_cents for p in rows]), wallet)
+            for wallet, rows in groupby(records, lambda p: p.wallet_id)
+        ),
     )

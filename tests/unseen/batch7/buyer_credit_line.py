@@ -15,4 +15,8 @@ def job(records, limit=40000):
         else:
             drawn[inv.buyer_id] += advance
             funded += advance
-    return {"funded": funded, "refusals": sum(refused.values()), "most_refused": refused.most_common(10)}
+    return {
+        "funded": funded,
+        "refusals": sum(refused.values()),
+        "most_refused": refused.most_common(10),
+    }

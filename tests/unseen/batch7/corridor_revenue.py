@@ -10,7 +10,9 @@ def job(records):
         amount = Decimal(str(t.amount))
         key = f"{t.origin}>{t.destination}"
         old = book[key]
-        book[key] = Line(old.volume + amount, old.fees + t.fee, old.spread + amount * t.margin_bps / 10000)
+        book[key] = Line(
+            old.volume + amount, old.fees + t.fee, old.spread + amount * t.margin_bps / 10000
+        )
     return [
         (corridor, line.volume, round(100 * (line.fees + line.spread) / line.volume, 2))
         for corridor, line in sorted(book.items(), key=lambda kv: -kv[1].volume)

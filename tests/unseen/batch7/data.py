@@ -5,7 +5,19 @@ from decimal import Decimal
 
 START = datetime(2024, 1, 1, tzinfo=timezone.utc)
 CENT = Decimal("0.01")
-NOTES = [None, None, None, "", "rent", "Dinner", "thanks!", "tickets #gig", "USDT swap", "loan back", "#rent June"]
+NOTES = [
+    None,
+    None,
+    None,
+    "",
+    "rent",
+    "Dinner",
+    "thanks!",
+    "tickets #gig",
+    "USDT swap",
+    "loan back",
+    "#rent June",
+]
 FIRST = ["Maria", "Jose", "Amina", "Mohammed", "Grace", "Raj", "Ana", "Chidi", "Li", "Fatima"]
 LAST = ["Santos", "Khan", "Okafor", "Garcia", "Patel", "Reyes", "Al-Hassan", "Mwangi", "Nguyen"]
 
@@ -34,12 +46,18 @@ def invoice_rows(size, seed):
     out = []
     for supplier, count in firms:
         when = START + timedelta(seconds=rng.randrange(60 * 86400))
-        buyers = [popular(rng, ids) if rand() < 0.6 else rng.choice(ids) for _ in range(rng.randint(2, 8))]
+        buyers = [
+            popular(rng, ids) if rand() < 0.6 else rng.choice(ids) for _ in range(rng.randint(2, 8))
+        ]
         buyers = [b for b in buyers if b != supplier] or [999]
-        category = rng.choices(["materials", "logistics", "it", "consulting", "facilities"], [7, 4, 4, 3, 2])[0]
+        category = rng.choices(
+            ["materials", "logistics", "it", "consulting", "facilities"], [7, 4, 4, 3, 2]
+        )[0]
         account = "GB%08d" % (rng.randrange(40) if rand() < 0.06 else rng.randrange(10**8))
         unit = rng.randrange(60) if rand() < 0.1 else 100 + supplier
-        address = rng.choice(["%d Mill Road", "%d MILL RD", "%d Mill Rd.", "%d  High Street"]) % unit
+        address = (
+            rng.choice(["%d Mill Road", "%d MILL RD", "%d Mill Rd.", "%d  High Street"]) % unit
+        )
         number = rng.randrange(1, 5000)
         cents = buyer = None
         for _ in range(count):
@@ -47,7 +65,11 @@ def invoice_rows(size, seed):
             when += timedelta(seconds=1 + int(rng.expovariate(count / (330 * 86400))))
             if cents is None or rand() > 0.03:
                 buyer = popular(rng, buyers)
-                cents = 2000 + int(rng.lognormvariate(12, 1.3)) if rand() < 0.93 else 50000 * rng.randint(1, 20)
+                cents = (
+                    2000 + int(rng.lognormvariate(12, 1.3))
+                    if rand() < 0.93
+                    else 50000 * rng.randint(1, 20)
+                )
             if rand() < 0.01:
                 account = "GB%08d" % rng.randrange(10**8)
             terms = rng.choice((14, 30, 30, 30, 60, 90))
@@ -85,13 +107,17 @@ def payment_rows(size, seed):
     out = []
     for wallet, count in wallets:
         when = START + timedelta(seconds=rng.randrange(120 * 86400))
-        friends = [popular(rng, ids) if rand() < 0.4 else rng.choice(ids) for _ in range(rng.randint(1, 6))]
+        friends = [
+            popular(rng, ids) if rand() < 0.4 else rng.choice(ids) for _ in range(rng.randint(1, 6))
+        ]
         friends = [f for f in friends if f != wallet] or [19999]
         device = "dev-%x" % (rng.randrange(len(ids) // 20 + 1) if rand() < 0.12 else wallet * 977)
         kyc = rng.choices((0, 1, 2), (2, 5, 3))[0]
         balance = rng.randrange(30000)
         for _ in range(count):
-            when += timedelta(seconds=1 + int(rng.expovariate(1 / (200 if rand() < 0.3 else 200000))))
+            when += timedelta(
+                seconds=1 + int(rng.expovariate(1 / (200 if rand() < 0.3 else 200000)))
+            )
             kind = rng.choices(["merchant", "p2p", "topup", "cashout"], [48, 27, 18, 7])[0]
             cents = 50 + int(rng.lognormvariate(9 if kind == "topup" else 7.4, 1.1))
             if rand() < 0.015:
@@ -131,16 +157,25 @@ def remittance_rows(size, seed):
     out = []
     for sender, count in entities(size, rng, 300, 2.6):
         when = START + timedelta(seconds=rng.randrange(90 * 86400))
-        family = [popular(rng, people) if rand() < 0.3 else rng.choice(people) for _ in range(rng.randint(1, 5))]
+        family = [
+            popular(rng, people) if rand() < 0.3 else rng.choice(people)
+            for _ in range(rng.randint(1, 5))
+        ]
         origin = rng.choices(["GB", "US", "AE", "DE"], [4, 5, 2, 1])[0]
         usual_agent = popular(rng, agents)
         typical = rng.lognormvariate(5.3, 0.6)
         smurf = rand() < 0.05
         for number in range(1, count + 1):
-            when += timedelta(seconds=60 + int(rng.expovariate(1 / (20000 if rand() < 0.2 else 700000))))
+            when += timedelta(
+                seconds=60 + int(rng.expovariate(1 / (20000 if rand() < 0.2 else 700000)))
+            )
             person = popular(rng, family)
             name = "%s %s" % (FIRST[person % 10], LAST[person % 9])
-            amount = 900 + rand() * 99 if smurf and rand() < 0.6 else 5 + typical * rng.lognormvariate(0, 0.6)
+            amount = (
+                900 + rand() * 99
+                if smurf and rand() < 0.6
+                else 5 + typical * rng.lognormvariate(0, 0.6)
+            )
             payout = rng.choices(["cash", "bank", "mobile"], [4, 4, 3])[0]
             minutes = int(rng.lognormvariate({"cash": 6, "bank": 7, "mobile": 2}[payout], 1))
             out.append(
@@ -149,7 +184,9 @@ def remittance_rows(size, seed):
                     "transfer_no": number,
                     "sent_at": when,
                     "beneficiary_id": person,
-                    "beneficiary_name": rng.choices([name, name.upper(), "Mr. " + name], [8, 1, 1])[0],
+                    "beneficiary_name": rng.choices([name, name.upper(), "Mr. " + name], [8, 1, 1])[
+                        0
+                    ],
                     "agent_id": usual_agent if rand() < 0.8 else popular(rng, agents),
                     "origin": origin,
                     "destination": countries[person % 11],
@@ -158,7 +195,16 @@ def remittance_rows(size, seed):
                     "margin_bps": 30 + person % 11 * 15 + rng.randrange(80),
                     "payout": payout,
                     "collected_at": when + timedelta(minutes=minutes) if rand() < 0.96 else None,
-                    "purpose": rng.choice([None, "family support", "Family Support ", "school fees", "medical", "gift"]),
+                    "purpose": rng.choice(
+                        [
+                            None,
+                            "family support",
+                            "Family Support ",
+                            "school fees",
+                            "medical",
+                            "gift",
+                        ]
+                    ),
                     "flagged": rand() < (0.08 if smurf else 0.003),
                 }
             )

@@ -21,4 +21,8 @@ def job(records):
         for supplier, took in days.get(firm, {}).items():
             if supplier not in best:
                 heapq.heappush(queue, (so_far + took, supplier))
-    return {"source": source, "reached": len(best), "by_week": sorted(Counter(d // 7 for d in best.values()).items())}
+    return {
+        "source": source,
+        "reached": len(best),
+        "by_week": sorted(Counter(d // 7 for d in best.values()).items()),
+    }

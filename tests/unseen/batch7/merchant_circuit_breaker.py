@@ -27,4 +27,6 @@ def job(records, trip_after=2, cool_off=5):
                 b.trips += 1
                 b.declines, b.holding = 0, cool_off
     ranked = sorted(breakers.items(), key=lambda kv: kv[1].held_cents, reverse=True)
-    return sum(b.trips for b in breakers.values()), [(m, b.trips, b.held_cents) for m, b in ranked[:10]]
+    return sum(b.trips for b in breakers.values()), [
+        (m, b.trips, b.held_cents) for m, b in ranked[:10]
+    ]

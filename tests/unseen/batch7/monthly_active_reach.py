@@ -11,6 +11,13 @@ def job(records):
     report, before = [], set()
     for month in sorted(devices):
         now = devices[month]
-        report.append(dict(month=month, devices=len(now), returning=len(now & before), ips=len(addresses[month])))
+        report.append(
+            dict(
+                month=month,
+                devices=len(now),
+                returning=len(now & before),
+                ips=len(addresses[month]),
+            )
+        )
         before = now
     return report

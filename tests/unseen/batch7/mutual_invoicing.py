@@ -12,4 +12,8 @@ def job(records):
         if a < b and (b, a) in billed:
             nettable.append((min(amount, billed[(b, a)]), a, b))
     nettable.sort(reverse=True)
-    return {"pairs": len(nettable), "nettable": sum(x[0] for x in nettable), "largest": nettable[:10]}
+    return {
+        "pairs": len(nettable),
+        "nettable": sum(x[0] for x in nettable),
+        "largest": nettable[:10],
+    }

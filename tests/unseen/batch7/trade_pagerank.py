@@ -18,4 +18,6 @@ def job(records, rounds=8):
             for supplier in suppliers:
                 fresh[supplier] += share
         rank = fresh
-    return [(firm, rank[firm] / UNIT) for firm in heapq.nlargest(15, rank, key=lambda f: (rank[f], -f))]
+    return [
+        (firm, rank[firm] / UNIT) for firm in heapq.nlargest(15, rank, key=lambda f: (rank[f], -f))
+    ]

@@ -18,4 +18,7 @@ def job(records, rounds=5):
     for _ in range(rounds):
         labels = {w: vote(neighbours, labels) for w, neighbours in graph.items()}
     sizes = Counter(labels.values())
-    return {"communities": len(sizes), "largest": sorted(sizes.items(), key=lambda kv: (-kv[1], kv[0]))[:12]}
+    return {
+        "communities": len(sizes),
+        "largest": sorted(sizes.items(), key=lambda kv: (-kv[1], kv[0]))[:12],
+    }

@@ -11,5 +11,7 @@ def job(records):
         value[r.terms_days] += r.net
     lines = []
     for terms in sorted(value):
-        lines.append("Net " + str(terms) + ": " + str(round(weighted[terms] / value[terms], 1)) + " days")
+        lines.append(
+            "Net " + str(terms) + ": " + str(round(weighted[terms] / value[terms], 1)) + " days"
+        )
     return lines
