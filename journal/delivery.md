@@ -49,6 +49,33 @@ every relay looked bad (thousand-processes.md), and every node went to the leade
 its relay and keeps waiting if it answers, tries only two other monitors for the leader's sake, and
 catch-up reads carry no layout changes, which were a third of the leader's profile.
 
+## Writers felt no lag
+
+I was wrong that a long poll needs no code for back-pressure: it protects the puller, and tells the writer nothing.
+On 107 machines, 8 s at ten times the write rate stalled jobs for about 70 s (separate-machines.md).
+
+`back_pressure_test.cpp` reproduces it on 5 simulated nodes. Delivery carries about 60 epochs a second, writers
+offer 200 batches a second for 20 s with a deadline of 3 s, and a read at the newest snapshot starts each second.
+
+| | longest wait of a read | refused, of 4,000 |
+|---|--:|--:|
+| before | 34 s | 0 |
+| the leader names a late cell, and intake holds back and then ramps up | 4.9 s | 2,043 |
+
+The other options were only reasoned about:
+
+| option | why not |
+|---|---|
+| a lower `max_untrimmed_bytes` | it follows syncs, which are 20 s apart, and a dead holder stops it |
+| intake compares its own view with its own commits | no new message, but one slow node would slow its writers, and other cells would feel nothing |
+| the slowest live node decides | one replica that is catching up would stop all writes |
+| count nodes that are behind, moving or not | a chunk with no live holder stops its readers, and fewer writes would not help them |
+| stop and go, with no ramp | all that waited would enter at once |
+
+The reports already had each node's epoch, so the only new data is one cell's id beside the suspects. The price is a
+signal that comes about 2 s late, and a saw-tooth: under lasting overload the wait went to 4.9 s, to nothing, and
+back to 3.6 s. A steeper burst overshoots further. The ramp's constants are first guesses, and none of this has run on VMs.
+
 ## One node failing
 
 5 nodes, 20,000 records a second, the fault halfway through 10 s; one run each. The median write took 7 ms.

@@ -64,7 +64,7 @@ few writes / at the full write rate. Other work went into the builds between run
 7. **Regrouping.** With a fixed `hold_above`, `most_declined_merchants` and `velocity` regrouped across all 107 nodes. It now grows with the cluster.
    6 and 7 were measured together, and on fewer nodes, so I do not know each one's share.
 
-Not mended: a burst of writes leaves relays behind and stalls all jobs, since writers feel no lag. And more than a third of the throughput
+A burst of writes left relays behind and stalled all jobs, since writers felt no lag; [delivery](delivery.md#writers-felt-no-lag) has what came of that. Not mended: more than a third of the throughput
 goes when writes run, which I did not trace beyond a profile that showed splicing of recent writes.
 
 ## From the simulator

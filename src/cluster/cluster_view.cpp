@@ -83,9 +83,16 @@ void ClusterView::advance(const std::vector<LayoutChange>& changes, const Horizo
   finish(horizon);
 }
 
-void ClusterView::set_suspects(std::set<NodeId> suspects) {
-  if (suspects == suspects_) return;
-  suspects_ = std::move(suspects);
+std::optional<CellId> ClusterView::late_cell() const {
+  constexpr Duration kBelievedFor = 3s;
+  return env_.now() - health_heard_ < kBelievedFor ? late_cell_ : std::nullopt;
+}
+
+void ClusterView::set_health(Health health) {
+  late_cell_ = health.late_cell;
+  health_heard_ = env_.now();
+  if (health.suspects == suspects_) return;
+  suspects_ = std::move(health.suspects);
   without_majority_.reset();
 }
 

@@ -10,6 +10,14 @@
 
 namespace chunkwise {
 
+// The leader's word on the cluster, which monitors pass on.
+struct Health {
+  std::set<NodeId> suspects;
+  std::optional<CellId> late_cell;  // One whose delivery is falling behind the log.
+
+  CW_FIELDS(suspects, late_cell)
+};
+
 class ClusterView {
  public:
   // Called after each change; with null when the whole layout was replaced.
@@ -41,6 +49,8 @@ class ClusterView {
   // Nodes that have missed their heartbeats for a few seconds, in any cell.
   const std::set<NodeId>& suspects() const { return suspects_; }
   bool is_suspect(NodeId node) const { return suspects_.contains(node); }
+  // None once the leader's word is a few seconds old.
+  std::optional<CellId> late_cell() const;
 
   // Returns once every range of `keys` has a majority of holders that seem to be up. The cost
   // follows the number of suspects. At `deadline` it throws kUnavailable, naming the range.
@@ -52,7 +62,7 @@ class ClusterView {
   // For those who feed the view. Anything older than what it has is ignored.
   void reset(const LayoutChange& whole, const Horizon& horizon);
   void advance(const std::vector<LayoutChange>& changes, const Horizon& horizon);
-  void set_suspects(std::set<NodeId> suspects);
+  void set_health(Health health);
 
  private:
   void finish(const Horizon& horizon);
@@ -69,6 +79,8 @@ class ClusterView {
   Epoch retention_;
   Horizon horizon_;
   std::set<NodeId> suspects_;
+  std::optional<CellId> late_cell_;
+  Time health_heard_;
   mutable std::optional<std::vector<const Range*>> without_majority_;
   std::vector<std::weak_ptr<Listener>> listeners_;
 };

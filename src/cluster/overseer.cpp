@@ -46,27 +46,31 @@ Task<WholeLayout> Overseer::on_read_layout(ReadLayout request) {
   co_return WholeLayout{state_.horizon(), state_.layout().as_change()};
 }
 
-std::set<NodeId> Overseer::on_report(ReportCell request) {
+Health Overseer::on_report(ReportCell request) {
   if (!follow_leadership()) {
     throw Error(ErrorCode::kUnreachable, "{} does not lead the log", env_.address());
   }
   for (AgedReport& aged : request.reports) {
     suspects_.erase(aged.report.node);
-    census_.record(std::move(aged.report), env_.now() - aged.age_ms * 1ms);
+    const Time heard = env_.now() - aged.age_ms * 1ms;
+    lag_.record(aged.report, heard);
+    census_.record(std::move(aged.report), heard);
   }
-  return suspects_;
+  return {suspects_, late_cell_};
 }
 
 Task<> Overseer::watch_forever() {
   while (true) {
     co_await env_.sleep(settings_.heartbeat_interval / 2);
     sample_epoch();
+    lag_.sample(state_.horizon().epoch, env_.now());
     if (!follow_leadership()) continue;
     census_.follow(state_.layout(), env_.now());
     suspects_.clear();
     for (const auto& [id, node] : state_.layout().nodes()) {
       if (census_.silence(id, env_.now()) > settings_.suspect_after()) suspects_.insert(id);
     }
+    late_cell_ = lag_.late_cell(state_.layout(), suspects_, env_.now());
   }
 }
 
@@ -79,6 +83,7 @@ bool Overseer::follow_leadership() {
   if (!last_led_ || env_.now() - *last_led_ > 2 * settings_.heartbeat_interval) {
     census_.restart(env_.now());
     suspects_.clear();
+    late_cell_.reset();
   }
   last_led_ = env_.now();
   return true;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "cluster/cluster_client.h"
+#include "cluster/lag_watch.h"
 #include "cluster/pulse.h"
 #include "cluster/state.h"
 #include "log/member.h"
@@ -25,7 +26,7 @@ class Overseer {
 
   Task<Feed> on_read_feed(ReadFeed request);
   Task<WholeLayout> on_read_layout(ReadLayout request);
-  std::set<NodeId> on_report(ReportCell request);
+  Health on_report(ReportCell request);
 
   Task<> watch_forever();
   bool follow_leadership();
@@ -43,6 +44,8 @@ class Overseer {
   std::optional<Time> last_led_;
   Census census_;
   std::set<NodeId> suspects_;
+  LagWatch lag_{settings_};
+  std::optional<CellId> late_cell_;
   std::deque<Sample> samples_;
 
   Service service_;

@@ -17,7 +17,7 @@ constexpr int kMonitorsTriedForLeader = 2;
 
 struct Pulse::Heartbeat {
   static constexpr std::string_view kMethod = "cluster.heartbeat";
-  using Reply = std::optional<std::set<NodeId>>;  // The suspects; none if it has lost the leader.
+  using Reply = std::optional<Health>;  // None if it has lost the leader.
 
   NodeReport report;
 
@@ -60,7 +60,7 @@ Task<bool> Pulse::beat() {
       env_.rpc().call(monitor_, Heartbeat{make_report_()}, settings_.heartbeat_interval));
   if (reply && *reply) {
     // A monitor's own list is the newer one.
-    if (monitor != view_.self()) view_.set_suspects(std::move(**reply));
+    if (monitor != view_.self()) view_.set_health(std::move(**reply));
     if (shunned_until_.empty()) monitors_without_leader_ = 0;
   } else if (!reply || ++monitors_without_leader_ <= kMonitorsTriedForLeader) {
     CW_PROBE("cluster.monitor_failed_over");
@@ -80,13 +80,13 @@ NodeId Pulse::choose_monitor() {
   return usable == cell.rend() ? view_.self() : *usable;
 }
 
-std::optional<std::set<NodeId>> Pulse::on_heartbeat(NodeReport report) {
+std::optional<Health> Pulse::on_heartbeat(NodeReport report) {
   const NodeId node = report.node;
   if (heard_.insert_or_assign(node, Heard{std::move(report), env_.now()}).second) {
     newcomer_.notify();
   }
   if (failed_reports_ > kFailedReportsTolerated) return std::nullopt;
-  return view_.suspects();
+  return Health{view_.suspects(), view_.late_cell()};
 }
 
 Task<> Pulse::report_forever() {
@@ -103,12 +103,12 @@ Task<> Pulse::report_forever() {
     for (const auto& [node, heard] : heard_) {
       request.reports.emplace_back(heard.report, (env_.now() - heard.time) / 1ms);
     }
-    auto suspects = co_await attempt(members_.call(std::move(request), interval));
-    failed_reports_ = suspects ? 0 : failed_reports_ + 1;
-    if (suspects) view_.set_suspects(suspects.take());
+    auto health = co_await attempt(members_.call(std::move(request), interval));
+    failed_reports_ = health ? 0 : failed_reports_ + 1;
+    if (health) view_.set_health(health.take());
     // Nodes that have just failed over are reported early, before they become suspects.
     co_await env_.sleep(interval / 4);
-    if (suspects) co_await within(interval * 3 / 4, newcomer_.wait());
+    if (health) co_await within(interval * 3 / 4, newcomer_.wait());
   }
 }
 

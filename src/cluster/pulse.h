@@ -1,6 +1,6 @@
 // Liveness. Every node reports to its cell's monitor, which is the first node of the cell that
 // answers and can reach the log. The monitor passes the reports on to the log's leader in one
-// message, and hands back the leader's list of suspects. Only being heard is evidence, so it does
+// message, and hands back the leader's word on health. Only being heard is evidence, so it does
 // no harm when a cell has two monitors. For the node's thread only.
 #pragma once
 
@@ -21,7 +21,7 @@ struct AgedReport {
 // To the leader. Anyone else throws kUnreachable.
 struct ReportCell {
   static constexpr std::string_view kMethod = "cluster.report_cell";
-  using Reply = std::set<NodeId>;  // The suspects.
+  using Reply = Health;
 
   std::vector<AgedReport> reports;
 
@@ -47,7 +47,7 @@ class Pulse {
   Task<> beat_forever();
   Task<bool> beat();
   NodeId choose_monitor();
-  std::optional<std::set<NodeId>> on_heartbeat(NodeReport report);
+  std::optional<Health> on_heartbeat(NodeReport report);
   Task<> report_forever();
 
   Env& env_;

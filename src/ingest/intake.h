@@ -9,6 +9,7 @@
 #include "cluster/settings.h"
 #include "ingest/chunk_spreader.h"
 #include "ingest/funnel.h"
+#include "ingest/throttle.h"
 
 namespace chunkwise {
 
@@ -59,6 +60,7 @@ class Intake {
   bool log_in_doubt_ = false;  // The last commit failed.
 
   Funnel funnel_;
+  Throttle throttle_{env_, view_};
 
   Service service_;
   TaskGroup tasks_;

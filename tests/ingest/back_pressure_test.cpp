@@ -1,0 +1,135 @@
+// Writers must feel it when delivery falls behind the log, and only then.
+#include <gmock/gmock.h>
+
+#include "ingest/test_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using testing::HasSubstr;
+
+class BackPressure : public TestCluster {
+ protected:
+  // A round of delivery covers one epoch, and takes a few of these delays: about 60 epochs a
+  // second.
+  void start_with_slow_delivery(size_t nodes) {
+    settings.ingest.delivery_bytes = 1;
+    start(nodes);
+    create_table({100, 200, 300, 400});
+    simulator.network_faults() = {.min_delay = 4ms, .max_delay = 5ms};
+  }
+
+  // Sends at a fixed rate, whether or not earlier writes have been answered.
+  void offer(int each_second, Duration length, const std::vector<size_t>& through) {
+    for (const Time end = simulator.now() + length; simulator.now() < end;) {
+      const size_t index = through[++sequence % through.size()];
+      simulator.spawn_on(machine(index), send(index, sequence));
+      simulator.run_for(Duration(1s) / each_second);
+    }
+  }
+
+  Task<> send(size_t index, uint64_t writer) {
+    Pairs pairs;
+    for (int64_t number = 0; number < keys_written; ++number) {
+      pairs[number] = static_cast<int64_t>(writer);
+    }
+    WriteRequest request{table, {WriterId{writer}, 1}, WriteBatch::make(schema, records(pairs))};
+    Env& env = machine(index).env();
+    const Time sent = env.now();
+    auto epoch = co_await attempt(node(index).write(std::move(request), sent + 3s));
+    slowest_write = std::max(slowest_write, env.now() - sent);
+    if (!epoch) {
+      refusals.push_back(epoch.error());
+    } else if (*epoch > newest) {
+      newest = *epoch;
+    }
+  }
+
+  Task<> read_newest(size_t index, KeyInterval keys) {
+    Env& env = machine(index).env();
+    const Time asked = env.now();
+    co_await node(index).read(table, std::move(keys), newest, asked + 5min);
+    read_waits.push_back(env.now() - asked);
+  }
+
+  void expect_writes_unhindered() {
+    simulator.run_for(3s);
+    EXPECT_EQ(refusals.size(), 0);
+    EXPECT_LT(slowest_write / 1ms, 500);
+  }
+
+  int64_t keys_written = 500;
+  Epoch newest;
+  std::vector<Duration> read_waits;
+  Duration slowest_write{};
+  std::vector<Error> refusals;
+};
+
+TEST_F(BackPressure, ABurstSlowsWritersAndLeavesNoLongWaitForReaders) {
+  start_with_slow_delivery(5);
+  offer(20, 3s, {0, 1, 2, 3, 4});
+  const Range range = layout().as_change().ranges.front();
+  const size_t reader = index_of(range.nodes().back());
+  for (int second = 0; second < 20; ++second) {
+    offer(200, 1s, {0, 1, 2, 3, 4});
+    simulator.spawn_on(machine(reader), read_newest(reader, range.keys));
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return read_waits.size() == 20; }, 5min));
+  // What was acknowledged before the lag could be seen and reported still has to be delivered.
+  EXPECT_LT(std::ranges::max(read_waits) / 1ms, 6000);
+  ASSERT_FALSE(refusals.empty());
+  for (const Error& refusal : refusals) {
+    ASSERT_EQ(refusal.code(), ErrorCode::kUnavailable);
+    ASSERT_THAT(refusal.what(), HasSubstr("fell behind in applying writes"));
+  }
+
+  offer(20, 20s, {0, 1, 2, 3, 4});
+  refusals.clear();
+  slowest_write = {};
+  offer(20, 5s, {0, 1, 2, 3, 4});
+  expect_writes_unhindered();
+}
+
+TEST_F(BackPressure, APausedReplicaSlowsNoWriteEvenWhileItCatchesUp) {
+  start_with_slow_delivery(5);
+  machine(2).pause();
+  offer(20, 15s, {0, 1, 3});
+  machine(2).resume();
+  offer(20, 2s, {0, 1, 3});
+  EXPECT_LT(node(2).view().epoch().value + 40, newest.value);
+  offer(20, 10s, {0, 1, 2, 3});
+  expect_writes_unhindered();
+}
+
+TEST_F(BackPressure, ADeadRelaySlowsNoWrite) {
+  start_with_slow_delivery(5);
+  offer(20, 2s, {0, 1, 2, 3});
+  machine(4).crash();
+  offer(20, 10s, {0, 1, 2, 3});
+  expect_writes_unhindered();
+}
+
+TEST_F(BackPressure, ARangeWithoutAMajoritySlowsNoOtherWrite) {
+  start_with_slow_delivery(7);
+  keys_written = 100;
+  const std::vector<Range> ranges = layout().as_change().ranges;
+  const auto others_of = [&](const Range& range) {
+    std::vector<NodeId> others = range.nodes();
+    std::erase_if(others, [&](NodeId holder) {
+      return holder == id_of(0) || ranges.front().holder(holder) != nullptr;
+    });
+    return others;
+  };
+  const auto stuck =
+      std::ranges::find_if(ranges, [&](const Range& range) { return others_of(range).size() > 1; });
+  ASSERT_NE(stuck, ranges.end());
+  for (const NodeId holder : others_of(*stuck)) {
+    machine(index_of(holder)).crash();
+  }
+  offer(20, 15s, {0});
+  EXPECT_FALSE(node(0).view().ranges_without_majority().empty());
+  expect_writes_unhindered();
+}
+
+}  // namespace
+}  // namespace chunkwise
