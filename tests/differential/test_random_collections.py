@@ -3,10 +3,7 @@
 import random_collections
 import random_sources
 import random_views
-
-
-def outcomes_of(generator, count):
-    return [generator.check(generator.write(seed), seed) for seed in range(count)]
+from seeds import outcomes_of
 
 
 def test_views_and_held_collections_serve_every_use():
