@@ -43,13 +43,26 @@ recorder expected `ValueError`.
 
 ## The long run
 
-No separate machines could be had, so the 15-minute run was of 32 processes on one machine. It found
-nothing new; [the figures](../docs/checking.md#results) are in the docs. Every finding above came in the
+No separate machines could be had at first, so the first 15-minute run was of 32 processes on one machine. It found
+nothing new. Every finding above came in the
 first five minutes of running on 5 to 12 nodes.
 
 I expected the number of ranges to follow the table's size, which swings fivefold. It stayed between
 about 320 and 500 for at most 20,000 records. Merges do happen, but lag far behind deletes. The reason is
 in [balancing](balancing.md#ranges-under-churn).
+
+## On separate machines, with held state
+
+Commit `df1adc2` passed 15½ minutes on 32 machines, but the table is far below the default `hold_above`, so that run
+says nothing of state kept in the cluster. I added a regrouping job and a join, and had the report count held collections.
+Commit `cd0270f` then ran once, for 18 minutes on 34 machines with `hold_above=30`, and had no violation
+([the figures](../docs/checking.md#results)). Two things showed that no rule judges:
+
+- While tiny ranges split and move all the time, `status` almost never counts no range short of copies: in 2 of 744
+  samples, with a median of 21. It reached none 33 s after the load ended. So the machines were destroyed two minutes or more
+  apart, without waiting for the sign that the guarantees name.
+- One `load` ended in `Unavailable` with the words "may or may not have been made". The code was right, since the batch
+  is in no snapshot, but the words are those of `OutcomeUnknown`.
 
 ## What it would miss
 
