@@ -53,8 +53,8 @@ in [balancing](balancing.md#ranges-under-churn).
 
 ## On separate machines, with held state
 
-Commit `df1adc2` passed 15½ minutes on 32 machines, but the table is far below the default `hold_above`, so that run
-says nothing of state kept in the cluster. I added a regrouping job and a join, and had the report count held collections.
+Commit `df1adc2` passed 15½ minutes on 32 machines, but its table was smaller than the default `hold_above`, so that run
+was no test of state kept in the cluster. I added a regrouping job and a join, and had the report count held collections.
 Commit `cd0270f` then ran once, for 18 minutes on 34 machines with `hold_above=30`, and had no violation
 ([the figures](../docs/checking.md#results)). Two things showed that no rule judges:
 
