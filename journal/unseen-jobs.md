@@ -1,12 +1,16 @@
 # First scores on unseen jobs
 
-Three batches of 40 model-written, model-labelled jobs; 32 of each are splittable without large state.
+Batches of 40 model-written, model-labelled jobs. In batches 1 to 5, 32 are splittable without large state; in 6 and 7, 18.
 
 | batch | commit | every pass parallel | native | also 3x on 8 cores, three runs | wrong |
 |---|---|--:|--:|---|--:|
 | 1 | cf1cab2 | 30 | 29 | not timed on an idle machine | 0 |
 | 2 | af37254 | 32 | 32 | 22, 25, 23 | 0 |
 | 3 | b01045d; timed at 40b398b | 30 | 31 | 24, 23, 22 | 0 |
+| 4 | f193e59 | 30 | 30 | 22, in one run on a busy machine | 0 |
+| 5 | f193e59 | 31 | 31 | 22, likewise | 0 |
+| 6 | 201074f | 18 | 18 | 18, 16 (two runs, by the later method) | 0 |
+| 7 | 201074f | 17 | 17 | 17, 15 | 0 |
 
 Batch 1 first scored 26: the scorer sent jobs as text, and the client then refused four results that held the
 job's own classes. With the jobs imported as an analyst would, the same binary scored 30.
@@ -20,7 +24,7 @@ job's own classes. With the jobs imported as an analyst would, the same binary s
 | 3 | `high_risk_corridors` | a dict was taken to be read and written at another key than the leading one |
 | 3 | `customer_risk_tiers` | a carried set whose order might be seen later |
 
-Batch 3's two are not fixed.
+Batch 3's two were fixed along with [regrouping](regrouping.md).
 
 ## The wrong guess
 
@@ -39,3 +43,36 @@ lift those, but that was not measured. These are not explained by a fixed cost, 
 
 Their receipts say `parallel` at 150,000 records, where a pass has few pieces and little to merge. So a receipt
 from a small table is weak evidence: several jobs labelled unsplittable also got `parallel` there.
+
+## Batches 4 and 5
+
+The four jobs above had four causes: a checksum and a sum of timedeltas that no forecast rule fitted, a piece count that was
+[wrong for an idle node](cpu-per-job.md), and a long list in the driver. The new misses:
+
+| job | why |
+|---|---|
+| `browser_report` | the client sends imports, classes and notebook cells as separate source units, and each was analysed alone, so `re` seemed unknown |
+| `mfa_adoption_cohorts` | `.isocalendar().week` |
+| `losing_streaks` | `groupby` over a generator expression over a group |
+
+The first was the important one. The differential tests send one unit, so they could not see that any job with a class
+below a helper lost its short cuts on a real cluster. A module's units are now one tree.
+
+## Batches 6 and 7, and the method
+
+With fixed costs near 5 ms, a job of 40 ms cannot gain 3 times, so after seeing batches 4 and 5 I added a second, larger
+table for short jobs. That changes the measure in our favour, and the docs give both figures.
+
+My first timing of these batches showed gains of 18 and 25 times on 8 cores. The scorer stopped after one run if that took
+1.5 s, so the one-core time was of a cold node. It also booked a failed one-core run as 90 s. Both are fixed, and that timing was
+thrown away. Ratios still move with the machine's load: one job gave 16.1 times and then 9.5.
+
+Without large state, `balance_drawdowns` runs sequentially (`accumulate` over a group's list, inside `nlargest`). Under 3 times
+in the worse run: `escalating_claimants` 2.9, `just_under_id_limit` 2.8, `uncollected_cash` 2.8 and `dispute_free_run` 2.5.
+None has been profiled.
+
+With large state, rules by another key gain 4.7 to 6.6 times, but take up to 50 s on one core. Walks and rankings gain least:
+`pass_through_mules` 0.5, `trade_pagerank` 0.9, `sellers_sharing_reviewers` 1.3, `agent_customer_overlap` 1.3, `default_contagion` 1.5 and
+`fastest_cash_route` 1.7. `strongest_routes` and `coordinated_senders` did not finish in 90 s.
+`source_of_funds` took 0.16 s on 9 million records and 40 s on 63 million, so its 4.3 times hides a cliff. The run was stopped
+before batch 7's last table was scored.
