@@ -21,6 +21,7 @@ A turn is no use while nothing is interrupted: a piece can run for seconds, and 
 It applies only to a user who has four times the load of all others together, or the others could starve them. Leaving
 `SCHED_IDLE` takes a privilege, so without it such a process is retired after its work.
 
-The [result](../docs/performance.md#one-analyst-beside-another) is within the aim on one node, and misses it for the
-histogram on three nodes that share a machine. A likely cause is that Linux gives each node's session an equal share
-first, so one node's background competes with another's foreground. That was not tested.
+That met the aim on one node (9.1 ms, then 16.9) and missed it on three that shared a machine (10.8, then 28.0). Linux gives
+each session an equal share first, and `up` gave each node its own, so one node's background competed with another's
+foreground. With a process group in place of a session, in two alternating pairs of runs, the histogram's p99 beside the flood
+fell from 30-34 ms to 14.9: the [result](../docs/performance.md#one-analyst-beside-another).

@@ -84,7 +84,8 @@ pid_t spawn_node(const LocalNode& node, std::vector<std::string> arguments,
                                    O_WRONLY | O_CREAT | O_APPEND, S_IRUSR | S_IWUSR);
   posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&files, kInheritedSocket + 1);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  // Linux shares processors equally among sessions, which would undo priorities between nodes.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
 
   pid_t pid = 0;
   errno = posix_spawn(&pid, program.c_str(), &files, &attributes, argv.data(), environ);

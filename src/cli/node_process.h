@@ -14,7 +14,7 @@ enum class Liveness : uint8_t {
 
 Liveness liveness_of(const LocalNode& node);
 
-// Starts this program with `arguments` in a session of its own, with `socket` as descriptor
+// Starts this program with `arguments` in its own process group, with `socket` as descriptor
 // kInheritedSocket and its output in log_of(node).
 inline constexpr int kInheritedSocket = 3;
 pid_t spawn_node(const LocalNode& node, std::vector<std::string> arguments,
