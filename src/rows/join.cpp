@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "base/scratch.h"
+#include "base/vector_clones.h"
 
 namespace chunkwise::rows {
 namespace {
+
+// A stretch is filled this many bytes at a time, and so past its end.
+constexpr size_t kSpareBytes = 256;
 
 struct Join {
   RecordSource& source;
@@ -16,16 +20,17 @@ struct Join {
   Schema joined = joined_schema(schema, side_schema, columns);
 };
 
-template <class T>
-T value_at(const ColumnView& column, size_t row) {
-  return static_cast<const T*>(column.values)[row];
+bool is_word(ColumnType type) {
+  return type == ColumnType::kInt || type == ColumnType::kTimestamp;
+}
+
+const int64_t* words_of(const ColumnView& column) {
+  return static_cast<const int64_t*>(column.values);
 }
 
 std::partial_ordering compare_fields(const Column& column, const ColumnView& left, size_t left_row,
                                      const ColumnView& right, size_t right_row) {
-  if (column.type == ColumnType::kInt || column.type == ColumnType::kTimestamp) {
-    return value_at<int64_t>(left, left_row) <=> value_at<int64_t>(right, right_row);
-  }
+  if (is_word(column.type)) return words_of(left)[left_row] <=> words_of(right)[right_row];
   const Field left_field = left.field(column.type, left_row);
   const Field right_field = right.field(column.type, right_row);
   if (column.type != ColumnType::kDecimal) return left_field <=> right_field;
@@ -41,6 +46,46 @@ void make_distinct(std::vector<ColumnIndex>& columns) {
   columns.erase(std::ranges::unique(columns).begin(), columns.end());
 }
 
+// The first of the rows [row, end) that is not `before`, in a time that follows its distance.
+template <class Before>
+uint32_t skip_while(uint32_t row, uint32_t end, const Before& before) {
+  constexpr uint32_t kGrowth = 16;
+  uint64_t step = 1;
+  for (; step <= end - row && before(row + step - 1); step *= kGrowth) {
+    row += step;
+  }
+  // It has no branch on the keys, which would be mispredicted.
+  for (step /= 2; step > 0; step /= 2) {
+    row += step * ((step <= end - row) & before(std::min<uint64_t>(row + step, end) - 1));
+  }
+  return row;
+}
+
+// Writes each of `values` as many times as its stretch has records.
+template <class T>
+[[gnu::always_inline]] inline void spread_as(T* to, const T* values, const uint32_t* ends,
+                                             size_t stretches) {
+  constexpr size_t kAtOnce = kSpareBytes / sizeof(T);
+  for (size_t i = 0, row = 0; i < stretches; row = ends[i++]) {
+    const T value = values[i];
+    for (const size_t end = ends[i]; row < end; row += kAtOnce) {
+      std::fill_n(to + row, kAtOnce, value);
+    }
+  }
+}
+
+CW_VECTOR_CLONES void spread_words(void* to, const void* values, size_t width, const uint32_t* ends,
+                                   size_t stretches) {
+  if (width == sizeof(uint64_t)) {
+    spread_as(static_cast<uint64_t*>(to), static_cast<const uint64_t*>(values), ends, stretches);
+  } else if (width == sizeof(uint32_t)) {
+    spread_as(static_cast<uint32_t*>(to), static_cast<const uint32_t*>(values), ends, stretches);
+  } else {
+    spread_as(static_cast<uint8_t*>(to), static_cast<const uint8_t*>(values), ends, stretches);
+  }
+}
+
+// A batch is joined in *stretches*: records in a row that have the same row of the side, or none.
 class JoinCursor final : public BatchCursor {
  public:
   JoinCursor(const Join& join, const KeySet& keys, std::span<const ColumnIndex> columns)
@@ -48,48 +93,63 @@ class JoinCursor final : public BatchCursor {
     const size_t own = join.schema.columns.size();
     std::vector<ColumnIndex> read(join.schema.key.begin(),
                                   join.schema.key.begin() + std::ssize(side_columns_));
-    std::vector<ColumnIndex> added;
     for (const ColumnIndex column : columns) {
       if (column < own) {
         read.push_back(column);
       } else if (column - own < join.columns.size()) {
-        added.push_back(column);
-        side_columns_.push_back(join.columns[column - own]);
+        added_.push_back({join.columns[column - own], {column, join.joined.columns[column].type}});
+        side_columns_.push_back(added_.back().source);
       }
     }
     make_distinct(read);
     make_distinct(side_columns_);
-    added_ = RecordBatch::with_columns(join.joined, added).columns;
     records_ = join.source.scan(keys, read);
   }
 
   const ColumnBatch* next() override {
     const ColumnBatch* records = records_->next();
     if (records == nullptr) return nullptr;
-    for (ColumnData& column : added_) {
-      column.clear();
+    for (Added& column : added_) {
+      column.by_stretch.clear();
     }
-    found_.assign(records->size, 0);
-    for (size_t row = 0; row < records->size;) {
+    ends_.clear();
+    found_.clear();
+    for (uint32_t row = 0; row < records->size; row = ends_.back()) {
       reach(*records, row);
-      const size_t begin = row;
-      row = match(*records, row);
-      for (ColumnData& column : added_) {
-        copy_matches(column, begin);
+      match(*records, row);
+      for (Added& column : added_) {
+        copy_matches(column);
       }
     }
     batch_ = *records;
     batch_.columns.resize(join_.joined.columns.size());
-    for (const ColumnData& column : added_) {
-      batch_.columns[column.index] = column.view();
+    for (Added& column : added_) {
+      const ColumnData& data = column.by_stretch;
+      ColumnView& view = batch_.columns[data.index] = data.view();
+      view.values = spread(data.values.data(), value_width(data.type), column.values);
+      view.nulls = static_cast<const uint8_t*>(spread(data.nulls.data(), 1, column.nulls));
     }
-    batch_.columns.back() = {.values = found_.data()};
+    batch_.columns.back() = {.values = spread(found_.data(), 1, found_by_record_)};
     return &batch_;
   }
 
   Key key_at(size_t row) override { return records_->key_at(row); }
 
  private:
+  struct Added {
+    ColumnIndex source = 0;
+    ColumnData by_stretch;
+    Bytes values;
+    Bytes nulls;
+  };
+
+  const void* spread(const void* by_stretch, size_t width, Bytes& by_record) const {
+    if (ends_.size() == ends_.back()) return by_stretch;
+    by_record.resize(std::max(by_record.size(), ends_.back() * width + kSpareBytes));
+    spread_words(by_record.data(), by_stretch, width, ends_.data(), ends_.size());
+    return by_record.data();
+  }
+
   std::partial_ordering compare(size_t side_row, const ColumnBatch& records, size_t row) const {
     const Schema& side = join_.side_schema;
     for (size_t i = 0; i < side.key.size(); ++i) {
@@ -121,41 +181,55 @@ class JoinCursor final : public BatchCursor {
     side_ = side_cursor_->next();
   }
 
-  // Finds the side's row for each record from `row` on, for as long as its batch lasts.
-  size_t match(const ColumnBatch& records, size_t row) {
+  // Adds the stretches from `row` on, for as long as the side's batch lasts.
+  void match(const ColumnBatch& records, uint32_t row) {
     matches_.clear();
-    if (side_ == nullptr) {
-      matches_.resize(records.size - row);
-      return records.size;
+    const Schema& side = join_.side_schema;
+    if (side_ == nullptr) return add_stretch(records.size, false);
+    if (side.key.size() > 1 || !is_word(side.columns[side.key[0]].type)) {
+      return match_by(row, records.size, [&](size_t side_row, size_t record) {
+        return compare(side_row, records, record);
+      });
     }
-    for (; row < records.size; ++row) {
-      auto order = compare(side_row_, records, row);
-      while (order < 0) {
-        if (side_row_ + 1 == side_->size) return row;
-        order = compare(++side_row_, records, row);
-      }
-      found_[row] = order == 0 ? 1 : 0;
-      matches_.push_back(side_row_);
-    }
-    return row;
+    const int64_t* const side_keys = words_of(side_->columns[side.key[0]]);
+    const int64_t* const keys = words_of(records.columns[join_.schema.key[0]]);
+    match_by(row, records.size,
+             [=](size_t side_row, size_t record) { return side_keys[side_row] <=> keys[record]; });
   }
 
-  void copy_matches(ColumnData& column, size_t begin) const {
-    if (side_ == nullptr) {
-      for (size_t i = 0; i < matches_.size(); ++i) {
-        column.append_blank();
-      }
-      return;
+  template <class Compare>
+  void match_by(uint32_t row, uint32_t end, const Compare& compare) {
+    const uint32_t side_end = side_->size;
+    while (row < end) {
+      const uint32_t side_row =
+          skip_while(side_row_, side_end, [&](uint32_t next) { return compare(next, row) < 0; });
+      if (side_row == side_end) return;
+      side_row_ = side_row;
+      const bool found = compare(side_row, row) == 0;
+      row = found ? skip_while(row + 1, end, [&](uint32_t i) { return compare(side_row, i) == 0; })
+                  : skip_while(row + 1, end, [&](uint32_t i) { return compare(side_row, i) > 0; });
+      add_stretch(row, found);
     }
-    const ColumnView& from =
-        side_->columns[join_.columns[column.index - join_.schema.columns.size()]];
+  }
+
+  void add_stretch(uint32_t end, bool found) {
+    ends_.push_back(end);
+    found_.push_back(found ? 1 : 0);
+    matches_.push_back(side_row_);
+  }
+
+  void copy_matches(Added& added) const {
+    ColumnData& column = added.by_stretch;
+    const ColumnView from = side_ != nullptr ? side_->columns[added.source] : ColumnView();
     // The side's column may have no flags to copy.
     column.nullable = false;
-    column.append(from, matches_);
+    side_ != nullptr ? column.append(from, matches_) : column.append_blank();
     column.nullable = true;
+    const size_t first = column.nulls.size();
+    column.nulls.resize(ends_.size());
     for (size_t i = 0; i < matches_.size(); ++i) {
       const bool none = from.nulls != nullptr && from.nulls[matches_[i]] != 0;
-      column.nulls += none || found_[begin + i] == 0 ? '\1' : '\0';
+      column.nulls[first + i] = none || found_[first + i] == 0 ? '\1' : '\0';
     }
   }
 
@@ -165,9 +239,12 @@ class JoinCursor final : public BatchCursor {
   std::unique_ptr<BatchCursor> side_cursor_;
   const ColumnBatch* side_ = nullptr;
   uint32_t side_row_ = 0;
-  std::vector<uint32_t> matches_;
+  // By stretch:
+  std::vector<uint32_t> ends_;
   std::vector<uint8_t> found_;
-  std::vector<ColumnData> added_;
+  std::vector<uint32_t> matches_;  // Of those in the side's current batch.
+  std::vector<Added> added_;
+  Bytes found_by_record_;
   ColumnBatch batch_;
 };
 
