@@ -104,6 +104,44 @@ WriteBatch WriteBatch::make_deletes(const Schema& schema, RecordBatch keys) {
   return make(schema, std::move(keys), deletes);
 }
 
+WriteBatch WriteBatch::merge(std::span<const WriteBatch* const> batches) {
+  struct Operation {
+    std::string_view key;
+    size_t batch = 0;
+    size_t row = 0;
+  };
+  std::vector<Operation> operations;
+  std::vector<ColumnBatch> views(batches.size());
+  for (size_t index = 0; index < batches.size(); ++index) {
+    const WriteBatch& batch = *batches[index];
+    views[index].columns.reserve(batch.records_.columns.size());
+    for (const ColumnData& column : batch.records_.columns) {
+      views[index].columns.push_back(column.view());
+    }
+    for (size_t row = 0; row < batch.size(); ++row) {
+      operations.push_back({batch.key(row), index, row});
+    }
+  }
+  std::ranges::sort(operations, {},
+                    [](const Operation& each) { return std::pair(each.key, ~each.batch); });
+  operations.erase(std::ranges::unique(operations, {}, &Operation::key).begin(), operations.end());
+
+  WriteBatch out;
+  std::vector<BatchRows> rows;
+  for (const auto& [key, batch, row] : operations) {
+    rows.push_back({&views[batch], row, row + 1});
+    out.deletes_ += batches[batch]->deletes_[row];
+    out.keys_ += key;
+    out.key_ends_.push_back(static_cast<uint32_t>(out.keys_.size()));
+  }
+  out.records_.size = rows.size();
+  for (const ColumnData& column : batches.front()->records_.columns) {
+    out.records_.columns.push_back({column.index, column.type, column.nullable});
+    out.records_.columns.back().append(rows);
+  }
+  return out;
+}
+
 void WriteBatch::encode_keys(const Schema& schema) {
   const ColumnBatch view = records_.view(schema);
   key_ends_.reserve(size());

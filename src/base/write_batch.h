@@ -25,6 +25,9 @@ class WriteBatch {
   // Throws kInvalidInput, naming the column and record, or the limit that is passed.
   static WriteBatch make(const Schema& schema, RecordBatch records, std::string_view deletes = {});
   static WriteBatch make_deletes(const Schema& schema, RecordBatch keys);
+  // All of these as one, with a later batch's operation on a key in place of an earlier one's. They
+  // must have the same columns, and there must be at least one.
+  static WriteBatch merge(std::span<const WriteBatch* const> batches);
 
   size_t size() const { return records_.size; }
   bool empty() const { return size() == 0; }

@@ -19,6 +19,14 @@ struct ReplicaReport {
   CW_FIELDS(range, bytes, read_seconds)
 };
 
+// A node has synced every chunk that named it as a holder, of those that committed in these epochs.
+struct Vouched {
+  Epoch after;
+  Epoch through;
+
+  CW_FIELDS(after, through)
+};
+
 struct NodeReport {
   NodeId node;
   Incarnation incarnation;
@@ -29,8 +37,9 @@ struct NodeReport {
   std::vector<ReplicaReport> replicas;  // By rising range.
   // Ranges that `synced` leaves out, because they are missing or parked, with their own epochs.
   std::map<RangeId, Epoch> behind;
+  Vouched chunks;
 
-  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind)
+  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind, chunks)
 };
 
 class Census {

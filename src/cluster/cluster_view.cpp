@@ -6,6 +6,11 @@
 
 namespace chunkwise {
 
+size_t ClusterView::cell_size() const {
+  const auto nodes = layout_.cells().find(cell_);
+  return nodes == layout_.cells().end() ? 0 : nodes->second.size();
+}
+
 Task<> ClusterView::reach(Epoch epoch) {
   want(epoch);
   return epoch_.reach(epoch);
@@ -21,6 +26,15 @@ const Address& ClusterView::address_of(NodeId node) const {
   const NodeInfo* info = layout_.node(node);
   if (info == nullptr) throw Error(ErrorCode::kUnreachable, "node {} is not in the cluster", node);
   return info->address;
+}
+
+NodeId ClusterView::monitor_of(CellId cell, const std::map<NodeId, Time>& shunned) const {
+  // From the newest node, because the oldest ones tend to be the log's members.
+  const std::vector<NodeId>& nodes = layout_.cells().at(cell);
+  auto usable = std::find_if(nodes.rbegin(), nodes.rend(), [&](NodeId node) {
+    return !shunned.contains(node) && !is_suspect(node) && !layout_.node(node)->dedicated;
+  });
+  return usable == nodes.rend() ? NodeId{} : *usable;
 }
 
 Task<> ClusterView::require_majority(TableId table, KeySet keys, Time deadline) {

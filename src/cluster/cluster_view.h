@@ -29,6 +29,7 @@ class ClusterView {
   NodeId self() const { return self_; }
   Incarnation incarnation() const { return incarnation_; }
   CellId cell() const { return cell_; }
+  size_t cell_size() const;
 
   // The layout as of epoch().
   const Layout& layout() const { return layout_; }
@@ -49,6 +50,8 @@ class ClusterView {
   // Nodes that have missed their heartbeats for a few seconds, in any cell.
   const std::set<NodeId>& suspects() const { return suspects_; }
   bool is_suspect(NodeId node) const { return suspects_.contains(node); }
+  // The first choice as a cell's monitor and relay, among those not `shunned`. May be none.
+  NodeId monitor_of(CellId cell, const std::map<NodeId, Time>& shunned = {}) const;
   // None once the leader's word is a few seconds old.
   std::optional<CellId> late_cell() const;
 

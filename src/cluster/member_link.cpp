@@ -12,6 +12,12 @@ Address MemberLink::target() {
   return env_.address();
 }
 
+std::vector<Address> MemberLink::followers() const {
+  std::vector<Address> members = log_.members();
+  std::erase(members, log_.leader());
+  return members;
+}
+
 Task<> MemberLink::find_leader() {
   while (true) {
     co_await lost_.wait();

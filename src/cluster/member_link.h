@@ -26,6 +26,9 @@ class MemberLink {
     co_return reply.take();
   }
 
+  // The members other than the leader, as far as this node knows.
+  std::vector<Address> followers() const;
+
   // Call it when an answer turns out to be out of date: a former member may have given it.
   void doubt_leader() { lost_.notify(); }
 

@@ -71,13 +71,8 @@ Task<bool> Pulse::beat() {
 
 NodeId Pulse::choose_monitor() {
   std::erase_if(shunned_until_, [&](const auto& entry) { return entry.second <= env_.now(); });
-  // From the newest node, because the oldest ones tend to be the log's members.
-  const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
-  auto usable = std::find_if(cell.rbegin(), cell.rend(), [&](NodeId node) {
-    return !shunned_until_.contains(node) && !view_.is_suspect(node) &&
-           !view_.layout().node(node)->dedicated;
-  });
-  return usable == cell.rend() ? view_.self() : *usable;
+  const NodeId usable = view_.monitor_of(view_.cell(), shunned_until_);
+  return usable ? usable : view_.self();
 }
 
 std::optional<Health> Pulse::on_heartbeat(NodeReport report) {

@@ -299,7 +299,8 @@ Task<> ReplicaHost::sync_forever() {
       unsettled_ = true;
     }
     follow_view();
-    const bool pressed = view_.horizon().untrimmed_bytes > settings_.max_untrimmed_bytes / 4;
+    const uint64_t limit = settings_.untrimmed_limit(view_.layout().nodes().size());
+    const bool pressed = view_.horizon().untrimmed_bytes > limit / 4;
     if (!pressed && !disk_failing_ && env_.now() - last_sync < settings_.flush_interval) continue;
     const bool unsynced = std::ranges::any_of(in_use_, [](const auto& entry) {
       return entry.second.replica->synced() < entry.second.replica->complete();

@@ -22,6 +22,11 @@ struct ClusterSettings {
   Duration load_timeout = 30min;
 
   Duration suspect_after() const { return 5 * heartbeat_interval; }
+  // What nodes write between two flushes grows with their number.
+  uint64_t untrimmed_limit(size_t nodes) const {
+    constexpr size_t kNodes = 256;
+    return nodes <= kNodes ? max_untrimmed_bytes : max_untrimmed_bytes / kNodes * nodes;
+  }
   void declare(Settings& settings);
 };
 

@@ -1,5 +1,7 @@
 #include "cluster/state.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/codec.h"
 #include "base/probe.h"
 
@@ -250,8 +252,12 @@ Incarnation ClusterState::answer(const AskIncarnation& ask) const {
 
 std::set<ChunkId> ClusterState::answer(const AskNeededParts& ask) const {
   std::set<ChunkId> needed;
+  absl::flat_hash_set<uint64_t> asked;
+  for (const ChunkId id : ask.parts) {
+    asked.insert(id.value);
+  }
   auto note = [&](const CommittedChunk& chunk) {
-    if (ask.parts.contains(chunk.info.id)) needed.insert(chunk.info.id);
+    if (asked.contains(chunk.info.id.value)) needed.insert(chunk.info.id);
   };
   std::ranges::for_each(writes_.chunks, note);
   std::ranges::for_each(writes_.loads.staged(), note);

@@ -44,7 +44,8 @@ struct Planner {
   // Repairing a large node takes longer than writes can wait, so its ranges are parked too, unless
   // they are so many that repacking would save little.
   std::set<RangeId> stuck_ranges() const {
-    const bool pressed = horizon.untrimmed_bytes > settings.max_untrimmed_bytes / 2;
+    const bool pressed =
+        horizon.untrimmed_bytes > settings.untrimmed_limit(layout.nodes().size()) / 2;
     std::set<RangeId> stuck;
     std::set<RangeId> under_repair;
     for (const auto& [id, range] : layout.ranges()) {

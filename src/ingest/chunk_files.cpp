@@ -148,6 +148,11 @@ Task<bool> ChunkFiles::has(ChunkId id) {
   co_return found->second.checked || (co_await read(id)).has_value();
 }
 
+bool ChunkFiles::has_checked(ChunkId id) const {
+  auto found = places_.find(id);
+  return found != places_.end() && found->second.checked;
+}
+
 void ChunkFiles::note_commit(const ChunkRef& chunk) {
   commits_[chunk.id] = chunk.epoch;
 }

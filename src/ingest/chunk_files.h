@@ -26,6 +26,7 @@ class ChunkFiles {
   Task<std::optional<Bytes>> read(ChunkId id);
   // Whether it is here. One from before the last start is read to make sure.
   Task<bool> has(ChunkId id);
+  bool has_checked(ChunkId id) const;
 
   void note_commit(const ChunkRef& chunk);
   // Parked chunks stay, whatever the trim epoch, until they are released.

@@ -9,6 +9,8 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMostDisownedAtOnce = 4096;
+// During a bulk load every node has one for the leader, who then looks through all live chunks.
+constexpr size_t kQuestionsEachSecond = 32;
 
 }  // namespace
 
@@ -47,6 +49,26 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
 void ChunkHolder::note_commit(const ChunkRef& chunk) {
   files_.note_commit(chunk);
   if (auto part = parts_.find(chunk.id); part != parts_.end()) part->second.seen_in_log = true;
+}
+
+void ChunkHolder::note_epochs(Epoch after, Epoch through, std::span<const ChunkRef> chunks) {
+  if (after != heard_.through) {
+    heard_.after = after;
+    unchecked_.clear();
+  }
+  heard_.through = through;
+  std::ranges::copy_if(chunks, std::back_inserter(unchecked_),
+                       [&](const ChunkRef& chunk) { return chunk.epoch > after; });
+}
+
+Vouched ChunkHolder::vouched() {
+  for (; !unchecked_.empty(); unchecked_.pop_front()) {
+    const auto& [id, epoch] = unchecked_.front();
+    if (epoch > view_.trim() && !files_.has_checked(id) && load_part(id) == nullptr) {
+      return {heard_.after, epoch.previous()};
+    }
+  }
+  return heard_;
 }
 
 SegmentPtr ChunkHolder::load_part(ChunkId id) const {
@@ -165,9 +187,11 @@ Task<> ChunkHolder::obtain(CommittedChunk chunk) {
 }
 
 Task<> ChunkHolder::clean_up_forever() {
-  while (true) {
+  for (uint64_t second = 0; true; ++second) {
     co_await env_.sleep(1s);
     co_await attempt(files_.drop_through(view_.trim()));
+    const uint64_t period = view_.layout().nodes().size() / kQuestionsEachSecond + 1;
+    if ((second + view_.self().value) % period != 0) continue;
     if (!parts_.empty()) co_await attempt(drop_parts());
     co_await attempt(drop_orphans());
   }

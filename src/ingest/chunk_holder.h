@@ -3,6 +3,7 @@
 // node's thread only.
 #pragma once
 
+#include "cluster/census.h"
 #include "cluster/cluster_view.h"
 #include "ingest/chunk_calls.h"
 #include "ingest/chunk_files.h"
@@ -19,6 +20,10 @@ class ChunkHolder {
               Signal& damage_found, const IngestSettings& settings);
 
   void note_commit(const ChunkRef& chunk);
+  // `chunks` are all those that name this node, of the epochs (after, through].
+  void note_epochs(Epoch after, Epoch through, std::span<const ChunkRef> chunks);
+  // It spares the leader from asking about them.
+  Vouched vouched();
   // Null if it is not here.
   SegmentPtr load_part(ChunkId id) const;
   // Makes sure of a synced copy here. Throws kUnavailable if no holder can supply one.
@@ -63,6 +68,8 @@ class ChunkHolder {
 
   std::map<ChunkId, Part> parts_;
   std::set<ChunkId> disowned_;
+  Vouched heard_;
+  std::deque<ChunkRef> unchecked_;  // Of those epochs.
   // Until its file has gone, a damaged part cannot be staged again.
   std::map<ChunkId, std::weak_ptr<const Segment>> damaged_parts_;
   std::map<ChunkId, Cached> cache_;

@@ -1,5 +1,7 @@
 #include "ingest/chunk_keeper.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "ingest/chunk_calls.h"
 
 namespace chunkwise {
@@ -41,24 +43,35 @@ Task<> ChunkKeeper::keep_forever() {
 }
 
 std::map<NodeId, ChunkKeeper::Chunks> ChunkKeeper::doubtful_chunks(Epoch through) const {
-  std::vector<const CommittedChunk*> live;
-  const auto note = [&](const CommittedChunk& chunk) {
-    if (chunk.epoch <= through) live.push_back(&chunk);
+  absl::flat_hash_map<uint64_t, Trust> trust;
+  std::vector<std::pair<const CommittedChunk*, NodeId>> copies;
+  const auto note = [&](const CommittedChunk& chunk, bool is_in_feed) {
+    if (chunk.epoch > through) return;
+    for (const NodeId holder : chunk.info.holders) {
+      const auto [found, is_new] = trust.try_emplace(holder.value);
+      if (is_new) found->second = trust_in(holder);
+      const auto& [confirmed, vouched] = found->second;
+      if (chunk.epoch <= confirmed ||
+          (is_in_feed && vouched.after < chunk.epoch && chunk.epoch <= vouched.through)) {
+        continue;
+      }
+      copies.emplace_back(&chunk, holder);
+    }
   };
-  std::ranges::for_each(state_.chunks(), note);
-  std::ranges::for_each(state_.loads().staged(), note);
-  std::ranges::sort(live, {}, [](const CommittedChunk* chunk) {
-    return std::pair(chunk->epoch, chunk->info.id);
+  for (const CommittedChunk& chunk : state_.chunks()) {
+    note(chunk, /*is_in_feed=*/chunk.epoch > state_.horizon().trim);
+  }
+  for (const CommittedChunk& part : state_.loads().staged()) {
+    note(part, /*is_in_feed=*/false);
+  }
+  std::ranges::sort(copies, {}, [](const auto& copy) {
+    return std::pair(copy.first->epoch, copy.first->info.id);
   });
   std::map<NodeId, Chunks> doubtful;
-  for (const CommittedChunk* each : live) {
-    const CommittedChunk& chunk = *each;
-    for (const NodeId holder : chunk.info.holders) {
-      if (is_confirmed(holder, chunk.epoch) && !is_leaving(holder)) continue;
-      Chunks& chunks = doubtful[holder];
-      if (chunks.size() < kChunksAtOnce || chunks.back().epoch == chunk.epoch) {
-        chunks.push_back(chunk);
-      }
+  for (const auto& [chunk, holder] : copies) {
+    Chunks& chunks = doubtful[holder];
+    if (chunks.size() < kChunksAtOnce || chunks.back().epoch == chunk->epoch) {
+      chunks.push_back(*chunk);
     }
   }
   return doubtful;
@@ -132,11 +145,16 @@ const NodeInfo* ChunkKeeper::new_holder(const ChunkInfo& chunk, NodeId old) cons
   return best;
 }
 
-bool ChunkKeeper::is_confirmed(NodeId holder, Epoch epoch) const {
-  auto found = confirmed_.find(holder);
-  const NodeInfo* node = state_.layout().node(holder);
-  return found != confirmed_.end() && node != nullptr &&
-         found->second.incarnation == node->incarnation && epoch <= found->second.through;
+ChunkKeeper::Trust ChunkKeeper::trust_in(NodeId holder) const {
+  Trust trust;
+  if (is_leaving(holder)) return trust;
+  const NodeInfo& node = *state_.layout().node(holder);
+  if (auto found = confirmed_.find(holder);
+      found != confirmed_.end() && found->second.incarnation == node.incarnation) {
+    trust.confirmed = found->second.through;
+  }
+  if (const NodeReport* report = census_.report(node)) trust.vouched = report->chunks;
+  return trust;
 }
 
 bool ChunkKeeper::is_leaving(NodeId node) const {

@@ -1,7 +1,7 @@
 // On the log's leader: sees to it that every live chunk, and every staged part of a load, has all
 // its copies. A commit vouches for only two, and a restarted holder for none, so each holder is
-// asked to make sure of its own. The chunks of a silent or draining holder get a new one. For the
-// node's thread only.
+// asked to make sure of those that its heartbeats do not vouch for. The chunks of a silent or
+// draining holder get a new one. For the node's thread only.
 #pragma once
 
 #include "cluster/census.h"
@@ -25,6 +25,11 @@ class ChunkKeeper {
     Incarnation incarnation;
     Epoch through;
   };
+  // The epochs whose chunks a holder is known to have.
+  struct Trust {
+    Epoch confirmed;
+    Vouched vouched;
+  };
   using Chunks = std::vector<CommittedChunk>;
 
   Task<> keep_forever();
@@ -34,7 +39,7 @@ class ChunkKeeper {
   Task<> rehome(NodeId holder, Chunks chunks);
   Task<> send(const NodeInfo& node, Chunks chunks);
   const NodeInfo* new_holder(const ChunkInfo& chunk, NodeId old) const;
-  bool is_confirmed(NodeId holder, Epoch epoch) const;
+  Trust trust_in(NodeId holder) const;
   bool is_leaving(NodeId node) const;
 
   Env& env_;

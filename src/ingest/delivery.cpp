@@ -1,5 +1,7 @@
 #include "ingest/delivery.h"
 
+#include "base/probe.h"
+
 namespace chunkwise {
 
 Delivery Delivery::outline(Feed feed, const TableKeys& keys) {
@@ -11,6 +13,11 @@ Delivery Delivery::outline(Feed feed, const TableKeys& keys) {
     if (keys.overlaps(chunk.info.bounds)) delivery.writes.push_back({chunk.epoch, chunk});
   }
   return delivery;
+}
+
+std::span<const ChunkRef> Delivery::held_by(NodeId node) const {
+  const auto held = committed.find(node);
+  return held == committed.end() ? std::span<const ChunkRef>() : held->second;
 }
 
 uint64_t Delivery::unfetched_bytes() const {
@@ -33,6 +40,36 @@ uint64_t Delivery::memory_bytes() const {
   return bytes;
 }
 
+void Delivery::merge_slices() {
+  constexpr size_t kFewRecords = 64;
+  const auto small_slice = [](const DeliveredWrite& write) {
+    const auto* slice = std::get_if<TableBatch>(&write.content);
+    return slice != nullptr && slice->batch->size() <= kFewRecords ? slice : nullptr;
+  };
+  const auto belong_together = [&](const DeliveredWrite& first, const DeliveredWrite& second) {
+    const TableBatch* a = small_slice(first);
+    const TableBatch* b = small_slice(second);
+    return first.epoch == second.epoch && a != nullptr && b != nullptr && a->table == b->table &&
+           a->batch->records().columns.size() == b->batch->records().columns.size();
+  };
+  std::vector<DeliveredWrite> all = std::exchange(writes, {});
+  for (size_t begin = 0, end = 0; begin < all.size(); begin = end) {
+    for (end = begin + 1; end < all.size() && belong_together(all[begin], all[end]);) {
+      ++end;
+    }
+    if (end - begin > 1) {
+      CW_PROBE("ingest.slices_merged");
+      std::vector<const WriteBatch*> batches;
+      for (size_t index = begin; index < end; ++index) {
+        batches.push_back(small_slice(all[index])->batch.get());
+      }
+      std::get<TableBatch>(all[begin].content).batch =
+          std::make_shared<const WriteBatch>(WriteBatch::merge(batches));
+    }
+    writes.push_back(std::move(all[begin]));
+  }
+}
+
 void Delivery::append(const Delivery& round, Epoch after, NodeId node, const TableKeys& keys) {
   horizon = round.horizon;
   std::ranges::copy_if(round.changes, std::back_inserter(changes),
@@ -45,9 +82,7 @@ void Delivery::append(const Delivery& round, Epoch after, NodeId node, const Tab
       writes.push_back({write.epoch, std::move(*slice)});
     }
   }
-  if (auto held = round.committed.find(node); held != round.committed.end()) {
-    std::ranges::copy(held->second, std::back_inserter(committed[node]));
-  }
+  std::ranges::copy(round.held_by(node), std::back_inserter(committed[node]));
 }
 
 }  // namespace chunkwise

@@ -24,8 +24,11 @@ struct Delivery {
   // With every chunk named, and none fetched.
   static Delivery outline(Feed feed, const TableKeys& keys);
 
+  std::span<const ChunkRef> held_by(NodeId node) const;
   uint64_t memory_bytes() const;
   uint64_t unfetched_bytes() const;
+  // Makes one slice of an epoch's small ones, since each costs as much as several records do.
+  void merge_slices();
   // Adds the part of `round` that is after `after` and concerns `node` and its `keys`.
   void append(const Delivery& round, Epoch after, NodeId node, const TableKeys& keys);
 

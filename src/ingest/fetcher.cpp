@@ -161,7 +161,34 @@ Task<ReadSlices::Reply> Fetcher::read_slices(Address holder, ReadSlices request,
 Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait, TableKeys only) {
   const ReadFeed request{after, through, settings_.delivery_bytes,
                          static_cast<uint32_t>(wait / 1ms), std::move(only)};
-  return members_.call(request, wait + 300ms);
+  // One epoch can be very large, as that of a bulk load is.
+  auto feed =
+      co_await attempt(members_.call(request, wait + 300ms * (1 << std::min(feeds_timed_out_, 4))));
+  if (feed) feeds_timed_out_ = 0;
+  if (!feed && feed.error().code() == ErrorCode::kTimeout) ++feeds_timed_out_;
+  co_return feed.take();
+}
+
+Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
+  constexpr Duration kWait = 100ms;
+  constexpr Duration kShunnedFor = 3s;
+  if (env_.now() < follower_shunned_until_) co_return std::nullopt;
+  std::vector<Address> followers = members_.followers();
+  std::erase_if(followers, [&](const Address& address) {
+    const NodeInfo* node = view_.layout().node_at(address);
+    return node == nullptr || view_.is_suspect(node->id);
+  });
+  if (followers.empty()) co_return std::nullopt;
+  const ReadFeed request{after, kLastEpoch, settings_.delivery_bytes, kWait / 1ms};
+  auto feed = co_await attempt(
+      env_.rpc().call(followers[view_.cell().value % followers.size()], request, 2 * kWait));
+  if (feed && feed->horizon.epoch > after) {
+    CW_PROBE("ingest.feed_from_follower");
+    co_return feed.take();
+  }
+  follower_shunned_until_ = env_.now() + kShunnedFor;
+  members_.doubt_leader();
+  co_return std::nullopt;
 }
 
 Task<Delivery> Fetcher::fetch(Delivery delivery, const TableKeys& keys, uint64_t largest) {

@@ -24,6 +24,9 @@ class Fetcher {
   // The next epochs after `after`, up to `through`; none if the log has stayed idle for `wait`.
   // Throws kStale if `after` has been trimmed.
   Task<Feed> read_feed(Epoch after, Epoch through, Duration wait, TableKeys only = {});
+  // The same from one of the log's followers, which spares its leader. None if that one has no new
+  // epoch at once, and then for a while.
+  Task<std::optional<Feed>> read_feed_from_follower(Epoch after);
   // Replaces the named chunks, up to `largest` bytes each, by their slices; a load's parts stay
   // named. Throws kUnavailable if no holder of some chunk could supply it.
   Task<Delivery> fetch(Delivery delivery, const TableKeys& keys, uint64_t largest = UINT64_MAX);
@@ -43,6 +46,8 @@ class Fetcher {
   SlowNodes& slow_;
   const IngestSettings& settings_;
   ChunkHolder* own_holder_ = nullptr;
+  int feeds_timed_out_ = 0;  // In a row.
+  Time follower_shunned_until_;
 };
 
 }  // namespace chunkwise

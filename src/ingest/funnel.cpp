@@ -3,8 +3,9 @@
 namespace chunkwise {
 
 NodeId Funnel::choose(uint64_t bytes) {
-  constexpr uint64_t kSmallBytes = 64 << 10;
-  if (bytes > kSmallBytes || !view_.self() || !is_busy()) return {};
+  constexpr uint64_t kSmallBytes = 256 << 10;
+  if (bytes > kSmallBytes || !view_.self()) return {};
+  if (!is_busy() && view_.layout().nodes().size() <= settings_.funnel_nodes) return {};
   // The ends of a cell tend to be its log member and its relay.
   const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
   const NodeId middle = cell[cell.size() / 2];

@@ -1,6 +1,7 @@
-// Keeps the number of intake chunks down when the cluster takes very many small batches. Each node
-// then passes them to one node of its cell, so that the log and the relays see a bounded number of
-// chunks from each cell, however many nodes the clients use. For the node's thread only.
+// Keeps the number of intake chunks down when the cluster takes very many small batches, and the
+// connections of the leader and relays when it has very many nodes. Each node then passes them to
+// one node of its cell, so that the log and the relays see a bounded number of chunks from each
+// cell, however many nodes the clients use. For the node's thread only.
 #pragma once
 
 #include "ingest/chunk_calls.h"

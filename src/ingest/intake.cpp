@@ -16,12 +16,14 @@ constexpr Duration kLeastTimeForChunk = 500ms;
 }  // namespace
 
 Intake::Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, SlowNodes& slow,
-               const ClusterSettings& cluster_settings, const IngestSettings& settings)
+               Offers& offers, const ClusterSettings& cluster_settings,
+               const IngestSettings& settings)
     : env_(env),
       view_(view),
       log_(log),
       client_(client),
       slow_(slow),
+      offers_(offers),
       cluster_settings_(cluster_settings),
       settings_(settings),
       memory_(settings.intake_bytes),
@@ -114,7 +116,8 @@ std::optional<Error> Intake::obstacle(const TableBatch& batch) const {
       return view_.no_majority_error(*range);
     }
   }
-  if (view_.horizon().parked_bytes > cluster_settings_.max_untrimmed_bytes) {
+  const uint64_t limit = cluster_settings_.untrimmed_limit(view_.layout().nodes().size());
+  if (view_.horizon().parked_bytes > limit) {
     for (const RangeId id : view_.layout().parked()) {
       const Range& range = *view_.layout().range(id);
       if (range.table != batch.table || !batch.batch->overlaps(range.keys)) continue;
@@ -124,7 +127,7 @@ std::optional<Error> Intake::obstacle(const TableBatch& batch) const {
           view_.layout().describe(range));
     }
   }
-  if (view_.horizon().untrimmed_bytes <= cluster_settings_.max_untrimmed_bytes) return std::nullopt;
+  if (view_.horizon().untrimmed_bytes <= limit) return std::nullopt;
   CW_PROBE("ingest.back_pressure");
   return Error(ErrorCode::kUnavailable,
                "replicas have yet to save {} bytes of earlier writes, which is over the "
@@ -164,7 +167,13 @@ Task<> Intake::seal_forever() {
 Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot) {
   const Time deadline = std::max(std::ranges::min_element(writes, {}, &Queued::deadline)->deadline,
                                  env_.now() + kLeastTimeForChunk);
-  StoreChunk chunk = co_await pack(writes);
+  ChunkBatches batches;
+  for (const Queued& write : writes) {
+    batches.push_back(write.batch);
+  }
+  StoreChunk chunk = co_await pack(batches);
+  // It runs once the holders have been sent their copies.
+  tasks_.spawn(offers_.send(chunk.info, std::move(batches)));
   ChunkSpreader spreader(env_, view_, slow_, nearby_nodes(view_), std::move(chunk));
   auto result = co_await attempt([&]() -> Task<CommandResult> {
     co_return co_await commit(co_await spreader.reach_majority(deadline), writes, deadline);
@@ -181,13 +190,11 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot) {
   co_await spreader.finish();
 }
 
-Task<StoreChunk> Intake::pack(const std::vector<Queued>& writes) {
+Task<StoreChunk> Intake::pack(ChunkBatches batches) {
   ChunkInfo info{.id = ChunkId{env_.random().nonzero()}, .expiry = expiry()};
-  ChunkBatches batches;
   uint64_t bytes = 0;
-  for (const Queued& write : writes) {
-    batches.push_back(write.batch);
-    bytes += write.batch.batch->byte_size();
+  for (const TableBatch& each : batches) {
+    bytes += each.batch->byte_size();
   }
   return offload_if_large(
       env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });

@@ -9,6 +9,7 @@
 #include "cluster/settings.h"
 #include "ingest/chunk_spreader.h"
 #include "ingest/funnel.h"
+#include "ingest/offers.h"
 #include "ingest/throttle.h"
 
 namespace chunkwise {
@@ -16,7 +17,7 @@ namespace chunkwise {
 class Intake {
  public:
   Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, SlowNodes& slow,
-         const ClusterSettings& cluster_settings, const IngestSettings& settings);
+         Offers& offers, const ClusterSettings& cluster_settings, const IngestSettings& settings);
 
   Task<Epoch> write(BatchId id, TableBatch batch, Time deadline);
 
@@ -40,7 +41,7 @@ class Intake {
   std::optional<Error> obstacle(const TableBatch& batch) const;
   Task<> seal_forever();
   Task<> save(std::vector<Queued> writes, Semaphore::Permit slot);
-  Task<StoreChunk> pack(const std::vector<Queued>& writes);
+  Task<StoreChunk> pack(ChunkBatches batches);
   Task<CommandResult> commit(StoredChunk chunk, const std::vector<Queued>& writes, Time deadline);
 
   Env& env_;
@@ -48,6 +49,7 @@ class Intake {
   LogClient& log_;
   ClusterClient& client_;
   SlowNodes& slow_;
+  Offers& offers_;
   const ClusterSettings& cluster_settings_;
   const IngestSettings& settings_;
 

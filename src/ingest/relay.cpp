@@ -9,28 +9,34 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxRounds = 1024;
+constexpr size_t kFewCells = 2;
 constexpr Duration kFeedWait = 500ms;
 constexpr Duration kLinger = 1s;
-// A round costs a message for each node and each holder. Spacing rounds by this much for each keeps
-// the relay from spending its whole core on a busy log, and costs a small cell almost no delay.
+constexpr Duration kWaitForWanted = 50ms;
+// A round costs a message for each holder, and for each node unless the cell is so large that its
+// nodes pace themselves. Spacing rounds by this much for each keeps the relay from spending its
+// whole core on a busy log, and costs a small cell almost no delay.
 constexpr Duration kPausePerMessage = 250us;
-// A message can take all of that on a small virtual machine. A large cell therefore pauses longer,
-// which also spares the log's leader, since it answers every relay once a round.
-constexpr size_t kSmallCell = 8;
-constexpr Duration kPausePerFurtherNode = 750us;
+// The leader has other work, and so answers less often than its followers do.
+constexpr Duration kLeaderPausePerCell = 1ms;
 
 }  // namespace
 
-Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, const IngestSettings& settings)
+Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, Offers& offers,
+             const IngestSettings& settings)
     : env_(env),
       view_(view),
       fetcher_(fetcher),
+      offers_(offers),
       settings_(settings),
-      listening_(view.listen([this](const LayoutChange*) { keys_.reset(); })),
       service_(env.rpc()),
       pings_(env.rpc(), Priority::kUrgent) {
   pings_.serve<PingRelay>([](PingRelay) { return Empty{}; });
   service_.serve<Pull>([this](Pull pull) { return on_pull(std::move(pull)); });
+  service_.serve<OfferSlices>([this](OfferSlices offer) {
+    if (position_) offers_.keep(std::move(offer));
+    return Empty{};
+  });
   tasks_.spawn(follow_forever());
 }
 
@@ -45,30 +51,40 @@ Task<Pull::Reply> Relay::on_pull(Pull pull) {
   if (position_ <= pull.after && !co_await within(kPullWait, wait_for_news(pull.after))) {
     co_return std::nullopt;
   }
-
-  auto round = std::ranges::upper_bound(rounds_, pull.after, {}, &Round::after);
-  if (round != rounds_.begin()) --round;
-  std::vector<std::shared_ptr<const Delivery>> rounds;
-  uint64_t bytes = 0;
-  uint64_t unfetched = 0;
-  for (; round != rounds_.end() && bytes + unfetched < settings_.delivery_bytes; ++round) {
-    if ((rounds.empty() && round->after > pull.after) || !round->keys->contains(pull.keys)) break;
-    rounds.push_back(round->delivery);
-    bytes += round->bytes;
-    unfetched += round->delivery->unfetched_bytes();
+  if (position_ < pull.wanted && select(pull).has_room) {
+    co_await attempt(within(kWaitForWanted, wait_for_news(pull.wanted.previous())));
   }
-  if (rounds.empty()) {
+  Selection selected = select(pull);
+  if (selected.rounds.empty()) {
     CW_PROBE("ingest.relay_miss");
     throw Error(ErrorCode::kStale, "the relay does not have those keys after epoch {}", pull.after);
   }
-  co_return co_await offload_if_large(env_, bytes,
-                                      [rounds = std::move(rounds), pull = std::move(pull)] {
-                                        Delivery delivery;
-                                        for (const auto& whole : rounds) {
-                                          delivery.append(*whole, pull.after, pull.node, pull.keys);
-                                        }
-                                        return delivery;
-                                      });
+  co_return co_await offload_if_large(
+      env_, selected.bytes, [rounds = std::move(selected.rounds), pull = std::move(pull)] {
+        Delivery delivery;
+        for (const auto& whole : rounds) {
+          delivery.append(*whole, pull.after, pull.node, pull.keys);
+        }
+        return delivery;
+      });
+}
+
+Relay::Selection Relay::select(const Pull& pull) const {
+  Selection selected;
+  auto round = std::ranges::upper_bound(rounds_, pull.after, {}, &Round::after);
+  if (round == rounds_.begin()) return selected;
+  uint64_t bytes = 0;
+  uint64_t unfetched = 0;
+  for (--round; round != rounds_.end() && round->cell->keys.contains(pull.keys); ++round) {
+    selected.rounds.push_back(round->delivery);
+    bytes += round->bytes;
+    unfetched += round->delivery->unfetched_bytes();
+    // A node gets about its share of a round, unless the cell is very small.
+    selected.bytes = bytes * kCopies / std::max(view_.cell_size(), kCopies);
+    if (bytes + unfetched >= settings_.delivery_bytes) return selected;
+  }
+  selected.has_room = round == rounds_.end();
+  return selected;
 }
 
 Task<> Relay::wait_for_news(Epoch after) {
@@ -79,18 +95,27 @@ Task<> Relay::wait_for_news(Epoch after) {
 }
 
 Task<> Relay::follow_forever() {
-  while (true) {
+  for (bool busy = false; true;) {
     if ((open_pulls_ == 0 && env_.now() - last_pull_ > kLinger) || !position_) {
       restart();
+      offers_.clear();
       position_ = {};
       failing_ = false;
       co_await wanted_.wait();
       continue;
     }
+    std::optional<Feed> spared;
+    if (busy && view_.layout().cells().size() > kFewCells) {
+      spared = co_await fetcher_.read_feed_from_follower(position_);
+    }
     // When the log is slow its nodes wait, since asking it themselves would only make it slower.
-    Result<Feed> feed = co_await attempt(fetcher_.read_feed(position_, kLastEpoch, kFeedWait));
+    Result<Feed> feed = co_await attempt([&]() -> Task<Feed> {
+      if (spared) co_return std::move(*spared);
+      co_return co_await fetcher_.read_feed(position_, kLastEpoch, kFeedWait);
+    });
+    busy = feed && feed->horizon.epoch > position_;
     if (feed) {
-      failing_ = !co_await attempt(fetch_round(feed.take()));
+      failing_ = !co_await attempt(fetch_round(feed.take(), /*from_leader=*/!spared));
       if (!failing_) continue;
     } else if (feed.error().code() == ErrorCode::kStale) {
       failing_ = true;
@@ -101,19 +126,19 @@ Task<> Relay::follow_forever() {
   }
 }
 
-Task<> Relay::fetch_round(Feed feed) {
+Task<> Relay::fetch_round(Feed feed, bool from_leader) {
   if (feed.horizon.epoch == position_) co_return;
   const Time started = env_.now();
-  std::set<NodeId> sources;
-  for (const CommittedChunk& chunk : feed.chunks) {
-    sources.insert(chunk.info.holders.front());
-  }
-  Round round{position_, cell_keys()};
-  // Where each node's share of a chunk is worth a message of its own, passing it through here would
-  // save none, and would make one thread carry all of the cell's writes.
-  const uint64_t largest = settings_.relayed_bytes * view_.layout().nodes().size();
-  round.delivery = std::make_shared<const Delivery>(co_await fetcher_.fetch(
-      Delivery::outline(std::move(feed), *round.keys), *round.keys, largest));
+  Round round{position_, offers_.cells().of(view_.cell())};
+  Delivery delivery = Delivery::outline(std::move(feed), round.cell->keys);
+  const size_t sources = take_offers(delivery, *round.cell);
+  delivery = co_await fetcher_.fetch(std::move(delivery), round.cell->keys,
+                                     largest_relayed(view_.layout(), settings_));
+  const uint64_t bytes = delivery.memory_bytes();
+  round.delivery = co_await offload_if_large(env_, bytes, [whole = std::move(delivery)]() mutable {
+    whole.merge_slices();
+    return std::make_shared<const Delivery>(std::move(whole));
+  });
   round.bytes = round.delivery->memory_bytes();
   position_ = round.delivery->horizon.epoch;
   cached_bytes_ += round.bytes;
@@ -126,30 +151,32 @@ Task<> Relay::fetch_round(Feed feed) {
   failing_ = false;
   progressed_.wake_all();
 
-  auto cell = view_.layout().cells().find(view_.cell());
-  const size_t nodes = cell == view_.layout().cells().end() ? 0 : cell->second.size();
-  co_await env_.sleep_until(started + (nodes + sources.size()) * kPausePerMessage +
-                            (std::max(nodes, kSmallCell) - kSmallCell) * kPausePerFurtherNode);
+  const size_t nodes = std::min(view_.cell_size(), kSmallCell);
+  const size_t other_cells = std::max<size_t>(view_.layout().cells().size(), 1) - 1;
+  co_await env_.sleep_until(started + (nodes + sources) * kPausePerMessage +
+                            other_cells * (from_leader ? kLeaderPausePerCell : kPausePerMessage));
+}
+
+size_t Relay::take_offers(Delivery& delivery, const CellKeys::Held& cell) {
+  std::set<NodeId> sources;
+  for (DeliveredWrite& write : std::exchange(delivery.writes, {})) {
+    const CommittedChunk& chunk = std::get<CommittedChunk>(write.content);
+    if (auto slices = offers_.take(chunk, cell)) {
+      for (TableBatch& slice : *slices) {
+        delivery.writes.push_back({write.epoch, std::move(slice)});
+      }
+    } else {
+      sources.insert(chunk.info.holders.front());
+      delivery.writes.push_back(std::move(write));
+    }
+  }
+  return sources.size();
 }
 
 void Relay::restart() {
   rounds_.clear();
   cached_bytes_ = 0;
   position_ = view_.epoch();
-}
-
-std::shared_ptr<const TableKeys> Relay::cell_keys() {
-  if (keys_) return keys_;
-  const Layout& layout = view_.layout();
-  TableKeys::Intervals intervals;
-  if (auto cell = layout.cells().find(view_.cell()); cell != layout.cells().end()) {
-    for (const NodeId node : cell->second) {
-      for (const Range* range : layout.ranges_on(node)) {
-        intervals[range->table].push_back(range->keys);
-      }
-    }
-  }
-  return keys_ = std::make_shared<const TableKeys>(std::move(intervals));
 }
 
 }  // namespace chunkwise

@@ -1,9 +1,10 @@
 // A cell's cache of recent deliveries. While nodes pull from it, it follows the log, fetches the
-// cell's slices of each chunk once, and hands each node its part. It holds nothing that cannot be
-// fetched again, so any node can take over. For the node's thread only.
+// cell's slices of each chunk unless it was offered them, and hands each node its part. It holds
+// nothing that cannot be fetched again, so any node can take over. For the node's thread only.
 #pragma once
 
 #include "ingest/fetcher.h"
+#include "ingest/offers.h"
 
 namespace chunkwise {
 
@@ -18,8 +19,9 @@ struct Pull {
   NodeId node;
   TableKeys keys;
   Epoch after;
+  Epoch wanted;  // By a reader. The relay waits a moment for it, rather than answer twice.
 
-  CW_FIELDS(node, keys, after)
+  CW_FIELDS(node, keys, after, wanted)
 };
 
 // Tells a relay that is merely waiting for the log from one that is gone.
@@ -29,29 +31,41 @@ struct PingRelay : Empty {
 };
 
 inline constexpr Duration kPullWait = 5s;
+// Its relay can afford to answer every node after every round.
+inline constexpr size_t kSmallCell = 8;
 
 class Relay {
  public:
-  Relay(Env& env, ClusterView& view, Fetcher& fetcher, const IngestSettings& settings);
+  Relay(Env& env, ClusterView& view, Fetcher& fetcher, Offers& offers,
+        const IngestSettings& settings);
 
  private:
   struct Round {
     Epoch after;
-    std::shared_ptr<const TableKeys> keys;
+    std::shared_ptr<const CellKeys::Held> cell;
     std::shared_ptr<const Delivery> delivery;
     uint64_t bytes = 0;
   };
+  // The rounds that answer a pull.
+  struct Selection {
+    std::vector<std::shared_ptr<const Delivery>> rounds;
+    uint64_t bytes = 0;     // An estimate of the puller's part.
+    bool has_room = false;  // For later rounds.
+  };
 
   Task<Pull::Reply> on_pull(Pull pull);
+  Selection select(const Pull& pull) const;
   Task<> wait_for_news(Epoch after);
   Task<> follow_forever();
-  Task<> fetch_round(Feed feed);
+  Task<> fetch_round(Feed feed, bool from_leader);
+  // Gives the number of nodes from which the rest must be fetched.
+  size_t take_offers(Delivery& delivery, const CellKeys::Held& cell);
   void restart();
-  std::shared_ptr<const TableKeys> cell_keys();
 
   Env& env_;
   ClusterView& view_;
   Fetcher& fetcher_;
+  Offers& offers_;
   const IngestSettings& settings_;
 
   std::deque<Round> rounds_;
@@ -63,8 +77,6 @@ class Relay {
   size_t open_pulls_ = 0;
   Time last_pull_;
   Signal wanted_;
-  std::shared_ptr<const TableKeys> keys_;  // Null after the layout changes.
-  std::shared_ptr<void> listening_;
 
   Service service_;
   Service pings_;

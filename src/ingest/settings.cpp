@@ -10,6 +10,8 @@ void IngestSettings::declare(Settings& settings) {
   settings.add("funnel_above", funnel_above,
                "Above this many batches a second in the cluster, small ones are packed by one node "
                "in each cell.");
+  settings.add("funnel_nodes", funnel_nodes,
+               "In a cluster of more nodes than this, they are at any rate.");
   settings.add("chunk_bytes", chunk_bytes, "An intake chunk is full at this size.", 1);
   settings.add("intake_bytes", intake_bytes,
                "The most that a node takes in writes and load pages at once; others wait.", 1);
@@ -19,6 +21,9 @@ void IngestSettings::declare(Settings& settings) {
                "Memory in which a holder keeps its newest intake chunks.");
   settings.add("delivery_bytes", delivery_bytes,
                "The most intake chunks that one round of delivery covers.", 1);
+  settings.add("pull_spacing", pull_spacing,
+               "The time between a busy node's pulls from its relay, for each node past eight in "
+               "its cell.");
   settings.add("relayed_bytes", relayed_bytes,
                "Nodes fetch an intake chunk themselves if it has more than this for each node.");
   settings.add("relay_cache_bytes", relay_cache_bytes,

@@ -12,11 +12,13 @@ class Settings;
 struct IngestSettings {
   Duration seal_interval = 10ms;
   uint32_t funnel_above = 2000;
+  uint32_t funnel_nodes = 1024;
   uint64_t chunk_bytes = uint64_t{1} << 20;
   uint64_t intake_bytes = uint64_t{256} << 20;
   uint64_t chunk_file_bytes = uint64_t{64} << 20;
   uint64_t chunk_cache_bytes = uint64_t{128} << 20;
   uint64_t delivery_bytes = uint64_t{32} << 20;
+  Duration pull_spacing = 2ms;
   uint64_t relayed_bytes = uint64_t{32} << 10;
   uint64_t relay_cache_bytes = uint64_t{64} << 20;
   uint64_t chunk_expiry_epochs = 10'000;

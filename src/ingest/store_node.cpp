@@ -32,12 +32,14 @@ struct StoreNode::Parts {
                 [this, &node] {
                   NodeReport report = host.report();
                   report.disk_failing = report.disk_failing || node.files->failing();
+                  report.chunks = holder.vouched();
                   return report;
                 }),
-          relay(node.env, node.view, node.fetcher, node.settings.ingest),
+          relay(node.env, node.view, node.fetcher, node.offers, node.settings.ingest),
           subscriber(node.env,
-                     {node.view, node.membership, pulse, node.fetcher, holder, *node.store, host},
-                     node.settings.storage),
+                     {node.view, node.log, node.membership, pulse, node.fetcher, holder,
+                      *node.store, host},
+                     node.settings.storage, node.settings.ingest),
           trimmer(node.env,
                   {node.member, node.state, node.overseer.census(), node.view, node.client,
                    node.fetcher, node.intake, node.slow},
@@ -78,7 +80,8 @@ struct StoreNode::Parts {
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
   SlowNodes slow{env, view};
   Fetcher fetcher{env, view, members, slow, settings.ingest};
-  Intake intake{env, view, log, client, slow, settings.cluster, settings.ingest};
+  Offers offers{env, view, settings.ingest};
+  Intake intake{env, view, log, client, slow, offers, settings.cluster, settings.ingest};
   BulkLoader loader{env, view, client, intake, slow, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
@@ -204,7 +207,7 @@ const Census& StoreNode::census() const {
 bool StoreNode::trimming_is_urgent() const {
   const Horizon& horizon = parts_->state.horizon();
   return std::max(horizon.untrimmed_bytes, horizon.parked_bytes) >
-         parts_->settings.cluster.max_untrimmed_bytes / 4 * 3;
+         parts_->settings.cluster.untrimmed_limit(leader_layout().nodes().size()) / 4 * 3;
 }
 
 bool StoreNode::holds_chunks(NodeId node) const {

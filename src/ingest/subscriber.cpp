@@ -26,8 +26,9 @@ ColumnSet columns_needed(const View& view) {
 
 }  // namespace
 
-Subscriber::Subscriber(Env& env, Neighbours neighbours, const StorageSettings& settings)
-    : env_(env), node_(neighbours), settings_(settings) {
+Subscriber::Subscriber(Env& env, Neighbours neighbours, const StorageSettings& storage,
+                       const IngestSettings& settings)
+    : env_(env), node_(neighbours), storage_(storage), settings_(settings) {
   tasks_.spawn(follow_forever());
   tasks_.spawn(catch_up_forever());
 }
@@ -37,8 +38,9 @@ Task<> Subscriber::follow_forever() {
     co_await wait_for_memory();
     const Epoch before = node_.view.epoch();
     const Result<> followed = co_await attempt(follow_once());
-    if (followed) continue;
-    if (followed.error().code() == ErrorCode::kStale) {
+    if (followed) {
+      co_await wait_for_turn();
+    } else if (followed.error().code() == ErrorCode::kStale) {
       CW_PROBE("ingest.view_behind_trim");
       co_await node_.membership.reload_layout(before.next());
       node_.host.follow_view();
@@ -46,6 +48,16 @@ Task<> Subscriber::follow_forever() {
       co_await env_.sleep(kRetryDelay);
     }
   }
+}
+
+// The nodes of a large cell pull seldom, but at once for a reader unless readers keep coming.
+Task<> Subscriber::wait_for_turn() {
+  const size_t nodes = node_.view.cell_size();
+  if (nodes <= kSmallCell) co_return;
+  const Duration gap = static_cast<int64_t>(nodes - kSmallCell) * settings_.pull_spacing;
+  if (!co_await within(2 * gap, node_.view.until_wanting())) co_return;
+  co_await env_.sleep_until(pulls_.ready());
+  pulls_.count(env_.now(), gap);
 }
 
 Task<> Subscriber::follow_once() {
@@ -64,13 +76,19 @@ Task<> Subscriber::follow_once() {
   const Arrival arrival = (co_await sources.next()).result.take();
   if (!arrival.delivery) co_return;
   if (arrival.direct) ++direct_deliveries_;
-  apply(position, *arrival.delivery);
-  node_.view.advance(arrival.delivery->changes, arrival.delivery->horizon);
+  const Delivery& delivery = *arrival.delivery;
+  apply(position, delivery);
+  if (delivery.horizon.epoch > position.complete) {
+    node_.holder.note_epochs(position.complete, delivery.horizon.epoch,
+                             delivery.held_by(node_.view.self()));
+    node_.log.note_progress();
+  }
+  node_.view.advance(delivery.changes, delivery.horizon);
   node_.host.follow_view();
 }
 
 Task<Subscriber::Arrival> Subscriber::from_relay(const Position& position) {
-  const Pull pull{node_.view.self(), position.keys, position.complete};
+  const Pull pull{node_.view.self(), position.keys, position.complete, node_.view.wanted()};
   while (true) {
     auto reply = co_await attempt(env_.rpc().call(node_.pulse.monitor(), pull, kPullWait + 2s));
     if (reply) {
@@ -180,15 +198,13 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
   }
   node_.host.apply(position.keys, position.complete, delivery.horizon.epoch, changes,
                    TableKeys(std::move(lacking)));
-  if (auto held = delivery.committed.find(node_.view.self()); held != delivery.committed.end()) {
-    for (const ChunkRef& chunk : held->second) {
-      node_.holder.note_commit(chunk);
-    }
+  for (const ChunkRef& chunk : delivery.held_by(node_.view.self())) {
+    node_.holder.note_commit(chunk);
   }
 }
 
 Task<> Subscriber::wait_for_memory() {
-  while (node_.store.memory_bytes() > 2 * settings_.memory_bytes) {
+  while (node_.store.memory_bytes() > 2 * storage_.memory_bytes) {
     CW_PROBE("ingest.delivery_held_back");
     co_await env_.sleep(10ms);
   }

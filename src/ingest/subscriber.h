@@ -12,6 +12,7 @@
 #include "ingest/chunk_holder.h"
 #include "ingest/local_read.h"
 #include "ingest/relay.h"
+#include "io/pacer.h"
 
 namespace chunkwise {
 
@@ -19,6 +20,7 @@ class Subscriber {
  public:
   struct Neighbours {
     ClusterView& view;
+    LogClient& log;
     Membership& membership;
     Pulse& pulse;
     Fetcher& fetcher;
@@ -27,7 +29,8 @@ class Subscriber {
     ReplicaHost& host;
   };
 
-  Subscriber(Env& env, Neighbours neighbours, const StorageSettings& settings);
+  Subscriber(Env& env, Neighbours neighbours, const StorageSettings& storage,
+             const IngestSettings& settings);
 
   // See StoreNode::read.
   Task<LocalRead> read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,
@@ -41,6 +44,7 @@ class Subscriber {
   };
 
   Task<> follow_forever();
+  Task<> wait_for_turn();
   Task<> follow_once();
   Task<Arrival> from_relay(const Position& position);
   Task<Arrival> from_sources(const Position& position, Duration wait);
@@ -57,11 +61,13 @@ class Subscriber {
 
   Env& env_;
   Neighbours node_;
-  const StorageSettings& settings_;
+  const StorageSettings& storage_;
+  const IngestSettings& settings_;
 
   std::optional<TableKeys> joining_;  // They have caught up, but for the stream's last few epochs.
   uint64_t direct_deliveries_ = 0;
   int relay_failures_ = 0;
+  Pacer pulls_;  // Those that a reader waits for.
 
   TaskGroup tasks_;
 };

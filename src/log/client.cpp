@@ -39,6 +39,10 @@ class LogClient::Impl {
     if (stamp.epoch > seen_.epoch) seen_ = stamp;
   }
 
+  void note_progress() {
+    if (answered_) answered_ = env_.now();
+  }
+
   Task<LogReply> propose(Bytes command, Time deadline) {
     if (command.size() > kMaxCommandBytes) {
       throw Error(ErrorCode::kLimitExceeded,
@@ -220,6 +224,9 @@ bool LogClient::shares_leader(Stamp stamp) const {
 }
 void LogClient::note(Stamp stamp) {
   impl_->note(stamp);
+}
+void LogClient::note_progress() {
+  impl_->note_progress();
 }
 const Address& LogClient::leader() const {
   return impl_->finder().leader();

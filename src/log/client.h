@@ -46,6 +46,8 @@ class LogClient {
   // The newest stamp that this client has seen, and a way to tell it of one that another node has.
   Stamp seen() const;
   void note(Stamp stamp);
+  // Tells it that the log has just been seen to commit, which saves its next command a round trip.
+  void note_progress();
   // Whether the leader that wrote that one wrote `stamp` too.
   bool shares_leader(Stamp stamp) const;
 

@@ -89,7 +89,8 @@ class LogMember::Impl {
       work_.notify();
       return Empty{};
     });
-    service_.serve<raft::Propose>([this](raft::Propose call) { return propose(std::move(call)); });
+    service_.serve<raft::Propose>(
+        [this](raft::Propose call, const Address& from) { return propose(std::move(call), from); });
     service_.serve<raft::Read>([this](raft::Read call) { return read(std::move(call)); });
     service_.serve<raft::Locate>([this](raft::Locate call) { return locate(call); });
     service_.serve<raft::TrustDisk>([this](raft::TrustDisk /*call*/) {
@@ -116,7 +117,8 @@ class LogMember::Impl {
         env_.halt(applied.error().what());
       }
       note_leader();
-      if (is_leader()) proposals_.seal(*raft_, settings_.message_bytes);
+      std::optional<Time> seal_again;
+      if (is_leader()) seal_again = proposals_.seal(*raft_, settings_.message_bytes, env_.now());
       for (const raft::Envelope& envelope : raft_->take_messages()) {
         env_.rpc().notify(envelope.to, envelope.message);
       }
@@ -124,7 +126,12 @@ class LogMember::Impl {
         tasks_.spawn(store(std::move(write->first), std::move(write->second)));
       }
       changed_.wake_all();
-      co_await work_.wait();
+      if (seal_again) {
+        CW_PROBE("log.entry_paced");
+        co_await until(*seal_again, work_.wait());
+      } else {
+        co_await work_.wait();
+      }
     }
   }
 
@@ -212,7 +219,7 @@ class LogMember::Impl {
     return stamp.epoch <= applied_.epoch && raft_->log().contains(stamp);
   }
 
-  Task<Answer> propose(raft::Propose call) {
+  Task<Answer> propose(raft::Propose call, Address from) {
     const Term term = co_await established_term();
     if (!has_applied(call.seen)) {
       // It may only be a leader that has been replaced.
@@ -225,7 +232,7 @@ class LogMember::Impl {
           fmt::format("{} leads the log, and {}", env_.address(), read.error().what());
       co_return Answer{.reply = {applied_, reason}, .refusal = ErrorCode::kInvalidInput};
     }
-    const Future<LogReply> reply = proposals_.add(std::move(call.command));
+    const Future<LogReply> reply = proposals_.add(std::move(call.command), from, env_.now());
     work_.notify();
     co_return Answer{co_await reply.take(), voters()};
   }

@@ -10,10 +10,20 @@ constexpr size_t kMaxWaiting = 16384;
 constexpr uint64_t kMaxWaitingBytes = 2 * kMaxCommandBytes;
 // One on the disks and one on its way to them. More would only make more epochs for the relays.
 constexpr size_t kEntriesInFlight = 2;
+constexpr size_t kFewSenders = 8;
+constexpr Duration kGapPerFurtherSender = 400us;
+constexpr Duration kLongestGap = 10ms;
 
 }  // namespace
 
-Future<LogReply> Proposals::add(Bytes command) {
+Future<LogReply> Proposals::add(Bytes command, const Address& from, Time now) {
+  if (now - counting_from_ > 1s) {
+    const size_t further = std::max(senders_.size(), kFewSenders) - kFewSenders;
+    gap_ = std::min<Duration>(further * kGapPerFurtherSender, kLongestGap);
+    senders_.clear();
+    counting_from_ = now;
+  }
+  senders_.insert(from);
   if (waiting_.size() >= kMaxWaiting || waiting_bytes_ + command.size() > kMaxWaitingBytes) {
     CW_PROBE("log.overloaded");
     throw Error(ErrorCode::kOverloaded, "its leader has {} commands waiting", waiting_.size());
@@ -22,8 +32,10 @@ Future<LogReply> Proposals::add(Bytes command) {
   return waiting_.emplace_back(std::move(command)).promise.future();
 }
 
-void Proposals::seal(Raft& leader, uint64_t entry_bytes) {
+std::optional<Time> Proposals::seal(Raft& leader, uint64_t entry_bytes, Time now) {
   while (!waiting_.empty() && sealed_.size() < kEntriesInFlight && !leader.handing_over()) {
+    if (now < pacer_.ready() && waiting_bytes_ < entry_bytes) return pacer_.ready();
+    if (now >= pacer_.ready()) pacer_.count(now, gap_);
     Sealed& sealed = sealed_.emplace_back();
     std::vector<Bytes> commands;
     uint64_t bytes = 0;
@@ -35,6 +47,7 @@ void Proposals::seal(Raft& leader, uint64_t entry_bytes) {
     waiting_bytes_ -= bytes;
     sealed.stamp = leader.append(std::move(commands));
   }
+  return std::nullopt;
 }
 
 void Proposals::answer(Stamp stamp, std::vector<Bytes> replies) {

@@ -1,10 +1,13 @@
 // A leader's commands, from their arrival to their replies. Those that arrive while earlier entries
-// are being committed share the next entry. For the node's thread only.
+// are being committed share the next entry. An entry costs the leader a dozen messages, so they
+// are also spaced out while many nodes send commands. For the node's thread only.
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "io/future.h"
+#include "io/pacer.h"
 #include "log/client.h"
 #include "log/raft.h"
 
@@ -13,9 +16,10 @@ namespace chunkwise::raft {
 class Proposals {
  public:
   // Throws kOverloaded if too much is waiting.
-  Future<LogReply> add(Bytes command);
-  // Appends as many entries as may be in flight.
-  void seal(Raft& leader, uint64_t entry_bytes);
+  Future<LogReply> add(Bytes command, const Address& from, Time now);
+  // Appends as many entries as may be in flight. If it is too soon for one, gives when to try
+  // again.
+  std::optional<Time> seal(Raft& leader, uint64_t entry_bytes, Time now);
   // Called for every epoch that is applied.
   void answer(Stamp stamp, std::vector<Bytes> replies);
   // Those that were appended may still be committed.
@@ -34,6 +38,11 @@ class Proposals {
   std::deque<Waiting> waiting_;
   uint64_t waiting_bytes_ = 0;
   std::deque<Sealed> sealed_;
+
+  std::set<Address> senders_;  // Since `counting_from_`.
+  Time counting_from_;
+  Duration gap_{};
+  Pacer pacer_;
 };
 
 }  // namespace chunkwise::raft

@@ -35,6 +35,17 @@ void expect_refusal(const RecordBatch& batch, const std::string& message) {
   EXPECT_THAT([&] { WriteBatch::make(table(), batch); }, ThrowsMessage<Error>(HasSubstr(message)));
 }
 
+TEST(WriteBatch, MergingIsLikeOneBatchOfAllTheOperations) {
+  const std::vector<std::vector<Field>> first{{2.0, "old"sv, int64_t{7}}, {3.0, "c"sv, Field()}};
+  const std::vector<std::vector<Field>> second{
+      {3.0, ""sv, Field()}, {2.0, "new"sv, Field()}, {1.0, "a"sv, int64_t{9}}};
+  const WriteBatch a = WriteBatch::make(table(), records(first));
+  const WriteBatch b = WriteBatch::make(table(), records(second), "\1\0\0"sv);
+  EXPECT_EQ(encode(WriteBatch::merge(std::array{&a, &b})), encode(b));
+  const WriteBatch expected = WriteBatch::make(table(), records({first[1], first[0], second[2]}));
+  EXPECT_EQ(encode(WriteBatch::merge(std::array{&b, &a})), encode(expected));
+}
+
 TEST(WriteBatch, KeepsTheLastOperationOnEachKeyInKeyOrder) {
   const RecordBatch given =
       records({{"old"sv, 2.0}, {"gone"sv, 1.0}, {"new"sv, 2.0}, {""sv, 1.0}, {"c"sv, 3.0}}, {1, 0});

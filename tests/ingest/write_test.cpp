@@ -29,6 +29,29 @@ TEST_F(Writes, EachSnapshotHasExactlyItsBatchesInEveryCell) {
   expect_everywhere(second, {{5, 2}, {15, 1}, {25, 2}, {35, 1}});
 }
 
+TEST_F(Writes, ALargeCellIsOfferedThemAndItsHoldersVouchForThem) {
+  start(12);
+  create_table({10, 20, 30});
+  simulator.run_for(1s);
+  const auto sent = [&](std::string_view method) {
+    uint64_t messages = 0;
+    for (size_t index = 0; index < 12; ++index) {
+      const auto& methods = machine(index).env().rpc().statistics().methods;
+      if (methods.contains(method)) messages += methods.at(method).messages_sent;
+    }
+    return messages;
+  };
+  Epoch last;
+  for (int64_t value = 1; value < 12; ++value) {
+    last = write(value, {{5, value}, {35, value}});
+    expect_everywhere(last, {{5, value}, {35, value}});
+  }
+  simulator.run_for(5s);
+  EXPECT_TRUE(node(0).chunks_whole_through(last));
+  EXPECT_EQ(sent(ReadSlices::kMethod), 0);
+  EXPECT_EQ(sent(KeepChunks::kMethod), 0);
+}
+
 TEST_F(Writes, ARetryOnAnotherNodeAppliesOnce) {
   start(3);
   create_table();

@@ -69,9 +69,8 @@ std::string Meter::role_of(const Machine& machine) const {
   StoreNode& store = machine.server().store;
   if (store.member().is_leader()) return "leader";
   if (std::ranges::count(store.member().voters(), machine.node.address()) > 0) return "voter";
-  const auto& methods = machine.node.env().rpc().statistics().methods;
-  const auto pulls = methods.find("ingest.pull");
-  return pulls != methods.end() && pulls->second.serving > 0 ? "relay" : "other";
+  const ClusterView& view = store.view();
+  return view.self() && view.monitor_of(view.cell()) == view.self() ? "relay" : "other";
 }
 
 }  // namespace chunkwise::simulation

@@ -1,0 +1,27 @@
+// The keys that each cell holds, by this node's view. For the node's thread only.
+#pragma once
+
+#include "cluster/cluster_view.h"
+
+namespace chunkwise {
+
+class CellKeys {
+ public:
+  struct Held {
+    TableKeys keys;
+    uint64_t digest = 0;  // By which two nodes can tell that they mean the same keys.
+  };
+
+  explicit CellKeys(ClusterView& view);
+
+  std::shared_ptr<const Held> of(CellId cell);
+
+ private:
+  void forget(const LayoutChange* change);
+
+  const ClusterView& view_;
+  std::map<CellId, std::shared_ptr<const Held>> known_;
+  std::shared_ptr<void> listening_;
+};
+
+}  // namespace chunkwise
