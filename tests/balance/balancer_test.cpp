@@ -131,13 +131,13 @@ TEST_F(BalancerTest, TheTailOfGrowingKeysVisitsEveryNode) {
 TEST_F(BalancerTest, MuchReadKeysEndUpOnMoreNodes) {
   fill();
   const KeyInterval hot = layout().ranges_in(table)[5]->keys;
-  std::set<NodeId> holders;
+  std::map<NodeId, double> holders;  // With the share of those keys that each has.
   for (int second = 0; second < 180; ++second) {
     holders.clear();
     const std::vector<const Range*> ranges = layout().ranges_in(table, hot);
     for (const Range* range : ranges) {
       for (const NodeId node : range->nodes()) {
-        holders.insert(node);
+        holders[node] += 1.0 / static_cast<double>(ranges.size());
         StoreNode& holder =
             simulator.node(layout().node(node)->address).program<BalancedNode>().store;
         holder.note_read(table, range->keys, Duration(1s) / ranges.size());
@@ -145,7 +145,12 @@ TEST_F(BalancerTest, MuchReadKeysEndUpOnMoreNodes) {
     }
     simulator.run_for(1s);
   }
-  EXPECT_GE(holders.size(), kNodes - 1);
+  // They end up as four ranges, so some node must have two. Whether six, seven or eight nodes then
+  // have any is a matter of chance, and makes no job faster.
+  EXPECT_GE(holders.size(), 6U);
+  for (const auto& [node, share] : holders) {
+    EXPECT_LE(share, 0.5) << node.value;
+  }
 }
 
 // There is no spare, and every range has lost a copy.
