@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "program/leaders.h"
 #include "program/packing.h"
 #include "program/program.h"
 
@@ -46,6 +47,7 @@ struct VariableFacts {
   // For a list that the loop only appends to.
   std::optional<BestOnly> best_only;
   bool exact_sum_only = false;  // Only math.fsum reads it.
+  Leaders leaders;  // For an empty dict of which later code sees only the greatest values.
 
   // It is held in the cluster. Its `value` is then unbound, and it is not `opaque`.
   std::optional<HeldShape> held;
@@ -101,6 +103,7 @@ struct Log {
   bool has_entries = false;
   bool may_hold = false;  // Its first variable.
   bool is_large = false;  // Likewise.
+  Leaders leaders;        // Of its one sink, unless the pass stops.
 };
 
 // The source is joined with these columns of a held variable, at its leading key.

@@ -4,6 +4,7 @@
 
 #include "analysis/cell_writer.h"
 #include "analysis/layouts.h"
+#include "analysis/leaders.h"
 #include "analysis/stages.h"
 #include "program/compare.h"
 
@@ -233,6 +234,7 @@ IndexSet add_logs(Split& split, Basis basis, Plan& plan) {
       plan.restore ? variables_in(loop.program.functions[*plan.restore]) : IndexSet{};
   std::vector<Log> logs = find_logs(split, basis.state, restored);
   if (logs.empty() && plan.logs.empty()) return {};
+  mark_leaders(loop, basis.arguments, logs);
   basis.split = loop;
   const auto shared = std::make_shared<Basis>(std::move(basis));
   plan.basis = shared;

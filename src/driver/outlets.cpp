@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "runtime/group_index.h"
+#include "runtime/leaders.h"
 
 namespace chunkwise {
 namespace {
@@ -19,6 +20,9 @@ constexpr int64_t kMaxPosition = int64_t{1} << 62;
 constexpr uint64_t kCostOfLoggedCall = 16;
 // A piece with this share of the calls that the driver takes expects there to be too many.
 constexpr uint64_t kExpectedPieces = 16;
+// Merging a group that is never replayed costs this many times less.
+constexpr uint64_t kUnreplayedPerCall = 16;
+constexpr uint64_t kGroupsWorthAGuess = 1024;
 
 bool has_sink(const Log& log, SinkIndex sink) {
   return std::ranges::count(log.sinks, sink) != 0;
@@ -73,6 +77,8 @@ Outlets::Outlets(const Plan& plan, TableLink& source, int64_t position_bound, Pa
     if (!context.may_regroup && log.must_stay) throw CannotRegroup{"its state must be regrouped"};
     if (!context.may_regroup) continue;
     Outlet& outlet = outlets_.emplace_back(Outlet{.log = &log, .is_forced = log.must_stay});
+    outlet.leaders = log.leaders;
+    outlet.leaders.guess_from = std::min(kGroupsWorthAGuess, Holding::threshold / kExpectedPieces);
     // A stage that follows an exchange is dear to run twice, and has no folds to spoil.
     if (log.must_stay || plan.stride != 0) find_route(outlet);
   }
@@ -85,6 +91,7 @@ Outlets::Outlets(const Plan& plan, TableLink& source, int64_t position_bound, Pa
 
 void Outlets::find_route(Outlet& outlet) {
   outlet.route = choose_route(plan_, *outlet.log, seen_);
+  outlet.leaders = {};
   outlet.is_limited = outlet.route && !outlet.is_forced;
   context_.has_regrouped |= outlet.route.has_value();
   if (!outlet.route && outlet.log->must_stay) {
@@ -113,6 +120,11 @@ void Outlets::configure(RoundArguments& arguments) const {
   for (const Outlet& outlet : outlets_) {
     for (const SinkIndex sink : outlet.log->sinks) {
       if (outlet.is_limited) options[sink].most_rows = most_rows_of(*outlet.log);
+    }
+    if (outlet.leaders.count > 0) {
+      SinkOptions& own = options[outlet.log->sinks[0]];
+      own.leaders = outlet.leaders;
+      own.most_rows *= kUnreplayedPerCall;
     }
     if (!outlet.route) continue;
     for (const SinkIndex sink : outlet.route->ordered_sums) {
@@ -144,6 +156,24 @@ void Outlets::learn(const Misfit& misfit) {
     outlet.is_forced = true;
     find_route(outlet);
   }
+}
+
+bool Outlets::keep_leaders(Link& link) {
+  bool are_known = true;
+  for (Outlet& outlet : outlets_) {
+    if (outlet.leaders.count == 0 || link.calls.empty()) continue;
+    CallTable& table = link.calls[outlet.log->sinks[0]];
+    if (link.end == LinkEnd::kStop || context_.stopping) {
+      // The driver goes on with the loop, so any group may yet lead.
+      are_known &= table.hidden == 0 && !outlet.leaders.by_leading_key;
+      outlet.leaders = {};
+    } else if (!chunkwise::keep_leaders(outlet.leaders, table)) {
+      CW_PROBE("hidden groups might have led");
+      are_known = false;
+      outlet.leaders.guess_from = UINT64_MAX;
+    }
+  }
+  return are_known;
 }
 
 // The calls that pieces kept become one more run.

@@ -50,6 +50,10 @@ class Outlets {
   // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
 
+  // Drops the groups that the job will not see. False if the rounds must be run again, as they have
+  // dropped some that it may.
+  bool keep_leaders(Link& link);
+
   // Takes the logs that have left out of the pass's link. Throws Misfit and CannotRegroup.
   std::vector<GatheredLog> gather(Link& link);
 
@@ -59,6 +63,7 @@ class Outlets {
     std::optional<LogRoute> route;
     bool is_forced = false;  // Or else it leaves only if some piece has many calls.
     bool is_limited = true;
+    Leaders leaders;  // None once it has a route.
   };
 
   void find_route(Outlet& outlet);

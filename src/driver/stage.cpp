@@ -93,6 +93,7 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     try {
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
+      if (!outlets.keep_leaders(link_)) continue;
       std::vector<GatheredLog> logs = outlets.gather(link_);
       judge(rounds.serial_records());
       return logs;

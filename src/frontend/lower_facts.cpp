@@ -179,6 +179,7 @@ void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
   const std::string& name = program_.variables[index].name;
   if (scope.introspects || scope.escaping.contains(name)) return;
   facts.used_after = read_after(*frame->loop, name);
+  facts.leaders = find_leaders(index);
   const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
   const bool rebound = assumptions_.assigned.contains(result_.places[index]);
   const OrderHolder holder = holder_of(flow, index, facts.value, rebound);

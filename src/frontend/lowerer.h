@@ -72,6 +72,7 @@ class Lowerer {
   Value with_factories(const Value& value);
 
   void describe_uses(VariableIndex index, ClassFlow& flow);
+  Leaders find_leaders(VariableIndex index);
   void describe_model_lists();
   std::string library_callee(const Activation& frame, const Node& callee);
 

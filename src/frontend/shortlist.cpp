@@ -65,14 +65,6 @@ bool read_options(const Node& call, Shortlist& shortlist) {
   });
 }
 
-// `k`, if the value is used as value[:k].
-const Node* end_of_slice(const Node& value) {
-  const Node& user = *value.parent;
-  if (user.kind != Syntax::kSubscript || value.role != "value" || user.word("ctx") != "Load")
-    return nullptr;
-  return user.at("slice").fields.size() == 1 ? user.at("slice").child("upper") : nullptr;
-}
-
 bool same_limit(const Node* left, const Node* right) {
   if (left == nullptr || right == nullptr || left->kind != right->kind) return false;
   return left->kind == Syntax::kConstant ? left->constant.equal(right->constant)
@@ -121,6 +113,13 @@ bool is_measured(const Node& use, const Resolver& resolve) {
 }
 
 }  // namespace
+
+const Node* end_of_slice(const Node& value) {
+  const Node& user = *value.parent;
+  if (user.kind != Syntax::kSubscript || value.role != "value" || user.word("ctx") != "Load")
+    return nullptr;
+  return user.at("slice").fields.size() == 1 ? user.at("slice").child("upper") : nullptr;
+}
 
 std::optional<Shortlist> find_shortlist(const Node& loop, const std::string& name,
                                         const Resolver& resolve) {

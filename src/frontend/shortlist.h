@@ -20,6 +20,9 @@ struct Shortlist {
   std::vector<const Node*> lengths;  // The calls of len(), which must count the other items too.
 };
 
+// `k`, if the value is used as value[:k].
+const Node* end_of_slice(const Node& value);
+
 // `name` is a local of the loop's function.
 std::optional<Shortlist> find_shortlist(const Node& loop, const std::string& name,
                                         const Resolver& resolve);

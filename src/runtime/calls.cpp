@@ -65,6 +65,27 @@ std::vector<Value>& ValueColumn::boxed() {
   return std::get<2>(storage_);
 }
 
+ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows) {
+  if (const auto* integers = column.integers()) return ValueColumn(pick(*integers, rows));
+  if (const auto* floats = column.floats()) return ValueColumn(pick(*floats, rows));
+  ValueColumn picked;
+  for (const uint32_t row : rows) {
+    picked.push_back(column.at(row));
+  }
+  return picked;
+}
+
+CallTable pick(const CallTable& table, std::span<const uint32_t> rows) {
+  CallTable picked{.ticks = pick(table.ticks, rows)};
+  for (const ValueColumn& column : table.keys) {
+    picked.keys.push_back(pick(column, rows));
+  }
+  for (const ValueColumn& column : table.operands) {
+    picked.operands.push_back(pick(column, rows));
+  }
+  return picked;
+}
+
 void verify(const CallTable& table, const Sink& sink) {
   const size_t rows = table.size();
   const auto fits = [&](const std::vector<ValueColumn>& columns, size_t count) {
@@ -75,6 +96,7 @@ void verify(const CallTable& table, const Sink& sink) {
       fits(table.keys, sink.keys) && fits(table.operands, sink.operands) &&
       table.addend_rows.size() == table.addends.size() &&
       std::ranges::all_of(table.addend_rows, [&](uint32_t row) { return row < rows; }) &&
+      table.hidden_of.size() == (table.hidden == 0 ? 0 : rows) &&
       (table.rough.empty() || table.rough.size() == rows) &&
       std::ranges::is_sorted(table.runs, {}, &FloatRun::position) &&
       (table.runs.empty() || table.runs.back().position < table.addends.size());

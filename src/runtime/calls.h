@@ -1,6 +1,7 @@
 // The part of an effect log that belongs to one sink, by column, after its fold.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <stdexcept>
@@ -71,9 +72,15 @@ struct CallTable {
   std::vector<double> rough;   // By row, in place of the addends, until the sum's start is known.
   std::vector<FloatRun> runs;  // By position.
 
+  // Of a kSum that has dropped groups (runtime/leaders.h): the most that one which is not listed
+  // may total and, by row, the most that a total may be too small by. Zero if it is exact.
+  uint64_t hidden = 0;
+  std::vector<uint64_t> hidden_of;
+
   size_t size() const { return ticks.size(); }
 
-  CW_FIELDS(ticks, keys, operands, magnitude, has_bools, addend_rows, addends, rough, runs)
+  CW_FIELDS(ticks, keys, operands, magnitude, has_bools, addend_rows, addends, rough, runs, hidden,
+            hidden_of)
 };
 
 // Some of a kSum's addends, all floats, with the rows that their groups will have in its table.
@@ -82,6 +89,17 @@ struct FloatAddends {
   std::span<const double> values;
   size_t groups = 0;  // So far.
 };
+
+template <class T>
+std::vector<T> pick(const std::vector<T>& values, std::span<const uint32_t> rows) {
+  std::vector<T> picked(rows.size());
+  std::ranges::transform(rows, picked.begin(), [&](uint32_t row) { return values[row]; });
+  return picked;
+}
+
+ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows);
+// Only their ticks, keys and operands.
+CallTable pick(const CallTable& table, std::span<const uint32_t> rows);
 
 // Throws kCorrupt unless `table` has the shape that `sink` gives it.
 void verify(const CallTable& table, const Sink& sink);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "program/leaders.h"
 #include "program/program.h"
 #include "runtime/calls.h"
 
@@ -16,8 +17,9 @@ struct SinkOptions {
   bool ordered = false;  // kSum: list the addends even if they are all ints.
   // More calls than this are too many for the driver (runtime/outputs.h).
   uint64_t most_rows = UINT64_MAX;
+  Leaders leaders;
 
-  CW_FIELDS(limit, ordered, most_rows)
+  CW_FIELDS(limit, ordered, most_rows, leaders)
 };
 
 class SinkFolder;

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "program/compare.h"
+#include "runtime/leaders.h"
 #include "runtime/partial.h"
 
 namespace chunkwise {
@@ -88,6 +89,7 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
   }
   check_sizes(options, fused.calls);
   CW_CHECK(!is_over);
+  drop_stragglers(options, fused.calls);
   return fused;
 }
 

@@ -20,34 +20,6 @@ std::string_view bytes_of(const std::vector<T>& values) {
   return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)};
 }
 
-template <class T>
-std::vector<T> pick(const std::vector<T>& values, std::span<const uint32_t> rows) {
-  std::vector<T> picked(rows.size());
-  std::ranges::transform(rows, picked.begin(), [&](uint32_t row) { return values[row]; });
-  return picked;
-}
-
-ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows) {
-  if (const auto* integers = column.integers()) return ValueColumn(pick(*integers, rows));
-  if (const auto* floats = column.floats()) return ValueColumn(pick(*floats, rows));
-  ValueColumn picked;
-  for (const uint32_t row : rows) {
-    picked.push_back(column.at(row));
-  }
-  return picked;
-}
-
-CallTable pick(const CallTable& table, std::span<const uint32_t> rows) {
-  CallTable picked{.ticks = pick(table.ticks, rows)};
-  for (const ValueColumn& column : table.keys) {
-    picked.keys.push_back(pick(column, rows));
-  }
-  for (const ValueColumn& column : table.operands) {
-    picked.operands.push_back(pick(column, rows));
-  }
-  return picked;
-}
-
 const ValueColumn& argument_of(const CallTable& calls, size_t index) {
   const size_t keys = calls.keys.size();
   return index < keys ? calls.keys[index] : calls.operands.at(index - keys);

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "runtime/float_sum.h"
 #include "runtime/group_index.h"
+#include "runtime/leaders.h"
 
 namespace chunkwise {
 namespace {
@@ -233,7 +234,8 @@ class PieceRunner {
         if (const auto stream = open_stream(sink)) stream->finish(table);
       }
     }
-    for (const Link& link : links_) {
+    for (Link& link : links_) {
+      drop_stragglers(arguments_.inputs.sinks, link.calls);
       check_sizes(arguments_.inputs.sinks, link.calls);
     }
     return std::move(links_);

@@ -3,6 +3,7 @@
 
 #include "runtime/float_sum.h"
 #include "runtime/folder.h"
+#include "runtime/leaders.h"
 #include "runtime/totals.h"
 
 namespace chunkwise {
@@ -47,6 +48,7 @@ class SumFolder : public SinkFolder {
     } else if (was_listed) {
       list_zeros(table, groups);
     }
+    add_hidden(table_, table, groups);
     table_.magnitude += table.magnitude;
     table_.has_bools = table_.has_bools || table.has_bools;
   }
