@@ -5,10 +5,7 @@
 
 import argparse
 import json
-import math
 import os
-import random
-import signal
 import statistics
 import subprocess
 import sys
@@ -96,13 +93,11 @@ class Peaks(threading.Thread):
 
 @contextmanager
 def cluster(options: argparse.Namespace) -> Iterator[Path]:
-    if options.dir:
-        yield options.dir
-        return
-    with tempfile.TemporaryDirectory() as folder:
-        start(Path(folder), options)
+    with tempfile.TemporaryDirectory() as temporary:
+        folder = options.dir or Path(temporary)
+        start(folder, options)
         try:
-            yield Path(folder)
+            yield folder
         finally:
             subprocess.run([find_program(), "down", "--dir", folder], check=True)
 
@@ -118,20 +113,15 @@ def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Na
         for _ in range(options.runs):
             started = time.perf_counter()
             run = table.submit(function, parameters, timeout=options.timeout)
-            if options.kill and seconds:
-                time.sleep(seconds[0] / 2)
-                os.kill(random.choice(nodes_of(folder))["pid"], signal.SIGKILL)
             value = run.result()
             seconds.append(time.perf_counter() - started)
             peaks.done.set()
-            if options.kill:
-                start(folder, options)
     except chunkwise.Error as error:
         print(f"{function.__name__:22} {type(error).__name__}: {error}", flush=True)
         return
     finally:
         peaks.done.set()
-    cpu = math.nan if options.kill else (cpu_seconds_of(folder) - cpu_before) / options.runs
+    cpu = (cpu_seconds_of(folder) - cpu_before) / options.runs
     if options.check and not identical(value, function(narrow.Records(dataset), **parameters)):
         raise SystemExit(f"{function.__name__} gave a wrong answer")
     passes = (run.receipt or {})["passes"]
@@ -156,11 +146,10 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--set", action="append", default=[], help="a setting, as name=value")
-    parser.add_argument("--dir", type=Path, help="of a running cluster, which keeps the table")
+    parser.add_argument("--dir", type=Path, help="keeps the table for the next time")
     parser.add_argument("--runs", type=int, default=4, help="the first is reported apart")
     parser.add_argument("--timeout", type=float, default=600)
     parser.add_argument("--check", action="store_true", help="compare with CPython, which is slow")
-    parser.add_argument("--kill", action="store_true", help="a node, halfway through later runs")
     parser.add_argument("--passes", action="store_true", help="show each receipt's passes")
     options = parser.parse_args()
     with cluster(options) as folder, chunkwise.connect(folder) as db:

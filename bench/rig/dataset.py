@@ -25,14 +25,17 @@ class Dataset:
     records: int
     seed: int
     hot_account: bool = True
+    thinning: int = 1  # Every nth record of a table n times as large, so more accounts.
 
     @property
     def accounts(self) -> int:
-        return data.account_count(self.records)
+        return data.account_count(self.records * self.thinning)
 
     def pages(self, columns: Sequence[str] = (), **options: int) -> Generator[bytes, None, None]:
         """Packed pages. `options` are those of generate_txns."""
-        options = {"records": self.records, "seed": self.seed, **options}
+        options = {"records": self.records, "seed": self.seed, "stride": 1, **options}
+        for name in options.keys() & {"records", "begin", "end", "stride"}:
+            options[name] *= self.thinning
         options["hot_account"] = int(self.hot_account)
         line = [str(BUILD / "bin" / "generate_txns")]
         line += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
