@@ -89,6 +89,21 @@ HeldShape shape_of(const HeldCollection& held, Definitions& definitions) {
   return shape;
 }
 
+GatherRequest copy_of_rows(const HeldCollection& held, const Schema& schema, const KeySet& keys) {
+  Output output{.schema = schema};
+  for (const ColumnIndex column : schema.all_columns()) {
+    output.arguments.emplace_back(Packing{column});
+  }
+  Definitions definitions{.records = held.records};
+  PassReceipt unused;
+  GatherRequest request{.schema = schema};
+  for (const WrittenRun& written :
+       copy_rows(copying_program(held), output, *held.table, definitions, unused, keys)) {
+    request.runs.push_back(written.run);
+  }
+  return request;
+}
+
 HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held) {
   if (held->in_order) return held;
   CW_PROBE("a held collection was put in order");
@@ -96,18 +111,7 @@ HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held) {
   ordered->in_order = true;
   Schema& schema = ordered->format.schema;
   schema.key = {held->format.position};
-  Output output{.schema = schema};
-  for (const ColumnIndex column : schema.all_columns()) {
-    output.arguments.emplace_back(Packing{column});
-  }
-  Definitions definitions{.records = held->records};
-  PassReceipt unused;
-  GatherRequest request{.schema = schema};
-  for (const WrittenRun& written :
-       copy_rows(copying_program(*held), output, *held->table, definitions, unused)) {
-    request.runs.push_back(written.run);
-  }
-  ordered->table = ScratchLink::gather(*held->job, request);
+  ordered->table = ScratchLink::gather(*held->job, copy_of_rows(*held, schema, KeySet::all()));
   return ordered;
 }
 

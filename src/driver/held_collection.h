@@ -33,6 +33,9 @@ struct HeldCollection {
 // `definitions`, as to_value does.
 HeldShape shape_of(const HeldCollection& held, Definitions& definitions);
 
+// Copies the rows in `keys` to runs of `schema`, which differs from the table's in its key at most.
+GatherRequest copy_of_rows(const HeldCollection& held, const Schema& schema, const KeySet& keys);
+
 // The same collection in a table whose key order is its own: `held` itself if that is so already.
 // A loop over a collection reads this one, but only the other can be looked into by key.
 HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held);

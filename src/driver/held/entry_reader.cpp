@@ -42,6 +42,15 @@ Entry EntryReader::entry() {
   return {object(held_->format.key), object(held_->format.value)};
 }
 
+Value EntryReader::key() const {
+  const std::optional<Packing>& packing = held_->format.key;
+  return packing ? unpack(*packing, held_->table->schema(), view_, next_row_ - 1) : Value();
+}
+
+int64_t EntryReader::position() const {
+  return static_cast<const int64_t*>(view_.columns[held_->format.position].values)[next_row_ - 1];
+}
+
 Key EntryReader::row_key() const {
   Key key;
   append_key(key.bytes, held_->table->schema(), view_, next_row_ - 1);

@@ -44,6 +44,9 @@ HeldLoop::HeldLoop(const StreamContext& context, const Nest& nest, LiveLoop& loo
     : context_(context), nest_(nest), loop_(loop), source_(source) {}
 
 bool HeldLoop::prepare() {
+  if (source_ != nullptr && StandIn::of(source_->owner)->remote() != source_->remote) {
+    give_up_holding(StandIn::of(source_->owner)->name(), "it is changed during a loop over it");
+  }
   std::vector<VariableIndex> unusable;
   std::vector<VariableIndex> tiny;
   for (const auto& [index, stand_in] : loop_.stand_ins) {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/probe.h"
+#include "driver/held/amend.h"
 #include "driver/held/arrange.h"
 #include "driver/held/entry_stream.h"
 #include "program/sort_key.h"
@@ -13,6 +15,10 @@ namespace {
 
 // A list's first items are read without numbering the rest.
 constexpr uint64_t kHeadRows = 4096;
+
+// Writing a change to the cluster costs as much as filling this many entries.
+constexpr uint64_t kCostOfChange = 8;
+constexpr uint64_t kFewChanges = 64;
 
 // For each entry of Holding::threshold.
 constexpr uint64_t kTinyBytesPerEntry = 8;
@@ -172,6 +178,47 @@ std::optional<std::vector<py::object>> HeldRemote::fetch(std::span<const py::obj
     values[std::prev(wanted.upper_bound(reader.row_key()))->second] = lent(reader.entry().value);
   }
   return values;
+}
+
+HeldEntries::Ptr HeldRemote::amended(const Overlay& overlay, const std::string& name) {
+  if (kin_.is_shared() || !kin_.lends_only_through(outlet_)) return nullptr;
+  std::vector<Overlay::Entry> changes = overlay.written;
+  if (!is_intact()) std::ranges::copy(overlay.given, std::back_inserter(changes));
+  if (changes.size() > kFewChanges + size_ / kCostOfChange && fits_in_driver()) return nullptr;
+  if (!is_tree(*rows_.held, overlay)) return nullptr;
+  std::vector<py::object> keys;
+  for (const Overlay::Entry& change : changes) {
+    if (!is_list() || !change.is_new) keys.push_back(change.key);
+  }
+  whole();
+  const auto rows = keys.empty() ? std::vector<std::optional<Key>>() : row_keys(keys);
+  if (!rows) return nullptr;
+  std::vector<Amendment> amendments;
+  auto row = rows->begin();
+  for (const Overlay::Entry& change : changes) {
+    amendments.push_back({change, is_list() && change.is_new ? std::nullopt : *row++});
+  }
+  HeldCollection::Ptr held = amend(*rows_.held, amendments);
+  if (!held) return nullptr;
+  CW_PROBE("driver.held_amended");
+  const Ptr remote = make(context_, std::move(held), name);
+  if (first_rank_ && std::cmp_equal(*first_rank_ + size_, rows_.held->position_bound)) {
+    remote->first_rank_ = first_rank_;
+  }
+  for (const auto* entries : {&overlay.written, &overlay.given}) {
+    for (const Overlay::Entry& entry : *entries) {
+      remote->lent(entry.value);
+    }
+  }
+  const bool has_gaps = std::ranges::count(overlay.arrivals | std::views::values, false) > 0;
+  if (!rows_.held->format.value && (build_ || has_gaps)) {
+    remote->build_ = [before = copy(py::set()), since = Overlay{.arrivals = overlay.arrivals}] {
+      py::object set = before->fill(py::set());
+      replay_arrivals(since, set);
+      return set;
+    };
+  }
+  return remote;
 }
 
 std::unique_ptr<RecordStream> HeldRemote::open(const StandInView& view) {

@@ -62,6 +62,8 @@ class HeldRemote final : public HeldEntries {
   bool is_intact() override { return kin_.is_intact(outlet_); }
   bool take_back() override { return kin_.take_back(outlet_); }
 
+  HeldEntries::Ptr amended(const Overlay& overlay, const std::string& name) override;
+
   // One with the same elements.
   Ptr relative(HeldCollection::Ptr held) const;
   bool is_list() const { return !rows_.held->format.key; }

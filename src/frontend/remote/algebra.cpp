@@ -76,9 +76,13 @@ py::object set_method(py::handle receiver, std::string_view name, py::handle oth
 
 HeldEntries::Ptr HeldEntries::of(py::handle object) {
   StandIn* const owner = stand_in_behind(object);
-  if (owner == nullptr || owner->is_written()) return nullptr;
+  if (owner == nullptr) return nullptr;
   Ptr entries = std::dynamic_pointer_cast<HeldEntries>(owner->remote());
-  if (!entries || !entries->is_intact()) return nullptr;
+  if (entries && (owner->is_written() || !entries->is_intact())) {
+    entries = entries->amended(owner->overlay(), owner->name());
+    if (entries) owner->catch_up(entries);
+  }
+  if (!entries) return nullptr;
   if (entries->take_back()) owner->replace(entries);
   return entries;
 }

@@ -14,8 +14,8 @@ class HeldEntries : public Remote {
  public:
   using Ptr = std::shared_ptr<HeldEntries>;
 
-  // Those of a stand-in or of its view, if they are all that there is to it: the job has changed
-  // nothing. Else null.
+  // Those of a stand-in or of its view, with all that the job has changed. Null if the changes
+  // cannot be written to the cluster, or are so many that filling is cheaper.
   static Ptr of(py::handle object);
 
   // As a pass that looks into it sees it.
@@ -42,6 +42,8 @@ class HeldEntries : public Remote {
   virtual bool is_intact() = 0;
   // Forgets them, unless one has a holder besides the stand-in.
   virtual bool take_back() = 0;
+  // Null if it cannot take them. It gives the driver no second copy of a value that it has `given`.
+  virtual Ptr amended(const Overlay& overlay, const std::string& name) = 0;
 };
 
 // What a loop reads in place of the table's records.

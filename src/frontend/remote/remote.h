@@ -26,6 +26,22 @@ struct StandInView {
   py::object real;         // Once it has been needed, so that it is one object.
 };
 
+// What the job has done to remote entries since they were made. A list's keys are its indexes.
+struct Overlay {
+  struct Entry {
+    py::object key;
+    py::object value;     // Null if it is gone.
+    bool is_new = false;  // It has gone to the end. Such entries are in their order.
+  };
+
+  std::vector<Entry> written;
+  std::vector<Entry> given;                           // The others whose values the driver has.
+  std::vector<std::pair<py::object, bool>> arrivals;  // Keys that came (true) and went, in order.
+};
+
+// Adds and discards a set's members as the job did.
+void replay_arrivals(const Overlay& overlay, py::handle set);
+
 class Remote {
  public:
   // What one fetch costs, in entries that could be filled in that time.

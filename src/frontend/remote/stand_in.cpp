@@ -1,6 +1,8 @@
 #include "frontend/remote/stand_in.h"
 
+#include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/probe.h"
@@ -83,25 +85,48 @@ py::handle StandIn::fill(std::string_view why) {
 
 void StandIn::apply_overlay() {
   PyObject* const raw = original_.ptr();
+  if (PySet_Check(raw)) return replay_arrivals({.arrivals = arrivals_}, raw);
   for (const auto& [key, came] : arrivals_) {
-    if (PySet_Check(raw)) {
-      checked(came ? PySet_Add(raw, key.ptr()) : PySet_Discard(raw, key.ptr()));
-    } else {
-      checked(came ? PyDict_SetItem(raw, key.ptr(), Py_None) : PyDict_DelItem(raw, key.ptr()));
-    }
+    checked(PyList_Check(raw) ? PyList_Append(raw, Py_None)
+            : came            ? PyDict_SetItem(raw, key.ptr(), Py_None)
+                              : PyDict_DelItem(raw, key.ptr()));
   }
-  if (PySet_Check(raw)) return;
   for (auto [key, value] : known_) {
     if (!value.is(absent())) original_[key] = value;
   }
 }
 
-void StandIn::replace(std::shared_ptr<Remote> remote) {
+Overlay StandIn::overlay() const {
+  Overlay overlay{.arrivals = arrivals_};
+  const auto value_at = [&](py::handle key) {
+    const py::object value = known_[key];
+    return value.is(absent()) ? py::object() : value;
+  };
+  py::set moved;
+  for (const auto& [key, came] : std::views::reverse(arrivals_)) {
+    if (moved.contains(key)) continue;
+    moved.add(key);
+    overlay.written.push_back({key, value_at(key), came});
+  }
+  std::ranges::reverse(overlay.written);
+  for (auto [key, value] : known_) {
+    if (value.is(absent()) || moved.contains(key)) continue;
+    (written_.contains(key) ? overlay.written : overlay.given)
+        .push_back({borrowed(key), borrowed(value)});
+  }
+  return overlay;
+}
+
+void StandIn::catch_up(std::shared_ptr<Remote> remote) {
   remote_ = std::move(remote);
-  known_.clear();
   arrivals_.clear();
   growth_ = 0;
-  written_ = false;
+  written_.clear();
+}
+
+void StandIn::replace(std::shared_ptr<Remote> remote) {
+  catch_up(std::move(remote));
+  known_.clear();
   ahead_ = {};
   trips_ = spent_ = 0;
 }
@@ -163,14 +188,26 @@ void StandIn::put(py::handle key, py::handle value) {
     ++growth_;
   }
   known_[key] = value;
-  written_ = true;
+  written_.add(key);
 }
 
 void StandIn::erase(py::handle key) {
   arrivals_.emplace_back(borrowed(key), false);
   --growth_;
   known_[key] = absent();
-  written_ = true;
+  written_.add(key);
+}
+
+void StandIn::append(py::handle item) {
+  const py::int_ index(*size());
+  known_[index] = absent();
+  put(index, item);
+}
+
+void replay_arrivals(const Overlay& overlay, py::handle set) {
+  for (const auto& [key, came] : overlay.arrivals) {
+    checked(came ? PySet_Add(set.ptr(), key.ptr()) : PySet_Discard(set.ptr(), key.ptr()));
+  }
 }
 
 StandIn* stand_in_behind(py::handle object) {

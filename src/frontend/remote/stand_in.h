@@ -44,7 +44,10 @@ class StandIn {
   py::handle fill(std::string_view why);
 
   // Whether the job has set or deleted an entry. It may also have changed a value that it got.
-  bool is_written() const { return written_; }
+  bool is_written() const { return !written_.empty(); }
+  Overlay overlay() const;
+  // For entries that have the overlay in them.
+  void catch_up(std::shared_ptr<Remote> remote);
   // Forgets the overlay and all that was fetched. Null only at the end of the job.
   void replace(std::shared_ptr<Remote> remote);
 
@@ -56,6 +59,7 @@ class StandIn {
   // These follow a `find` of the same key.
   void put(py::handle key, py::handle value);
   void erase(py::handle key);
+  void append(py::handle item);
 
  private:
   StandIn(py::object original, std::string name)
@@ -72,7 +76,7 @@ class StandIn {
   py::dict known_;  // Each key that was fetched, with its value now or a mark of its absence.
   std::vector<std::pair<py::object, bool>> arrivals_;  // Keys that came (true) and went, in order.
   int64_t growth_ = 0;
-  bool written_ = false;
+  py::set written_;  // The keys that the job has set or deleted.
 
   LookAhead ahead_;
   uint64_t trips_ = 0;

@@ -144,16 +144,24 @@ py::object call_on_set(PyObject* self, std::string_view name, Stack arguments) {
   return py::none();
 }
 
-constexpr std::array kMethods = {"get",          "setdefault", "pop",         "keys",
-                                 "values",       "items",      "add",         "discard",
-                                 "copy",         "sort",       "total",       "union",
-                                 "intersection", "difference", "most_common", "__getitem__"};
+py::object call_on_list(PyObject* self, std::string_view name, Stack arguments) {
+  if (name != "append" || arguments.size() != 1) return {};
+  state(self).append(arguments[0]);
+  return py::none();
+}
+
+constexpr std::array kMethods = {
+    "append", "get",          "setdefault", "pop",         "keys",       "values",
+    "items",  "add",          "discard",    "copy",        "sort",       "total",
+    "union",  "intersection", "difference", "most_common", "__getitem__"};
 
 py::object call_method(PyObject* self, std::string_view name, Stack arguments, PyObject* names) {
   PyObject* const original = state(self).original().ptr();
   if (names == nullptr && !state(self).is_filled()) {
     if (name == "__getitem__" && arguments.size() == 1) return owned(get_item(self, arguments[0]));
-    const auto call = PyDict_Check(original) ? call_on_dict : call_on_set;
+    const auto call = PyDict_Check(original)   ? call_on_dict
+                      : PyList_Check(original) ? call_on_list
+                                               : call_on_set;
     if (py::object result = call(self, name, arguments)) return result;
   }
   const auto [positional, keywords] = unpack_call(arguments, names);
