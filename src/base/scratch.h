@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/key.h"
 #include "base/record_batch.h"
 
 namespace chunkwise {
@@ -33,8 +34,10 @@ struct RowRun {
   uint64_t rows = 0;
   uint64_t bytes = 0;
   int64_t first_position = 0;  // Added to the run's position column when it is gathered.
+  // The keys of its first and last row, if it is sorted. Such runs may not have to move.
+  std::optional<std::pair<Key, Key>> ends;
 
-  CW_FIELDS(id, rows, bytes, first_position)
+  CW_FIELDS(id, rows, bytes, first_position, ends)
 };
 
 // A run's rows on their way to a node, in batches that are small enough to handle at once.

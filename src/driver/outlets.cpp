@@ -71,8 +71,13 @@ std::vector<WrittenRun> copy_rows(const Program& program, const Output& output, 
   return std::move(link.runs);
 }
 
-Outlets::Outlets(const Plan& plan, TableLink& source, int64_t position_bound, PassContext& context)
-    : plan_(plan), source_(source), position_bound_(position_bound), context_(context) {
+Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathered,
+                 PassContext& context)
+    : plan_(plan),
+      source_(source),
+      position_bound_(gathered != nullptr ? gathered->position_bound : 0),
+      has_whole_keys_(gathered != nullptr && gathered->route.whole_keys),
+      context_(context) {
   for (const Log& log : plan.logs) {
     if (!context.may_regroup && log.must_stay) throw CannotRegroup{"its state must be regrouped"};
     if (!context.may_regroup) continue;
@@ -132,6 +137,7 @@ void Outlets::configure(RoundArguments& arguments) const {
     }
     for (Output output : outlet.route->outputs) {
       if (!outlet.is_forced) output.least_rows = most_rows_of(*outlet.log) / kExpectedPieces;
+      output.keeps_ends &= !(has_whole_keys_ && outlet.log->has_entries);
       arguments.outputs.push_back(std::move(output));
     }
   }

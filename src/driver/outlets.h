@@ -41,8 +41,8 @@ uint64_t most_rows_of(const Log& log);
 
 class Outlets {
  public:
-  // `position_bound` is that of the source's rows, if they are out of order.
-  Outlets(const Plan& plan, TableLink& source, int64_t position_bound, PassContext& context);
+  // `gathered` is null unless the source is an earlier stage's log.
+  Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathered, PassContext& context);
 
   // The plan's, with folds that keep enough for any later stage.
   Program program() const;
@@ -77,6 +77,7 @@ class Outlets {
   const Plan& plan_;
   TableLink& source_;
   const int64_t position_bound_;
+  const bool has_whole_keys_;
   PassContext& context_;
   std::vector<Outlet> outlets_;
   Misfit seen_;

@@ -56,8 +56,8 @@ PassStage::PassStage(Plan plan, TableLink& table, const GatheredLog* source,
       context_(context),
       joined_(join_sides(plan_, table, context.holding)),
       table_(joined_ ? *joined_ : table),
+      source_(source),
       is_first_(source == nullptr),
-      position_bound_(is_first_ ? 0 : source->position_bound),
       in_key_order_(!is_first_ && source->in_key_order),
       variables_(std::move(variables)),
       interpreter_(plan_.program, context.definitions, variables_) {}
@@ -85,7 +85,7 @@ void PassStage::prepare(const KeySet& keys) {
 std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
   const Narrowing narrowing = narrow(plan_, keys, interpreter_);
   const std::map<Key, Seed> seeds = plan_.totals ? prefix_seeds(narrowing) : std::map<Key, Seed>();
-  Outlets outlets(plan_, table_, position_bound_, context_);
+  Outlets outlets(plan_, table_, source_, context_);
   while (true) {
     Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table_,
                   interpreter_, context_.definitions, context_.receipt);

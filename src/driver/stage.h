@@ -65,8 +65,8 @@ class PassStage {
   PassContext& context_;
   ScratchLink::Ptr joined_;
   TableLink& table_;
+  const GatheredLog* const source_;  // Valid only while it is being prepared.
   const bool is_first_;
-  const int64_t position_bound_;
   const bool in_key_order_;
   std::vector<py::object> variables_;
   Interpreter interpreter_;

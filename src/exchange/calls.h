@@ -20,6 +20,17 @@ struct Letter {
   CW_FIELDS(to, body)
 };
 
+// Calls for several nodes of one cell, which the first of them makes.
+template <class Body>
+struct Mail {
+  static constexpr std::string_view kMethod = Body::kMailMethod;
+  using Reply = std::vector<typename Body::Reply>;
+
+  std::vector<Letter<Body>> letters;
+
+  CW_FIELDS(letters)
+};
+
 // One step of gathering a table. A node takes each step once, however often it is asked.
 struct Step {
   Inventory inventory;
@@ -30,8 +41,10 @@ struct Step {
   CW_FIELDS(inventory, table, schema, id)
 };
 
-// A node keeps the rows that it is sent in numbered inboxes. This one is for its own keys.
+// A node keeps the rows that it is sent in numbered inboxes. One is for its own keys, and one
+// for those of its whole cell.
 inline constexpr uint32_t kOwnInbox = 0;
+inline constexpr uint32_t kRelayInbox = 1;
 
 // The rows that a step reads.
 struct Input {
@@ -44,6 +57,7 @@ struct Input {
 
 struct TakeSample {
   static constexpr std::string_view kMethod = "exchange.take_sample";
+  static constexpr std::string_view kMailMethod = "exchange.take_sample_in_cell";
   using Reply = rows::Sample;
 
   Step step;
@@ -63,7 +77,8 @@ struct Target {
 // Uses up the input, and sends each row to the target for its keys.
 struct Deal {
   static constexpr std::string_view kMethod = "exchange.deal";
-  using Reply = Empty;
+  static constexpr std::string_view kMailMethod = "exchange.deal_in_cell";
+  using Reply = uint64_t;  // Bytes.
 
   Step step;
   Input input;
@@ -87,11 +102,12 @@ struct Deliver {
 // Uses up the input, and makes the node's parts of the table.
 struct Sort {
   static constexpr std::string_view kMethod = "exchange.sort";
+  static constexpr std::string_view kMailMethod = "exchange.sort_in_cell";
   using Reply = uint64_t;  // Rows.
 
   Step step;
   Input input;
-  KeyInterval keys;
+  std::vector<KeyInterval> keys;  // Rising.
 
   CW_FIELDS(step, input, keys)
 };
@@ -121,7 +137,8 @@ struct TakeInventory {
 
 struct FreeSpace {
   static constexpr std::string_view kMethod = "exchange.free_space";
-  using Reply = Empty;
+  static constexpr std::string_view kMailMethod = "exchange.free_space_in_cell";
+  using Reply = bool;  // Whether the node had anything.
 
   SpaceId space;
 

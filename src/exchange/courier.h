@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "cluster/cluster_view.h"
 #include "exchange/calls.h"
@@ -42,6 +43,27 @@ class Courier {
     }
   }
 
+  // Sends one message to each other cell. The replies are in no particular order.
+  template <class Body>
+  Task<std::vector<typename Body::Reply>> call_all(std::vector<Letter<Body>> letters) {
+    std::map<CellId, Mail<Body>> by_cell;
+    for (Letter<Body>& letter : letters) {
+      const NodeInfo* info = view_.layout().node(letter.to);
+      by_cell[info != nullptr ? info->cell : view_.cell()].letters.push_back(std::move(letter));
+    }
+    std::vector<Task<typename Mail<Body>::Reply>> calls;
+    for (auto& [cell, mail] : by_cell) {
+      const NodeId first = mail.letters.front().to;
+      calls.push_back(cell == view_.cell() ? call_each(std::move(mail))
+                                           : call(first, std::move(mail)));
+    }
+    std::vector<typename Body::Reply> replies;
+    for (auto& some : co_await when_all(std::move(calls))) {
+      std::ranges::move(some, std::back_inserter(replies));
+    }
+    co_return replies;
+  }
+
   // `handler` is called with the bodies of letters for this node.
   template <class Body, class Handler>
   void serve(Handler handler) {
@@ -49,6 +71,9 @@ class Courier {
       if (letter.to != view_.self()) return call(letter.to, std::move(letter.body));
       return handler(std::move(letter.body));
     });
+    if constexpr (requires { Body::kMailMethod; }) {
+      serve<Mail<Body>>([this](Mail<Body> mail) { return call_each(std::move(mail)); });
+    }
   }
 
   // The node in `cell` that `node` talks to: itself in its own cell, and none if all are down.
@@ -74,6 +99,15 @@ class Courier {
     Duration backoff = 2ms;
     std::optional<Time> failing_since;
   };
+
+  template <class Body>
+  Task<std::vector<typename Body::Reply>> call_each(Mail<Body> mail) {
+    std::vector<Task<typename Body::Reply>> calls;
+    for (Letter<Body>& letter : mail.letters) {
+      calls.push_back(call(letter.to, std::move(letter.body)));
+    }
+    return when_all(std::move(calls));
+  }
 
   Duration check_interval() const { return patience_ / 32; }
   const Address& address_of(NodeId node) const;

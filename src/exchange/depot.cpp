@@ -46,10 +46,10 @@ Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptio
     const auto found = driven_.find(call.space);
     co_return found == driven_.end() ? std::nullopt : std::optional(*found->second);
   });
-  courier_.serve<FreeSpace>([this](FreeSpace call) -> Task<Empty> {
-    stocks_.erase(call.space);
+  courier_.serve<FreeSpace>([this](FreeSpace call) -> Task<bool> {
+    const bool had_stock = stocks_.erase(call.space) > 0;
     shelf_.sweep();
-    co_return {};
+    co_return had_stock;
   });
 }
 
@@ -171,14 +171,14 @@ Task<rows::Sample> Depot::take_sample(TakeSample call) {
       call.step.schema, stock_of(call.step.inventory)->look(call.step, call.input), call.most_keys);
 }
 
-Task<Empty> Depot::deal(Deal call) {
-  co_await once(call.step, [this, call](Stock& stock, Stock::Table&) -> Task<uint64_t> {
-    co_await shuffler_.deal(call.step.schema, co_await take_input(stock, call.step, call.input),
-                            call.cuts,
+Task<uint64_t> Depot::deal(Deal call) {
+  return once(call.step, [this, call](Stock& stock, Stock::Table&) -> Task<uint64_t> {
+    std::vector<Bundle> bundles = co_await take_input(stock, call.step, call.input);
+    const uint64_t bytes = bytes_of(bundles);
+    co_await shuffler_.deal(call.step.schema, std::move(bundles), call.cuts,
                             [&](size_t, auto hands) { return send_hands(call, std::move(hands)); });
-    co_return 0;
+    co_return bytes;
   });
-  co_return {};
 }
 
 Task<> Depot::send_hands(const Deal& call, std::vector<RecordBatch> hands) {

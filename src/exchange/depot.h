@@ -47,7 +47,7 @@ class Depot {
   Task<uint64_t> once(Step step, Begin begin);
 
   Task<rows::Sample> take_sample(TakeSample call);
-  Task<Empty> deal(Deal call);
+  Task<uint64_t> deal(Deal call);
   Task<> send_hands(const Deal& call, std::vector<RecordBatch> hands);
   Task<Empty> deliver(Deliver call);
   Task<> shelve(Account job, Schema schema, Stock::Inbox& inbox);

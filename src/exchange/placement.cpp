@@ -29,4 +29,26 @@ std::vector<std::pair<NodeId, KeyInterval>> Placement::divide(std::span<const Ke
   return parts;
 }
 
+Placement Placement::narrow(std::span<const KeyInterval> runs) const {
+  Placement kept{.table = table, .schema = schema, .whole_keys = whole_keys, .one_part = one_part};
+  size_t next = 0;
+  for (const KeyInterval& run : runs) {
+    next = std::max(next, index_at({Bytes(key_prefix(schema, run.begin.bytes))}));
+    for (const size_t last = run.end ? index_at(*run.end) : cuts.size(); next <= last; ++next) {
+      if (!kept.nodes.empty()) kept.cuts.push_back(cuts[next - 1]);
+      kept.nodes.push_back(nodes[next]);
+    }
+  }
+  return kept.nodes.empty() ? *this : kept;
+}
+
+PlacedSource PlacedSource::narrow(std::span<const KeyInterval> runs) const {
+  PlacedSource kept{.inventory = inventory, .own_columns = own_columns};
+  if (table) kept.table = table->narrow(runs);
+  for (const PlacedSide& side : sides) {
+    kept.sides.push_back({side.placement.narrow(runs), side.columns});
+  }
+  return kept;
+}
+
 }  // namespace chunkwise::exchange

@@ -28,7 +28,7 @@ struct Inventory {
   CW_FIELDS(space, version, tables, run_generation)
 };
 
-// Each node has one interval of a table's keys.
+// A table's keys in intervals, each on one node. A node may have several.
 struct Placement {
   ScratchId table;
   Schema schema;
@@ -42,6 +42,8 @@ struct Placement {
   // `runs` cut where the node changes and trimmed to `keys`, with each one's node, in key order.
   std::vector<std::pair<NodeId, KeyInterval>> divide(std::span<const KeyInterval> runs,
                                                      const KeySet& keys) const;
+  // A shorter placement, which is right for `runs` and for the rows that they join.
+  Placement narrow(std::span<const KeyInterval> runs) const;
 
   CW_FIELDS(table, schema, nodes, cuts, whole_keys, one_part)
 };
@@ -59,6 +61,8 @@ struct PlacedSource {
   std::optional<Placement> table;  // None: the job's own.
   std::vector<PlacedSide> sides;
   uint32_t own_columns = 0;  // Those before the sides'.
+
+  PlacedSource narrow(std::span<const KeyInterval> runs) const;
 
   CW_FIELDS(inventory, table, sides, own_columns)
 };

@@ -21,14 +21,6 @@ constexpr uint64_t kSmallHandBytes = 16 << 10;
 // A step has its input, its output and its working arrays at once.
 constexpr uint64_t kMemoryPerStepByte = 4;
 
-uint64_t bytes_of(std::span<const Bundle> bundles) {
-  uint64_t bytes = 0;
-  for (const Bundle& bundle : bundles) {
-    bytes += bundle.parcel.bytes();
-  }
-  return bytes;
-}
-
 RecordBatch open(Bundle& bundle) {
   RecordBatch rows = std::move(bundle.parcel).take();
   if (bundle.move) move_positions(rows, bundle.move->first, bundle.move->second);
@@ -82,9 +74,30 @@ RecordBatch open_all(const Schema& schema, std::span<Bundle> bundles) {
 Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInterval keys) {
   const RecordBatch rows = open_all(schema, bundles);
   const ColumnBatch view = rows.view(schema);
+  const std::vector<uint32_t> order = rows::key_order(schema, view);
+  const auto belongs = [&](uint32_t row) {
+    Key key;
+    append_key(key.bytes, schema, view, row);
+    return keys.contains(key);
+  };
+  if (!order.empty() && !(belongs(order.front()) && belongs(order.back()))) {
+    throw Error(ErrorCode::kInvalidInput, "a run has rows outside its ends");
+  }
   SegmentWriter writer({.schema = schema, .keys = std::move(keys)}, {.compress = false});
-  writer.add_distinct(view, rows::key_order(schema, view));
+  writer.add_distinct(view, order);
   return writer.finish();
+}
+
+std::vector<KeyInterval> cut_up(std::span<const KeyInterval> keys, std::span<const Key> cuts) {
+  std::vector<KeyInterval> parts;
+  for (KeyInterval rest : keys) {
+    for (auto cut = std::ranges::upper_bound(cuts, rest.begin);
+         cut != cuts.end() && rest.contains(*cut); ++cut) {
+      parts.push_back({std::exchange(rest.begin, *cut), *cut});
+    }
+    parts.push_back(std::move(rest));
+  }
+  return parts;
 }
 
 void check_rows(const Schema& schema, const RecordBatch& rows) {
@@ -95,6 +108,14 @@ void check_rows(const Schema& schema, const RecordBatch& rows) {
 }
 
 }  // namespace
+
+uint64_t bytes_of(std::span<const Bundle> bundles) {
+  uint64_t bytes = 0;
+  for (const Bundle& bundle : bundles) {
+    bytes += bundle.parcel.bytes();
+  }
+  return bytes;
+}
 
 template <class Function>
 Task<std::invoke_result_t<Function&>> Shuffler::compute(uint64_t bytes, Function function) {
@@ -191,7 +212,8 @@ Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Ke
 }
 
 Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
-                                             std::vector<Bundle> bundles, KeyInterval keys) {
+                                             std::vector<Bundle> bundles,
+                                             std::vector<KeyInterval> keys) {
   const uint64_t bytes = bytes_of(bundles);
   const uint64_t part_bytes = step_bytes(bytes, bytes / kManyParts);
   std::vector<Key> cuts;
@@ -204,7 +226,11 @@ Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
     const size_t count = (bytes + part_bytes - 1) / part_bytes;
     cuts = rows::choose_cuts(schema, co_await sample(schema, all, count * kKeysPerPart), count,
                              /*whole_keys=*/false);
-    std::erase_if(cuts, [&](const Key& cut) { return cut == keys.begin || !keys.contains(cut); });
+  }
+  const std::vector<KeyInterval> parts = cut_up(keys, cuts);
+  cuts.clear();
+  for (const KeyInterval& part : std::span(parts).subspan(1)) {
+    cuts.push_back(part.begin);
   }
   std::vector<std::vector<Bundle>> piles(cuts.size() + 1);
   if (cuts.empty()) {
@@ -226,10 +252,9 @@ Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
   }
   std::vector<SegmentPtr> segments(piles.size());
   co_await for_each(piles.size(), part_bytes, [&](size_t i) -> Task<> {
-    const KeyInterval part{i > 0 ? cuts[i - 1] : keys.begin, i < cuts.size() ? cuts[i] : keys.end};
     const uint64_t pile_bytes = bytes_of(piles[i]);
-    Bytes segment =
-        co_await compute(pile_bytes, [schema, part, pile = std::move(piles[i])]() mutable {
+    Bytes segment = co_await compute(
+        pile_bytes, [schema, part = parts[i], pile = std::move(piles[i])]() mutable {
           return sort_into_segment(schema, pile, part);
         });
     segments[i] = open_part(co_await shelf_.keep(job, std::move(segment)));

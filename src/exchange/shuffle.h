@@ -19,6 +19,8 @@ struct Bundle {
   std::optional<std::pair<ColumnIndex, int64_t>> move;
 };
 
+uint64_t bytes_of(std::span<const Bundle> bundles);
+
 // Throws kScratchLost if the image is not a sound segment.
 SegmentPtr open_part(ImagePtr image);
 
@@ -39,9 +41,9 @@ class Shuffler {
 
   Task<> deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts, TakeHands take);
 
-  // Segments whose labels tile `keys`, in key order.
+  // Segments whose labels tile `keys`, in key order. Throws kInvalidInput for a row outside them.
   Task<std::vector<SegmentPtr>> sort(Account job, Schema schema, std::vector<Bundle> bundles,
-                                     KeyInterval keys);
+                                     std::vector<KeyInterval> keys);
 
  private:
   template <class Function>

@@ -1,6 +1,7 @@
 #include "exchange/space.h"
 
 #include "base/probe.h"
+#include "exchange/in_place.h"
 
 namespace chunkwise::exchange {
 namespace {
@@ -13,12 +14,23 @@ constexpr uint64_t kSampledKeysPerNode = 128;
 // A table lies beside another unless that would give one node this many times its share.
 constexpr double kMostImbalance = 2;
 
-// The nodes of `placement` that are neighbours in key order and in one cell.
+// How one cell's rows are divided among its nodes.
 struct Group {
-  CellId cell;
   std::vector<Target> targets;
   std::vector<Key> cuts;
 };
+
+// The weight on the busiest node, as a share of the whole.
+double heaviest_share(const rows::Sample& sample, const Placement& placement) {
+  std::map<NodeId, double> weights;
+  double total = 0;
+  double heaviest = 0;
+  for (const auto& [key, weight] : sample) {
+    heaviest = std::max(heaviest, weights[placement.nodes[placement.index_at(key)]] += weight);
+    total += weight;
+  }
+  return heaviest / total;
+}
 
 }  // namespace
 
@@ -37,12 +49,14 @@ Space::~Space() {
   if (involved_.empty()) return;
   depot_.shelf_.sweep();
   // Any other node, and any that misses this, finds out when it next asks.
+  std::vector<Letter<FreeSpace>> letters;
   for (const NodeId node : involved_) {
-    if (node == view_.self()) continue;
-    depot_.tasks_.spawn([&courier = depot_.courier_, node, space]() -> Task<> {
-      co_await attempt(courier.call(node, FreeSpace{space}));
-    });
+    if (node != view_.self() && !depot_.courier_.seems_down(node))
+      letters.push_back({node, {space}});
   }
+  depot_.tasks_.spawn([&courier = depot_.courier_, letters = std::move(letters)]() -> Task<> {
+    co_await attempt(courier.call_all(letters));
+  });
 }
 
 void Space::announce() {
@@ -103,10 +117,12 @@ Task<> Space::watch(const PlacedSource& source) {
 }
 
 template <class Call>
-Task<typename Call::Reply> Space::ask(NodeId node, Call call) {
-  involved_.insert(node);
-  call.step.id = depot_.env_.random().next();
-  return depot_.courier_.call(node, std::move(call));
+Task<std::vector<typename Call::Reply>> Space::ask(std::vector<Letter<Call>> letters) {
+  for (Letter<Call>& letter : letters) {
+    involved_.insert(letter.to);
+    letter.body.step.id = depot_.env_.random().next();
+  }
+  return depot_.courier_.call_all(std::move(letters));
 }
 
 Task<ScratchTable> Space::gather(GatherRequest request) {
@@ -119,20 +135,15 @@ Task<ScratchTable> Space::gather(GatherRequest request) {
   inventory_.tables.push_back(last_table_);
   announce();
   Gathering gathering{.step = {inventory_, last_table_, request.schema}, .made = {last_table_}};
-  for (const RowRun& run : std::exchange(request.runs, {})) {
-    Input& input = gathering.inputs[run.id.node];
-    input.runs.push_back(run);
-    input.position = request.position;
+  for (const RowRun& run : request.runs) {
     gathering.made.rows += run.rows;
     gathering.made.bytes += run.bytes;
   }
   gathering.request = std::move(request);
 
   Placement placement = co_await choose_placement(gathering);
-  const bool moved = placement.nodes.size() > 1 || gathering.inputs.size() > 1 ||
-                     !gathering.inputs.contains(placement.nodes.front());
-  if (moved) co_await move_rows(gathering, placement);
-  co_await sort_rows(gathering, placement, moved);
+  co_await move_rows(gathering, placement);
+  co_await sort_rows(gathering, placement);
   tables_[gathering.made.id] = std::move(placement);
   co_return gathering.made;
 }
@@ -160,40 +171,60 @@ std::vector<NodeId> Space::choose_nodes(const Gathering& gathering) const {
   return nodes;
 }
 
-Task<Placement> Space::choose_placement(const Gathering& gathering) {
-  const GatherRequest& request = gathering.request;
+Task<Placement> Space::choose_placement(Gathering& gathering) {
+  GatherRequest& request = gathering.request;
   Placement placement{.table = gathering.made.id,
                       .schema = request.schema,
                       .nodes = choose_nodes(gathering),
                       .whole_keys = request.whole_keys,
                       .one_part = request.one_part};
-  const size_t count = placement.nodes.size();
-  if (count == 1) co_return placement;
+  const bool is_spread = placement.nodes.size() > 1;
+  auto in_place = is_spread ? find_in_place(request, placement.nodes.size()) : std::nullopt;
+  for (size_t i = 0; i < request.runs.size(); ++i) {
+    RowRun& run = request.runs[i];
+    const bool stays =
+        in_place ? in_place->stays[i] : !is_spread && run.id.node == placement.nodes.front();
+    Input& input = (stays ? gathering.staying : gathering.inputs)[run.id.node];
+    run.ends.reset();
+    input.runs.push_back(run);
+    input.position = request.position;
+  }
+  if (in_place) {
+    CW_PROBE("exchange.left_in_place");
+    placement.nodes = std::move(in_place->nodes);
+    placement.cuts = std::move(in_place->cuts);
+  } else if (is_spread) {
+    co_await choose_cuts(gathering, placement);
+  }
+  co_return placement;
+}
 
-  std::vector<Task<rows::Sample>> asked;
+Task<> Space::choose_cuts(const Gathering& gathering, Placement& placement) {
+  const GatherRequest& request = gathering.request;
+  const size_t count = placement.nodes.size();
+  std::vector<Letter<TakeSample>> letters;
   for (const auto& [node, input] : gathering.inputs) {
     const auto most =
         static_cast<uint32_t>(kSampledKeysPerNode * (1 + (count - 1) / gathering.inputs.size()));
-    asked.push_back(ask(node, TakeSample{gathering.step, input, most}));
+    letters.push_back({node, {gathering.step, input, most}});
   }
   rows::Sample sample;
-  for (rows::Sample& part : co_await when_all(std::move(asked))) {
+  for (rows::Sample& part : co_await ask(std::move(letters))) {
     std::ranges::move(part, std::back_inserter(sample));
   }
   if (request.beside && *request.beside) {
     const Placement& other = placement_of(*request.beside);
     const auto straddles = [&](const Key& cut) { return may_straddle(request.schema, cut); };
-    if (rows::heaviest_share(sample, other.cuts) * static_cast<double>(count) <= kMostImbalance &&
+    if (heaviest_share(sample, other) * static_cast<double>(count) <= kMostImbalance &&
         !(request.whole_keys && std::ranges::any_of(other.cuts, straddles))) {
       CW_PROBE("exchange.placed_beside");
       placement.nodes = other.nodes;
       placement.cuts = other.cuts;
-      co_return placement;
+      co_return;
     }
   }
   placement.cuts = rows::choose_cuts(request.schema, std::move(sample), count, request.whole_keys);
   placement.nodes.resize(placement.cuts.size() + 1);
-  co_return placement;
 }
 
 Task<> Space::move_rows(const Gathering& gathering, const Placement& placement) {
@@ -203,52 +234,59 @@ Task<> Space::move_rows(const Gathering& gathering, const Placement& placement) 
     if (info == nullptr) throw lost_on(node, "it is not in the cluster");
     return info->cell;
   };
-  std::vector<Group> groups;
-  std::vector<Key> group_cuts;
+  std::map<CellId, Group> groups;
+  std::vector<CellId> cells;  // In key order.
+  std::vector<Key> cell_cuts;
   for (size_t i = 0; i < placement.nodes.size(); ++i) {
     const CellId cell = cell_of(placement.nodes[i]);
-    const bool begins = groups.empty() || groups.back().cell != cell;
-    if (i > 0) (begins ? group_cuts : groups.back().cuts).push_back(placement.cuts[i - 1]);
-    if (begins) groups.push_back({cell});
-    groups.back().targets.push_back({placement.nodes[i]});
+    if (cells.empty() || cells.back() != cell) {
+      if (i > 0) cell_cuts.push_back(placement.cuts[i - 1]);
+      cells.push_back(cell);
+    }
+    Group& group = groups[cell];
+    if (!group.targets.empty()) group.cuts.push_back(placement.cuts[i - 1]);
+    group.targets.push_back({placement.nodes[i]});
   }
 
-  std::vector<Task<Empty>> first_hops;
-  std::vector<Task<Empty>> second_hops;
-  std::set<std::pair<NodeId, uint32_t>> relays;
+  std::vector<Letter<Deal>> first_hops;
+  std::vector<Letter<Deal>> second_hops;
+  std::set<NodeId> relays;
   for (const auto& [node, input] : gathering.inputs) {
-    const CellId cell = cell_of(node);
-    if (groups.size() == 1 && cell == groups.front().cell) {
-      second_hops.push_back(
-          ask(node, Deal{gathering.step, input, groups.front().cuts, groups.front().targets}));
+    if (groups.size() == 1 && groups.contains(cell_of(node))) {
+      const Group& group = groups.begin()->second;
+      second_hops.push_back({node, {gathering.step, input, group.cuts, group.targets}});
       continue;
     }
-    Deal deal{gathering.step, input, group_cuts};
-    for (uint32_t i = 0; i < groups.size(); ++i) {
-      const NodeId relay = depot_.courier_.counterpart(node, groups[i].cell);
-      if (!relay) throw lost_on(groups[i].targets.front().node, "its whole cell is down");
-      deal.targets.push_back({relay, kOwnInbox + 1 + i});
-      if (!relays.emplace(relay, i).second) continue;
-      const Input relayed{.inbox = deal.targets.back().inbox};
+    Deal deal{gathering.step, input, cell_cuts};
+    for (const CellId cell : cells) {
+      const Group& group = groups.at(cell);
+      const NodeId relay = depot_.courier_.counterpart(node, cell);
+      if (!relay) throw lost_on(group.targets.front().node, "its whole cell is down");
+      deal.targets.push_back({relay, kRelayInbox});
+      if (!relays.insert(relay).second) continue;
       second_hops.push_back(
-          ask(relay, Deal{gathering.step, relayed, groups[i].cuts, groups[i].targets}));
+          {relay, {gathering.step, {.inbox = kRelayInbox}, group.cuts, group.targets}});
     }
-    first_hops.push_back(ask(node, std::move(deal)));
+    first_hops.push_back({node, std::move(deal)});
   }
   if (!first_hops.empty()) CW_PROBE("exchange.two_hops");
-  co_await when_all(std::move(first_hops));
-  co_await when_all(std::move(second_hops));
+  co_await ask(std::move(first_hops));
+  co_await ask(std::move(second_hops));
 }
 
-Task<> Space::sort_rows(Gathering& gathering, const Placement& placement, bool moved) {
-  std::vector<Task<uint64_t>> sorts;
+Task<> Space::sort_rows(Gathering& gathering, const Placement& placement) {
+  std::map<NodeId, std::vector<KeyInterval>> intervals;
   for (size_t i = 0; i < placement.nodes.size(); ++i) {
-    const NodeId node = placement.nodes[i];
-    Input input = moved ? Input{.inbox = kOwnInbox} : std::move(gathering.inputs[node]);
-    sorts.push_back(ask(node, Sort{gathering.step, std::move(input), placement.interval(i)}));
+    intervals[placement.nodes[i]].push_back(placement.interval(i));
+  }
+  std::vector<Letter<Sort>> letters;
+  for (auto& [node, keys] : intervals) {
+    Input& input = gathering.staying[node];
+    input.inbox = kOwnInbox;
+    letters.push_back({node, {gathering.step, std::move(input), std::move(keys)}});
   }
   uint64_t rows = 0;
-  for (const uint64_t sorted : co_await when_all(std::move(sorts))) {
+  for (const uint64_t sorted : co_await ask(std::move(letters))) {
     rows += sorted;
   }
   // A node that was restarted between two steps has forgotten what it was sent.

@@ -3,7 +3,8 @@
 // comes from job code. For the node's thread only.
 //
 // A gather has up to four steps, and each ends everywhere before the next begins: sample the runs,
-// deal them to one node in each cell, deal those to the cell's nodes, and sort.
+// deal them to one node in each cell, deal those to the cell's nodes, and sort. Runs that lie where
+// they belong need only the last.
 #pragma once
 
 #include <set>
@@ -37,18 +38,20 @@ class Space {
   struct Gathering {
     GatherRequest request;
     Step step;
-    std::map<NodeId, Input> inputs;
+    std::map<NodeId, Input> inputs;  // The runs that may have to move.
+    std::map<NodeId, Input> staying;
     ScratchTable made;
   };
 
   const Placement& placement_of(ScratchId table) const;
   void announce();
   std::vector<NodeId> choose_nodes(const Gathering& gathering) const;
-  Task<Placement> choose_placement(const Gathering& gathering);
+  Task<Placement> choose_placement(Gathering& gathering);
+  Task<> choose_cuts(const Gathering& gathering, Placement& placement);
   Task<> move_rows(const Gathering& gathering, const Placement& placement);
-  Task<> sort_rows(Gathering& gathering, const Placement& placement, bool moved);
+  Task<> sort_rows(Gathering& gathering, const Placement& placement);
   template <class Call>
-  Task<typename Call::Reply> ask(NodeId node, Call call);
+  Task<std::vector<typename Call::Reply>> ask(std::vector<Letter<Call>> letters);
 
   Depot& depot_;
   const ClusterView& view_;

@@ -27,11 +27,11 @@ struct Round {
   // It is queued as if it had come this much earlier.
   int64_t seniority_nanoseconds = 0;
   JobId job;
-  uint64_t number = 0;  // Among the job's rounds, from 1.
-  exchange::PlacedSource source;
+  uint64_t number = 0;            // Among the job's rounds, from 1.
+  exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
 
   CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge,
-            page_records, page_bytes, seniority_nanoseconds, job, number, source)
+            page_records, page_bytes, seniority_nanoseconds, job, number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

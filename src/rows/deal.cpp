@@ -13,6 +13,7 @@ namespace chunkwise::rows {
 namespace {
 
 constexpr size_t kRowsPerSampledRow = 1024;
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
 double weight_of(std::span<const SampledKey> sample) {
   return std::transform_reduce(sample.begin(), sample.end(), 0.0, std::plus(),
@@ -52,6 +53,7 @@ class Router {
     for (size_t i = 0; !stem_ && i < cuts.size(); ++i) {
       heads_.push_back(head_of(cuts[i].bytes));
     }
+    take_seconds();
     heads_.resize(size_t{1} << std::bit_width(cuts.size()), UINT64_MAX);
   }
 
@@ -64,7 +66,7 @@ class Router {
       count_below(heads, &hands[first]);
       for (size_t i = 0; i < heads.size(); ++i) {
         uint32_t& hand = hands[first + i];
-        if (hand < cuts_.size() && heads_[hand] == heads[i]) hand = route_by_key(first + i, hand);
+        if (hand < cuts_.size() && heads_[hand] == heads[i]) hand = route_tie(first + i, hand);
       }
     }
     return hands;
@@ -104,7 +106,7 @@ class Router {
     if (column.type == ColumnType::kInt || column.type == ColumnType::kTimestamp) {
       const uint64_t* values = static_cast<const uint64_t*>(leading.values) + first;
       for (size_t i = 0; i < heads.size(); ++i) {
-        heads[i] = values[i] ^ uint64_t { 1 } << 63;
+        heads[i] = values[i] ^ kSignBit;
       }
       return;
     }
@@ -131,6 +133,38 @@ class Router {
     return key_;
   }
 
+  // The row's head is that of the cut after those `below` it. A hot key's rows all come here.
+  uint32_t route_tie(size_t row, size_t below) {
+    if (seconds_.empty()) return route_by_key(row, below);
+    const auto* const values =
+        static_cast<const uint64_t*>(rows_.columns[schema_.key.back()].values);
+    const uint64_t second = values[row] ^ kSignBit;
+    size_t hand = below;
+    for (size_t step = std::bit_floor(tie_ends_[below] - below); step > 0; step /= 2) {
+      const size_t probe = std::min(hand + step, tie_ends_[below]) - 1;
+      hand = seconds_[probe] <= second ? probe + 1 : hand;
+    }
+    return hand;
+  }
+
+  // For a key of one or two ints, and cuts with one or both.
+  void take_seconds() {
+    const auto is_int = [&](ColumnIndex i) { return schema_.columns[i].type == ColumnType::kInt; };
+    const auto has_whole_fields = [&](const Key& cut) {
+      return cut.bytes.size() == kIntKeyBytes ||
+             cut.bytes.size() == kIntKeyBytes * schema_.key.size();
+    };
+    if (schema_.key.size() > 2 || !std::ranges::all_of(schema_.key, is_int) ||
+        !std::ranges::all_of(cuts_, has_whole_fields)) {
+      return;
+    }
+    const auto heads = std::span(heads_).first(cuts_.size());
+    for (size_t i = 0; i < cuts_.size(); ++i) {
+      seconds_.push_back(head_of(std::string_view(cuts_[i].bytes).substr(kIntKeyBytes)));
+      tie_ends_.push_back(std::ranges::upper_bound(heads, heads[i]) - heads.begin());
+    }
+  }
+
   uint32_t route_by_key(size_t row, size_t below) {
     const auto text_of = [](const Key& cut) { return std::string_view(cut.bytes); };
     return std::ranges::upper_bound(cuts_.subspan(below), key_of(row), {}, text_of) - cuts_.begin();
@@ -140,6 +174,8 @@ class Router {
   const ColumnBatch& rows_;
   std::span<const Key> cuts_;
   std::vector<uint64_t> heads_;
+  std::vector<uint64_t> seconds_;  // By cut, as are these:
+  std::vector<size_t> tie_ends_;   // The first cut with a greater head.
   std::optional<Bytes> stem_;
   Bytes key_;
 };
@@ -215,20 +251,19 @@ std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, 
   return cuts;
 }
 
-double heaviest_share(const Sample& sample, std::span<const Key> cuts) {
-  std::vector<double> weights(cuts.size() + 1);
-  for (const SampledKey& each : sample) {
-    weights[std::ranges::upper_bound(cuts, each.key) - cuts.begin()] += each.weight;
-  }
-  return std::ranges::max(weights) / weight_of(sample);
-}
-
 void deal(const Schema& schema, const RecordBatch& rows, std::span<const Key> cuts,
           std::span<RecordBatch> hands) {
   CW_CHECK(hands.size() == cuts.size() + 1);
   const ColumnBatch view = rows.view(schema);
   if (cuts.empty()) return hands.front().append(view, 0, rows.size);
   const std::vector<uint32_t> routes = Router(schema, view, cuts).route_all();
+  if (std::ranges::is_sorted(routes)) {
+    for (auto begin = routes.begin(), end = begin; begin != routes.end(); begin = end) {
+      end = std::upper_bound(begin, routes.end(), *begin);
+      hands[*begin].append(view, begin - routes.begin(), end - routes.begin());
+    }
+    return;
+  }
   std::vector<uint32_t> ends(hands.size());
   for (const uint32_t hand : routes) {
     ++ends[hand];

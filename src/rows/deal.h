@@ -30,9 +30,6 @@ Sample thin(Sample sample, size_t most);
 // leading key only if that value is over half a part, and never if `whole_keys`.
 std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, bool whole_keys);
 
-// The weight of the heaviest stretch between two of `cuts`, as a share of the whole.
-double heaviest_share(const Sample& sample, std::span<const Key> cuts);
-
 // Appends each row to `hands[i]`, where i cuts are at or below its key.
 void deal(const Schema& schema, const RecordBatch& rows, std::span<const Key> cuts,
           std::span<RecordBatch> hands);

@@ -2,6 +2,8 @@
 // the highest bits in which its current words differ, and each run of ties is then sorted alone.
 #include "rows/sort.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -18,7 +20,7 @@ constexpr uint64_t kSignBit = uint64_t{1} << 63;
 // A word of text is seven bytes and then how many there were, or one more if the text goes on.
 constexpr size_t kTextBytesInWord = 7;
 constexpr int kDigitBits = 11;
-constexpr size_t kLeastForRadix = 256;
+constexpr size_t kLeastForRadix = 128;
 constexpr size_t kMostForInsertion = 16;
 
 uint64_t word_of_float(double value) {
@@ -35,6 +37,28 @@ uint64_t word_of_text(std::string_view text) {
   }
   text.copy(reinterpret_cast<char*>(&word), text.size());
   return __builtin_bswap64(word) | text.size();
+}
+
+// It may say false of rows whose keys hold decimals.
+bool keys_rise(const Schema& schema, const ColumnBatch& rows) {
+  const auto compare = [&](ColumnIndex index, size_t row) -> std::partial_ordering {
+    const ColumnType type = schema.columns[index].type;
+    const ColumnView& view = rows.columns[index];
+    if (type == ColumnType::kInt || type == ColumnType::kTimestamp) {
+      const auto* const values = static_cast<const int64_t*>(view.values);
+      return values[row - 1] <=> values[row];
+    }
+    if (type == ColumnType::kDecimal) return std::partial_ordering::unordered;
+    return view.field(type, row - 1) <=> view.field(type, row);
+  };
+  for (size_t row = 1; row < rows.size; ++row) {
+    std::partial_ordering order = std::partial_ordering::equivalent;
+    for (size_t i = 0; order == 0 && i < schema.key.size(); ++i) {
+      order = compare(schema.key[i], row);
+    }
+    if (order != std::partial_ordering::less) return false;
+  }
+  return true;
 }
 
 class Sorter {
@@ -111,9 +135,20 @@ class Sorter {
     }
   }
 
+  // Most keys end in a position, and their rows come in its order.
+  bool rises(size_t column, size_t begin, size_t end) const {
+    if (column == columns_.size() || columns_[column].type != ColumnType::kInt) return false;
+    const auto* const values = static_cast<const int64_t*>(columns_[column].view.values);
+    for (size_t i = begin + 1; i < end; ++i) {
+      if (values[order_[i - 1]] >= values[order_[i]]) return false;
+    }
+    return true;
+  }
+
   // Rows [begin, end) of `ties` all have `word`.
   void go_on(const Ties& ties, size_t begin, size_t end, uint64_t word) {
     const bool longer = is_text(columns_[ties.column].type) && (word & 0xff) > kTextBytesInWord;
+    if (!longer && rises(ties.column + 1, begin, end)) return;
     pending_.push_back(longer ? Ties{begin, end, ties.column, ties.offset + kTextBytesInWord}
                               : Ties{begin, end, ties.column + 1});
   }
@@ -197,9 +232,10 @@ class Sorter {
   }
 
   std::vector<uint32_t> order_;
-  std::vector<uint64_t> words_;
-  std::vector<uint64_t> items_;
-  std::vector<uint64_t> spare_;
+  // These are left uninitialised.
+  absl::FixedArray<uint64_t> words_;
+  absl::FixedArray<uint64_t> items_;
+  absl::FixedArray<uint64_t> spare_;
   std::array<uint32_t, size_t{1} << kDigitBits> starts_{};
   std::vector<ColumnData> encoded_;
   std::vector<KeyColumn> columns_;
@@ -209,7 +245,18 @@ class Sorter {
 }  // namespace
 
 std::vector<uint32_t> key_order(const Schema& schema, const ColumnBatch& rows) {
-  return Sorter(schema, rows).sort();
+  if (!keys_rise(schema, rows)) return Sorter(schema, rows).sort();
+  std::vector<uint32_t> order(rows.size);
+  std::iota(order.begin(), order.end(), 0);
+  return order;
+}
+
+std::optional<std::pair<Key, Key>> ends_if_sorted(const Schema& schema, const ColumnBatch& rows) {
+  if (rows.size == 0 || !keys_rise(schema, rows)) return std::nullopt;
+  std::pair<Key, Key> ends;
+  append_key(ends.first.bytes, schema, rows, 0);
+  append_key(ends.second.bytes, schema, rows, rows.size - 1);
+  return ends;
 }
 
 }  // namespace chunkwise::rows

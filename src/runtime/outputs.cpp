@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "program/compare.h"
+#include "rows/sort.h"
 #include "runtime/group_index.h"
 
 namespace chunkwise {
@@ -230,8 +231,10 @@ std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Ou
     if (taken.size() == 0) continue;
     const auto write = [&](const CallTable& rows, Value group) {
       WrittenRun written{.sink = output.sink, .ticks = next_tick, .group = std::move(group)};
-      written.run =
-          writer.write(output.schema, RowMaker(program, output, rows).make(written.boxes));
+      RecordBatch made = RowMaker(program, output, rows).make(written.boxes);
+      auto ends = rows::ends_if_sorted(output.schema, made.view(output.schema));
+      written.run = writer.write(output.schema, std::move(made));
+      written.run.ends = std::move(ends);
       runs.push_back(std::move(written));
     };
     try {

@@ -40,6 +40,23 @@ TEST(Exchange, CutsAHotKeyUnlessToldNotTo) {
   }
 }
 
+TEST(Exchange, LeavesSortedRunsWhereTheyAre) {
+  for (const uint32_t cell_size : {4U, 32U}) {
+    for (const bool whole_keys : {false, true}) {
+      Regrouping job({.nodes = 8, .cell_size = cell_size});
+      job.whole_keys = whole_keys;
+      job.copies = true;
+      const ProbeCount left("exchange.left_in_place");
+      run_and_check(job);
+      EXPECT_EQ(left(), 1);
+      const auto straddles = [&](const Key& cut) {
+        return may_straddle(job.placement.schema, cut);
+      };
+      EXPECT_EQ(std::ranges::any_of(job.placement.cuts, straddles), !whole_keys);
+    }
+  }
+}
+
 TEST(Exchange, SpillsPastItsAllowance) {
   Regrouping job({.nodes = 3, .jobs = {.job_memory_bytes = kLittleMemory}});
   const ProbeCount spills("exchange.spilled");
@@ -154,7 +171,10 @@ TEST(Exchange, AsksAgainWhenMessagesAreLost) {
       job.cluster.simulator.network_faults().drop = stage == "written" ? 0.03 : 0;
       co_return;
     };
-    run_and_check(job);
+    // A step is taken twice only if its reply is among the few messages that are lost.
+    for (int jobs = 0; jobs < 20 && repeats() == 0; ++jobs) {
+      run_and_check(job);
+    }
     EXPECT_GT(repeats(), 0);
   }
 }

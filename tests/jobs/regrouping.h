@@ -6,6 +6,7 @@
 
 #include "exchange/space.h"
 #include "jobs/job_cluster.h"
+#include "rows/sort.h"
 
 namespace chunkwise {
 
@@ -65,6 +66,7 @@ class Regrouping {
 
   JobCluster cluster;
   bool whole_keys = false;
+  bool copies = false;  // The regrouped records are written and gathered once more.
   std::function<Task<>(std::string_view stage)> at;  // Called as the job goes.
   uint64_t attempts = 0;
   exchange::Placement placement;  // Of the regrouped records.
@@ -110,7 +112,7 @@ class Regrouping {
 
   Task<PieceResult> run_piece(Env& env, PieceTask task) {
     const PieceCode& code = task.round->code;
-    const Schema schema = code.program == "regroup" ? records_schema() : counts_schema();
+    const Schema schema = code.program == "count" ? counts_schema() : records_schema();
     RecordBatch rows = RecordBatch::with_all_columns(schema);
     std::map<int64_t, int64_t> counts;
     Said said;
@@ -124,6 +126,9 @@ class Regrouping {
           const int64_t n = number(*batch, 1, row);
           add(rows, {group_of(first, n), static_cast<int64_t>(rows.size),
                      first * kRecordsPerAccount + n, std::string_view("a note of some length")});
+        } else if (code.program == "copy") {
+          add(rows, {first, static_cast<int64_t>(rows.size), number(*batch, 2, row),
+                     std::string_view("a note of some length")});
         } else if (code.program == "count") {
           ++counts[first];
         } else {
@@ -136,6 +141,7 @@ class Regrouping {
     }
     if (rows.size > 0) {
       said.run = result.runs.emplace_back(RunRows::of(schema, rows)).describe(task.first_run);
+      said.run->ends = rows::ends_if_sorted(schema, rows.view(schema));
     }
     if (code.program == "count") piece_starts.push_back(task.piece.interval.begin);
     result.partial.body = encode(said);
@@ -186,7 +192,11 @@ class Regrouping {
     ++attempts;
     std::vector<Said> said = co_await run(link, {"regroup", "", {0, 1}}, {});
     co_await reach("written");
-    const ScratchId records = co_await gather(link, records_schema(), std::move(said));
+    ScratchId records = co_await gather(link, records_schema(), std::move(said));
+    if (copies) {
+      said = co_await run(link, {"copy", "", {0, 2}}, {records});
+      records = co_await gather(link, records_schema(), std::move(said));
+    }
     placement = *link.space().place({records}).table;
     co_await reach("gathered");
     const RecordBatch read = co_await read_all(link, records_schema(), records, attempts % 2 == 0);

@@ -110,7 +110,11 @@ TEST(Rows, OnlyAHotKeyIsCut) {
     sample.push_back({make_key(schema, fields), 1});
   }
   const auto cuts = choose_cuts(schema, sample, 10, false);
-  EXPECT_LT(heaviest_share(sample, cuts), 0.12);
+  std::vector<size_t> counts(cuts.size() + 1);
+  for (const SampledKey& each : sample) {
+    ++counts[std::ranges::upper_bound(cuts, each.key) - cuts.begin()];
+  }
+  EXPECT_LT(std::ranges::max(counts), 0.12 * sample.size());
   for (const Key& cut : cuts) {
     EXPECT_TRUE(!may_straddle(schema, cut) || read_key_int(cut.bytes) == kHot);
   }

@@ -1,0 +1,109 @@
+#include "exchange/in_place.h"
+
+#include <algorithm>
+#include <numeric>
+#include <ranges>
+
+namespace chunkwise::exchange {
+namespace {
+
+// Times a node's even share.
+constexpr uint64_t kMostImbalance = 3;
+// Times the nodes that the table is worth.
+constexpr size_t kMostScatter = 16;
+// At most one part in this many of the table may have to move.
+constexpr uint64_t kLeastStayingPerMoved = 4;
+
+Key moved(const GatherRequest& request, Key key, int64_t distance) {
+  if (request.position != request.schema.key.back() || key.bytes.size() < kIntKeyBytes) return key;
+  const size_t stem = key.bytes.size() - kIntKeyBytes;
+  const uint64_t position = read_key_int(std::string_view(key.bytes).substr(stem));
+  key.bytes.resize(stem);
+  append_key_field(key.bytes, {}, static_cast<int64_t>(position + distance));
+  return key;
+}
+
+Key leading_of(const GatherRequest& request, const Key& key) {
+  return {Bytes(leading_prefix(request.schema, key.bytes))};
+}
+
+KeyInterval keys_of(const GatherRequest& request, const RowRun& run) {
+  const Key first = moved(request, run.ends->first, run.first_position);
+  const Key last = moved(request, run.ends->second, run.first_position);
+  if (!request.whole_keys) return {first, last.successor()};
+  return {leading_of(request, first), KeyInterval::with_prefix(leading_of(request, last)).end};
+}
+
+// Disjoint intervals of keys, each with its node.
+class Claims {
+ public:
+  // False if another node has some of the keys.
+  bool add(KeyInterval keys, NodeId node) {
+    auto begin = claims_.upper_bound(keys.begin);
+    if (begin != claims_.begin() && std::prev(begin)->second.keys.overlaps(keys)) --begin;
+    auto end = begin;
+    for (; end != claims_.end() && end->second.keys.overlaps(keys); ++end) {
+      if (end->second.node != node) return false;
+      keys = keys.hull(end->second.keys);
+    }
+    claims_.erase(begin, end);
+    claims_[keys.begin] = {keys, node};
+    return true;
+  }
+
+  void place(const GatherRequest& request, InPlace& found) const {
+    const Claim* last = nullptr;
+    for (const auto& [begin, claim] : claims_) {
+      if (last == nullptr || last->node != claim.node) found.nodes.push_back(claim.node);
+      if (last != nullptr && last->node != claim.node) {
+        const Key leading = leading_of(request, begin);
+        found.cuts.push_back(last->keys.end <= leading ? leading : begin);
+      }
+      last = &claim;
+    }
+  }
+
+ private:
+  struct Claim {
+    KeyInterval keys;
+    NodeId node;
+  };
+
+  std::map<Key, Claim> claims_;
+};
+
+}  // namespace
+
+std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted) {
+  const std::vector<RowRun>& runs = request.runs;
+  std::vector<size_t> largest_first(runs.size());
+  std::iota(largest_first.begin(), largest_first.end(), 0);
+  std::ranges::sort(largest_first, std::greater(),
+                    [&](size_t i) { return std::pair(runs[i].bytes, i); });
+
+  InPlace found{.stays = std::vector<bool>(runs.size())};
+  Claims claims;
+  std::map<NodeId, uint64_t> staying;
+  uint64_t total = 0;
+  uint64_t moving = 0;
+  for (const size_t i : largest_first) {
+    const RowRun& run = runs[i];
+    const KeyInterval keys = run.ends ? keys_of(request, run) : KeyInterval{{}, Key()};
+    found.stays[i] = !keys.empty() && claims.add(keys, run.id.node);
+    (found.stays[i] ? staying[run.id.node] : moving) += run.bytes;
+    total += run.bytes;
+  }
+  if (staying.empty() || staying.size() > kMostScatter * wanted) return std::nullopt;
+  // What moves may all go to one node.
+  const uint64_t heaviest = std::ranges::max(std::views::values(staying)) + moving;
+  // A very long run is then likely to be one key's, which no placement could divide.
+  const uint64_t undivided = request.whole_keys ? runs[largest_first.front()].bytes : 0;
+  if (moving > total / kLeastStayingPerMoved ||
+      heaviest > total / wanted * kMostImbalance + std::min(undivided, total / 2)) {
+    return std::nullopt;
+  }
+  claims.place(request, found);
+  return found;
+}
+
+}  // namespace chunkwise::exchange

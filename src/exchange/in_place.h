@@ -1,0 +1,20 @@
+// Finds a placement that leaves most of a table's runs where they were written. There is one if
+// they are sorted and hardly overlap, as when each comes from its own stretch of a table with the
+// same leading key. Pure.
+#pragma once
+
+#include "exchange/placement.h"
+
+namespace chunkwise::exchange {
+
+struct InPlace {
+  std::vector<NodeId> nodes;  // As in a Placement.
+  std::vector<Key> cuts;
+  std::vector<bool> stays;  // By run: all its rows belong to its own node.
+};
+
+// `wanted` is the number of nodes that the table would otherwise be spread over. None if the table
+// would be much more uneven, or much more scattered, than it would be then.
+std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted);
+
+}  // namespace chunkwise::exchange
