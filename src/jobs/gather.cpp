@@ -81,7 +81,11 @@ class Gathering {
   void wait_for_route(const KeyInterval& keys) {
     CW_PROBE("jobs.no_route");
     back_off();
-    if (route_.obstacle == nullptr) return;
+    if (route_.obstacle == nullptr) {
+      // A head stays for its open requests, and one to a silent node may never end.
+      if (is_hopeful()) std::erase_if(avoid_, [&](NodeId node) { return lagged_.erase(node) > 0; });
+      return;
+    }
     if (gaps(true).empty()) return;
     *route_.obstacle = {refusal_of(keys), env_.now()};
     avoid_.clear();
@@ -139,7 +143,10 @@ class Gathering {
   void note(NodeId node, Refusal refusal) {
     CW_PROBE("jobs.refused");
     avoid_.insert(node);
-    if (refusal.code == ErrorCode::kTimeout) peers_.shun(node);
+    if (refusal.code == ErrorCode::kTimeout) {
+      peers_.shun(node);
+      lagged_.insert(node);
+    }
     if (refusal.code == ErrorCode::kUnreachable && ++lost_workers_ >= kMostLostWorkers) {
       throw Error(ErrorCode::kLimitExceeded, "{}", refusal.cause);
     }
@@ -206,6 +213,7 @@ class Gathering {
   std::vector<Request> requests_;  // Numbered as in `replies_`.
   std::vector<Duration> durations_;
   std::set<NodeId> avoid_;
+  std::set<NodeId> lagged_;  // Those avoided only until there is nobody else to ask.
   std::optional<Refusal> last_refusal_;
   std::optional<Time> plan_at_ = Time{};
   Time next_check_ = env_.now() + peers_.check_interval();

@@ -70,6 +70,32 @@ TEST(Retries, APausedNodesLateResultIsDroppedAndCounted) {
   EXPECT_GE(cluster.check(cluster.wait(job)).statistics.dropped, 1);
 }
 
+TEST(Retries, IntakeChunksCompleteReplicasWhoseRelayHasStopped) {
+  for (size_t driver = 0; driver < 4; ++driver) {
+    JobCluster cluster({.seed = driver + 1});
+    EXPECT_FALSE(cluster.scan(driver).statistics.chunks.contains("intake"));
+    cluster.machine(4).pause();  // The newest node is the relay.
+    cluster.write(0, 200, 1);
+    EXPECT_TRUE(cluster.scan(driver).statistics.chunks.contains("intake")) << driver;
+  }
+}
+
+TEST(Retries, HoldersThatLaggedAreAskedAgainWhileTheThirdIsSilent) {
+  JobCluster cluster({.nodes = 3});
+  warm(cluster);
+  const Time caught_up = cluster.simulator.now() + 700ms;
+  for (size_t i = 0; i < 2; ++i) {
+    cluster.node(i).executor.before_result = [&](const Piece&) -> Task<> {
+      if (cluster.simulator.now() < caught_up) throw Error(ErrorCode::kTimeout, "it lags");
+      co_return;
+    };
+  }
+  cluster.machine(2).pause();
+  const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}));
+  cluster.check(job);
+  EXPECT_LT(job.time, 1s);
+}
+
 TEST(Retries, BusyNodesAreNotHedged) {
   JobCluster cluster({.ranges = 20});
   cluster.set_time_per_record(200us);
