@@ -1,10 +1,11 @@
 """A small table of (account, n, amount) with a model of its contents, and jobs that notice any
 record that is missing, repeated or out of order."""
 
-import math
 import threading
 from collections import namedtuple
 from contextlib import closing, contextmanager
+
+from local_cluster import wait_until
 
 from chunkwise.database import Database
 from chunkwise.transport import Transport
@@ -13,6 +14,9 @@ Entry = namedtuple("Entry", "account n amount")
 
 # Keeps ranges as a test has cut them.
 FIXED_RANGES = {"range_bytes": "1T", "spread_bytes": "1T", "merge_after": "1h"}
+# Every round goes to all holders, however fast the machine is, and none is passed over for being
+# starved of the processor.
+SHARED_ROUNDS = {"least_piece_time": "1us", "silence_limit": "2s"}
 
 
 def audit(entries):
@@ -25,12 +29,12 @@ def audit(entries):
     return count, total, odd
 
 
-def slow_audit(entries, effort=0, heavy_account=-1, heavy_effort=0, never=-1):
+def slow_audit(entries, effort=0, never=-1):
     """Its answer does not depend on the effort."""
     total, odd = 0.0, []
     for e in entries:
         x = e.amount
-        for _ in range(heavy_effort if e.account == heavy_account else effort):
+        for _ in range(effort):
             x = (x * 31 + 7) % 1_000_003
         total += e.amount / 7
         if e.amount % 101 == 0 or x == never:
@@ -61,6 +65,20 @@ def probe(cluster, name, nodes=None):
         with closing(transport_to(cluster, node)) as transport:
             total += transport.get_json("/v1/node")["probes"].get(name, 0)
     return total
+
+
+def submit_stalled(cluster, table, function=slow_audit, params={"effort": 100}):
+    """Returns a job that has a piece stuck on each node, until that node is released."""
+    nodes = range(cluster.size)
+    before = [probe(cluster, "jobs.piece_overran", [node]) for node in nodes]
+    cluster.stall(*nodes)
+    job = table.submit(function, params, timeout=120)
+    for node in nodes:
+        wait_until(
+            lambda: probe(cluster, "jobs.piece_overran", [node]) > before[node],
+            what=f"a piece on node {node}",
+        )
+    return job
 
 
 def range_count(db):
@@ -99,17 +117,9 @@ class Ledger:
     def run(self, function=audit, **params):
         return self.check(self.table.submit(function, params), function, **params)
 
-    def effort_for(self, seconds):
-        """The effort at which `slow_audit` takes about this long, on this machine and engine.
-
-        A time counts only once it grows with the effort: before that it is start-up or waiting."""
-        effort, previous = 1, math.inf
-        while True:
-            jobs = (self.table.submit(slow_audit, {"effort": effort}) for _ in range(3))
-            least = min(job.receipt["seconds"]["total"] for job in jobs)
-            if least > max(seconds / 8, 2 * previous):
-                return max(1, round(effort * seconds / least))
-            effort, previous = 4 * effort, least
+    def warm(self, cluster):
+        """Afterwards every node has a worker, and knows what `slow_audit` costs."""
+        wait_until(lambda: self.run(slow_audit, effort=100)["nodes"] == cluster.size, what="warmth")
 
     @contextmanager
     def writing(self, next_keys):

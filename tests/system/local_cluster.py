@@ -1,5 +1,6 @@
 """A cluster of real processes that a test can kill, pause and restart."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -21,6 +22,20 @@ def wait_until(condition, seconds=60, what="the condition"):
         assert time.monotonic() < deadline, f"{what} did not hold within {seconds} s"
         time.sleep(0.05)
     return value
+
+
+def children(pid):
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for listed in lists for child in listed.read_text().split()]
+
+
+def name_and_state(pid):
+    """Such as ("cw-worker", "R"). A process that has gone has neither."""
+    try:
+        name, state = Path(f"/proc/{pid}/stat").read_text().split()[1:3]
+    except OSError:
+        return None, None
+    return name.strip("()"), state
 
 
 class LocalCluster:
@@ -82,6 +97,21 @@ class LocalCluster:
     def resume(self, node):
         self._signal(node, signal.SIGCONT)
 
+    def processes(self, node, name="cw-worker"):
+        forked = [pid for zygote in children(self.nodes[node]["pid"]) for pid in children(zygote)]
+        return [pid for pid in forked if name_and_state(pid)[0] == name]
+
+    def stall(self, *nodes):
+        """Freezes the idle workers, so that each node's share of the next job waits for `release`.
+
+        This is how a test makes a fault land in the middle of a job."""
+        for node in nodes:
+            assert self._signal_workers(node, signal.SIGSTOP), f"node {node} has run no piece yet"
+
+    def release(self, *nodes):
+        for node in nodes:
+            self._signal_workers(node, signal.SIGCONT)
+
     def destroy(self):
         """Prints the end of each log, which pytest shows if the test failed."""
         for database in self._databases:
@@ -94,6 +124,13 @@ class LocalCluster:
             lines = log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
             print(f"--- {log.relative_to(self.folder)}", *lines, sep="\n")
         shutil.rmtree(self.folder)
+
+    def _signal_workers(self, node, number):
+        workers = self.processes(node)
+        for worker in workers:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(worker, number)
+        return workers
 
     def _signal(self, node, number):
         if self.is_running(node):

@@ -1,10 +1,10 @@
 """The covers that the planner chooses on a real cluster, as receipts show them."""
 
 import random
-import time
 
 from ledgers import (
     FIXED_RANGES,
+    SHARED_ROUNDS,
     Ledger,
     audit,
     audit_in_order,
@@ -12,6 +12,7 @@ from ledgers import (
     probe,
     range_count,
     slow_audit,
+    submit_stalled,
 )
 from local_cluster import wait_until
 
@@ -58,20 +59,16 @@ def test_a_span_stands_in_for_many_small_ranges(start_cluster):
 
 
 def test_a_hot_range_is_covered_by_blocks_on_all_its_holders(start_cluster):
-    cluster = start_cluster(3, workers=2, **FIXED_RANGES)
-    ledger = Ledger(cluster.connect(), accounts=1_000, ranges=10)
+    cluster = start_cluster(3, workers=2, **SHARED_ROUNDS, **FIXED_RANGES)
+    ledger = Ledger(connect_through(cluster, 0), accounts=1_000, ranges=10)
     ledger.fill(range(1_000), 20)
     ledger.fill([555], 100_000)
-    effort = ledger.effort_for(0.3)
-
-    def is_shared_by_all():
-        """On a starved machine a node may be passed over for being slow, which is right too."""
-        receipt = ledger.check(ledger.table.submit(slow_audit, {"effort": effort}), slow_audit)
-        chunks = receipt["chunks"]
-        assert chunks["block"] >= 3
-        return receipt["nodes"] == 3 and sum(chunks.values()) > chunks["block"]
-
-    assert any(is_shared_by_all() for _ in range(5))
+    ledger.warm(cluster)
+    job = submit_stalled(cluster, ledger.table)
+    cluster.release(0, 1, 2)
+    receipt = ledger.check(job, slow_audit)
+    assert receipt["nodes"] == 3
+    assert 3 <= receipt["chunks"]["block"] < sum(receipt["chunks"].values())
 
 
 def test_a_job_about_one_account_is_one_piece(start_cluster):
@@ -85,20 +82,28 @@ def test_a_job_about_one_account_is_one_piece(start_cluster):
 
 
 def test_intake_chunks_complete_replicas_whose_relay_has_stopped(start_cluster):
+    """Whether a receipt counts the chunks depends on timing, so retries_test.cpp checks that."""
     cluster = start_cluster(5, **FIXED_RANGES)
     ledger = Ledger(cluster.connect(), accounts=1_000, ranges=10)
     ledger.fill(range(1_000), 5)
+    newest = max(cluster.status()["nodes"], key=lambda node: node["id"])["address"]
+    relay = [node["address"] for node in cluster.nodes].index(newest)
+    others = [node for node in range(5) if node != relay]
 
-    tables = [connect_through(cluster, node).table("ledger") for node in range(5)]
+    # At each heartbeat a node takes the newest node that answers as its relay. With one heartbeat,
+    # sent while that node is up, none can take over.
+    cluster.settings["heartbeat_interval"] = "1h"
+    cluster.command("down")
+    cluster.up()
+    cluster.kill(*others)
+    cluster.up()
+    ledger.run()
 
-    def uses_intake_without(node):
-        """It takes a job that comes after the relay stops, and before another takes over."""
-        ledger.table = tables[node - 1]
-        cluster.pause(node)
+    bypassed = probe(cluster, "ingest.relay_bypassed", others)
+    cluster.pause(relay)
+    for node in others:
+        ledger.table = connect_through(cluster, node).table("ledger")
         ledger.fill(range(0, 1_000, 50), 6)
-        chunks = ledger.run()["chunks"]
-        cluster.resume(node)
-        time.sleep(0.5)
-        return "intake" in chunks
-
-    assert any(uses_intake_without(node) for node in [*range(5)] * 2)
+        ledger.run()
+    assert probe(cluster, "ingest.relay_bypassed", others) > bypassed
+    assert probe(cluster, "cluster.monitor_failed_over", others) == 0

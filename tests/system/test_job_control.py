@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, Ledger, connect_through, submit_stalled
 from local_cluster import wait_until
 
 import chunkwise
@@ -25,15 +26,6 @@ def total(records, scale=1):
 def forever(records):
     while True:
         pass
-
-def slow(records):
-    total = 0
-    for r in records:
-        x = r.n
-        for _ in range(r.n * r.n * r.n // 10**11):
-            x = (x * 5 + 1) % 1000003
-        total += x
-    return total
 """
 
 
@@ -123,12 +115,13 @@ def test_the_command_line_detaches_lists_cancels_and_picks_up(shared_cluster, nu
 
 
 def test_progress_counts_the_finished_pieces(start_cluster, monkeypatch, capsys):
-    cluster = start_cluster(least_piece_time="1us", workers=2)
-    numbers = cluster.connect().create_table("numbers", {"n": "int"}, "n")
-    rows = [{"n": n} for n in range(200_000)]
-    numbers.write(rows)
+    cluster = start_cluster(workers=1, **SHARED_ROUNDS, **FIXED_RANGES)
+    ledger = Ledger(connect_through(cluster, 0), accounts=600, ranges=30)
+    ledger.fill(range(600), 10)
+    ledger.warm(cluster)
     monkeypatch.setenv("CHUNKWISE_PROGRESS", "1")
-    job = numbers.submit(chunkwise.Source(JOBS, "slow"))
+    job = submit_stalled(cluster, ledger.table)
+    cluster.release(0)
     wait_until(lambda: job.progress.get("fraction"))
     assert job.progress["fraction"] < 1 and job.progress["text"].startswith("round 1")
 

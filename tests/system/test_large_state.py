@@ -7,7 +7,7 @@ from collections import defaultdict, namedtuple
 from pathlib import Path
 
 import pytest
-from ledgers import FIXED_RANGES, connect_through, probe
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, connect_through, probe, submit_stalled
 from local_cluster import wait_until
 from rig import narrow
 from rig.dataset import Dataset
@@ -91,18 +91,20 @@ def test_state_of_five_times_the_limit_outlives_a_node_killed_in_mid_exchange(st
 
 
 def test_a_retried_shuffle_routes_records_differently_from_the_first_attempt(start_cluster):
-    cluster = start_cluster(3, workers=1, hold_above=0, **FIXED_RANGES)
+    cluster = start_cluster(3, workers=1, hold_above=0, **SHARED_ROUNDS, **FIXED_RANGES)
     records = payments(2_000, 10)
     table = load(connect_through(cluster, 0), records, ranges=30)
     parameters = {"width": 8, "effort": 300}
     expected = statements(records, **parameters)
     assert identical(table.run(statements, **parameters), expected)
+    wait_until(lambda: table.submit(statements, parameters).receipt["passes"][0]["nodes"] == 3)
 
     # The node's share goes to the two others, cut otherwise; then it wakes and writes its own runs.
+    job = submit_stalled(cluster, table, statements, parameters)
     cluster.pause(2)
-    job = table.submit(statements, parameters)
     wait_until(lambda: probe(cluster, "jobs.hedged_silent", [0]), what="the retry")
     cluster.resume(2)
+    cluster.release(0, 1, 2)
     assert identical(job.result(), expected)
 
 

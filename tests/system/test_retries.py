@@ -5,76 +5,84 @@ import itertools
 import os
 import random
 import signal
-from pathlib import Path
 
 import pytest
 from ledgers import (
     FIXED_RANGES,
+    SHARED_ROUNDS,
     Ledger,
     audit,
     connect_through,
     probe,
     range_count,
     slow_audit,
+    submit_stalled,
     transport_to,
 )
-from local_cluster import wait_until
+from local_cluster import children, name_and_state, wait_until
 
 import chunkwise
 
 QUICK_BALANCER = {"merge_after": "1s", "balance_interval": "50ms"}
+ENDLESS = {"effort": 10**15}
 
 
-def children(pid):
-    return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+def busy_processes(cluster):
+    forked = itertools.product(range(cluster.size), ("cw-worker", "cw-driver"))
+    pids = [pid for node, name in forked for pid in cluster.processes(node, name)]
+    return [pid for pid in pids if name_and_state(pid)[1] == "R"]
 
 
-def busy_workers(cluster, node):
-    busy = []
-    for zygote in children(cluster.nodes[node]["pid"]):
-        for child in children(zygote):
-            try:
-                if "(cw-worker) R" in Path(f"/proc/{child}/stat").read_text():
-                    busy.append(child)
-            except OSError:
-                pass
-    return busy
-
-
-def start_slow_job(start_cluster, **params):
-    """Returns once node 2 is at work on a job that node 0 drives."""
-    cluster = start_cluster(3, workers=1, **FIXED_RANGES)
+def start_ledger(start_cluster):
+    """Node 0 drives its jobs, and every node has an idle worker."""
+    cluster = start_cluster(3, workers=1, **SHARED_ROUNDS, **FIXED_RANGES)
     ledger = Ledger(connect_through(cluster, 0), accounts=600, ranges=30)
     ledger.fill(range(600), 10)
-    effort = ledger.effort_for(1)
-    params = {"effort": effort} | {name: value * effort for name, value in params.items()}
-    job = ledger.table.submit(slow_audit, {"heavy_account": 0, "heavy_effort": effort} | params)
-    wait_until(lambda: busy_workers(cluster, 2), what="a piece on node 2")
-    return cluster, ledger, job
+    ledger.warm(cluster)
+    return cluster, ledger
+
+
+def start_stalled_job(start_cluster):
+    cluster, ledger = start_ledger(start_cluster)
+    return cluster, ledger, submit_stalled(cluster, ledger.table)
 
 
 def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cluster):
-    # One heavy account keeps the round open until both results have arrived.
-    cluster, ledger, job = start_slow_job(start_cluster, heavy_effort=800)
+    cluster, ledger, job = start_stalled_job(start_cluster)
     hedges = probe(cluster, "jobs.hedged_silent", [0])
+    duplicates = count_duplicates(cluster)
     cluster.pause(2)
     wait_until(lambda: probe(cluster, "jobs.hedged_silent", [0]) > hedges, what="the retry")
     cluster.resume(2)
+    cluster.release(2, 1)
+    # Node 0's own share keeps the round open until both results have arrived.
+    wait_until(lambda: count_duplicates(cluster) > duplicates, what="the second result")
+    cluster.release(0)
     assert ledger.check(job, slow_audit)["dropped"] >= 1
 
 
+def count_duplicates(cluster):
+    names = ("ledger.dropped_duplicate", "ledger.replaced_smaller")
+    return sum(probe(cluster, name, [0]) for name in names)
+
+
 def test_a_retry_that_is_cut_differently_keeps_order_and_float_bits(start_cluster):
-    cluster, ledger, job = start_slow_job(start_cluster)
+    cluster, ledger, job = start_stalled_job(start_cluster)
+    retries = probe(cluster, "jobs.retried", [0])
     cluster.kill(2)
+    wait_until(lambda: probe(cluster, "jobs.retried", [0]) > retries, what="the retry")
+    cluster.release(0, 1)
     assert ledger.check(job, slow_audit)["mode"] == "parallel"
-    assert probe(cluster, "jobs.retried") > 0
 
 
 def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster):
-    cluster, ledger, job = start_slow_job(start_cluster)
-    os.kill(wait_until(lambda: busy_workers(cluster, 2))[0], signal.SIGKILL)
+    cluster, ledger, job = start_stalled_job(start_cluster)
+    stalled = [pid for pid in cluster.processes(2) if name_and_state(pid)[1] == "T"]
+    for worker in stalled:
+        os.kill(worker, signal.SIGKILL)
+    assert wait_until(lambda: probe(cluster, "worker.killed")) <= len(stalled)
+    cluster.release(0, 1)
     ledger.check(job, slow_audit)
-    assert probe(cluster, "worker.killed") == 1
 
 
 def test_a_job_that_left_a_paused_node_does_not_wait_for_it_again(start_cluster):
@@ -87,31 +95,24 @@ def test_a_job_that_left_a_paused_node_does_not_wait_for_it_again(start_cluster)
     assert probe(cluster, "jobs.client_met_silence", [0, 1]) >= 1
 
 
-def test_an_endless_loop_ends_at_its_timeout_while_other_jobs_run(start_cluster):
-    cluster = start_cluster(3, workers=1, **FIXED_RANGES)
-    ledger = Ledger(cluster.connect(), accounts=600, ranges=30)
-    ledger.fill(range(600), 10)
-    endless = ledger.table.submit(slow_audit, {"effort": 10**15}, timeout=5)
-    wait_until(lambda: any(busy_workers(cluster, node) for node in range(3)))
+def test_an_endless_loop_lets_other_jobs_run_and_ends_when_cancelled_or_timed_out(start_cluster):
+    cluster, ledger = start_ledger(start_cluster)
+    endless = ledger.table.submit(slow_audit, ENDLESS, timeout=3600)
+    wait_until(lambda: busy_processes(cluster))
     ledger.run()
     assert not endless.done()
+    endless.cancel()
+    wait_until(lambda: not busy_processes(cluster))
     with pytest.raises(chunkwise.LimitExceeded, match="timeout"):
-        endless.result()
-    wait_until(lambda: not any(busy_workers(cluster, node) for node in range(3)))
+        ledger.table.submit(slow_audit, ENDLESS, timeout=3).result()
+    wait_until(lambda: not busy_processes(cluster))
 
 
 def test_workers_die_with_their_node(start_cluster):
-    cluster, _, job = start_slow_job(start_cluster, heavy_effort=10**12, effort=10**12)
-    workers = wait_until(lambda: busy_workers(cluster, 2))
+    cluster, _, job = start_stalled_job(start_cluster)
+    workers = cluster.processes(2)
     cluster.kill(2)
-
-    def is_alive(pid):
-        try:
-            return "(cw-worker) R" in Path(f"/proc/{pid}/stat").read_text()
-        except OSError:
-            return False
-
-    wait_until(lambda: not any(map(is_alive, workers)), what="the workers' end")
+    wait_until(lambda: ("cw-worker", "T") not in map(name_and_state, workers), what="their end")
     job.cancel()
 
 
@@ -136,8 +137,7 @@ def test_a_scan_does_not_stop_early_after_a_merge(start_cluster):
     snapshot = ledger.fill(range(400), 5)
     scan = ledger.table.scan()
     seen = list(itertools.islice(scan, 10))
-    before = range_count(db)
-    wait_until(lambda: range_count(db) <= before // 4, what="merges")
+    wait_until(lambda: range_count(db) <= 3, what="merges")
     assert [(r.account, r.n, r.amount) for r in [*seen, *scan]] == ledger.entries(snapshot)
 
 

@@ -4,10 +4,9 @@ import contextlib
 import itertools
 import json
 import os
-from pathlib import Path
 
 import pytest
-from local_cluster import wait_until
+from local_cluster import children, wait_until
 
 import chunkwise
 
@@ -21,11 +20,6 @@ def total(records):
 def forever(records):
     while True:
         pass
-
-
-def children_of(pid):
-    lists = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for listed in lists for child in listed.read_text().split()]
 
 
 @pytest.fixture
@@ -215,9 +209,9 @@ def test_a_flooding_users_processes_go_to_the_background_and_nobody_elses(start_
     greedy = chunkwise.connect(cluster.folder, token=token).table("numbers")
 
     def in_background():
-        (zygote,) = children_of(cluster.nodes[0]["pid"])
+        (zygote,) = children(cluster.nodes[0]["pid"])
         policies = []
-        for child in children_of(zygote):
+        for child in children(zygote):
             with contextlib.suppress(ProcessLookupError):
                 policies.append(os.sched_getscheduler(child))
         return policies.count(os.SCHED_IDLE)
