@@ -117,11 +117,16 @@ uint64_t ranges_wanted(const ApiCall& call) {
   return std::max(by_size, std::min(even, *bytes / std::max<uint64_t>(1, sizes.spread_bytes)));
 }
 
-std::vector<Key> even_cuts(const WriteBatch& sample, uint64_t ranges) {
+// A cut moves back to where its leading key begins, unless that key fills much of the range before.
+// Per-key state then starts afresh at it.
+std::vector<Key> even_cuts(const Schema& schema, const WriteBatch& sample, uint64_t ranges) {
   ranges = std::min({ranges, sample.size(), kMaxPresplitRanges});
   std::vector<Key> cuts;
   for (uint64_t i = 1; i < ranges; ++i) {
-    cuts.push_back({Bytes(sample.key(i * sample.size() / ranges))});
+    const std::string_view key = sample.key(i * sample.size() / ranges);
+    const std::string_view prefix = leading_prefix(schema, key);
+    const bool begins_late = sample.key((4 * i - 1) * sample.size() / (4 * ranges)) < prefix;
+    cuts.push_back({Bytes(begins_late ? prefix : key)});
   }
   return cuts;
 }
@@ -134,7 +139,8 @@ Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const T
   const uint64_t ranges = ranges_wanted(call);
   const WriteBatch sample = co_await body.read(table.schema, Content::kKeys, as_deletes);
   StoreNode& store = call.context.store;
-  co_await store.client().presplit(table.id, even_cuts(sample, ranges), call.deadline());
+  co_await store.client().presplit(table.id, even_cuts(table.schema, sample, ranges),
+                                   call.deadline());
   co_return json_response({{"ranges", store.view().layout().ranges_in(table.id).size()}});
 }
 
