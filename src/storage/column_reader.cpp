@@ -48,9 +48,7 @@ void ColumnReader::open(const Segment& segment, size_t block, ColumnIndex index,
   if (wanted == block_) return;
 
   block_ = nullptr;
-  if (!absent && block + 1 < segment.blocks().size()) {
-    __builtin_prefetch(&segment.blocks()[block + 1].columns[index]);
-  }
+  segment.prefetch_next_column(block, index);
   const char* bytes = absent ? reinterpret_cast<const char*>(kEmptyEntry.data())
                              : segment.column_bytes(block, index).data();
   records_ = segment.blocks()[block].records;

@@ -21,6 +21,13 @@ void require(bool condition, std::string_view fault) {
   if (!condition) throw Error(ErrorCode::kCorrupt, "a segment is damaged: {}", fault);
 }
 
+template <class T>
+void prefetch(const T& object) {
+  for (size_t offset = 0; offset < sizeof(T) + kLineBytes - 1; offset += kLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&object) + std::min(offset, sizeof(T) - 1));
+  }
+}
+
 std::string_view checked_footer(std::string_view bytes) {
   SegmentTrailer trailer;
   require(bytes.size() >= sizeof trailer, "it is too short");
@@ -130,6 +137,17 @@ std::string_view Segment::column_bytes(size_t block, size_t column) const {
                 label().table, column, block);
   }
   return bytes;
+}
+
+void Segment::prefetch_next_blocks(size_t block) const {
+  if (block + 2 < blocks().size()) __builtin_prefetch(blocks()[block + 2].first_key.bytes.data());
+  if (block + 3 < blocks().size()) prefetch(blocks()[block + 3]);
+}
+
+void Segment::prefetch_next_column(size_t block, size_t column) const {
+  if (block + 1 < blocks().size() && column < label().schema.columns.size()) {
+    prefetch(blocks()[block + 1].columns[column]);
+  }
 }
 
 void Segment::verify() const {

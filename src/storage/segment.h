@@ -31,6 +31,11 @@ class Segment {
   // the check mostly pays for itself by loading them into the cache. Throws kCorrupt.
   std::string_view column_bytes(size_t block, size_t column) const;
 
+  // Hints for a scan that is in `block` and goes on. A footer is scattered over the heap, so each
+  // look at it would otherwise wait for memory.
+  void prefetch_next_blocks(size_t block) const;
+  void prefetch_next_column(size_t block, size_t column) const;
+
   // Checks every byte. Throws kCorrupt.
   void verify() const;
 
