@@ -28,18 +28,26 @@ struct RowBits {
       words[i] |= other.words[i];
   }
 
-  size_t count() const {
-    size_t total = 0;
-    for (const uint64_t word : words)
-      total += word != 0 ? std::popcount(word) : 0;
-    return total;
-  }
+  // How many of the rows before `end` are set.
+  size_t count(size_t end = kBlockRows) const;
 };
 
-// Rows in order, with room to write a whole group past the last.
-using RowList = std::array<uint16_t, kBlockRows + kFilterLanes>;
+// Rows in order, with room to write a whole vector past the last.
+using RowList = std::array<uint16_t, kBlockRows + 32>;
 
 // A word for each row.
 struct alignas(64) RowWords : std::array<int64_t, kBlockRows> {};
+// A word for each of some rows, with the same room.
+struct alignas(64) PickedWords : std::array<int64_t, kBlockRows + kFilterLanes> {};
+
+// Takes out the rows whose bits are set, in the way that suits a kind of processor.
+struct RowPicker {
+  static const RowPicker& best();
+  static const RowPicker& portable();
+
+  // Returns how many they are.
+  size_t (*list)(const RowBits& bits, RowList& rows);
+  void (*pick)(const RowBits& bits, const RowWords& words, PickedWords& picked);
+};
 
 }  // namespace chunkwise::codegen

@@ -7,6 +7,7 @@
 
 #include "codegen/compile.h"
 #include "engine_pair.h"
+#include "grammar.h"
 
 namespace chunkwise {
 namespace {
@@ -118,6 +119,35 @@ TEST(NativeFilter, BoundsOnLibmHold) {
         "t.wild > 0 and 1 / (1 + math.exp(W[1] * math.log(t.wild) * (t.m or -1) / 9)) > 0.4",
         "math.log(t.k + 21) == 0"}) {
     check_filter(condition);
+  }
+}
+
+// Each limit is the score of one row, which is then exactly on the edge.
+TEST(NativeFilter, ALimitIsTakenBackThroughRisingAndFallingSteps) {
+  const Grammar grammar = {
+      {'S',
+       {1,
+        {"math.log(x)", "(1 / (1 + math.exp(-math.log1p(abs($S)) * W[2])))", "math.exp2(-abs($S))",
+         "math.log1p(abs($S))", "math.log10(math.exp(math.log(x) * W[2]))", "(-$S)", "($S + $C)",
+         "($C - $S)", "($S - $C)", "($S * $C)", "($S / W[0])", "($C / (1 + math.exp(-abs($S))))",
+         "($S + W[1] if m else $S)", "math.log2(1 + x)"}}},
+      {'C', {0, {"W[0]", "W[1]", "0.0", "1e-17", "-3e14", "7", "(W[1] * W[2])"}}}};
+  const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
+  const size_t loops = wanted != nullptr ? std::stoul(wanted) : 60;
+  const ColumnBatch rows = table().records.view(table().schema);
+  const auto* amounts =
+      static_cast<const double*>(rows.columns[table().schema.index_of("x")].values);
+  for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    const std::string body = fmt::format(
+        "    W = [-6.0, 0.8, -0.5]\n    def score(x, m): return {}\n    LIMIT = score({}, None)\n"
+        "    for t in txns:\n        if score(t.x, t.m) {} LIMIT: math.ulp({})",
+        expand(grammar, 'S', 4, random), amounts[random() % rows.size],
+        std::array{"<", "<=", ">", ">=", "==", "!="}[random() % 6], seed % 2 == 0 ? "1" : "t.row");
+    SCOPED_TRACE(body);
+    TestLoop loop(body, table().schema);
+    loop.add_sink({.fold = seed % 2 == 0 ? Fold::kSum : Fold::kAll});
+    EnginePair(std::move(loop), table(), host_cpu_level()).compare_stretch();
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "codegen/compile.h"
+#include "codegen/row_bits.h"
 #include "engine_pair.h"
 #include "grammar.h"
 
@@ -115,7 +116,32 @@ TEST(NativeVectorLoops, RandomLoops) {
         host_cpu_level(), std::array{"x86-64", "x86-64-v3", "x86-64-v4", "x86-64-v4"}[seed % 4]);
     EnginePair(loop_with_sinks(statements, seed % 5 == 0), table(), cpu_level).compare_stretch();
   }
+  EXPECT_GT(probe_counts()["codegen.keys_in_array"], 0);
   EXPECT_GT(probe_counts()["codegen.tallied_block"] - tallied_before, loops / 2);
+}
+
+TEST(NativeVectorLoops, EveryPickerTakesTheRowsThatAreSet) {
+  using namespace codegen;  // NOLINT(google-build-using-namespace)
+  std::mt19937_64 random(1);
+  RowWords words;
+  std::ranges::generate(words, std::ref(random));
+  for (const uint64_t one_in : {1, 2, 9, 200, 99'999}) {
+    RowBits bits;
+    std::vector<uint16_t> rows;
+    for (uint16_t row = 0; row < kBlockRows; ++row) {
+      EXPECT_EQ(bits.count(row), rows.size());
+      if (random() % one_in == 0) bits.set(rows.emplace_back(row));
+    }
+    for (const RowPicker& picker : {RowPicker::best(), RowPicker::portable()}) {
+      RowList listed;
+      PickedWords picked;
+      ASSERT_EQ(picker.list(bits, listed), rows.size());
+      picker.pick(bits, words, picked);
+      for (size_t i = 0; i < rows.size(); ++i) {
+        ASSERT_EQ(std::pair(listed[i], picked[i]), std::pair(rows[i], words[rows[i]]));
+      }
+    }
+  }
 }
 
 // In how many blocks the filter passes few rows.

@@ -156,14 +156,10 @@ Lanes::Bounds Lanes::bound_instruction(llvm::Instruction& instruction) {
 }
 
 Wire Lanes::compare_by_bounds(llvm::FCmpInst& compare) {
-  // The emitter's test for a finite result.
-  const auto* size = llvm::dyn_cast<llvm::IntrinsicInst>(compare.getOperand(0));
-  if (size != nullptr && size->getIntrinsicID() == llvm::Intrinsic::fabs &&
-      compare.getPredicate() == Predicate::FCMP_OLT &&
-      compare.getOperand(1) == f_.number(INFINITY)) {
-    return finite_bounds(*llvm::cast<llvm::Instruction>(compare.getOperand(0)), 0).low != nullptr
-               ? all_
-               : nullptr;
+  if (const Wire holds = surely_compares(compare, true)) {
+    const Wire fails = surely_compares(compare, false);
+    doubt_unless(compare, fails == nullptr ? holds : f_.either(holds, fails));
+    return holds;
   }
   if (bounds(compare.getOperand(0)).low == nullptr || bounds(compare.getOperand(1)).low == nullptr)
     return nullptr;

@@ -2,6 +2,7 @@
 
 #include <llvm/IR/MDBuilder.h>
 #include <llvm/IR/Module.h>
+#include <llvm/IR/PatternMatch.h>
 
 #include "base/error.h"
 #include "codegen/emit/unsupported.h"
@@ -74,6 +75,13 @@ Wire Code::both(Wire left, Wire right) {
 }
 
 Wire Code::either(Wire left, Wire right) {
+  // A vector comparison can take a mask for nothing, so a chain of `and` is the cheaper form.
+  using llvm::PatternMatch::m_Not, llvm::PatternMatch::m_Value, llvm::PatternMatch::match;
+  if (Wire a = nullptr, b = nullptr; left->getType()->isVectorTy() &&
+                                     match(left, m_Not(m_Value(a))) &&
+                                     match(right, m_Not(m_Value(b)))) {
+    return CreateNot(both(a, b));
+  }
   if (llvm::isa<llvm::Constant>(left)) std::swap(left, right);
   const auto* constant = llvm::dyn_cast<llvm::Constant>(right);
   if (constant != nullptr && constant->isNullValue()) return left;

@@ -74,11 +74,13 @@ Wire Lanes::merge(llvm::PHINode& phi, llvm::function_ref<Wire(Wire)> lanes_for) 
   return merged;
 }
 
-// No CPU divides vectors of words. Below 2^52, rounding a quotient of doubles down is exact.
+// No CPU divides vectors of words. (a + 1/2) / b is at least 1 / 2b from any whole number, and
+// below the limit two roundings move it by less than that. So b's reciprocal will do, which can be
+// hoisted.
 Wire Lanes::widen_division(llvm::Instruction& division, Wire dividend, Wire divisor) {
-  const Wire limit = splat_word(int64_t{1} << 52);
-  doubt_unless(division, f_.both(f_.CreateICmpULT(f_.CreateOr(dividend, divisor), limit),
-                                 f_.CreateIsNotNull(divisor)));
+  const Wire limit = splat_word((int64_t{1} << 51) - 1024);
+  doubt_unless(division, f_.both(f_.CreateICmpULT(dividend, limit),
+                                 f_.CreateICmpULT(f_.CreateSub(divisor, splat_word(1)), limit)));
   const Wire shift = splat(kWholeShift);
   const Wire shift_bits = f_.CreateBitCast(shift, limit->getType());
   const auto to_double = [&](Wire words) {
@@ -86,10 +88,12 @@ Wire Lanes::widen_division(llvm::Instruction& division, Wire dividend, Wire divi
   };
   const Wire a = to_double(dividend);
   const Wire b = to_double(divisor);
-  Wire result = f_.CreateUnaryIntrinsic(llvm::Intrinsic::floor, f_.CreateFDiv(a, b));
+  const Wire near = f_.CreateFMul(f_.CreateFAdd(a, splat(0.5)), f_.CreateFDiv(splat(1), b));
+  Wire result = f_.CreateUnaryIntrinsic(llvm::Intrinsic::floor, near);
   if (division.getOpcode() == llvm::Instruction::SRem)
     result = f_.CreateFSub(a, f_.CreateFMul(result, b));
-  return f_.CreateXor(f_.CreateBitCast(f_.CreateFAdd(result, shift), limit->getType()), shift_bits);
+  return f_.CreateAnd(f_.CreateBitCast(f_.CreateFAdd(result, shift), limit->getType()),
+                      splat_word((int64_t{1} << 52) - 1));
 }
 
 // Rows whose entries have no atom yet are in doubt.
@@ -97,10 +101,8 @@ Wire Lanes::widen_text_read(llvm::CallInst& placeholder) {
   const TextRead read = *as_text_read(&placeholder);
   const Wire codes = sources_.texts ? widen(read.code) : nullptr;
   if (codes == nullptr) return nullptr;
-  llvm::BasicBlock* const turn = f_.GetInsertBlock();
-  f_.SetInsertPoint(loop_.preheader->getTerminator());
-  const Wire table = f_.at(f_.call("intern_entries", {f_.frame(), read.column}), 0);
-  f_.SetInsertPoint(turn);
+  const Wire table =
+      before_loop([&] { return f_.at(f_.call("intern_entries", {f_.frame(), read.column}), 0); });
   llvm::Type* word = f_.getInt64Ty();
   const Wire atoms =
       f_.CreateMaskedGather(lanes_of(word), f_.CreateGEP(word, table, codes), llvm::Align(8));

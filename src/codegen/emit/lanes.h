@@ -40,6 +40,16 @@ class Lanes {
   // Null if the value depends on the carry or the heap, or is too dear to compute for every row.
   Wire widen(Wire value);
 
+  // Rows in which the condition is sure to have this outcome; perhaps none. It may be much cheaper
+  // than widening, which must also be sure of the other outcome. In preimages.cpp.
+  Wire surely(Wire condition, bool outcome, int depth = 0);
+
+  // The same in all rows.
+  struct Range {
+    Wire low = nullptr;
+    Wire high = nullptr;
+  };
+
  private:
   // If both ends are finite, the float lies between them. In bounds.cpp.
   struct Bounds {
@@ -51,6 +61,12 @@ class Lanes {
 
   Wire splat(double value) { return f_.CreateVectorSplat(kFilterLanes, f_.number(value)); }
   Wire splat_word(int64_t value) { return f_.CreateVectorSplat(kFilterLanes, f_.word(value)); }
+  template <class Emit>
+  auto before_loop(Emit emit) {
+    const llvm::IRBuilderBase::InsertPointGuard restore(f_);
+    f_.SetInsertPoint(loop_.preheader->getTerminator());
+    return emit();
+  }
   void doubt_unless(llvm::Instruction& where, Wire holds);
 
   Wire widen_instruction(llvm::Instruction& instruction);
@@ -61,6 +77,11 @@ class Lanes {
   Wire widen_text_equality(llvm::CmpInst& compare);
   // `lanes_for` gives an incoming value's vector, or null.
   Wire merge(llvm::PHINode& phi, llvm::function_ref<Wire(Wire)> lanes_for);
+
+  Wire invariant(Wire value, int depth = 0);
+  bool undo(Wire& value, Range& range);
+  Wire surely_between(Wire value, Wire low, Wire high);
+  Wire surely_compares(llvm::FCmpInst& compare, bool outcome);
 
   Wire compare_by_bounds(llvm::FCmpInst& compare);
   Bounds bounds(Wire value);

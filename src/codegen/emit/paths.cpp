@@ -46,6 +46,15 @@ Reach Paths::enter(Lanes& lanes, BasicBlock& block) {
   return blocks_[&block] = reach;
 }
 
+std::optional<unsigned> Paths::only_way_into(llvm::PHINode& phi) {
+  if (starts_inner_loop(phi.getParent()) || is_head(phi.getParent())) return std::nullopt;
+  std::optional<unsigned> way;
+  for (unsigned i = 0; i < phi.getNumIncomingValues(); ++i) {
+    if (into(phi, i).rows != nullptr && std::exchange(way, i)) return std::nullopt;
+  }
+  return way;
+}
+
 bool Paths::is_invariant(Wire value, int depth) const {
   auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
   if (instruction == nullptr || !in_loop(instruction->getParent())) return true;
@@ -66,29 +75,29 @@ Wire Paths::leave(Lanes& lanes, BasicBlock& block, llvm::function_ref<bool(Basic
     edges_[{&block, branch->getSuccessor(0)}] = reach;
     return lanes.none();
   }
-  Wire taken = lanes.widen(branch->getCondition());
-  // In a row that never gets here the condition may be poison.
-  if (taken != nullptr && !llvm::isa<llvm::Constant>(taken)) taken = f_.CreateFreeze(taken);
-  const auto rows_on = [&](unsigned side) {
-    return taken == nullptr ? reach.rows
-                            : f_.both(reach.rows, side == 0 ? taken : f_.CreateNot(taken));
-  };
   if (llvm::all_of(successors(&block), followed)) {
+    Wire taken = lanes.widen(branch->getCondition());
+    // In a row that never gets here the condition may be poison.
+    if (taken != nullptr && !llvm::isa<llvm::Constant>(taken)) taken = f_.CreateFreeze(taken);
     for (const unsigned side : {0, 1}) {
-      if (const Wire rows = rows_on(side); rows != lanes.none()) {
-        edges_[{&block, branch->getSuccessor(side)}] = {rows, reach.exact && taken != nullptr,
-                                                        &block};
-      }
+      const Wire rows = taken == nullptr
+                            ? reach.rows
+                            : f_.both(reach.rows, side == 0 ? taken : f_.CreateNot(taken));
+      if (rows == lanes.none()) continue;
+      edges_[{&block, branch->getSuccessor(side)}] = {rows, reach.exact && taken != nullptr,
+                                                      &block};
     }
     return lanes.none();
   }
-  if (taken == nullptr) return reach.rows;
   const unsigned way_out = followed(branch->getSuccessor(0)) ? 1 : 0;
+  const Wire stays = lanes.surely(branch->getCondition(), way_out == 1);
+  if (stays == lanes.none()) return reach.rows;
   edges_[{&block, branch->getSuccessor(1 - way_out)}] = reach;
   const bool guards = way_out == 1 && branch->hasMetadata(llvm::LLVMContext::MD_prof) &&
                       succ_empty(branch->getSuccessor(1));
-  if (!guards || !is_invariant(branch->getCondition())) return rows_on(way_out);
-  failing_ = f_.either(failing_, f_.CreateNot(taken));
+  if (!guards || !is_invariant(branch->getCondition()))
+    return f_.both(reach.rows, f_.CreateNot(stays));
+  failing_ = f_.either(failing_, f_.CreateNot(stays));
   return lanes.none();
 }
 

@@ -4,6 +4,7 @@
 #include <llvm/ADT/SmallPtrSet.h>
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "codegen/emit/filter.h"
@@ -44,6 +45,9 @@ class Paths {
   Reach into(llvm::PHINode& phi, unsigned incoming) {
     return edges_[{phi.getIncomingBlock(incoming), phi.getParent()}];
   }
+
+  // The one incoming edge that is followed, if the phi only joins branches.
+  std::optional<unsigned> only_way_into(llvm::PHINode& phi);
 
  private:
   bool is_invariant(Wire value, int depth = 0) const;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/vector_clones.h"
 #include "codegen/machine/column_builder.h"
@@ -28,8 +27,24 @@ CW_VECTOR_CLONES double bound_on_sizes(const int64_t* words, size_t count) {
   return bound < 0x1p63 ? static_cast<double>(sizes) : bound;
 }
 
-CW_VECTOR_CLONES int64_t sum_of(const int64_t* words, size_t count) {
-  return std::accumulate(words, words + count, int64_t{0});
+// An addition to a total must wait for the one before, so while groups are few each has several.
+constexpr size_t kLanes = 4;
+constexpr size_t kMostGroupsInLanes = 1024;
+constexpr size_t kLaneStride = kMostGroupsInLanes + 136;  // Lanes must not share cache sets.
+
+template <size_t kCount, class WordAt>
+void add_by_group(int64_t* totals, const uint32_t* groups, size_t count, WordAt word_at) {
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes) {
+    // The addresses of several totals are found before the first is stored to.
+    std::array<size_t, kLanes> targets{};
+    for (size_t j = 0; j < kLanes; ++j)
+      targets[j] = groups[i + j];
+    for (size_t j = 0; j < kLanes; ++j)
+      totals[j % kCount * kLaneStride + targets[j]] += word_at(i + j);
+  }
+  for (; i < count; ++i)
+    totals[groups[i]] += word_at(i);
 }
 
 // One group's exact sum of numbers or timedeltas. It stays in a word for as long as that fits.
@@ -84,41 +99,66 @@ void Addends::clear() {
   state_.addend_count = 0;
   cells_.clear();
   totals_.clear();
+  lanes_.clear();
   wide_totals_.clear();
   magnitude_ = 0;
 }
 
-void Addends::add_up_words() {
-  const std::span<const int64_t> words(words_.data(), std::exchange(state_.addend_count, 0));
-  magnitude_ += bound_on_sizes(words.data(), words.size());
+// Lists `count` addends, and returns where their words go.
+int64_t* Addends::extend(const uint32_t* groups, size_t count) {
+  while (state_.addend_count + count > state_.addend_capacity)
+    grow();
+  if (groups != nullptr) std::copy_n(groups, count, &rows_[state_.addend_count]);
+  return &words_[std::exchange(state_.addend_count, state_.addend_count + count)];
+}
+
+template <class WordAt>
+void Addends::add_to_totals(const uint32_t* groups, size_t count, double magnitude,
+                            WordAt word_at) {
+  magnitude_ += magnitude;
   totals_.resize(state_.groups);
   if (magnitude_ >= 0x1p62) {
     wide_totals_.resize(state_.groups);
-    for (size_t i = 0; i < words.size(); ++i)
-      wide_totals_[rows_[i]] += words[i];
-    return;
+    for (size_t i = 0; i < count; ++i)
+      wide_totals_[groups == nullptr ? 0 : groups[i]] += word_at(i);
+  } else if (state_.groups == 1) {
+    int64_t sum = 0;
+    for (size_t i = 0; i < count; ++i)
+      sum += word_at(i);
+    totals_[0] += sum;
+  } else if (state_.groups <= kMostGroupsInLanes &&
+             (count > kMostGroupsInLanes / 4 || !lanes_.empty())) {
+    lanes_.resize(kLanes * kLaneStride);
+    add_by_group<kLanes>(lanes_.data(), groups, count, word_at);
+  } else {
+    add_by_group<1>(totals_.data(), groups, count, word_at);
   }
-  if (state_.groups == 1) {
-    totals_[0] += sum_of(words.data(), words.size());
-    return;
+}
+
+void Addends::add_all(const uint32_t* groups, std::span<const int64_t> words) {
+  if (totals_words()) {
+    add_to_totals(groups, words.size(), bound_on_sizes(words.data(), words.size()),
+                  [&](size_t i) { return words[i]; });
+  } else {
+    std::ranges::copy(words, extend(groups, words.size()));
   }
-  // The addresses of several totals are found before the first is stored to.
-  constexpr size_t kAtOnce = 8;
-  int64_t* const totals = totals_.data();
-  size_t i = 0;
-  for (; i + kAtOnce <= words.size(); i += kAtOnce) {
-    std::array<int64_t*, kAtOnce> targets{};
-    for (size_t j = 0; j < kAtOnce; ++j)
-      targets[j] = totals + rows_[i + j];
-    for (size_t j = 0; j < kAtOnce; ++j)
-      *targets[j] += words[i + j];
+}
+
+void Addends::add_each(const uint32_t* groups, size_t count, int64_t word) {
+  if (totals_words()) {
+    const double size = std::abs(static_cast<double>(word));
+    add_to_totals(groups, count, size * static_cast<double>(count), [=](size_t) { return word; });
+  } else {
+    std::fill_n(extend(groups, count), count, word);
   }
-  for (; i < words.size(); ++i)
-    totals[rows_[i]] += words[i];
 }
 
 void Addends::fill_totals(CallTable& table) {
   totals_.resize(table.size());
+  for (size_t lane = 0; lane < lanes_.size(); lane += kLaneStride) {
+    for (size_t group = 0; group < std::min(table.size(), kMostGroupsInLanes); ++group)
+      totals_[group] += lanes_[lane + group];
+  }
   ValueColumn& totals = table.operands[0] = ValueColumn(totals_);
   for (size_t group = 0; group < wide_totals_.size(); ++group) {
     totals.set(group, Value::wide_integer(wide_totals_[group] + totals_[group]));

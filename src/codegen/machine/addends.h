@@ -2,6 +2,7 @@
 // otherwise listed.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "codegen/machine/machine.h"
@@ -18,9 +19,14 @@ class Addends {
   void grow();
   // For addends that are not listed as words.
   void list(uint32_t group, Cell addend);
+  // These are for addends that are words. `groups` is null if the sink has no keys.
+  void add_all(const uint32_t* groups, std::span<const int64_t> words);
+  void add_each(const uint32_t* groups, size_t count, int64_t word);
   // Moves listed ints into the totals.
   void settle() {
-    if (state_.addend_count > 0 && totals_words()) add_up_words();
+    if (state_.addend_count > 0 && totals_words()) {
+      add_all(rows_.data(), {words_.data(), std::exchange(state_.addend_count, 0)});
+    }
   }
 
   // None unless all are floats.
@@ -38,7 +44,9 @@ class Addends {
   Cell listed_at(size_t i) const {
     return lists_words(tags_) ? Cell{tags_.first(), words_[i]} : cells_[i];
   }
-  void add_up_words();
+  int64_t* extend(const uint32_t* groups, size_t count);
+  template <class WordAt>
+  void add_to_totals(const uint32_t* groups, size_t count, double magnitude, WordAt word_at);
   void fill_totals(CallTable& table);
   bool total_like_decimals(CallTable& table);
   bool total_cells(CallTable& table);
@@ -54,6 +62,7 @@ class Addends {
   std::vector<uint32_t> rows_;
 
   std::vector<int64_t> totals_;
+  std::vector<int64_t> lanes_;         // Further parts of the first groups' totals.
   std::vector<__int128> wide_totals_;  // In use once totals_ might overflow.
   double magnitude_ = 0;
 };

@@ -3,13 +3,18 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/probe.h"
 #include "base/vector_clones.h"
 
 namespace chunkwise::codegen {
 namespace {
 
+constexpr uint32_t kMissing = UINT32_MAX;
 constexpr size_t kLeastSlots = 256;
 constexpr size_t kMostToSort = 10'000;
+constexpr size_t kLongestArray = 1 << 16;
+// Keys that keep leaving the array, such as the leading key, are better off without one.
+constexpr int kMostRefits = 6;
 
 // A second probe is a mispredicted branch, so tables are sparse until the cache matters more.
 size_t slots_for(size_t keys) {
@@ -19,53 +24,79 @@ size_t slots_for(size_t keys) {
 
 // `Words` is their number, as a constant for the usual ones.
 template <class Words>
-[[gnu::always_inline]] inline void probe_all(KeyIndexState index, Words words,
-                                             const int64_t* const* arrays,
-                                             std::span<const uint16_t> rows,
-                                             uint32_t* __restrict groups, RowBits& missing) {
-  std::array<const int64_t*, kMaxTallyArrays> keys;  // NOLINT: a copy can stay in registers.
-  std::copy_n(arrays, size_t{words}, keys.begin());
+[[gnu::always_inline]] inline uint32_t probe(KeyIndexState index, Words words,
+                                             const PickedWords* keys, size_t position) {
   const auto entry_at = [&](size_t slot) { return index.entries + slot * (1 + words); };
-#pragma unroll 2
-  for (size_t position = 0; position < rows.size(); ++position) {
-    const size_t row = rows[position];
-    const auto holds_key = [&](const uint64_t* entry) {
-      uint64_t difference = 0;
-      for (size_t i = 0; i < words; ++i)
-        difference |= entry[1 + i] ^ keys[i][row];
-      return difference == 0;
-    };
-    uint64_t hash = 0;
+  const auto holds_key = [&](const uint64_t* entry) {
+    uint64_t difference = 0;
     for (size_t i = 0; i < words; ++i)
-      hash = (hash + keys[i][row]) * kHashMultiplier;
-    size_t slot = hash >> index.shift;
-    uint64_t occupant = *entry_at(slot);
-    if (!holds_key(entry_at(slot)) || occupant == 0) [[unlikely]] {
-      while (*entry_at(slot) != 0 && !holds_key(entry_at(slot)))
-        slot = (slot + 1) & index.mask;
-      occupant = *entry_at(slot);
-      if (occupant == 0) missing.set(row);
-    }
-    groups[position] = occupant - 1;
-  }
+      difference |= entry[1 + i] ^ keys[i][position];
+    return difference == 0;
+  };
+  uint64_t hash = 0;
+  for (size_t i = 0; i < words; ++i)
+    hash = (hash + keys[i][position]) * kHashMultiplier;
+  size_t slot = hash >> index.shift;
+  // A free entry may seem to hold the key, and then rightly gives kMissing.
+  while (!holds_key(entry_at(slot)) && *entry_at(slot) != 0) [[unlikely]]
+    slot = (slot + 1) & index.mask;
+  return static_cast<uint32_t>(*entry_at(slot)) - 1;
+}
+
+template <class Words>
+[[gnu::always_inline]] inline void probe_all(KeyIndexState index, Words words,
+                                             const PickedWords* keys, size_t count,
+                                             uint32_t* __restrict groups) {
+#pragma unroll 4
+  for (size_t position = 0; position < count; ++position)
+    groups[position] = probe(index, words, keys, position);
 }
 
 template <size_t kCount>
 constexpr std::integral_constant<size_t, kCount> kWords;
 
-CW_VECTOR_CLONES void find_all_in(const KeyIndexState& index, size_t words,
-                                  const int64_t* const* keys, std::span<const uint16_t> rows,
-                                  uint32_t* groups, RowBits& missing) {
+CW_VECTOR_CLONES void find_all_in(const KeyIndexState& index, size_t words, const PickedWords* keys,
+                                  size_t count, uint32_t* groups) {
   switch (words) {
     case 1:
-      return probe_all(index, kWords<1>, keys, rows, groups, missing);
+      return probe_all(index, kWords<1>, keys, count, groups);
     case 2:
-      return probe_all(index, kWords<2>, keys, rows, groups, missing);
+      return probe_all(index, kWords<2>, keys, count, groups);
     case 3:
-      return probe_all(index, kWords<3>, keys, rows, groups, missing);
+      return probe_all(index, kWords<3>, keys, count, groups);
     default:
-      return probe_all(index, words, keys, rows, groups, missing);
+      return probe_all(index, words, keys, count, groups);
   }
+}
+
+CW_VECTOR_CLONES bool all_found(const uint32_t* groups, size_t count) {
+  uint32_t greatest = 0;
+  for (size_t i = 0; i < count; ++i)
+    greatest = std::max(greatest, groups[i]);
+  return greatest != kMissing;
+}
+
+// They are usually few, so it halves its way to them.
+template <class Visit>
+void for_each_missing(std::span<const uint32_t> groups, Visit visit, size_t first = 0) {
+  constexpr size_t kFew = 32;
+  if (all_found(groups.data(), groups.size())) return;
+  if (groups.size() > kFew) {
+    const size_t half = std::bit_floor(groups.size() - 1);
+    for_each_missing(groups.first(half), visit, first);
+    return for_each_missing(groups.subspan(half), visit, first + half);
+  }
+  for (size_t i = 0; i < groups.size(); ++i) {
+    if (groups[i] == kMissing) visit(first + i);
+  }
+}
+
+// The bits that are set in any key's distance from `base`.
+CW_VECTOR_CLONES uint64_t distance_bits(const int64_t* keys, size_t count, uint64_t base) {
+  uint64_t bits = 0;
+  for (size_t i = 0; i < count; ++i)
+    bits |= keys[i] - base;
+  return bits;
 }
 
 }  // namespace
@@ -102,12 +133,41 @@ void KeyIndex::commit(uint64_t* entry, uint32_t group) {
   }
 }
 
-void KeyIndex::find_all(const int64_t* const* keys, std::span<const uint16_t> rows,
-                        uint32_t* groups, RowBits& missing) const {
-  find_all_in(state_, stride_ - 1, keys, rows, groups, missing);
+// Moves or widens the array, if that lets it hold `keys`. It is then empty.
+bool KeyIndex::fit_array(std::span<const int64_t> keys) {
+  if (distance_bits(keys.data(), keys.size(), array_base_) < array_.size()) return true;
+  if (++refits_ > kMostRefits) return false;
+  const auto [least, greatest] = std::ranges::minmax(keys);
+  const uint64_t spread = static_cast<uint64_t>(greatest) - least;
+  if (spread >= kLongestArray / 2) return false;
+  array_.assign(std::bit_ceil(std::max<size_t>(2 * spread + 1, kLeastSlots)), kMissing);
+  array_base_ = least - (array_.size() - spread) / 2;
+  return true;
+}
+
+void KeyIndex::find_all(const PickedWords* keys, std::span<uint32_t> groups,
+                        std::vector<uint16_t>& missing) {
+  missing.clear();
+  const size_t count = groups.size();
+  if (stride_ != 2 || refits_ > kMostRefits || !fit_array({keys->data(), count})) {
+    find_all_in(state_, stride_ - 1, keys, count, groups.data());
+    return for_each_missing(groups, [&](size_t i) { missing.push_back(i); });
+  }
+  CW_PROBE("codegen.keys_in_array");
+  uint32_t* const array = array_.data();
+  const uint64_t base = array_base_;
+#pragma unroll 8
+  for (size_t i = 0; i < count; ++i)
+    groups[i] = array[(*keys)[i] - base];
+  for_each_missing(groups, [&](size_t i) {
+    groups[i] = array[(*keys)[i] - base] = probe(state_, kWords<1>, keys, i);
+    if (groups[i] == kMissing) missing.push_back(i);
+  });
 }
 
 void KeyIndex::clear() {
+  array_.clear();
+  refits_ = 0;
   // The next stretch is likely to have as many keys as this one.
   if (used_ > 0)
     allocate(std::min<size_t>(state_.mask + 1, 2 * slots_for(std::exchange(used_, 0))));

@@ -17,17 +17,25 @@ class KeyIndex {
   void commit(uint64_t* entry, uint32_t group);
   void clear();
 
-  // The group of each row, whose words are in `keys`. It marks the rows with new keys as `missing`.
-  void find_all(const int64_t* const* keys, std::span<const uint16_t> rows, uint32_t* groups,
-                RowBits& missing) const;
+  // The groups of some calls, with an array of `keys` for each word. It lists the calls whose keys
+  // are new as `missing`.
+  void find_all(const PickedWords* keys, std::span<uint32_t> groups,
+                std::vector<uint16_t>& missing);
 
  private:
   void allocate(size_t slots);
+  bool fit_array(std::span<const int64_t> keys);
 
   KeyIndexState& state_;
   size_t stride_;
   size_t used_ = 0;
   std::vector<uint64_t> entries_;
+
+  // For keys of one word that lie close together: the groups that find_all() has found, by their
+  // distance from the base. Its size is a power of two.
+  std::vector<uint32_t> array_;
+  uint64_t array_base_ = 0;
+  int refits_ = 0;
 };
 
 }  // namespace chunkwise::codegen

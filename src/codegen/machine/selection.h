@@ -7,9 +7,6 @@
 
 namespace chunkwise::codegen {
 
-// Lists the rows of the first `groups` whose bits are set, and returns how many they are.
-size_t list_rows(const RowBits& bits, size_t groups, RowList& rows);
-
 class Selection {
  public:
   Selection();

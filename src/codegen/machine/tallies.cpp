@@ -20,7 +20,8 @@ Tallies::Tallies(Session& session) : session_(session), bits_(session.manifest.t
   const std::vector<TallyPlan>& plans = session.manifest.tallies;
   uint32_t last_array = 0;
   for (const TallyPlan& plan : plans) {
-    tallies_.emplace_back(plan);
+    tallies_.emplace_back(plan, bits_[tallies_.size()]);
+    keys_.resize(std::max(keys_.size(), plan.key_arrays.size()));
     for (const uint32_t array : plan.key_arrays)
       last_array = std::max(last_array, array);
     last_array = std::max(last_array, plan.addend_array.value_or(0));
@@ -40,20 +41,21 @@ bool Tallies::wanted(size_t passed, size_t rows) {
   return false;
 }
 
-void Tallies::find_groups(Tally& tally) {
+void Tallies::find_groups(Tally& tally, size_t count) {
   const TallyPlan& plan = tally.plan;
   RowBits& for_body = session_.frame.filter_bits;
-  const std::span rows(tally.rows.data(), tally.count);
   if (plan.key_arrays.empty()) {
-    if (session_.frame.sinks[plan.sink].groups > 0) return;
-    for (const uint16_t row : rows)
-      for_body.set(row);
+    if (session_.frame.sinks[plan.sink].groups == 0) for_body |= tally.bits;
     return;
   }
-  std::array<const int64_t*, kMaxTallyArrays> keys{};
   for (size_t i = 0; i < plan.key_arrays.size(); ++i)
-    keys[i] = words_[plan.key_arrays[i]].data();
-  session_.indexes[plan.key_index].find_all(keys.data(), rows, tally.groups.data(), for_body);
+    picker_.pick(tally.bits, words_[plan.key_arrays[i]], keys_[i]);
+  session_.indexes[plan.key_index].find_all(keys_.data(), {tally.groups.data(), count}, missing_);
+  if (missing_.empty()) return;
+  RowList rows;
+  picker_.list(tally.bits, rows);
+  for (const uint16_t call : missing_)
+    for_body.set(rows[call]);
 }
 
 bool Tallies::prepare(size_t rows) {
@@ -64,11 +66,11 @@ bool Tallies::prepare(size_t rows) {
   for (size_t i = 0; i < tallies_.size(); ++i) {
     Tally& tally = tallies_[i];
     bits_[i].clear_from(groups);
-    // The words of the body's rows may be wrong, which at worst makes their keys look new.
-    tally.count = list_rows(bits_[i], groups, tally.rows);
+    const size_t count = tally.bits.count();
     tally.done = 0;
-    find_groups(tally);
-    calls_ += tally.count;
+    // The words of the body's rows may be wrong, which at worst makes their keys look new.
+    if (count > 0) find_groups(tally, count);
+    calls_ += count;
   }
   if (for_body.count() * kCallsPerBreak > calls_) {
     leave_all_to_body();
@@ -76,6 +78,10 @@ bool Tallies::prepare(size_t rows) {
   }
   CW_PROBE("codegen.tallied_block");
   failures_ = 0;
+  for (Tally& tally : tallies_) {
+    if (const auto array = tally.plan.addend_array)
+      picker_.pick(tally.bits, words_[*array], tally.addends);
+  }
   return true;
 }
 
@@ -89,34 +95,18 @@ void Tallies::leave_all_to_body() {
 void Tallies::make_calls(Tally& tally, size_t end) {
   const TallyPlan& plan = tally.plan;
   const size_t count = end - tally.done;
-  if (count == 0 || !(plan.literal_addend || plan.addend_array)) return;
-  SinkState& state = session_.frame.sinks[plan.sink];
-  while (state.addend_count + count > state.addend_capacity) {
-    session_.sinks[plan.sink].addends().grow();
-  }
-  int64_t* const addends = state.addends + state.addend_count;
-  if (plan.literal_addend) {
-    std::fill_n(addends, count, *plan.literal_addend);
-  } else {
-    const int64_t* const words = words_[*plan.addend_array].data();
-    const uint16_t* const rows = &tally.rows[tally.done];
-    for (size_t i = 0; i < count; ++i)
-      addends[i] = words[rows[i]];
-  }
-  if (!plan.key_arrays.empty()) {
-    std::copy_n(&tally.groups[tally.done], count, state.addend_rows + state.addend_count);
-  }
-  state.addend_count += count;
+  if (count == 0) return;
+  Addends& addends = session_.sinks[plan.sink].addends();
+  const uint32_t* const groups = plan.key_arrays.empty() ? nullptr : &tally.groups[tally.done];
+  if (plan.literal_addend) addends.add_each(groups, count, *plan.literal_addend);
+  if (plan.addend_array) addends.add_all(groups, {&tally.addends[tally.done], count});
 }
 
 void Tallies::advance(size_t row, size_t next) {
   for (Tally& tally : tallies_) {
-    const uint16_t* const rows = tally.rows.data();
-    size_t end = std::lower_bound(rows + tally.done, rows + tally.count, row) - rows;
+    const size_t end = tally.bits.count(row);
     make_calls(tally, end);
-    while (end < tally.count && rows[end] < next)
-      ++end;
-    tally.done = end;
+    tally.done = next == row ? end : tally.bits.count(next);
   }
 }
 

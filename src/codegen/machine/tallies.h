@@ -25,22 +25,26 @@ class Tallies {
   size_t calls() const { return calls_; }
 
  private:
+  // The arrays have an element for each call.
   struct Tally {
     const TallyPlan& plan;
-    RowList rows;
+    const RowBits& bits;
     std::array<uint32_t, kBlockRows> groups;
-    size_t count = 0;
+    PickedWords addends;
     size_t done = 0;
   };
 
-  void find_groups(Tally& tally);
+  void find_groups(Tally& tally, size_t count);
   void make_calls(Tally& tally, size_t end);
   void leave_all_to_body();
 
   Session& session_;
+  const RowPicker& picker_ = RowPicker::best();
   std::vector<Tally> tallies_;
   std::vector<RowBits> bits_;
   std::vector<RowWords> words_;
+  std::vector<PickedWords> keys_;
+  std::vector<uint16_t> missing_;
   bool keeps_order_ = true;
   size_t calls_ = 0;
   int failures_ = 0;  // Blocks in a row that were left to the body.
