@@ -107,6 +107,7 @@ Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
     loop.program.orders_sets |= loop.facts[index].layout_seen;
   }
   loop.program.orders_sets &= makes_sets_in_order(inference.heap);
+  loop.program.walks_sets = inference.walks_sets;
   Arguments arguments = describe_arguments(loop, inference);
   loop.logs_loose_sets.clear();
   for (const std::vector<Argument>& call : arguments) {

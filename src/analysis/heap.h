@@ -98,6 +98,12 @@ struct Object {
   // A set whose layout follows from the order of its members' arrival, until it is scrambled.
   bool born_in_order = false;
   bool scrambled = false;
+  // A set that a piece makes from others just as CPython does, until its layout is lost: it takes
+  // members from one whose order is not known, or a copy of it may stand for it.
+  bool derived = false;
+  bool layout_lost = false;
+  bool walked = false;   // Its order shows, or that of a set which is made from it.
+  bool is_copy = false;  // Of an element of a held collection. Each read makes another.
 };
 
 class Heap {

@@ -180,7 +180,7 @@ void Inferrer::render(const Abstract& value) {
     exact &= type.kind == ClassKind::kNamedTuple || type.methods.contains("__repr__") ||
              type.methods.contains("__str__");
   }
-  if ((heap_.object_kinds(everything.objects) & kSets) != 0) in_order(everything);
+  if ((heap_.object_kinds(everything.objects) & kSets) != 0) refuse(kUnknownSetOrder);
   if (!exact) refuse("it turns a record or object into text; name the fields instead");
   run_special_methods(value);
 }
@@ -319,6 +319,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
     for (const uint32_t id : heap_.reach(call.at(0))) {
       const uint32_t copy = *clone({0, {id}}).objects.begin();
       heap_.mark(heap_[copy].scrambled);
+      heap_.mark(heap_[copy].layout_lost);
       if (copy == id) continue;
       const Object original = heap_[id];
       for (const Object::Part& part : original.parts) {
@@ -352,6 +353,8 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
   } else if (heap_[id].is(kSets)) {
     run_special_methods(heap_.iterated(call.at(0)));
     heap_.put(id, nullptr, heap_.iterated(call.at(0)));
+    heap_[id].derived = true;
+    take_layout(id, call.at(0));
     for (const uint32_t source : call.at(0).objects) {
       if (!heap_[source].is(kSets)) in_order({0, {source}});
     }

@@ -143,7 +143,10 @@ std::optional<Abstract> Inferrer::set_method(uint32_t id, const std::string& nam
   items.merge(heap_[id].rest);
   run_special_methods(items);
   if (tests) return Abstract{kBool};
-  if (makes) return holding(heap_[id].kind, items);
+  const uint32_t target = makes ? *holding(heap_[id].kind, items).objects.begin() : id;
+  take_layout(target, {0, {id}});
+  if (!name.starts_with("difference")) take_layout(target, call.all());
+  if (makes) return heap_[target].derived = true, Abstract{0, {target}};
   mutate(id, false, name != "update");
   heap_.put(id, nullptr, items);
   return Abstract{kNone};

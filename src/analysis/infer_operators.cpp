@@ -144,6 +144,15 @@ Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t
   } else {
     heap_.put(target, nullptr, heap_[target].is(kSets) ? heap_.iterated(other) : in_order(other));
   }
+  if (heap_[target].is(kSets)) {
+    heap_[target].derived |= !changes;
+    take_layout(target, {0, {id}});
+    if (symbol != "-") take_layout(target, other);
+    // A view of a dict has operators of its own.
+    if (!object.is(kSets) || (heap_.object_kinds(other.objects) & ~kSets) != 0) {
+      heap_.mark(heap_[target].layout_lost);
+    }
+  }
   return {0, {target}};
 }
 

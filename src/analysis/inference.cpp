@@ -4,6 +4,7 @@
 
 #include "analysis/edit.h"
 #include "analysis/inferrer.h"
+#include "analysis/liveness.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -56,6 +57,10 @@ void Inferrer::run() {
     const uint32_t id = *result_.variables.back().objects.begin();
     const Abstract keys = heap_.describe(facts.held->key, true);
     const Abstract values = heap_.describe(facts.held->value, true);
+    for (const uint32_t part : heap_.reach(values)) {
+      heap_[part].born_in_order = facts.held->format.orders_sets && heap_[part].kind == Kind::kSet;
+      heap_[part].is_copy = true;
+    }
     heap_[id].length = kAnyLength;
     heap_[id].rest = values;
     (heap_[id].is(kSets) ? heap_[id].rest : heap_[id].keys) = keys;
@@ -66,6 +71,8 @@ void Inferrer::run() {
     for (FunctionIndex index = 0; index < frames_.size(); ++index) {
       if (frames_[index].called) run_function(index);
     }
+    if (result_.walks_sets) lose_layouts_of_kept_sets();
+    if (combines_copies_) walk_sets_that_are_seen();
   } while (heap_.take_changed());
   summarise();
 }
@@ -356,6 +363,7 @@ Abstract Inferrer::unbox(const Box& box) {
   known->second = heap_.describe(box.type, false);
   for (const uint32_t id : heap_.reach(known->second)) {
     heap_[id].born_in_order = box.orders_sets && heap_[id].kind == Kind::kSet;
+    heap_[id].is_copy = true;
   }
   return known->second;
 }
@@ -440,12 +448,14 @@ Abstract Inferrer::copy_of(uint32_t id) {
 }
 
 Abstract Inferrer::in_order(const Abstract& iterable) {
-  if ((heap_.object_kinds(iterable.objects) & kSets) != 0) {
-    refuse("it goes through a set, whose order only one process knows; use sorted() on the set");
-  }
   Abstract items = heap_.iterated(iterable);
   for (const uint32_t id : iterable.objects) {
     const Object& object = heap_[id];
+    if (object.is(kSets) && !has_known_layout(id)) refuse(kUnknownSetOrder);
+    if (object.is(kSets) && now_->unsafe.empty()) {
+      heap_.mark(result_.walks_sets);
+      heap_.mark(heap_[id].walked);
+    }
     // Advancing an iterator changes it.
     if (object.kind == kIterator) now_->mutated.insert(id);
     const bool is_class = object.kind == Kind::kBuilt;
@@ -455,6 +465,48 @@ Abstract Inferrer::in_order(const Abstract& iterable) {
     }
   }
   return items;
+}
+
+bool Inferrer::has_known_layout(uint32_t set) const {
+  const Object& object = heap_[set];
+  if (object.kind != Kind::kSet || !(object.born_in_order || object.derived) ||
+      object.layout_lost) {
+    return false;
+  }
+  // Other hashes may depend on an address.
+  const Abstract members = heap_.everything_in(object.rest);
+  return (members.kinds & ~(kScalars - kNone - kBuilt)) == 0 &&
+         (heap_.object_kinds(members.objects) & ~kinds_of(Kind::kTuple)) == 0;
+}
+
+void Inferrer::take_layout(uint32_t set, const Abstract& sources) {
+  for (const uint32_t id : sources.objects) {
+    if (heap_[id].is(kSets) && !has_known_layout(id)) heap_.mark(heap_[set].layout_lost);
+    if (heap_[set].walked) heap_.mark(heap_[id].walked);
+    combines_copies_ |= heap_[id].is_copy;
+  }
+}
+
+void Inferrer::walk_sets_that_are_seen() {
+  for (VariableIndex variable = 0; variable < loop_.facts.size(); ++variable) {
+    if (!loop_.facts[variable].layout_seen) continue;
+    for (const uint32_t id : heap_.reach(result_.variables[variable])) {
+      heap_.mark(heap_[id].walked);
+    }
+  }
+}
+
+// What outlives a record crosses between processes, as its members in the order that they came.
+void Inferrer::lose_layouts_of_kept_sets() {
+  IndexSet kept = Liveness(loop_.body().body, {}).at_start().variables;
+  for (const Frame& frame : frames_) {
+    kept.merge(frame.summary.loads);
+  }
+  for (const VariableIndex variable : kept) {
+    for (const uint32_t id : heap_.reach(result_.variables[variable])) {
+      if (heap_[id].is_loose_set()) heap_.mark(heap_[id].layout_lost);
+    }
+  }
 }
 
 void Inferrer::mutate(uint32_t id, bool shifts, bool loses_items) {

@@ -52,6 +52,7 @@ struct Inference {
   // Those rebound, or that reach a mutated object; and the held ones, which no piece has a copy of.
   IndexSet written;
   IndexSet captured;                 // Those that a function other than the body uses.
+  bool walks_sets = false;           // The order of some set shows.
   bool reads_whole_records = false;  // Other than by a named attribute.
 };
 

@@ -11,6 +11,9 @@
 
 namespace chunkwise::analysis {
 
+inline constexpr const char* kUnknownSetOrder =
+    "it goes through a set, whose order only one process knows; use sorted() on the set";
+
 class Inferrer {
  public:
   Inferrer(const Loop& loop, Inference& result);
@@ -99,6 +102,11 @@ class Inferrer {
   Abstract tuple_of(std::span<const Abstract> items, uint32_t tag = 0);
   Abstract copy_of(uint32_t id);
   Abstract in_order(const Abstract& iterable);
+  bool has_known_layout(uint32_t set) const;
+  // The set takes the members of `sources`, in their order.
+  void take_layout(uint32_t set, const Abstract& sources);
+  void walk_sets_that_are_seen();
+  void lose_layouts_of_kept_sets();
   void mutate(uint32_t id, bool shifts, bool loses_items);
   void refuse(std::string reason);
   void cannot_raise(bool holds = true) { now_->may_raise = !holds; }
@@ -111,6 +119,7 @@ class Inferrer {
   std::unordered_map<const Instruction*, Abstract> constants_;
   std::unordered_map<uint32_t, Target> targets_;
 
+  bool combines_copies_ = false;
   FunctionIndex function_ = 0;
   const Instruction* instruction_ = nullptr;
   Behaviour* now_ = nullptr;

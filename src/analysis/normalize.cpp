@@ -200,6 +200,10 @@ void normalize(Loop& loop) {
   for (int i = 0; i < kMaxRewrites; ++i) {
     simplify(loop);
     const Inference inference(loop);
+    // Any set that a piece hands on may be gone through by what takes it.
+    for (VariableFacts& facts : loop.facts) {
+      facts.layout_seen |= inference.walks_sets;
+    }
     if (!promote_privates(loop, inference) && !reuse_branches(loop, inference) &&
         !skip_key_views(loop, inference) && !split_records(loop, inference) &&
         !freeze_defaultdicts(loop, inference) && !test_before_lookups(loop, inference) &&

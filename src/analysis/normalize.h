@@ -48,6 +48,10 @@ bool spell_out_updates(Loop& loop, const Inference& inference);
 // A loop over a set that never changes goes over a list of its items, in the driver's order.
 void fix_set_orders(Loop& loop);
 
+// CPython has short cuts for one set on both sides of an operator, which show in the result's
+// order. Where two copies could be of one held set, equal ones leave the record to the driver.
+void stop_at_twin_sets(Loop& loop);
+
 // A list's newest item is appended only when it has stopped changing. Adds to the loop's deferrals,
 // which the driver finishes after it has restored the carry.
 bool defer_appends(Loop& loop, const Inference& inference, VariableIndex list);

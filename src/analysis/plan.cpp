@@ -225,6 +225,10 @@ Plan plan_loop(const LoweredLoop& lowered) {
   Loop loop(lowered);
   if (lowered.source) read_source(loop, *lowered.source);
   fix_set_orders(loop);
+  if (lowered.source ||
+      std::ranges::any_of(loop.facts, [](auto& facts) { return facts.held.has_value(); })) {
+    stop_at_twin_sets(loop);
+  }
   for (const auto find : {find_aliasing, find_stateful_factory}) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }

@@ -112,6 +112,37 @@ bool test_for_none(Loop& loop, const Inference& inference) {
   return true;
 }
 
+void stop_at_twin_sets(Loop& loop) {
+  const Inference inference(loop);
+  const auto any_set = [&](const IndexSet& objects, bool Object::* flag) {
+    return std::ranges::any_of(objects, [&](uint32_t id) {
+      return inference.heap[id].is(kSets) && inference.heap[id].*flag;
+    });
+  };
+  for (Function& function : loop.program.functions) {
+    rewrite(function, function.body, [&](const Instruction& operation, Builder& out) {
+      const auto found = inference.behaviours.find(&operation);
+      const bool combines = operation.op == Op::kBinary || operation.op == Op::kInPlace ||
+                            operation.op == Op::kCallMethod;
+      if (!combines || found == inference.behaviours.end() || !found->second.reached) return false;
+      const Behaviour& behaviour = found->second;
+      if (!any_set(behaviour.result.objects | behaviour.mutated, &Object::walked) ||
+          !any_set(behaviour.arguments[0].objects, &Object::is_copy)) {
+        return false;
+      }
+      const Register set = operation.arguments[0];
+      for (size_t i = 1; i < operation.arguments.size(); ++i) {
+        if (!any_set(behaviour.arguments[i].objects, &Object::is_copy)) continue;
+        out.branch(out.compare(set, "==", operation.arguments[i]), [&] {
+          const Register size = out.call("builtins.len", {set});
+          out.branch(out.compare(size, ">", out.constant(Value::integer(1))), [&] { out.stop(); });
+        });
+      }
+      return false;
+    });
+  }
+}
+
 void fix_set_orders(Loop& loop) {
   const auto definitions = sole_definitions(loop.body());
   std::map<const Instruction*, VariableIndex> loops;

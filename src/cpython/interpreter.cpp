@@ -310,9 +310,10 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         if (step.op >= Op::kIf) return control(step, arguments, frame);
         if (bounded && step.growth != Growth::kNone && is_too_much_work(step.growth, arguments))
           return stop();
+        const bool is_noted = definitions_.arrivals != nullptr && adds_to_set(step, arguments);
+        const Py_ssize_t members = is_noted ? PySet_GET_SIZE(arguments[0]) : 0;
         const Flow flow = assign(frame, step, apply(step, arguments.data(), definitions_));
-        if (definitions_.arrivals != nullptr && flow == Flow::kNext &&
-            adds_to_set(step, arguments)) {
+        if (is_noted && flow == Flow::kNext && PySet_GET_SIZE(arguments[0]) > members) {
           definitions_.arrivals->note(arguments[0], arguments[1]);
         }
         return flow;

@@ -132,6 +132,8 @@ struct Program {
   // A set that the program makes, and only adds to, becomes a Value with its members in the order
   // that they came.
   bool orders_sets = false;
+  // Its result may depend on the order of a set that a piece has.
+  bool walks_sets = false;
 
   // That of records as values.
   const Schema& record_schema() const { return job_schema ? *job_schema : schema; }
@@ -141,7 +143,7 @@ struct Program {
   std::vector<ColumnIndex> columns() const;
 
   CW_FIELDS(schema, job_schema, files, variables, classes, functions, sinks, boxes, record_columns,
-            body, finish, current_key, orders_sets)
+            body, finish, current_key, orders_sets, walks_sets)
 };
 
 // Throws kCorrupt unless every index, arity and label is in order. Engines rely on it.

@@ -1,6 +1,7 @@
 """A collection that stays in the driver passes trivially, so tests count those that did not."""
 
 import random_collections
+import random_sets
 import random_sources
 import random_views
 from seeds import outcomes_of
@@ -19,3 +20,7 @@ def test_only_a_loop_that_cannot_raise_becomes_a_view():
 
 def test_a_loop_over_a_held_collection_has_every_class_of_state():
     assert outcomes_of(random_sources, 150).count("held") >= 50
+
+
+def test_pieces_go_through_sets_in_cpythons_order():
+    assert outcomes_of(random_sets, 60).count("parallel native") >= 20

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "codegen/machine/decimals.h"
+#include "program/set_order.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -120,6 +121,7 @@ Cell Heap::table(Tag tag, int64_t number) {
   table.first = 0;
   table.factory = Cell::none();
   table.in_python_order = !kSets.has(tag);
+  table.first_slots = kNewSetSlots;
   return cell_of(tag, table);
 }
 

@@ -1,5 +1,6 @@
 #include "codegen/machine/iterate.h"
 
+#include "codegen/machine/set_layout.h"
 #include "codegen/machine/table.h"
 
 namespace chunkwise::codegen {
@@ -12,6 +13,7 @@ enum class Walk : uint8_t {
   kKeys,       // Likewise.
   kValues,     // Likewise.
   kItems,      // Likewise.
+  kMembers,    // Likewise, and then a tuple of them in order.
   kRange,      // The position is the next value.
   kText,       // The position counts bytes.
   kEnumerate,  // The source is an iterator.
@@ -98,6 +100,9 @@ Cell advance(Machine& machine, Walk walk, Cell* state) {
     case Walk::kValues:
     case Walk::kItems:
       return next_entry(machine, walk, table_of(source), position);
+    case Walk::kMembers:
+      return position < sequence_of(state[3]).size ? sequence_of(state[3]).items[position++]
+                                                   : Cell();
     case Walk::kRange:
       return next_in_range(sequence_of(source), position);
     case Walk::kText:
@@ -125,9 +130,13 @@ Cell iterate(Machine& machine, Cell iterable) {
   if (iterable.tag == Tag::kIterator) return iterable;
   if (is(iterable, kIndexables)) return make_walk(machine, Walk::kForward, iterable);
   if (is(iterable, Tag::kStr | Tag::kBytes)) return make_walk(machine, Walk::kText, iterable);
-  if (is(iterable, kSets | kDicts)) {
-    if (!table_of(iterable).in_python_order && table_of(iterable).size > 1) give_up();
-    return make_walk(machine, Walk::kKeys, iterable);
+  if (is(iterable, kDicts)) return make_walk(machine, Walk::kKeys, iterable);
+  if (is(iterable, kSets)) {
+    if (!has_known_order(machine, iterable)) give_up();
+    const Cell walk = make_walk(machine, Walk::kMembers, iterable);
+    const Cell members = machine.heap().sequence(Tag::kTuple, members_in_order(machine, iterable));
+    machine.heap().append(sequence_of(walk), members);
+    return walk;
   }
   if (iterable.tag == Tag::kRange) {
     const auto bound = [&](int i) {

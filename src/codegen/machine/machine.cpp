@@ -128,6 +128,7 @@ Cell Machine::ask_library(const Call& call) {
   const std::optional<Value> value = library_.evaluate(call.operation, values);
   if (!value) return Cell::failed(failure_named(library_.last_raised()));
   const Cell result = to_cell(*value);
+  if (is(result, kSets)) table_of(result).first_slots = Table::kUnknownLayout;
   // The true result might be, or hold, an object of the arguments' and not a copy.
   if (depth > 0 && mutable_depth(result) > 0) {
     const bool fresh = depth == 1 && mutable_depth(result) == 1 && returns_fresh(call.operation);

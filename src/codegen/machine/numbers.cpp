@@ -141,8 +141,12 @@ Cell sum(const Call& call) {
   if (!call.takes(1, 2) || (call.size() == 2 && is(call[1], Tag::kStr | Tag::kBytes))) {
     return kDeclined;
   }
-  const auto items = items_of(call.machine, call[0], SetOrder::kIgnored);
+  auto items = items_of(call.machine, call[0], SetOrder::kIgnored);
   Cell total = call.size() == 2 ? call[1] : Cell::integer(0);
+  const auto is_whole = [](Cell item) { return is(item, kIntegers); };
+  if (is(call[0], kSets) && !(is_whole(total) && std::ranges::all_of(items, is_whole))) {
+    items = items_of(call.machine, call[0]);
+  }
   for (const Cell item : items) {
     if (item.tag == Tag::kFloat && total.tag == Tag::kFloat) {
       total = Cell::real(total.as_float() + item.as_float());
@@ -150,7 +154,6 @@ Cell sum(const Call& call) {
       total = add(call.machine, total, item);
     }
   }
-  if (is(call[0], kSets) && total.tag != Tag::kInt) iterate(call.machine, call[0]);
   return total;
 }
 

@@ -70,6 +70,11 @@ struct Table : Object {
   size_t first = 0;             // No live entry comes before this one.
   Cell factory;                 // A defaultdict's.
   bool in_python_order = true;  // False for a set that CPython might iterate differently.
+
+  // Of such a set: the size of CPython's table before the first entry came (set_layout.h), or:
+  static constexpr uint64_t kUnknownLayout = 0;
+  static constexpr uint64_t kOnlyListed = 1;  // Its entries are in CPython's order until one comes.
+  uint64_t first_slots = kUnknownLayout;
 };
 
 // NOLINTBEGIN(performance-no-int-to-ptr): a cell's word is an address.

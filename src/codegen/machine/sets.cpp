@@ -1,46 +1,90 @@
-// The constructors, methods and operators of set and frozenset. CPython's order of items is not
-// modelled: once a set has changed, whatever could show that order gives up.
+// The constructors, methods and operators of set and frozenset. Whatever could show an order that
+// set_layout.h does not know gives up.
 #include <algorithm>
 
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/iterate.h"
+#include "codegen/machine/set_layout.h"
 #include "codegen/machine/table.h"
+#include "program/set_order.h"
 
 namespace chunkwise::codegen {
 namespace {
 
 void add_all(Machine& machine, Cell set, std::span<const Cell> items) {
-  table_of(set).in_python_order = false;
+  Table& table = table_of(set);
+  if (std::exchange(table.in_python_order, false) || table.first_slots == Table::kOnlyListed) {
+    table.first_slots = Table::kUnknownLayout;
+  }
   for (const Cell item : items)
-    insert(machine, table_of(set), item) = Cell::none();
+    insert(machine, table, item) = Cell::none();
 }
 
-std::span<const Cell> members(Machine& machine, Cell iterable) {
-  return items_of(machine, iterable, SetOrder::kIgnored);
-}
-
-Cell set_from(Machine& machine, Tag tag, std::span<const Cell> items) {
+Cell set_from(Machine& machine, Tag tag, Cell iterable) {
   const Cell set = machine.heap().table(tag);
-  add_all(machine, set, items);
+  merge_into(machine, set, iterable);
   return set;
 }
 
 Cell as_set(Machine& machine, Cell iterable) {
-  return is(iterable, kSets) ? iterable : set_from(machine, Tag::kSet, members(machine, iterable));
+  return is(iterable, kSets) ? iterable : set_from(machine, Tag::kSet, iterable);
 }
 
-// The members of `set` that `other` has, or lacks.
-std::vector<Cell> select(Machine& machine, Cell set, Cell other, bool shared) {
+// Those of `members` that `other` has, or lacks.
+std::vector<Cell> select(Machine& machine, std::span<const Cell> members, Cell other, bool shared) {
   std::vector<Cell> selected;
-  for_each_entry(table_of(set), [&](Cell key, Cell) {
+  for (const Cell key : members) {
     const Table::Entry* twin = find_entry(machine, table_of(other), key);
     // Of 1 and 1.0, which an intersection keeps depends on the sets' sizes.
     if (shared && twin != nullptr && twin->key != key && !is(key, Tag::kNone)) {
       if (!is(key, kTuples) || machine.to_value(key) != machine.to_value(twin->key)) give_up();
     }
     if ((twin != nullptr) == shared) selected.push_back(key);
-  });
+  }
   return selected;
+}
+
+std::vector<Cell> select(Machine& machine, Cell set, Cell other, bool shared) {
+  return select(machine, items_of(machine, set, SetOrder::kIgnored), other, shared);
+}
+
+// Members as CPython adds them to a new set, and what Table::first_slots is then to be.
+struct Selection {
+  std::vector<Cell> members;
+  uint64_t first_slots = Table::kUnknownLayout;
+};
+
+// As CPython selects them if it goes through `source`.
+Selection select_in_order(Machine& machine, Cell source, Cell other, bool shared) {
+  if (!is(source, kSets)) {
+    return {select(machine, items_of(machine, source), other, shared), kNewSetSlots};
+  }
+  Selection selection{select(machine, source, other, shared)};
+  if (!has_known_order(machine, source)) return selection;
+  if (selection.members.size() > 1) {
+    selection.members = select(machine, members_in_order(machine, source), other, shared);
+  }
+  selection.first_slots = kNewSetSlots;
+  return selection;
+}
+
+Selection intersection(Machine& machine, Cell set, Cell other) {
+  if (set == other) return {select(machine, set, other, true)};
+  const bool swaps = is(other, kSets) && table_of(other).size > table_of(set).size;
+  return select_in_order(machine, swaps ? set : other, swaps ? other : set, true);
+}
+
+// CPython takes a few members out of a copy, which leaves gaps.
+Selection difference(Machine& machine, Cell set, Cell other, bool in_place) {
+  if (in_place || !is(other, kSets) || !machine.program().walks_sets) {
+    return {select(machine, set, as_set(machine, other), false)};
+  }
+  if (table_of(set).size / 4 <= table_of(other).size) {
+    return select_in_order(machine, set, other, false);
+  }
+  const Cell copy = set_from(machine, Tag::kSet, set);
+  return {select(machine, members_in_order(machine, copy), other, false),
+          has_known_order(machine, copy) ? Table::kOnlyListed : Table::kUnknownLayout};
 }
 
 char symbol_of(std::string_view name) {
@@ -60,16 +104,21 @@ Cell combine(const Call& call) {
   const char symbol = symbol_of(call.operation.name);
   Cell result = call[0];
   if (symbol == '|') {
-    if (!in_place) result = set_from(machine, call[0].tag, members(machine, call[0]));
-    add_all(machine, result, members(machine, call[1]));
+    if (!in_place) result = set_from(machine, call[0].tag, call[0]);
+    if (call[1] != call[0]) merge_into(machine, result, call[1]);
   } else {
-    const Cell other = as_set(machine, call[1]);
-    std::vector<Cell> kept = select(machine, call[0], other, symbol == '&');
-    if (symbol == '^')
-      std::ranges::copy(select(machine, other, call[0], false), std::back_inserter(kept));
+    Selection kept;
+    if (symbol == '&') kept = intersection(machine, call[0], call[1]);
+    if (symbol == '-') kept = difference(machine, call[0], call[1], in_place);
+    if (symbol == '^') {
+      const Cell other = as_set(machine, call[1]);
+      kept.members = select(machine, call[0], other, false);
+      std::ranges::copy(select(machine, other, call[0], false), std::back_inserter(kept.members));
+    }
     if (in_place) clear(table_of(result));
     if (!in_place) result = machine.heap().table(call[0].tag);
-    add_all(machine, result, kept);
+    add_all(machine, result, kept.members);
+    table_of(result).first_slots = kept.first_slots;
   }
   return method && in_place ? Cell::none() : result;
 }
@@ -84,14 +133,16 @@ Cell relate(const Call& call) {
 }
 
 Cell make_literal(const Call& call) {
-  return set_from(call.machine, Tag::kSet, call.arguments);
+  const Cell set = call.machine.heap().table(Tag::kSet);
+  add_all(call.machine, set, call.arguments);
+  return set;
 }
 
 template <Tag kTag>
 Cell make(const Call& call) {
   if (!call.takes(0, 1)) return kDeclined;
   if (call.size() == 0) return call.machine.heap().table(kTag);
-  return set_from(call.machine, kTag, members(call.machine, call[0]));
+  return set_from(call.machine, kTag, call[0]);
 }
 
 Cell add_member(const Call& call) {
@@ -109,7 +160,7 @@ Cell remove_member(const Call& call) {
 
 Cell copy(const Call& call) {
   if (!call.takes(1) || !is(call[0], kSets)) return kDeclined;
-  return set_from(call.machine, call[0].tag, members(call.machine, call[0]));
+  return set_from(call.machine, call[0].tag, call[0]);
 }
 
 constexpr BuiltinEntry kBuiltins[] = {

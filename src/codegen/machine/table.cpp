@@ -6,6 +6,7 @@
 
 #include "codegen/machine/decimals.h"
 #include "codegen/machine/order.h"
+#include "program/set_order.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -149,6 +150,7 @@ std::optional<Cell> erase(const Machine& machine, Table& table, Cell key) {
   Table::Entry* entry = find_entry(machine, table, key);
   if (entry == nullptr) return std::nullopt;
   entry->key = Cell();
+  if (table.first_slots != Table::kOnlyListed) table.first_slots = Table::kUnknownLayout;
   --table.size;
   ++table.version;
   while (table.first < table.entries.size() && !table.entries[table.first].key.bound()) {
@@ -161,6 +163,7 @@ void clear(Table& table) {
   table.entries.clear();
   table.slots.clear();
   table.first = 0;
+  table.first_slots = kNewSetSlots;
   table.size = 0;
   ++table.version;
 }

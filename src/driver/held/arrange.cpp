@@ -1,6 +1,7 @@
 #include "driver/held/arrange.h"
 
 #include "driver/outlets.h"
+#include "program/set_order.h"
 #include "program/sort_key.h"
 #include "runtime/outputs.h"
 
@@ -84,7 +85,70 @@ class Copier {
   std::map<ColumnIndex, ColumnIndex> copied_;
 };
 
+int64_t python_hash(const Packing& packing, const Schema& schema, const ColumnBatch& batch,
+                    size_t row, Definitions& definitions) {
+  if (!packing.column) {
+    TupleHash hash;
+    for (const Packing& item : packing.items) {
+      hash.add(python_hash(item, schema, batch, row, definitions));
+    }
+    return hash.finish();
+  }
+  const Column& column = schema.columns[*packing.column];
+  if (column.type == ColumnType::kInt && !column.nullable) {
+    return hash_of_int(static_cast<const int64_t*>(batch.columns[*packing.column].values)[row]);
+  }
+  return py::hash(to_python(unpack(packing, schema, batch, row), definitions));
+}
+
+RecordBatch read_columns(const HeldCollection& held, std::span<const ColumnIndex> columns) {
+  const Schema& schema = held.table->schema();
+  RecordBatch rows = RecordBatch::with_columns(schema, columns);
+  for (std::optional<Key> from = Key(); from;) {
+    const Page page = held.table->read_page(
+        {KeySet(KeyInterval{*from}), {columns.begin(), columns.end()}, kRowsPerUpload});
+    if (page.records.size > 0) rows.append(page.records.view(schema), 0, page.records.size);
+    from = page.resume;
+  }
+  return rows;
+}
+
 }  // namespace
+
+HeldCollection::Ptr in_set_order(const HeldCollection::Ptr& set) {
+  GatherRequest request;
+  Schema& schema = request.schema;
+  schema.key = {add_column(schema, ColumnType::kInt)};
+  Packing items = *set->format.key;
+  std::vector<ColumnIndex> columns;
+  for_each_leaf(items, [&](Packing& leaf) {
+    const Column& column = set->format.schema.columns[columns.emplace_back(*leaf.column)];
+    leaf.column = add_column(schema, column.type, column.nullable);
+  });
+  std::vector<ColumnIndex> rising = columns;
+  std::ranges::sort(rising);
+  const RecordBatch arrivals = read_columns(*put_in_order(set), rising);
+  const ColumnBatch members = arrivals.view(set->format.schema);
+  Definitions definitions{.records = set->records, .classes = set->classes};
+  std::vector<int64_t> hashes(members.size);
+  for (size_t row = 0; row < members.size; ++row) {
+    hashes[row] = python_hash(*set->format.key, set->format.schema, members, row, definitions);
+  }
+  const std::vector<uint32_t> order = set_order(hashes);
+  for (size_t first = 0; first < order.size(); first += kRowsPerUpload) {
+    RecordBatch rows = RecordBatch::with_all_columns(schema);
+    rows.size = std::min(kRowsPerUpload, order.size() - first);
+    for (size_t position = first; position < first + rows.size; ++position) {
+      rows.columns[0].append(static_cast<int64_t>(position));
+    }
+    for (size_t i = 0; i < columns.size(); ++i) {
+      rows.columns[i + 1].append(members.columns[columns[i]],
+                                 std::span(order).subspan(first, rows.size));
+    }
+    request.runs.push_back(set->job->scratch()->write(schema, std::move(rows)));
+  }
+  return Copier::list_of(*set, request, std::move(items));
+}
 
 HeldCollection::Ptr ranked(const HeldCollection& list, const KeySet& keys) {
   Copier copier(list);

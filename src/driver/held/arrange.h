@@ -15,6 +15,10 @@ HeldCollection::Ptr ranked(const HeldCollection& list, const KeySet& keys);
 HeldCollection::Ptr sorted_list(const HeldCollection& list, const KeySet& keys, bool paired,
                                 bool reverse);
 
+// The list of a set's members in CPython's order, if its rows are as they were added to a new set,
+// and its members are plain. The driver reads their columns, but keeps no object.
+HeldCollection::Ptr in_set_order(const HeldCollection::Ptr& set);
+
 // The list of `keys`, which are those of `held`, in the order given.
 HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys);
 

@@ -45,7 +45,8 @@ class EntryStream : public RecordStream {
     const bool first = !source_.rows.held;
     if (first && HeldRemote::of(view_.owner) != source_.remote)
       return read_real(asker, "a loop over it");
-    if (first && is_any_set(view_.owner) && !view_.any_order && !source_.remote->fits_in_driver()) {
+    if (first && is_any_set(view_.owner) && !view_.any_order &&
+        !source_.remote->order_fits_in_driver()) {
       return read_real(asker, "the order of a loop over it");
     }
     if (first) {

@@ -75,6 +75,7 @@ HeldRows HeldRemote::in_order() {
   if (is_list()) return rows_;
   HeldCollection::Ptr& ordered = *ordered_;
   if (!ordered && rows_.held->format.value) ordered = put_in_order(rows_.held);
+  if (!ordered && rows_give_order()) ordered = in_set_order(rows_.held);
   if (!ordered) ordered = uploaded_keys(*rows_.held, fill(py::set()));
   return {ordered};
 }
@@ -86,6 +87,15 @@ uint64_t HeldRemote::bytes() const {
 
 bool HeldRemote::fits_in_driver() const {
   return size_ * kBytesPerEntry + bytes() * kGrowthOfBytes < driver_memory / 2;
+}
+
+bool HeldRemote::rows_give_order() const {
+  return !build_ && is_plain_type(key_type());
+}
+
+bool HeldRemote::order_fits_in_driver() const {
+  return *ordered_ || (rows_give_order() ? size_ * kLeastBytesPerEntry + bytes() < driver_memory / 2
+                                         : fits_in_driver());
 }
 
 bool HeldRemote::is_tiny() const {

@@ -35,6 +35,7 @@ class HeldRemote final : public HeldEntries {
   Kinship& kin() { return kin_; }
   Kinship::Outlet outlet() const { return outlet_; }
   bool fits_in_driver() const;
+  bool order_fits_in_driver() const;  // Of a set.
   // Whether it costs less to send it to every piece than to join it.
   bool is_tiny() const;
   // For one that a pass has made from `before`.
@@ -68,6 +69,7 @@ class HeldRemote final : public HeldEntries {
   Ptr relative(HeldCollection::Ptr held) const;
   bool is_list() const { return !rows_.held->format.key; }
   uint64_t bytes() const;
+  bool rows_give_order() const;
   void rank();
   std::optional<std::vector<std::optional<Key>>> row_keys(std::span<const py::object> keys);
   std::vector<py::object> fetch_head(std::span<const py::object> indexes, uint64_t end);
