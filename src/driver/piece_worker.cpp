@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "base/checksum.h"
 #include "base/codec.h"
 #include "codegen/native_engine.h"
 #include "cpython/decimal_context.h"
@@ -36,12 +37,15 @@ class LoadedProgram {
     python_.set_inputs(arguments_.inputs);
     if (code_) native_ = code_->make_engine(arguments_.inputs, python_);
     argument_bytes_ = arguments;
+    name_ = checksum(arguments, checksum(bytes_));
   }
 
   const Value& decimal_context() const { return arguments_.decimal_context; }
 
-  PartialResult run(const Piece& piece, RecordSource& source, RunWriter* writer) {
-    return run_piece(program_, arguments_, {native_.get(), python_}, piece, source, writer);
+  PartialResult run(const Piece& piece, RecordSource& source, RunWriter* writer, Keeping keeping) {
+    keeping.name ^= name_;
+    return run_piece(program_, arguments_, {native_.get(), python_}, piece, source, writer,
+                     keeping);
   }
 
  private:
@@ -49,6 +53,7 @@ class LoadedProgram {
   const Program program_;
   Bytes argument_bytes_;
   RoundArguments arguments_;
+  uint64_t name_ = 0;  // Of the program and its arguments.
   PythonEngine python_;
   std::optional<NativeCode> code_;
   std::unique_ptr<Engine> native_;
@@ -89,9 +94,9 @@ PieceWorker::PieceWorker() : cache_(std::make_unique<Cache>()) {}
 PieceWorker::~PieceWorker() = default;
 
 PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
-                               RecordSource& source, RunWriter* writer) {
+                               RecordSource& source, RunWriter* writer, Keeping keeping) {
   try {
-    return cache_->load(code, object).run(piece, source, writer);
+    return cache_->load(code, object).run(piece, source, writer, keeping);
   } catch (const std::bad_alloc&) {
     cache_->clear();
     throw Error(ErrorCode::kLimitExceeded,

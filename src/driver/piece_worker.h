@@ -6,6 +6,7 @@
 
 #include "base/record_source.h"
 #include "base/round.h"
+#include "runtime/shelf.h"
 
 namespace chunkwise {
 
@@ -15,9 +16,9 @@ class PieceWorker {
   ~PieceWorker();
 
   // `object` is the program's machine code, or empty if it has none. Throws what `source` throws,
-  // and kLimitExceeded when memory runs out.
+  // and kLimitExceeded when memory runs out. The name in `keeping` need only stand for the records.
   PartialResult run(const PieceCode& code, std::string_view object, const Piece& piece,
-                    RecordSource& source, RunWriter* writer = nullptr);
+                    RecordSource& source, RunWriter* writer = nullptr, Keeping keeping = {});
 
  private:
   class Cache;

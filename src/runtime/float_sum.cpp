@@ -4,7 +4,8 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
-#include <numeric>
+
+#include "base/vector_clones.h"
 
 namespace chunkwise {
 namespace {
@@ -35,32 +36,49 @@ std::optional<double> as_addend(const Value& value) {
   return converted;
 }
 
+using Pair = double __attribute__((vector_size(16)));
+
+// A sum and its negation, so that one comparison or minimum serves both ends of an interval.
+Pair both_ways(double sum) {
+  return Pair{sum, -sum};
+}
+
+constexpr Pair kNever = {INFINITY, INFINITY};
+
 // One group's sum as guessed, and the run that it is in.
-struct Track {
-  double even = 0;
-  double odd = 0;
-  uint64_t low = 0;
-  uint64_t high = 0;
-  uint64_t floor = 0;  // The bits of `even` stay in [floor, floor + span) while the run lasts.
-  uint64_t span = 0;   // Zero outside a run.
-  uint64_t start = 0;
-  bool any = false;
-  bool has_float = false;
+struct alignas(64) Track {
+  Pair sums{};             // From a start whose last bit is even, and from the next.
+  Pair limits = kNever;    // The run lasts while both_ways(sums[0]) is at least this.
+  Pair extremes = kNever;  // The least both_ways(sums[0]) after any addend of the run.
+  double start = 0;
+  bool only_ints = false;  // It has addends, and none is a float.
   bool listed_zero = false;
+
+  bool has_addends() const { return extremes[0] != INFINITY || extremes[1] != INFINITY; }
+
+  bool allows(Pair reach) const {
+    const auto inside = reach >= limits;
+    return (inside[0] & inside[1]) != 0;
+  }
+
+  void move_to(Pair next, Pair reach) {
+    sums = next;
+    extremes = extremes < reach ? extremes : reach;
+  }
 };
 
-using Lanes = double __attribute__((vector_size(32)));
-using LaneBits = int64_t __attribute__((vector_size(32)));
+using Lanes = double __attribute__((vector_size(64)));
+using LaneBits = int64_t __attribute__((vector_size(64)));
 constexpr size_t kLanes = sizeof(Lanes) / sizeof(double);
 constexpr size_t kAddendsAtOnce = 256;
 
-// Takes a run through kAddendsAtOnce addends without adding them in order. Each moves the sum by
-// itself rounded to whole ulps, unless it lies halfway between two. False, with nothing changed, if
-// one does, or if the sum might leave the run in any order of them.
-bool leap(Track& track, const double* addends) {
-  if (track.span <= 1) return false;
-  const double power = std::bit_cast<double>(bits_of(std::abs(track.even)) & ~(kBinadeSize - 1));
-  const double half_ulp = std::ldexp(power, -kMantissaBits - 1);
+struct Leap {
+  double move = 0;
+  double size = 0;  // NaN if an addend lies halfway between two whole numbers of ulps.
+};
+
+// Of kAddendsAtOnce addends, each rounded to whole ulps of the numbers just above `power`.
+CW_VECTOR_CLONES Leap add_rounded(const double* addends, double power, double half_ulp) {
   const double middle = 1.5 * power;
   Lanes moves{};
   Lanes sizes{};
@@ -73,20 +91,33 @@ bool leap(Track& track, const double* addends) {
     moves += rounded;
     sizes += __builtin_elementwise_abs(rounded);
   }
-  const double move = moves[0] + moves[1] + moves[2] + moves[3];
-  const double size = sizes[0] + sizes[1] + sizes[2] + sizes[3];
-  if (__builtin_reduce_or(ties) != 0 || !(size < power / 4) || !std::isnormal(half_ulp)) {
-    return false;
-  }
-  const auto [low, high] = std::minmax(
-      {bits_of(track.even + (move - size) / 2), bits_of(track.even + (move + size) / 2)});
-  if (low - track.floor >= track.span || high - track.floor >= track.span) return false;
-  track.even += move;
-  track.odd += move;
-  track.low = std::min(track.low, low);
-  track.high = std::max(track.high, high);
-  track.any = track.has_float = true;
+  Leap leap{.size = __builtin_reduce_or(ties) != 0 ? NAN : 0.0};
+  for (size_t lane = 0; lane < kLanes; ++lane)
+    leap = {leap.move + moves[lane], leap.size + sizes[lane]};
+  return leap;
+}
+
+// Takes a run through kAddendsAtOnce addends without adding them in order. Each moves the sum by
+// itself rounded to whole ulps, unless it lies halfway between two. False, with nothing changed, if
+// one does, or if the sum might leave the run in any order of them.
+bool leap(Track& track, const double* addends) {
+  const double sum = track.sums[0];
+  const double power = std::bit_cast<double>(bits_of(std::abs(sum)) & ~(kBinadeSize - 1));
+  const double half_ulp = power * 0x1p-53;
+  if (!std::isnormal(half_ulp) || !track.allows(both_ways(sum))) return false;
+  const auto [move, size] = add_rounded(addends, power, half_ulp);
+  const Pair reach = {sum + (move - size) / 2, -(sum + (move + size) / 2)};
+  if (!(size < power / 4) || !track.allows(reach)) return false;
+  track.move_to(track.sums + move, reach);
   return true;
+}
+
+CW_VECTOR_CLONES double rough_sum(const double* addends, size_t count) {
+#pragma clang fp reassociate(on)
+  double sum = 0;
+  for (size_t i = 0; i < count; ++i)
+    sum += addends[i];
+  return sum;
 }
 
 bool worth_summarising(size_t addends, size_t groups, size_t min_addends) {
@@ -123,7 +154,7 @@ class RoughSums final : public AddendStream {
   void add(const FloatAddends& addends) override {
     sums_.resize(addends.groups);
     if (addends.groups == 1) {
-      sums_[0] += std::reduce(addends.values.begin(), addends.values.end());
+      sums_[0] += rough_sum(addends.values.data(), addends.values.size());
       return;
     }
     double* const sums = sums_.data();
@@ -163,10 +194,11 @@ class Summariser final : public AddendStream {
         continue;
       }
       Track* const tracks = tracks_.data();
+      const uint32_t* const rows = addends.rows.data();
+      const double* const values = addends.values.data();
       for (size_t i = begin; i < end; ++i) {
-        const double addend = addends.values[i];
-        if (!step(tracks[addends.rows[i]], addend, true)) [[unlikely]] {
-          list(addends.rows[i], addend, Value::real(addend));
+        if (!step(tracks[rows[i]], values[i])) [[unlikely]] {
+          list(rows[i], values[i], Value::real(values[i]));
         }
       }
     }
@@ -175,7 +207,14 @@ class Summariser final : public AddendStream {
   void finish(CallTable& table) override {
     add(floats_of(table));
     for_each_mixed_addend(table, [&](uint32_t row, double addend, const Value& value) {
-      if (!step(tracks_[row], addend, value.kind() == Kind::kFloat)) list(row, addend, value);
+      Track& track = tracks_[row];
+      const bool only_ints =
+          value.kind() != Kind::kFloat && (track.only_ints || !track.has_addends());
+      if (step(track, addend)) {
+        track.only_ints = only_ints;
+      } else {
+        list(row, addend, value);
+      }
     });
     for (uint32_t row = 0; row < tracks_.size(); ++row) {
       close(row);
@@ -187,66 +226,60 @@ class Summariser final : public AddendStream {
 
  private:
   // False, with nothing changed, if the addend takes the sum out of its run.
-  static bool step(Track& track, double addend, bool is_float) {
-    const double next = track.even + addend;
-    const uint64_t bits = bits_of(next);
-    if (bits - track.floor >= track.span) return false;
-    track.even = next;
-    track.odd += addend;
-    track.low = std::min(track.low, bits);
-    track.high = std::max(track.high, bits);
-    track.any = true;
-    if (is_float) track.has_float = true;
+  static bool step(Track& track, double addend) {
+    const Pair next = track.sums + addend;
+    const Pair reach = both_ways(next[0]);
+    if (!track.allows(reach)) return false;
+    track.move_to(next, reach);
     return true;
   }
 
   static void open(Track& track, double guess) {
-    if (!std::isfinite(guess)) {
-      track = {.even = guess, .floor = bits_of(guess), .span = 1, .start = bits_of(guess)};
-      return;
-    }
     const uint64_t start = bits_of(guess) & ~uint64_t{1};
     const uint64_t floor = (start & ~(kBinadeSize - 1)) + kMargin;
     const uint64_t span = kBinadeSize - 2 * kMargin;
-    if (!std::isnormal(guess) || start - floor >= span) {
-      track = {.even = guess};
-      return;
-    }
-    track = {.even = std::bit_cast<double>(start),
-             .odd = std::bit_cast<double>(start + 1),
-             .low = start,
-             .high = start,
-             .floor = floor,
-             .span = span,
-             .start = start};
+    track = {.sums = {guess, guess}, .start = guess};
+    if (std::isinf(guess)) track.limits = both_ways(guess);
+    if (!std::isnormal(guess) || start - floor >= span) return;
+    const auto [least, greatest] =
+        std::minmax({std::bit_cast<double>(floor), std::bit_cast<double>(floor + span - 1)});
+    track.start = std::bit_cast<double>(start);
+    track.sums = Pair{track.start, std::bit_cast<double>(start + 1)};
+    track.limits = Pair{least, -greatest};
   }
 
   void close(uint32_t row) {
     const Track& track = tracks_[row];
-    if (!track.any) return;
-    const auto from_start = [&](uint64_t bits) { return static_cast<int64_t>(bits - track.start); };
-    output_.runs.push_back(
-        {.position = output_.addend_rows.size(),
-         .binade = track.start >> kMantissaBits,
-         .delta = {from_start(bits_of(track.even)), from_start(bits_of(track.odd)) - 1},
-         .low = from_start(track.low) - kSlack,
-         .high = from_start(track.high) + kSlack});
-    if (!std::isfinite(track.even)) {
-      output_.runs.back().binade = std::isnan(track.even) ? kNanBinade : binade_of(track.even);
+    if (!track.has_addends()) return;
+    const auto from_start = [&](double sum) {
+      return static_cast<int64_t>(bits_of(sum) - bits_of(track.start));
+    };
+    FloatRun& run = output_.runs.emplace_back(FloatRun{
+        output_.addend_rows.size(), std::isnan(track.start) ? kNanBinade : binade_of(track.start)});
+    if (std::isfinite(track.start)) {
+      const auto [low, high] =
+          std::minmax({int64_t{0}, from_start(track.extremes[0]), from_start(-track.extremes[1])});
+      run.delta = {from_start(track.sums[0]), from_start(track.sums[1]) - 1};
+      run.low = low - kSlack;
+      run.high = high + kSlack;
     }
     output_.addend_rows.push_back(row);
-    output_.addends.push_back(track.has_float ? Value::real(0) : Value::integer(0));
+    output_.addends.push_back(track.only_ints ? Value::integer(0) : Value::real(0));
   }
 
-  void list(uint32_t row, double addend, const Value& value) {
+  [[gnu::noinline]] void list(uint32_t row, double addend, const Value& value) {
     Track& track = tracks_[row];
+    if (std::isnan(track.start)) {
+      track.extremes = Pair{};  // A run of NaN takes any addend.
+      return;
+    }
     // Once 0.0 has been added the sum is a float other than -0.0, which no further zero changes.
     if (addend == 0 && track.listed_zero) return;
     close(row);
     output_.addend_rows.push_back(row);
     output_.addends.push_back(value);
     const bool listed_zero = track.listed_zero || value == Value::real(0);
-    open(track, track.even + addend);
+    open(track, track.sums[0] + addend);
     track.listed_zero = listed_zero;
   }
 

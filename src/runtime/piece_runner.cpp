@@ -20,7 +20,7 @@ constexpr uint64_t kWorthwhileStretch = 2048;
 class PieceRunner {
  public:
   PieceRunner(const Program& program, const RoundArguments& arguments, Engines engines,
-              const Piece& piece, RecordSource& source, RunWriter* writer)
+              const Piece& piece, RecordSource& source, RunWriter* writer, Keeping keeping)
       : program_(program),
         arguments_(arguments),
         engines_(engines),
@@ -30,9 +30,14 @@ class PieceRunner {
         columns_(program.columns()),
         position_(piece.interval.begin),
         seed_(piece.seed ? decode<Seed>(*piece.seed) : guess()),
-        carry_(seed_.carry) {}
+        carry_(seed_.carry),
+        kept_(arguments.outputs.empty() ? keeping : Keeping(), piece.keys) {}
 
   std::vector<Link> run() {
+    if (std::optional<Link> link = kept_.replay(program_, piece_.interval, seed_)) {
+      links_.push_back(std::move(*link));
+      return finish();
+    }
     if (seed_.guessed) leave_checkpoints();
     for (const Checkpoint& target : seed_.targets) {
       if (done() || !piece_.interval.contains(target.at)) break;
@@ -199,7 +204,7 @@ class PieceRunner {
       std::unique_ptr<AddendStream>& stream = streams_[sink];
       if (!stream && worth_summarising(addends, arguments_.min_summarised) &&
           std::ranges::count(arguments_.outputs, sink, &Output::sink) == 0) {
-        stream = open_stream(sink);
+        stream = open_stream(*position_, sink);
       }
       if (!stream) continue;
       stream->add(addends);
@@ -231,10 +236,11 @@ class PieceRunner {
       for (Link& link : links_) {
         CallTable& table = link.calls[sink];
         if (!worth_summarising(table, arguments_.min_summarised)) continue;
-        if (const auto stream = open_stream(sink)) stream->finish(table);
+        if (const auto stream = open_stream(link.interval.begin, sink)) stream->finish(table);
       }
     }
     for (Link& link : links_) {
+      kept_.keep(link);
       drop_stragglers(arguments_.inputs.sinks, link.calls);
       check_sizes(arguments_.inputs.sinks, link.calls);
     }
@@ -242,8 +248,8 @@ class PieceRunner {
   }
 
   // Null if the second round has no guesses for this sum, which then stays listed.
-  std::unique_ptr<AddendStream> open_stream(SinkIndex sink) const {
-    if (seed_.starts.empty()) return make_rough_sums();
+  std::unique_ptr<AddendStream> open_stream(const Key& link_begin, SinkIndex sink) {
+    if (seed_.starts.empty()) return kept_.record(link_begin, sink);
     const std::vector<double>& guesses = seed_.starts.at(sink);
     return guesses.empty() ? nullptr : make_summariser(guesses);
   }
@@ -259,6 +265,7 @@ class PieceRunner {
   std::optional<Key> position_;  // None: past every key.
   const Seed seed_;
   std::vector<Value> carry_;
+  KeptAddends kept_;
   std::vector<Link> links_;
   std::map<SinkIndex, std::unique_ptr<AddendStream>> streams_;  // Of the stretch being run.
   bool streaming_ = false;
@@ -271,9 +278,10 @@ class PieceRunner {
 }  // namespace
 
 PartialResult run_piece(const Program& program, const RoundArguments& arguments, Engines engines,
-                        const Piece& piece, RecordSource& source, RunWriter* writer) {
+                        const Piece& piece, RecordSource& source, RunWriter* writer,
+                        Keeping keeping) {
   CW_CHECK(writer != nullptr || arguments.outputs.empty());
-  PieceRunner runner(program, arguments, engines, piece, source, writer);
+  PieceRunner runner(program, arguments, engines, piece, source, writer, keeping);
   Links body;
   try {
     body.links = runner.run();

@@ -3,6 +3,7 @@
 
 #include "base/record_source.h"
 #include "base/round.h"
+#include "runtime/kept_addends.h"
 #include "runtime/link.h"
 
 namespace chunkwise {
@@ -14,6 +15,7 @@ struct Engines {
 
 // `writer` may be null if the round has no outputs.
 PartialResult run_piece(const Program& program, const RoundArguments& arguments, Engines engines,
-                        const Piece& piece, RecordSource& source, RunWriter* writer = nullptr);
+                        const Piece& piece, RecordSource& source, RunWriter* writer = nullptr,
+                        Keeping keeping = {});
 
 }  // namespace chunkwise

@@ -86,6 +86,13 @@ struct ChangeImages {
   CW_FIELDS(added, removed, copied)
 };
 
+// Comes with the descriptor of the user's shelf (runtime/shelf.h).
+struct SetShelf {
+  uint64_t bytes = 0;
+
+  CW_FIELDS(bytes)
+};
+
 // The code of the pieces that follow.
 struct SetRound {
   Bytes encoded;  // A RoundCode.
@@ -116,7 +123,7 @@ struct RunPiece {
   CW_FIELDS(piece, views, sides, first_run, images)
 };
 
-using ToWorker = std::variant<ChangeImages, SetRound, RunPiece>;
+using ToWorker = std::variant<ChangeImages, SetShelf, SetRound, RunPiece>;
 using FromWorker = std::variant<PieceResult, JobFailure>;
 
 }  // namespace chunkwise::worker

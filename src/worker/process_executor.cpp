@@ -87,7 +87,8 @@ class ProcessExecutor final : public Executor {
         nursery_(env, settings_),
         drivers_(env, nursery_, settings.worker_idle_time),
         memory_(env, settings.job_memory_bytes),
-        workers_(env, nursery_, memory_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time) {}
+        workers_(env, nursery_, memory_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time,
+                 settings.kept_addend_bytes * slots_) {}
 
   size_t slots() const override { return slots_; }
   const std::string& cpu_level() const override { return cpu_level_; }

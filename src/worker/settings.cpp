@@ -11,6 +11,9 @@ void WorkerSettings::declare(Settings& settings) {
   settings.add("hold_above", hold_above,
                "A dict, set or list with more entries than this, for every four nodes, stays in "
                "the cluster if it can.");
+  settings.add(
+      "kept_addend_bytes", kept_addend_bytes,
+      "Memory, for each worker, in which float sums keep their addends to spare a second scan.");
   settings.add("worker_idle_time", worker_idle_time, "How long an unused worker process is kept.");
   settings.add(
       "portable_math", portable_math,

@@ -12,6 +12,7 @@ struct WorkerSettings {
   uint32_t workers = 0;  // 0: one for each core that the node may use.
   uint64_t job_memory_bytes = kDefaultJobMemoryBytes;
   uint64_t hold_above = 32'000;
+  uint64_t kept_addend_bytes = 64 << 20;  // For each worker.
   Duration worker_idle_time = 5min;
   bool portable_math = false;
 

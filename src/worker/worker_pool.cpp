@@ -30,8 +30,11 @@ Error believable(const JobFailure& failure) {
 
 class WorkerPool::Worker {
  public:
-  Worker(std::unique_ptr<Nursery::Child> child, std::string user)
-      : child(std::move(child)), user(std::move(user)) {
+  Worker(std::unique_ptr<Nursery::Child> child, std::string user, Shelves& shelves)
+      : child(std::move(child)),
+        user(std::move(user)),
+        shelf(shelves.of(this->user)),
+        shelf_bytes_(shelves.bytes()) {
     this->child->work_for(this->user);
   }
 
@@ -50,6 +53,7 @@ class WorkerPool::Worker {
     task.piece = std::move(request.piece);
     task.views = std::move(request.views);
     task.sides = std::move(request.sides);
+    if (round == 0 && shelf) co_await send_shelf();
     co_await send_images(unsent);
     if (std::exchange(round, task.round->id) != task.round->id) {
       co_await child->send(encode(ToWorker(SetRound{encode(*task.round)})));
@@ -85,11 +89,18 @@ class WorkerPool::Worker {
 
   std::unique_ptr<Nursery::Child> child;
   std::string user;
+  Shelves::MemoryPtr shelf;
   uint64_t round = 0;
   Time used;
   Time tidied;
 
  private:
+  Task<> send_shelf() {
+    std::vector<Descriptor> descriptors;
+    descriptors.push_back(shelf->file.duplicate());
+    co_await child->send(encode(ToWorker(SetShelf{shelf_bytes_})), std::move(descriptors));
+  }
+
   Task<> send_images(std::span<const ImagePtr> images) {
     while (!images.empty()) {
       ChangeImages change;
@@ -108,16 +119,18 @@ class WorkerPool::Worker {
     }
   }
 
+  uint64_t shelf_bytes_;
   std::unordered_map<uint64_t, std::weak_ptr<const Image>> images_;
 };
 
 WorkerPool::WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit,
-                       Duration idle_time)
+                       Duration idle_time, uint64_t shelf_bytes)
     : env_(env),
       nursery_(nursery),
       memory_(memory),
       idle_limit_(idle_limit),
-      idle_time_(idle_time) {}
+      idle_time_(idle_time),
+      shelves_(env, shelf_bytes) {}
 
 WorkerPool::~WorkerPool() = default;
 
@@ -151,6 +164,7 @@ Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat)
   // A worker whose piece failed may be left bloated or with a damaged mapping, so it is not kept.
   if (const auto* failure = std::get_if<JobFailure>(&*reply)) throw believable(*failure);
   worker->used = env_.now();
+  shelves_.note_use(worker->shelf);
   if (seat.verdict() == MemoryWatch::Verdict::kNone) release(std::move(worker));
   co_return std::get<PieceResult>(std::move(*reply));
 }
@@ -166,7 +180,7 @@ WorkerPool::WorkerPtr WorkerPool::acquire(const PieceTask& task) {
     if (found == idle_.end() || warmth > best) std::tie(found, best) = std::pair(next, warmth);
   }
   if (found == idle_.end()) {
-    return std::make_unique<Worker>(nursery_.fork(Role::kWorker), round.user);
+    return std::make_unique<Worker>(nursery_.fork(Role::kWorker), round.user, shelves_);
   }
   WorkerPtr worker = std::move(*found);
   idle_.erase(found);
@@ -193,6 +207,7 @@ Task<> WorkerPool::drain(WorkerPtr worker) {
 Task<> WorkerPool::tidy() {
   while (!idle_.empty()) {
     co_await env_.sleep(kTidyInterval);
+    shelves_.trim();
     const Time now = env_.now();
     idle_.remove_if([&](const WorkerPtr& worker) { return now - worker->used > idle_time_; });
     const auto is_due = [&](const WorkerPtr& worker) { return worker->tidied < now; };

@@ -5,14 +5,15 @@
 #include <list>
 
 #include "worker/memory_watch.h"
+#include "worker/shelves.h"
 
 namespace chunkwise::worker {
 
 class WorkerPool {
  public:
   // It keeps at most `idle_limit` workers that have nothing to do.
-  WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit,
-             Duration idle_time);
+  WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit, Duration idle_time,
+             uint64_t shelf_bytes);
   ~WorkerPool();
 
   // As Executor::run_piece.
@@ -33,6 +34,7 @@ class WorkerPool {
   MemoryWatch& memory_;
   size_t idle_limit_;
   Duration idle_time_;
+  Shelves shelves_;
   std::list<WorkerPtr> idle_;  // The most recently used first.
   bool tidying_ = false;
   TaskGroup tasks_;

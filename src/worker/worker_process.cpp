@@ -1,6 +1,9 @@
+#include <sys/mman.h>
+
 #include <ctime>
 #include <unordered_map>
 
+#include "base/checksum.h"
 #include "driver/piece_worker.h"
 #include "runtime/progress.h"
 #include "worker/children.h"
@@ -48,6 +51,13 @@ class WorkerProcess {
     }
   }
 
+  void operator()(const SetShelf& shelf) {
+    void* const memory = mmap(nullptr, shelf.bytes, PROT_READ | PROT_WRITE, MAP_SHARED,
+                              node_.take_descriptor().get(), 0);
+    if (memory == MAP_FAILED) return;
+    shelf_.emplace(std::span(static_cast<char*>(memory), shelf.bytes), Shelf::Options());
+  }
+
   void operator()(const SetRound& round) { round_ = decode<RoundCode>(round.encoded); }
 
   void operator()(RunPiece request) {
@@ -64,6 +74,14 @@ class WorkerProcess {
     SegmentPtr segment;  // Opened by the first piece that needs it, which hears if it is damaged.
   };
 
+  // Only a stored table has a name that stands for its records.
+  Keeping keeping_for(const RunPiece& request) {
+    if (!shelf_ || !request.sides.empty() || request.views.empty()) return {};
+    const View& view = request.views.front();
+    if (view.table == TableId()) return {};
+    return {&*shelf_, checksum(encode(std::pair(view.table, view.snapshot)))};
+  }
+
   PieceResult run(RunPiece request) {
     auto id = request.images.begin();
     request.for_each_layer([&](Layer& layer) {
@@ -71,17 +89,19 @@ class WorkerProcess {
       if (!mapped.segment) mapped.segment = open_segment(mapped.image);
       layer.segment = mapped.segment;
     });
+    const Keeping keeping = keeping_for(request);
     const auto source =
         jobs::open_views(std::move(request.views), round_.bounds, std::move(request.sides));
     PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
-    return {pieces_.run(round_.code, round_.object, request.piece, *source, &writer),
+    return {pieces_.run(round_.code, round_.object, request.piece, *source, &writer, keeping),
             processor_nanoseconds() - began, std::move(writer.runs)};
   }
 
   Pipe& node_;
   PieceWorker pieces_;
   RoundCode round_;
+  std::optional<Shelf> shelf_;
   std::unordered_map<uint64_t, Mapped> mapped_;
 };
 

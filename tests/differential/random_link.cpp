@@ -27,6 +27,7 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
     return each.column >= opened.table.schema().columns.size();
   });
   opened.table.skip_outside(one_in(4) ? std::span<const ColumnBounds>() : bounds);
+  const Keeping keeping{options_.shelf && request.source == Source() ? &shelf_ : nullptr};
   for (auto cut = cuts.begin(); cut != cuts.end(); ++cut) {
     Piece piece{.interval = {*cut}};
     if (std::next(cut) != cuts.end()) piece.interval.end = *std::next(cut);
@@ -34,7 +35,7 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
     if (piece.keys.empty()) continue;
     if (request.seeds.contains(*cut)) piece.seed = request.seeds.at(*cut);
     result.partials.push_back(
-        worker_.run(code, machine_code.object, piece, opened.source(), &scratch_));
+        worker_.run(code, machine_code.object, piece, opened.source(), &scratch_, keeping));
   }
   opened.table.skip_outside({});
   result.statistics.pieces = result.partials.size();

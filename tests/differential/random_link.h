@@ -12,6 +12,7 @@ namespace chunkwise {
 struct CutOptions {
   size_t piece_records = 1;  // On average.
   bool native = true;
+  bool shelf = true;  // A small one, so that it is often full.
 };
 
 class RandomLink : public TableLink {
@@ -38,6 +39,8 @@ class RandomLink : public TableLink {
   PieceWorker& worker_;
   CutOptions options_;
   std::vector<std::string> programs_;
+  std::vector<char> shelf_memory_ = std::vector<char>(64 << 10);
+  Shelf shelf_{shelf_memory_, {.chunk_bytes = 512}};
 };
 
 }  // namespace chunkwise

@@ -72,7 +72,8 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
   JobTable::longest_built_list = 3 * request["piece_records"].cast<size_t>();
   Holding::threshold = request["threshold"].cast<uint64_t>();
   RandomLink link(table, worker,
-                  {request["piece_records"].cast<size_t>(), request["native"].cast<bool>()});
+                  {request["piece_records"].cast<size_t>(), request["native"].cast<bool>(),
+                   request["seed"].cast<uint64_t>() % 3 != 1});
   py::dict reply = describe(run_job(job, link));
   reply["programs"] = link.programs();
   return reply;
