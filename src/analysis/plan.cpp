@@ -71,7 +71,7 @@ const Instruction* find_certain_stop(const Loop& loop) {
   return nullptr;
 }
 
-std::string why_partly(const Classification& classes) {
+std::string why_state_is_tangled(const Classification& classes) {
   const Loop& loop = classes.split.loop;
   if (classes.split.logged.empty()) {
     return at(loop.line,
@@ -86,6 +86,17 @@ std::string why_partly(const Classification& classes) {
   return at(classes.split.logged_line,
             fmt::format("the updates of {} depend on their order, and are made in one place",
                         loop.names_of(classes.split.logged)));
+}
+
+// Code that pieces cannot run comes first: without it, state may seem to grow that does not.
+std::string why_partly(const Classification& classes, const Loop& whole) {
+  std::string stop;
+  for_each_instruction(whole.body().body, [&](const Instruction& instruction) {
+    if (instruction.op != Op::kStop || instruction.name.empty() || !stop.empty()) return;
+    const std::string& text = instruction.name;
+    stop = (text.starts_with("line ") ? text : at(instruction.line, text)) + ". Also, ";
+  });
+  return stop + why_state_is_tangled(classes);
 }
 
 void remark_on_carry(Classification& classes) {
@@ -191,7 +202,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   std::erase_if(bounds, [&](const Bound& bound) { return is_of_side(loop, bound.column); });
   Plan plan{.mode = Mode::kParallel};
   const bool logs_stop = classes.split.logs_stop;
-  const std::string reason = logs_stop ? why_partly(classes) : "";
+  const std::string reason = logs_stop ? why_partly(classes, loop) : "";
   Basis basis{
       .arguments = plan_pieces(classes, plan), .state = classes.state, .changed = classes.changed};
   const IndexSet stranded = add_logs(classes.split, std::move(basis), plan);
@@ -201,7 +212,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   }
   if (!classes.split.logged.empty() || !classes.serial.empty()) {
     plan.mode = Mode::kPartly;
-    plan.reason = why_partly(classes);
+    plan.reason = why_partly(classes, loop);
   }
   remark_on_logged(classes.split);
   assemble(std::move(classes.split.loop), bounds, plan);

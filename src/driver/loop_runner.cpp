@@ -41,9 +41,14 @@ bool LoopRunner::take_asker(const Asker& asker) {
   return true;
 }
 
+// If the loop loses its model, the next run sees no nest, and should still say why.
+void LoopRunner::explain_next_run(std::string reason) {
+  context_.setbacks[{nullptr, receipt().line}] = {.next = Caution::kSequential,
+                                                  .reason = std::move(reason)};
+}
+
 std::string LoopRunner::unlowered(const Nest& nest, const std::string& reason) {
-  // If this costs the loop its model, the next run sees no nest, and should still say why.
-  context_.setbacks[{nullptr, receipt().line}] = {.next = Caution::kSequential, .reason = reason};
+  explain_next_run(reason);
   review_nest(nest, nullptr, nullptr);
   return reason;
 }
@@ -100,6 +105,10 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
       held.obstacle().empty() ? plan_loop(loop.lowered) : Plan{.reason = held.obstacle()};
   if (plan.mode == Mode::kSequential && held.fill_variables("a pass (" + plan.reason + ")")) {
     return std::nullopt;
+  }
+  // A statement that pieces cannot run may cost the loop its model too.
+  if (std::string reason = why_it_stops(loop.lowered.program); !reason.empty()) {
+    explain_next_run(std::move(reason));
   }
   if (review_nest(nest, &loop, &plan)) return std::nullopt;
   if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);

@@ -41,6 +41,7 @@ class LoopRunner {
 
   using Result = std::variant<PassOutcome, std::string>;
 
+  void explain_next_run(std::string reason);
   std::string unlowered(const Nest& nest, const std::string& reason);
   // None if the nest must be lowered again.
   std::optional<Result> attempt(const Nest& nest, const KeySet& keys, PassFailed& setback);

@@ -19,6 +19,10 @@ constexpr const char* kDeferredLists = "<deferred lists>";
 // A list that is looped over this often had better be built.
 constexpr int kMaxRecomputations = 32;
 
+// Every piece sends as many items as the pass asks for, so the first pass asks for this fraction of
+// the longest list that is built. A list between the two lengths takes a second pass.
+constexpr size_t kFirstTryFraction = 32;
+
 // Set by review_nest for the defer_list that is waiting.
 std::shared_ptr<Inputs>*& waiting_inputs() {
   static std::shared_ptr<Inputs>* inputs = nullptr;
@@ -159,10 +163,12 @@ py::object defer_list(py::handle make, py::handle source, ListSite site) {
   std::shared_ptr<Inputs> inputs;
   const Scoped waiting(waiting_inputs(), &inputs);
   const py::object frozen = with_own_cells(make);
-  const py::tuple gathered = consume("gather_some", frozen, JobTable::longest_built_list);
+  const py::tuple gathered =
+      consume("gather_some", frozen, JobTable::longest_built_list / kFirstTryFraction + 1);
   py::object items = gathered[0];
   if (py::len(items) == gathered[1].cast<size_t>()) return items;
   if (!inputs) give_up_model(kDeferredLists);
+  if (gathered[1].cast<size_t>() <= JobTable::longest_built_list) return consume("to_list", frozen);
   py::object list =
       recomputing(frozen, py::reinterpret_borrow<py::object>(source), gathered[1], inputs);
   const Table& from = NativeType<Table>::of(source.ptr());

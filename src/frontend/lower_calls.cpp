@@ -65,6 +65,7 @@ Operand Lowerer::call_expression(const Node& node) {
     if (callee.form == Form::kRegister && function.kind == Syntax::kCall) {
       throw Unsupported{"a call of what a call returns"};
     }
+    if (auto result = call_with_star(callee, node)) return *result;
     return call(callee, arguments_of(node, &callee));
   }
   const std::string& name = function.word("attr");
@@ -78,6 +79,7 @@ Operand Lowerer::call_expression(const Node& node) {
   const bool known = receiver.form == Form::kLive || receiver.form == Form::kInstance;
   if (!known) return call_method(node, receiver, arguments_of(node, nullptr));
   const Operand callee = attribute(receiver, name, &function);
+  if (auto result = call_with_star(callee, node)) return *result;
   return call(callee, arguments_of(node, &callee));
 }
 
@@ -217,8 +219,7 @@ Operand Lowerer::emit_call(Op op, const std::string& name, const Arguments& argu
     const Operand& value = arguments.values[i];
     const bool is_key =
         arguments.names[i] == "key" && (keyed.contains(name) || name.starts_with("bisect."));
-    instruction.arguments.push_back(
-        is_key && value.form == Form::kClosure ? make_closure(value, true) : reg(value));
+    instruction.arguments.push_back(is_key ? sort_key(value) : reg(value));
   }
   return Operand::in(out_->value(std::move(instruction)));
 }
@@ -372,16 +373,20 @@ Operand Lowerer::inline_body(Activation& callee, Nodes body) {
   return result;
 }
 
-void Lowerer::reconsider_group(const Operand& generator) {
-  if (generator.activation->callable.is(Models::get().helper("each")))
+// For a generator that cannot be inlined, and may stand for an iterator that need not be.
+void Lowerer::reconsider(const Operand& generator) {
+  if (generator.activation->callable.is(Models::get().helper("each"))) {
     outdated_ = assumptions_.groups_are_iterators = true;
+  } else if (inlines_iterators_ && Models::get().holds(*generator.activation->function)) {
+    outdated_ = assumptions_.iterators_are_real = true;
+  }
 }
 
 void Lowerer::run_generator(const Operand& generator, std::function<void(const Operand&)> consume) {
   Activation& callee = *generator.activation;
   const bool repeated = callee.emitter != out_ || callee.loop_depth != out_->loop_depth();
   if (std::exchange(callee.consumed, true) || repeated) {
-    reconsider_group(generator);
+    reconsider(generator);
     throw Unsupported{"a generator that is used more than once"};
   }
   const std::vector<const Activation*> callers = inlining_;

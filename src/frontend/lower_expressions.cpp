@@ -5,6 +5,7 @@
 #include "frontend/interrupt.h"
 #include "frontend/lowerer.h"
 #include "frontend/scopes.h"
+#include "frontend/sequence_uses.h"
 
 namespace chunkwise {
 namespace {
@@ -214,16 +215,21 @@ Operand Lowerer::sequence(const Node& node) {
   return Operand::tuple(std::move(items));
 }
 
-Operand Lowerer::starred_sequence(const Node& node) {
+Operand Lowerer::list_of(Nodes parts) {
   Operand items = emit(Op::kMakeList, {});
-  for (const Node* part : node.list("elts")) {
+  for (const Node* part : parts) {
     if (part->kind == Syntax::kStarred) {
       call_helper("extend", {items, expression(part->at("value"))});
     } else {
       emit(Op::kCallMethod, {items, expression(*part)}, "append");
     }
   }
+  return items;
+}
+
+Operand Lowerer::starred_sequence(const Node& node) {
   if (node.kind == Syntax::kSet) throw Unsupported{"a starred item in a set"};
+  const Operand items = list_of(node.list("elts"));
   return node.kind == Syntax::kList ? items : emit(Op::kCallLibrary, {items}, "builtins.tuple");
 }
 
@@ -271,8 +277,10 @@ Operand Lowerer::formatted(const Node& node) {
 }
 
 Operand Lowerer::comprehension(const Node& node) {
+  const Operand source = expression(node.at("iter"));
+  if (node.kind == Syntax::kGeneratorExp && !is_started_at_once(node)) require_iterable(source);
   Operand generator = call_function({.form = Form::kClosure, .node = &node, .activation = here_},
-                                    {.positional = {expression(node.at("iter"))}});
+                                    {.positional = {source}});
   if (node.kind == Syntax::kGeneratorExp) return generator;
   const char* collect = node.kind == Syntax::kListComp  ? "to_list"
                         : node.kind == Syntax::kSetComp ? "to_set"

@@ -126,6 +126,18 @@ Operand Lowerer::key_function(const Node& node) {
       out_->value({.op = Op::kMakeFunction, .arguments = {receiver.reg}, .index = index}));
 }
 
+Register Lowerer::sort_key(const Operand& key) {
+  if (key.form == Form::kClosure) return make_closure(key, true);
+  if (key.form != Form::kLive ||
+      library_name(py::type::handle_of(key.object)) != "operator.attrgetter") {
+    return reg(key);
+  }
+  const FunctionIndex index = reserve_function({});
+  define_function(index, "attrgetter", 0, 1,
+                  [&](std::vector<Operand> values) { return call(key, {std::move(values)}); });
+  return out_->value({.op = Op::kMakeFunction, .index = index});
+}
+
 Operand Lowerer::factory(const Operand& callable) {
   if (callable.form != Form::kLive || !is_job_class(callable.object)) return callable;
   return Operand::in(

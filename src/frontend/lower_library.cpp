@@ -7,12 +7,18 @@
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
 #include "frontend/purity.h"
+#include "frontend/scopes.h"
+#include "frontend/sequence_uses.h"
 
 namespace chunkwise {
 namespace {
 
 bool is_generator(const Operand& operand) {
   return operand.form == Form::kGenerator;
+}
+
+bool is_constant_text(const Operand& operand) {
+  return operand.form == Form::kConstant && PyUnicode_CheckExact(operand.object.ptr());
 }
 
 // The instruction for a function of the operator module.
@@ -104,18 +110,89 @@ bool Lowerer::may_group_ahead(const Arguments& arguments) const {
   return !source_.is_spread() && is_pure_function(*function);
 }
 
+// Whether the call makes an iterator that native code lacks, and which is used on the spot.
+bool Lowerer::is_better_inlined(const std::string& name) {
+  static const Names native = {"builtins.enumerate", "itertools.islice", "itertools.pairwise"};
+  const bool on_the_spot =
+      call_site_ != nullptr && (call_site_->role == "iter" || call_site_->role == "args");
+  if (assumptions_.iterators_are_real || !on_the_spot || native.contains(name)) return false;
+  return inlines_iterators_ = true;
+}
+
+void Lowerer::require_iterable(const Operand& value) {
+  if (value.form == Form::kRegister || value.form == Form::kConstant) {
+    emit(Op::kCallLibrary, {value}, "builtins.iter");
+  }
+}
+
+// The real function checks its arguments when it is called, and a generator when it is started.
+// False if that cannot be made up for.
+bool Lowerer::check_early(const Model& model, const Arguments& arguments) {
+  static const Names iterables = {"iterable", "iterables", "lefts", "rights", "data", "selectors"};
+  static const Names others = {"start", "step", "times", "first", "second"};
+  const Operand function = Operand::live(model.function);
+  const std::vector<std::string> names = signature_of(*definition(function)).names;
+  const std::vector<Operand> values = bind(function, arguments);
+  for (size_t i = 0; i < names.size(); ++i) {
+    const bool is_number = values[i].form == Form::kConstant &&
+                           PyLong_CheckExact(values[i].object.ptr()) &&
+                           values[i].object.attr("bit_length")().cast<int>() < 62;
+    if (others.contains(names[i]) && !is_number && model.only == Where::kBody) return false;
+  }
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (iterables.contains(names[i])) require_iterable(values[i]);
+  }
+  return true;
+}
+
+// A library function whose arguments are as many as a sequence has items.
+std::optional<Operand> Lowerer::call_with_star(const Operand& callee, const Node& call) {
+  static const std::map<std::string, const char*> helpers = {{"builtins.zip", "transposed"},
+                                                             {"itertools.chain", "flattened"},
+                                                             {"builtins.max", "greatest_argument"},
+                                                             {"builtins.min", "least_argument"}};
+  const Nodes given = call.list("args");
+  if (callee.form != Form::kLive || !call.list("keywords").empty() ||
+      std::ranges::count(given, Syntax::kStarred, &Node::kind) == 0) {
+    return std::nullopt;
+  }
+  const auto helper = helpers.find(library_name(callee.object).value_or(""));
+  const auto is_unknown = [&](const Node* argument) {
+    if (argument->kind != Syntax::kStarred) return false;
+    const Node& value = argument->at("value");
+    const Local* local =
+        value.kind == Syntax::kName ? find_local(value.word("id")).second : nullptr;
+    return local == nullptr || !local->operand || local->operand->form != Form::kTuple;
+  };
+  if (helper == helpers.end() || std::ranges::none_of(given, is_unknown)) return std::nullopt;
+  return call_helper(helper->second, {list_of(given)});
+}
+
 std::optional<Operand> Lowerer::call_model(const std::string& name, const py::object& callee,
                                            Arguments arguments) {
-  static const Names take_functions = {"builtins.map", "builtins.filter", "functools.reduce"};
+  static const Names take_functions = {"builtins.map", "builtins.filter"};
   const std::vector<Operand>& given = arguments.positional;
   const bool calls_ours =
       name.starts_with("<sum") || (name == "builtins.sum" && !library_name(callee)) ||
+      name == "functools.reduce" || name == "itertools.groupby" ||
       (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
   if (name == "itertools.groupby" && !may_group_ahead(arguments)) return std::nullopt;
-  if (!calls_ours && name != "itertools.groupby" && std::ranges::none_of(given, is_generator))
-    return std::nullopt;
+  if (name == "builtins.zip" && given.size() == 2 && arguments.names.empty() &&
+      is_generator(given[0]) != is_generator(given[1])) {
+    if (call_site_ == nullptr || !is_started_at_once(*call_site_)) {
+      require_iterable(given[is_generator(given[0]) ? 1 : 0]);
+    }
+    return call_helper(is_generator(given[0]) ? "zip_generator_first" : "zip_generator_second",
+                       given);
+  }
   const Model* model = Models::get().find(name, given.size(), arguments.names, Where::kBody);
   if (model == nullptr || (model->errors_differ && out_->try_depth() > 0)) return std::nullopt;
+  if (!calls_ours && std::ranges::none_of(given, is_generator) &&
+      !(model->lazy && is_better_inlined(name))) {
+    return std::nullopt;
+  }
+  const bool may_wait = model->lazy && (call_site_ == nullptr || !is_started_at_once(*call_site_));
+  if (may_wait && !check_early(*model, arguments)) return std::nullopt;
   if (model->takes_function) arguments.prepend(Operand::live(callee));
   return call_function(Operand::live(model->function), std::move(arguments));
 }
@@ -140,6 +217,13 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   }
   if (name == "builtins.len" && given.size() == 1 && first.form == Form::kContainer) {
     return Operand::constant(py::int_(py::len(first.object)));
+  }
+  if (name == "operator.attrgetter" && std::ranges::all_of(given, is_constant_text)) {
+    py::list names;
+    for (const Operand& each : given) {
+      names.append(each.object);
+    }
+    return Operand::live(library_object(name.c_str())(*names));
   }
   if (name == "builtins.iter" && given.size() == 1 && is_generator(first)) return first;
   if (name == "operator.index" && first.form == Form::kConstant &&

@@ -262,7 +262,7 @@ Register Lowerer::reg(const Operand& operand) {
     case Form::kConstant:
       break;
     case Form::kGenerator:
-      reconsider_group(operand);
+      reconsider(operand);
       throw Unsupported{"a generator that is stored, or passed to this function"};
     default:
       throw Unsupported{"a method or **keywords used as a value"};

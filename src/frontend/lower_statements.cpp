@@ -68,6 +68,8 @@ void Lowerer::statement(const Node& node) {
       return for_statement(node);
     case Syntax::kTry:
       return try_statement(node);
+    case Syntax::kWith:
+      return with_statement(node);
     case Syntax::kMatch:
       return match_statement(node);
     case Syntax::kBreak:
@@ -102,7 +104,7 @@ void Lowerer::statement(const Node& node) {
     case Syntax::kNonlocal:
       return;
     default:
-      throw Unsupported{node.kind == Syntax::kWith ? "a with statement" : "this kind of statement"};
+      throw Unsupported{"this kind of statement"};
   }
 }
 

@@ -1,4 +1,5 @@
-// The try statement.
+// The try statement, and `with suppress(...)`.
+#include "cpython/objects.h"
 #include "frontend/liveness.h"
 #include "frontend/lowerer.h"
 
@@ -7,7 +8,7 @@ namespace chunkwise {
 bool Lowerer::in_try(const Node& statement) const {
   for (const Node* node = statement.parent; !node->scope && node != here_->loop;
        node = node->parent) {
-    if (node->kind == Syntax::kTry) return true;
+    if (node->kind == Syntax::kTry || node->kind == Syntax::kWith) return true;
   }
   return false;
 }
@@ -39,6 +40,21 @@ void Lowerer::try_except(const Node& node) {
   });
 }
 
+void Lowerer::with_statement(const Node& node) {
+  const Node& item = node.at("items");
+  const Node& manager = item.at("context_expr");
+  const bool is_plain = node.list("items").size() == 1 && item.child("optional_vars") == nullptr &&
+                        manager.kind == Syntax::kCall;
+  const Operand callee = is_plain ? expression(manager.at("func")) : Operand();
+  if (callee.form != Form::kLive || library_name(callee.object) != "contextlib.suppress" ||
+      !manager.list("keywords").empty() || manager.list("args").empty()) {
+    throw Unsupported{"a with statement"};
+  }
+  out_->try_except(
+      exception_classes(arguments_of(manager, nullptr).positional),
+      [&] { statements(node.list("body")); }, [](Register) {});
+}
+
 // `error` is known to match one of `handlers`.
 void Lowerer::handle(Nodes handlers, Register error) {
   const Node& handler = *handlers.front();
@@ -65,8 +81,12 @@ std::vector<Register> Lowerer::exception_classes(const Node& handler) {
     return {out_->constant(Value::library("builtins.BaseException"))};
   }
   const Operand type = expression(handler.at("type"));
+  return exception_classes(type.form == Form::kTuple ? type.items : std::vector{type});
+}
+
+std::vector<Register> Lowerer::exception_classes(const std::vector<Operand>& types) {
   std::vector<Register> classes;
-  for (const Operand& each : type.form == Form::kTuple ? type.items : std::vector{type}) {
+  for (const Operand& each : types) {
     if (each.form != Form::kLive || !PyExceptionClass_Check(each.object.ptr())) {
       throw Unsupported{"an except clause whose classes are computed"};
     }

@@ -11,6 +11,7 @@
 
 #include "frontend/classes.h"
 #include "frontend/lower.h"
+#include "frontend/models.h"
 #include "frontend/operand.h"
 #include "frontend/receivers.h"
 
@@ -22,6 +23,7 @@ struct Assumptions {
   // The classes of the objects on which methods and properties are looked up.
   std::map<CallPath, std::pair<std::vector<py::object>, Receivers>> receivers;
   bool groups_are_iterators = false;  // Some group of groupby is not just looped over once.
+  bool iterators_are_real = false;    // Likewise some other iterator of the library's.
   Names members;                      // The names in those paths.
 };
 
@@ -117,8 +119,10 @@ class Lowerer {
   bool in_try(const Node& statement) const;
   void try_statement(const Node& node);
   void try_except(const Node& node);
+  void with_statement(const Node& node);
   void handle(Nodes handlers, Register error);
   std::vector<Register> exception_classes(const Node& handler);
+  std::vector<Register> exception_classes(const std::vector<Operand>& types);
 
   // lower_tables.cpp: small containers of functions or instances, such as a list of rules.
   Operand keywords_in(const Node& node);
@@ -156,6 +160,7 @@ class Lowerer {
   Operand subscript(const Operand& container, const Operand& index);
   Operand sequence(const Node& node);
   Operand starred_sequence(const Node& node);
+  Operand list_of(Nodes parts);
   Operand dictionary(const Node& node);
   Operand formatted(const Node& node);
   Operand comprehension(const Node& node);
@@ -178,7 +183,7 @@ class Lowerer {
   std::vector<Operand> bind(const Operand& function, Arguments arguments);
   Operand default_of(const Operand& function, const std::string& parameter);
   Operand inline_body(Activation& callee, Nodes body);
-  void reconsider_group(const Operand& generator);
+  void reconsider(const Operand& generator);
   void run_generator(const Operand& generator, std::function<void(const Operand&)> consume);
 
   const Node* definition(const Operand& function) const;
@@ -187,6 +192,10 @@ class Lowerer {
   Operand call_library(const std::string& name, const py::object& callee, Arguments arguments);
   std::optional<Operand> call_model(const std::string& name, const py::object& callee,
                                     Arguments arguments);
+  void require_iterable(const Operand& value);
+  bool check_early(const Model& model, const Arguments& arguments);
+  bool is_better_inlined(const std::string& name);
+  std::optional<Operand> call_with_star(const Operand& callee, const Node& call);
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
   Operand call_cached(const py::object& callee, Arguments arguments);
   Operand replace_dataclass(Arguments arguments);
@@ -206,6 +215,7 @@ class Lowerer {
   FunctionIndex function_value(const py::object& callable);
   Register make_closure(const Operand& closure, bool used_at_once);
   Operand key_function(const Node& node);
+  Register sort_key(const Operand& key);
   Operand factory(const Operand& callable);
 
   // lower_objects.cpp
@@ -250,7 +260,8 @@ class Lowerer {
   std::map<VariableIndex, BestOnly> best_only_;
   bool raise_reads_state_ = false;
 
-  bool stops_for_code_ = false;  // Some statement was not lowered.
+  bool inlines_iterators_ = false;  // Some that it could have left to the library.
+  bool stops_for_code_ = false;     // Some statement was not lowered.
   size_t first_printing_level_ = SIZE_MAX;
   // A call that passes more arguments than such a function takes raises, as CPython would not.
   bool defaults_dropped_ = false;

@@ -47,7 +47,7 @@ Models::Models() : unit_(compile_unit({{.filename = "<chunkwise>", .text = kSour
     if (!only.empty()) model.only = only == "driver" ? Where::kDriver : Where::kBody;
     const Node& definition = *unit_->definitions.at(PyFunction_GET_CODE(function.ptr()));
     model.takes_function = std::ranges::count(signature_of(definition).names, "real_function") > 0;
-    last_names_.insert(name.substr(name.rfind('.') + 1));
+    if (model.only != Where::kBody) last_names_.insert(name.substr(name.rfind('.') + 1));
     models_.emplace(name, std::move(model));
   }
 }

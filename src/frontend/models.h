@@ -33,6 +33,7 @@ class Models {
                     std::span<const std::string> keywords, Where where) const;
 
   py::object helper(const char* name) const { return namespace_[name]; }
+  // Those of the functions that the driver may have a model for.
   const Names& last_names() const { return last_names_; }
   const CompiledUnit& unit() const { return *unit_; }
   bool holds(const Node& node) const { return node.tree == unit_->tree.get(); }

@@ -171,6 +171,20 @@ Neighbours neighbours_zipped(const Node& call) {
   return skips_one ? Neighbours::kByIslice : Neighbours::kNo;
 }
 
+bool is_started_at_once(const Node& iterator) {
+  static const Names consumers = {"list",   "tuple",  "set",    "frozenset", "dict",    "Counter",
+                                  "sum",    "any",    "all",    "next",      "sorted",  "join",
+                                  "extend", "update", "fsum",   "prod",      "mean",    "fmean",
+                                  "median", "stdev",  "pstdev", "mode",      "fromkeys"};
+  const Node& user = *iterator.parent;
+  if (iterator.role == "iter")
+    return user.kind != Syntax::kGeneratorExp || is_started_at_once(user);
+  if (iterator.role != "args" || &iterator != user.list("args").front()) return false;
+  const std::string_view name = last_name(user.at("func"));
+  if (name == "enumerate") return is_started_at_once(user);
+  return name == "min" || name == "max" ? user.list("args").size() == 1 : consumers.contains(name);
+}
+
 bool may_be_table(const Node& expression) {
   static const Names never = {"range", "items", "values", "keys", "split", "most_common", "len"};
   switch (expression.kind) {

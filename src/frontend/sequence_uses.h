@@ -28,4 +28,8 @@ Neighbours neighbours_zipped(const Node& call);
 // False for what is plainly not the table, which then costs no hook.
 bool may_be_table(const Node& expression);
 
+// Whether the iterator that an expression gives is sure to be asked for an item as soon as it is
+// made.
+bool is_started_at_once(const Node& iterator);
+
 }  // namespace chunkwise

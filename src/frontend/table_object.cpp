@@ -69,6 +69,12 @@ PyObject* table_subscript(PyObject* self, PyObject* index) {
     if (!table.head && !table.items && is_within(index, kGlimpseRecords)) {
       table.head = py::list(library_object("itertools.islice")(py::handle(self), kGlimpseRecords));
     }
+    const auto longest = static_cast<Py_ssize_t>(JobTable::longest_built_list);
+    if (table.head && !table.items && table.iterate && is_within(index, longest) &&
+        !is_within(index, PyList_GET_SIZE(table.head.ptr()))) {
+      const Models& models = Models::get();
+      table.head = models.helper("to_list")(models.helper("head")(py::handle(self), longest));
+    }
     const bool early =
         table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
     return owned(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));

@@ -37,7 +37,15 @@ def run(source):
     "source",
     [
         case
-        for name in ("statements", "functions", "classes", "consumers", "pipelines", "lists")
+        for name in (
+            "statements",
+            "functions",
+            "classes",
+            "consumers",
+            "pipelines",
+            "lists",
+            "iterators",
+        )
         for case in load(name + ".txt")
     ],
 )

@@ -199,7 +199,7 @@ def fold(function: Function, iterable: Items, /) -> Any:
             found = True
             total = item
     if not found:
-        functools.reduce(operator.add, ())
+        unfaithful()
     return total
 
 
