@@ -1,0 +1,86 @@
+"""What a trickle of writes costs jobs, on local nodes that each have one core and its share of data.
+
+Needs a core for each node, and one or two for the clients.
+"""
+
+import argparse
+import json
+import os
+import time
+from collections import Counter
+from pathlib import Path
+
+import chunkwise
+from rig.alone import cluster_processes
+from rig.dataset import Dataset
+from rig.ingest import Ingest
+from rig.target import Target
+from rig.traffic import JOBS, Mix
+
+RECORDS_PER_NODE = 1_250_000
+RECORDS_PER_SECOND_PER_NODE = 250
+MIX = [job for job in JOBS if job != "account_rank"]
+
+
+def pin(folder: Path) -> None:
+    """Processes that the nodes start later inherit it."""
+    cores = sorted(os.sched_getaffinity(0))
+    nodes = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
+    cores_of = {node: {core} for node, core in zip(nodes, cores)}
+    for process in cluster_processes(folder):  # Parents come first.
+        parent = int(Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[1])
+        for thread in Path(f"/proc/{process}/task").iterdir():
+            os.sched_setaffinity(
+                int(thread.name), cores_of.get(process) or cores_of.setdefault(process, cores_of[parent])
+            )
+    os.sched_setaffinity(0, cores[len(nodes) :])
+
+
+def milliseconds_by_program(folder: Path) -> Counter[str]:
+    spent: Counter[str] = Counter()
+    for process, ticks in cluster_processes(folder).items():
+        name = Path(f"/proc/{process}/comm").read_text().strip()
+        spent["workers" if name == "cw-worker" else "others"] += ticks
+    return Counter({name: ticks * 1000 // os.sysconf("SC_CLK_TCK") for name, ticks in spent.items()})
+
+
+def measure(name: str, mix: Mix, nodes: int) -> None:
+    before = milliseconds_by_program(mix.target.folder)
+    runs, start = mix.run()
+    spent = milliseconds_by_program(mix.target.folder) - before
+    assert not any(run.error for run in runs), [run.error for run in runs if run.error][0]
+    waits = sorted(run.seconds for run in runs)
+    print(
+        f"{name:<10} {len(runs) / (max(run.finished for run in runs) - start):6.1f} jobs a second,"
+        f" p99 {1000 * waits[len(waits) * 99 // 100]:5.0f} ms; for each job and node,"
+        f" workers {spent['workers'] / len(runs) / nodes:5.2f} ms"
+        f" and others {spent['others'] / len(runs) / nodes:5.2f} ms",
+        flush=True,
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=6)
+    parser.add_argument("--seconds", type=float, default=10, help="of each measurement")
+    parser.add_argument("--spells", type=int, default=3, help="measurements while writes go on")
+    parser.add_argument("--seed", type=int, default=int(time.time()) % 10**6)
+    parser.add_argument("--jobs", nargs="+", choices=JOBS, default=MIX)
+    options = parser.parse_args()
+    dataset = Dataset(options.nodes * RECORDS_PER_NODE, options.seed)
+    with chunkwise.local(options.nodes, workers=1, cpu_threads=2) as db:
+        assert db.folder is not None
+        table, _ = dataset.load(db)
+        pin(db.folder)
+        mix = Mix(
+            Target(db.folder), dataset.accounts, dataset.seed, options.jobs, 40, options.seconds
+        )
+        measure("warming up", mix, options.nodes)
+        measure("no writes", mix, options.nodes)
+        with Ingest(table, dataset, options.nodes * RECORDS_PER_SECOND_PER_NODE):
+            for _ in range(options.spells):
+                measure("writes", mix, options.nodes)
+
+
+if __name__ == "__main__":
+    main()
