@@ -56,27 +56,27 @@ CW_VECTOR_CLONES void concatenate(const BatchPlan& plan, const void* const* star
 }  // namespace
 
 ColumnView ColumnSplicer::assemble(const BatchPlan& plan) {
-  if (sources_.size() < plan.spans.size()) sources_.resize(plan.spans.size());
+  if (sources_.size() <= plan.stack.back().layer) sources_.resize(plan.stack.back().layer + 1);
   bool words = plan.decimal_words;
   for (const Run& span : plan.spans) {
     if (span.size() == 0) continue;
     const BlockIndex& block = *plan.stack[span.depth].index;
-    ColumnReader& reader = sources_[span.depth].reader;
+    ColumnReader& reader = source_at(plan, span.depth).reader;
     reader.open(block.segment(), block.number(), index_, column_);
     words &= reader.has_decimal_words();
   }
   for (const Run& span : plan.spans) {
     if (span.size() == 0) continue;
-    Source& source = sources_[span.depth];
+    Source& source = source_at(plan, span.depth);
     source.view = words ? source.reader.read_decimal_words(span.begin, span.end)
                         : source.reader.read(span.begin, span.end);
   }
-  ColumnView out = sources_[plan.main_depth].view;
+  ColumnView out = source_at(plan, plan.main_depth).view;
   const bool has_codes = is_text(column_.type) && !words;
   if (has_codes) {
     for (const Run& span : plan.spans) {
       if (span.size() == 0 || span.depth == plan.main_depth) continue;
-      recode(sources_[span.depth], span.size(), sources_[plan.main_depth], out);
+      recode(source_at(plan, span.depth), span.size(), source_at(plan, plan.main_depth), out);
     }
     name_dictionary(out);
   }
@@ -97,7 +97,7 @@ template <class T, class Member>
 const T* ColumnSplicer::copy_runs(const BatchPlan& plan, Member member, Scratch& scratch) {
   starts_.resize(plan.spans.size());
   for (const Run& span : plan.spans) {
-    starts_[span.depth] = sources_[span.depth].view.*member;
+    starts_[span.depth] = source_at(plan, span.depth).view.*member;
   }
   T* const out = scratch.get<T>(plan.records);
   concatenate(plan, starts_.data(), sizeof(T), reinterpret_cast<char*>(out));

@@ -31,6 +31,9 @@ class ColumnSplicer {
     Scratch codes;
   };
 
+  Source& source_at(const BatchPlan& plan, uint32_t depth) {
+    return sources_[plan.stack[depth].layer];
+  }
   template <class T, class Member>
   const T* copy_runs(const BatchPlan& plan, Member member, Scratch& scratch);
   void recode(Source& source, size_t count, const Source& main, ColumnView& out);
@@ -39,7 +42,7 @@ class ColumnSplicer {
 
   ColumnIndex index_;
   Column column_;
-  std::vector<Source> sources_;  // By depth.
+  std::vector<Source> sources_;  // By layer.
   std::vector<const void*> starts_;
   Scratch values_;
   Scratch nulls_;

@@ -1,6 +1,10 @@
 #include "storage/splice.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+
+#include "base/checksum.h"
 
 namespace chunkwise {
 namespace {
@@ -93,27 +97,55 @@ std::optional<std::vector<Run>> overlay(BlockStack stack, std::span<const Run> b
   return runs;
 }
 
+uint64_t name_of(BlockStack stack) {
+  absl::InlinedVector<uint64_t, 32> words;
+  for (const StackedBlock& block : stack) {
+    words.insert(words.end(), {block.index->segment().image()->id(), block.index->number(),
+                               block.snapshot.value, block.last_expiry().value});
+  }
+  return checksum({reinterpret_cast<const char*>(words.data()), words.size() * sizeof(uint64_t)});
+}
+
 }  // namespace
 
-void SpliceCache::splice(BlockStack stack, std::vector<Run>& runs) {
-  const std::scoped_lock lock(mutex_);
-  Node* node = &bottoms_[stack.front().index->number()];
-  std::span<const Run> below;
-  for (size_t depth = 0; depth < stack.size(); ++depth) {
-    const StackedBlock& block = stack[depth];
-    if (depth > 0) {
-      const uint64_t image = block.index->segment().image()->id();
-      if (std::exchange(node->upper_image, image) != image) node->upper_blocks.clear();
-      node = &node->upper_blocks[block.index->number()];
-    }
-    if (node->snapshot != block.snapshot || node->last_expiry != block.last_expiry()) {
-      *node = {.snapshot = block.snapshot,
-               .runs = overlay(stack.first(depth + 1), below),
-               .last_expiry = block.last_expiry()};
-    }
-    if (node->runs) below = *node->runs;
+Splice splice(BlockStack stack) {
+  const auto start_of = [](const StackedBlock& block) -> std::string_view {
+    return block.index->block().first_key.bytes;
+  };
+  const BlockIndex& home = *std::ranges::max_element(stack, {}, start_of)->index;
+  SpliceCache& cache = home.segment().splices();
+  const uint64_t name = name_of(stack);
+  if (Splice known = cache.find(home.number(), name)) return known;
+
+  Splice made = stack.size() == 1 ? std::make_shared<const std::vector<Run>>()
+                                  : splice(stack.first(stack.size() - 1));
+  if (auto runs = overlay(stack, *made)) {
+    made = std::make_shared<const std::vector<Run>>(std::move(*runs));
   }
-  runs.assign(below.begin(), below.end());
+  cache.keep(home.number(), name, stack.size(), made);
+  return made;
+}
+
+Splice SpliceCache::find(size_t block, uint64_t name) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::find(blocks_[block], name, &Entry::name);
+  if (found == blocks_[block].end()) return nullptr;
+  found->used = ++clock_;
+  return found->splice;
+}
+
+void SpliceCache::keep(size_t block, uint64_t name, size_t height, Splice splice) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Entry>& entries = blocks_[block];
+  Entry entry{name, static_cast<uint32_t>(height), ++clock_, std::move(splice)};
+  if (std::ranges::count(entries, entry.height, &Entry::height) < 2) {
+    entries.push_back(std::move(entry));
+    return;
+  }
+  const auto staleness = [&](const Entry& other) {
+    return other.height == height ? clock_ - other.used : 0;
+  };
+  *std::ranges::max_element(entries, {}, staleness) = std::move(entry);
 }
 
 RunCursor::RunCursor(BlockStack stack, std::span<const Run> runs)

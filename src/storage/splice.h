@@ -1,10 +1,10 @@
 // Last-write-wins without comparing keys on every scan. Where one block from each layer overlaps,
 // the live records are a list of runs of rows: a splice. The splice for a stack of blocks is the
 // one for all but the top block with that block laid over it, so only layers that are new since the
-// last scan cost any searching. Splices are cached in the bottom block's segment.
+// last scan cost any searching. Each is cached with whichever of its blocks starts last.
 #pragma once
 
-#include <map>
+#include <memory>
 #include <mutex>
 
 #include "storage/block_index.h"
@@ -25,33 +25,40 @@ struct StackedBlock {
   BlockIndex* index = nullptr;
   Epoch snapshot;  // No higher than the block's newest epoch, so that later snapshots look alike.
   std::span<const Expiry> expiries;  // None unless some may delete a record of this block.
+  uint32_t layer = 0;                // Its place in the view.
 
   Epoch last_expiry() const { return expiries.empty() ? Epoch{} : expiries.back().epoch; }
 };
 
 using BlockStack = std::span<const StackedBlock>;
 
-// Thread-safe.
+using Splice = std::shared_ptr<const std::vector<Run>>;
+
+// The live records, in key order, of the keys that all the blocks span. A block spans the keys for
+// which Segment::find_block returns it. Throws kCorrupt.
+Splice splice(BlockStack stack);
+
+// One segment's. Thread-safe.
 class SpliceCache {
  public:
-  explicit SpliceCache(size_t blocks) : bottoms_(blocks) {}
+  explicit SpliceCache(size_t blocks) : blocks_(blocks) {}
 
-  // Sets `runs` to the live records, in key order, of the keys that all the blocks span. A block
-  // spans the keys for which Segment::find_block returns it. `stack` starts in this segment.
-  void splice(BlockStack stack, std::vector<Run>& runs);
+  // `name` is the digest of a stack. Null if it is not here.
+  Splice find(size_t block, uint64_t name);
+  // Keeps two for each height of stack, since jobs that run together differ in their top layers.
+  void keep(size_t block, uint64_t name, size_t height, Splice splice);
 
  private:
-  // Keeps only the latest layer that was laid over it, which bounds the cache.
-  struct Node {
-    std::optional<Epoch> snapshot;         // None until `runs` are known.
-    std::optional<std::vector<Run>> runs;  // None: the same as without this block.
-    Epoch last_expiry;
-    uint64_t upper_image = 0;
-    std::map<size_t, Node> upper_blocks;
+  struct Entry {
+    uint64_t name = 0;
+    uint32_t height = 0;
+    uint32_t used = 0;
+    Splice splice;
   };
 
   std::mutex mutex_;
-  std::vector<Node> bottoms_;
+  std::vector<std::vector<Entry>> blocks_;
+  uint32_t clock_ = 0;
 };
 
 // Moves through the records of a splice by key. Not thread-safe.

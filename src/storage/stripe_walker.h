@@ -1,5 +1,8 @@
 // Walks a view's keys one stripe at a time. A stripe is a key interval in which each layer has at
 // most one block. It finds which rows of those blocks to read, and decodes none. Not thread-safe.
+//
+// The newest layers are small and change often, but have no record in most stripes. They are left
+// out of those stripes' stacks, so that the cached splices still fit.
 #pragma once
 
 #include "storage/splice.h"
@@ -17,13 +20,33 @@ class StripeWalker {
 
   BlockStack stack() const { return stack_; }
   // The live records of the wanted keys, in key order, less those of blocks outside the bounds.
-  std::span<const Run> runs() const { return wanted_runs_; }
+  std::span<const Run> runs() const { return runs_; }
 
  private:
   using Bound = std::optional<std::string_view>;
 
-  void stack_blocks(std::string_view key);
-  void stack_block(const Layer& layer, BlockIndex& index, std::string_view key);
+  // Where the walk is in one layer.
+  struct Place {
+    const Layer* layer = nullptr;
+    bool sparse = false;
+    bool inside = false;  // Whether the stripe is in the layer's keys.
+    // All of the following hold until the walk gets here.
+    Bound until = std::string_view();
+    BlockIndex index;
+    StackedBlock block;
+    bool may_match = false;
+    std::string_view block_begin;
+    Bound block_end;
+    // No row before this one is in a later stripe.
+    uint32_t row = 0;
+    Bytes row_key;
+  };
+
+  void find_stripe();
+  void move(Place& place);
+  void open_block(Place& place);
+  void stack_blocks();
+  std::optional<Epoch> snapshot_in_stripe(Place& place);
   void select_runs();
   void leave_stripe();
 
@@ -34,14 +57,17 @@ class StripeWalker {
   std::span<const KeyInterval> remaining_;
   std::string_view position_;  // Inside the first remaining interval.
 
-  std::vector<BlockIndex> indexes_;  // By layer.
+  std::vector<Place> places_;
+  std::string_view stripe_begin_;
+  Bound stripe_end_;
   std::vector<StackedBlock> stack_;
   std::vector<uint8_t> may_match_;  // By depth.
-  std::string_view blocks_begin_;   // Where the last of the stripe's blocks begins.
+  std::string_view blocks_begin_;   // Where the last of the stack's blocks begins.
   Bound blocks_end_;                // Where the first of them ends.
-  Bound stripe_end_;
-  std::vector<Run> live_runs_;
-  std::vector<Run> wanted_runs_;
+  Run plain_run_;
+  Splice splice_;
+  std::vector<Run> own_runs_;
+  std::span<const Run> runs_;  // In one of those three.
 };
 
 }  // namespace chunkwise
