@@ -140,6 +140,8 @@ LayoutChange Layout::as_change() const {
 }
 
 void Layout::put_node(const NodeInfo& node) {
+  dedicated_.erase(node.id);
+  if (node.dedicated) dedicated_.insert(node.id);
   if (!nodes_.insert_or_assign(node.id, node).second) return;
   addresses_[node.address] = node.id;
   std::vector<NodeId>& cell = cells_[node.cell];
@@ -152,6 +154,7 @@ void Layout::remove_node(NodeId id) {
   std::erase(cells_.at(node.cell), id);
   if (cells_.at(node.cell).empty()) cells_.erase(node.cell);
   held_.erase(id);
+  dedicated_.erase(id);
   nodes_.erase(id);
 }
 

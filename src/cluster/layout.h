@@ -120,6 +120,8 @@ class Layout {
   const NodeInfo* node_at(const Address& address) const;
   // Each cell's nodes, by rising id.
   const std::map<CellId, std::vector<NodeId>>& cells() const { return cells_; }
+  // Those that are dedicated to the log.
+  const std::set<NodeId>& dedicated() const { return dedicated_; }
   // How many copies new data gets.
   size_t copies() const { return std::min(kCopies, nodes_.size()); }
   // The newest that every node speaks; see base/protocol.h.
@@ -165,6 +167,7 @@ class Layout {
   std::map<TableId, std::map<Key, RangeId>> starts_;
   std::map<NodeId, std::set<RangeId>> held_;
   std::set<RangeId> parked_;
+  std::set<NodeId> dedicated_;
 };
 
 }  // namespace chunkwise

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "ingest/chunk_holder.h"
+#include "ingest/commit_pool.h"
 #include "ingest/offload.h"
 
 namespace chunkwise {
@@ -174,9 +175,11 @@ Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
   constexpr Duration kShunnedFor = 3s;
   if (env_.now() < follower_shunned_until_) co_return std::nullopt;
   std::vector<Address> followers = members_.followers();
+  const NodeId pool =
+      followers.size() > 2 ? choose_pool(view_, members_.leader(), slow_) : NodeId{};
   std::erase_if(followers, [&](const Address& address) {
     const NodeInfo* node = view_.layout().node_at(address);
-    return node == nullptr || view_.is_suspect(node->id);
+    return node == nullptr || node->id == pool || view_.is_suspect(node->id);
   });
   if (followers.empty()) co_return std::nullopt;
   const ReadFeed request{after, kLastEpoch, settings_.delivery_bytes, kWait / 1ms};

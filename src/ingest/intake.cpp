@@ -206,7 +206,7 @@ Task<CommandResult> Intake::commit(StoredChunk chunk, const std::vector<Queued>&
   for (const Queued& write : writes) {
     command.batches.push_back({write.batch.table, write.id});
   }
-  auto result = co_await attempt(client_.submit(std::move(command), deadline));
+  auto result = co_await attempt(pool_.submit(std::move(command), deadline));
   log_in_doubt_ = !result;
   if (result) note_epoch(result->epoch);
   co_return result.take();

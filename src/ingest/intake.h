@@ -8,6 +8,7 @@
 #include "cluster/cluster_client.h"
 #include "cluster/settings.h"
 #include "ingest/chunk_spreader.h"
+#include "ingest/commit_pool.h"
 #include "ingest/funnel.h"
 #include "ingest/offers.h"
 #include "ingest/throttle.h"
@@ -62,6 +63,7 @@ class Intake {
   bool log_in_doubt_ = false;  // The last commit failed.
 
   Funnel funnel_;
+  CommitPool pool_{env_, view_, log_, client_, slow_};
   Throttle throttle_{env_, view_};
 
   Service service_;

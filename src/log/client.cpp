@@ -39,23 +39,30 @@ class LogClient::Impl {
     if (stamp.epoch > seen_.epoch) seen_ = stamp;
   }
 
+  bool seems_up() const {
+    return answered_ && env_.now() - *answered_ <= settings_.election_timeout;
+  }
+
   void note_progress() {
     if (answered_) answered_ = env_.now();
   }
 
-  Task<LogReply> propose(Bytes command, Time deadline) {
-    if (command.size() > kMaxCommandBytes) {
+  Task<std::vector<LogReply>> propose(std::vector<Bytes> commands, Time deadline) {
+    for (const Bytes& command : commands) {
+      if (command.size() <= kMaxCommandBytes) continue;
       throw Error(ErrorCode::kLimitExceeded,
                   "a change of {} bytes is over the commit log's limit of {}; make it in parts",
                   command.size(), kMaxCommandBytes);
     }
     // Once a command has been sent its outcome is in doubt, so it is not sent on an old hint.
-    if (!answered_ || env_.now() - *answered_ > settings_.election_timeout) {
-      co_await read_index(deadline);
-    }
+    if (!seems_up()) co_await read_index(deadline);
     bool sent = false;
-    auto answer = co_await until(deadline, ask(raft::Propose{seen_, std::move(command)}, &sent));
-    if (answer) co_return accept(std::move(*answer));
+    auto answer = co_await until(deadline, ask(raft::Propose{seen_, std::move(commands)}, &sent));
+    if (answer) {
+      std::vector<LogReply> replies = std::move(answer->earlier);
+      replies.push_back(accept(std::move(*answer)));
+      co_return replies;
+    }
     if (!sent) throw unavailable();
     CW_PROBE("log.outcome_unknown");
     throw Error(ErrorCode::kOutcomeUnknown,
@@ -203,7 +210,13 @@ LogClient::LogClient(Env& env, std::vector<Address> seeds, LogSettings settings)
 LogClient::~LogClient() = default;
 
 Task<LogReply> LogClient::propose(Bytes command, Time deadline) {
-  return impl_->propose(std::move(command), deadline);
+  std::vector<Bytes> commands;
+  commands.push_back(std::move(command));
+  co_return std::move((co_await impl_->propose(std::move(commands), deadline)).front());
+}
+
+Task<std::vector<LogReply>> LogClient::propose_all(std::vector<Bytes> commands, Time deadline) {
+  return impl_->propose(std::move(commands), deadline);
 }
 
 Task<LogReply> LogClient::query(Bytes question, Time deadline) {
@@ -224,6 +237,9 @@ bool LogClient::shares_leader(Stamp stamp) const {
 }
 void LogClient::note(Stamp stamp) {
   impl_->note(stamp);
+}
+bool LogClient::seems_up() const {
+  return impl_->seems_up();
 }
 void LogClient::note_progress() {
   impl_->note_progress();

@@ -227,14 +227,28 @@ class LogMember::Impl {
       if (!has_applied(call.seen)) co_return Answer{.reply = {applied_}, .missing = call.seen};
     }
     require_leader(term);
-    if (const Result<> read = capture([&] { machine_.check(call.command); }); !read) {
+    const Result<> read = capture([&] {
+      for (const Bytes& command : call.commands) {
+        machine_.check(command);
+      }
+    });
+    if (!read) {
       const Bytes reason =
           fmt::format("{} leads the log, and {}", env_.address(), read.error().what());
       co_return Answer{.reply = {applied_, reason}, .refusal = ErrorCode::kInvalidInput};
     }
-    const Future<LogReply> reply = proposals_.add(std::move(call.command), from, env_.now());
     work_.notify();
-    co_return Answer{co_await reply.take(), voters()};
+    std::vector<Future<LogReply>> replies;
+    for (Bytes& command : call.commands) {
+      replies.push_back(proposals_.add(std::move(command), from, env_.now()));
+    }
+    Answer answer;
+    for (size_t index = 0; index < replies.size(); ++index) {
+      if (index > 0) answer.earlier.push_back(std::move(answer.reply));
+      answer.reply = co_await replies[index].take();
+    }
+    answer.members = voters();
+    co_return answer;
   }
 
   Task<Answer> read(raft::Read call) {

@@ -12,7 +12,8 @@ struct Answer {
   std::vector<Address> members;
   std::optional<Stamp> missing;      // A stamp of the request that the log lacks.
   std::optional<ErrorCode> refusal;  // The state machine's; the reply holds its message.
-  CW_FIELDS(reply, members, missing, refusal)
+  std::vector<LogReply> earlier;     // To all but the last command of a proposal.
+  CW_FIELDS(reply, members, missing, refusal, earlier)
 };
 
 struct Propose {
@@ -20,8 +21,8 @@ struct Propose {
   using Reply = Answer;
 
   Stamp seen;
-  Bytes command;
-  CW_FIELDS(seen, command)
+  std::vector<Bytes> commands;  // At least one.
+  CW_FIELDS(seen, commands)
 };
 
 struct Read {

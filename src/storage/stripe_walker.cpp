@@ -73,6 +73,10 @@ void StripeWalker::open_block(Place& place) {
   const bool is_next = place.block_end == position_;
   const size_t number = is_next ? place.index.number() + 1 : layer.segment->find_block(position_);
   const Block& block = blocks[number];
+  layer.segment->prefetch_next_blocks(number);
+  for (const ColumnBounds& bounds : bounds_) {
+    layer.segment->prefetch_next_column(number, bounds.column);
+  }
   place.index.open(*layer.segment, number);
   place.block_begin = number > 0 ? block.first_key.bytes : std::string_view();
   place.block_end.reset();

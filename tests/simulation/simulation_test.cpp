@@ -45,6 +45,7 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "cluster.range_parked",
                             "ingest.write_forwarded",
                             "ingest.back_pressure",
+                            "ingest.commit_pooled",
                             "ingest.corrupt_chunk",
                             "ingest.extra_holder",
                             "ingest.feed_from_follower",
