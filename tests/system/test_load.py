@@ -69,6 +69,8 @@ SAVED = {
     "british.tsv": BRITISH.encode(),
     "padded.csv": PADDED.encode(),
     "blank.csv": ("\n\n" + HEADER + "\n" + ROWS[0] + "  \n,,,,\n" + ROWS[1].strip()).encode(),
+    "formulas.csv": CLEAN.replace("007", '="007"').replace('"a, b', '="a, b').encode(),
+    "padded-formulas.csv": PADDED.replace("007", '="007"').replace('"a, b', '="a, b').encode(),
     "joined.csv": (HEADER + ROWS[0] + HEADER + ROWS[1]).encode(),
     "two-members.csv.gz": gzip.compress((HEADER + ROWS[0]).encode())
     + gzip.compress(ROWS[1].encode()),
@@ -235,3 +237,8 @@ def test_parquet_and_arrow(db, tmp_path):
     parquet.write_table(arrow, tmp_path / "a.parquet")
     for source in (arrow, tmp_path / "a.parquet"):
         assert list(db.load(next(_names), source, "id").scan()) == records
+
+
+def test_what_looks_like_a_formula_inside_quotes_is_kept(db, load):
+    text = 'id,memo,code\n1,"a,=""b""\n=""c""",="01"\n'
+    assert rows(db, load(text, "--key", "id")) == [(1, 'a,="b"\n="c"', "01")]

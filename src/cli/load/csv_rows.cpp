@@ -32,6 +32,7 @@ class CsvReader {
       row_line_ = number;
       if (split_plain(line)) return emit();
     }
+    line = without_formula_marks(line);
     in_row_ = true;
     const size_t parsed = csv_parse(&parser_, line.data(), line.size(), on_field, on_row, this);
     if (failure_) std::rethrow_exception(failure_);
@@ -62,6 +63,21 @@ class CsvReader {
     }
     fields_.push_back(line);
     return true;
+  }
+
+  // Spreadsheets read ="0012" as the text 0012, so exporters write that to keep leading zeros.
+  std::string_view without_formula_marks(std::string_view line) {
+    if (line.find("=\"") == line.npos) return line;
+    line_.clear();
+    bool quoted = in_row_;
+    bool at_start = !quoted;
+    for (size_t i = 0; i < line.size(); ++i) {
+      const char c = line[i];
+      if (!at_start || !line.substr(i).starts_with("=\"")) line_ += c;
+      quoted ^= c == '"';
+      at_start = !quoted && (c == dialect_.delimiter || (at_start && dialect_.padded && c == ' '));
+    }
+    return line_;
   }
 
   static void on_field(void* data, size_t size, void* context) {
@@ -103,6 +119,7 @@ class CsvReader {
   csv_parser parser_{};
   bool in_row_ = false;
   uint64_t row_line_ = 0;
+  std::string line_;
   std::string text_;
   std::vector<size_t> ends_;
   std::vector<std::string_view> fields_;
