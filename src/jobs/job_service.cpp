@@ -16,12 +16,21 @@ namespace {
 // Leaves room to add to a time without overflow.
 constexpr Duration kLongestTimeout = 24h * 365;
 constexpr int kMostLosses = 9;
+// A job that gets its driver killed this often is taken to be the cause.
+constexpr int kMostKills = 3;
 
 Error timeout_error(const ReadPoint& point, const jobs::Reader& reader) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
   return {ErrorCode::kLimitExceeded,
           "the job on table {} did not finish within its timeout of {:.3g} s; give it a longer one",
           point.table.name, to_seconds(point.deadline - point.started)};
+}
+
+Error killed_error(const Address& node) {
+  return {ErrorCode::kLimitExceeded,
+          "the job's process on node {} was killed {} times, perhaps because the machine is out of "
+          "memory; keep less in the job, or lower job_memory_bytes or running_jobs",
+          node, kMostKills};
 }
 
 // Clients know nothing of the codes that nodes use among themselves.
@@ -48,7 +57,7 @@ struct JobService::Parts {
     // The catalog is brought up to date while the driver reads the job's source.
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
-    for (int losses = 0; true;) {
+    for (int losses = 0, kills = 0; true;) {
       Result<JobOutcome> outcome = co_await attempt(drive_once(user, request, reader));
       const std::optional<JobFailure> failure =
           outcome.ok() ? outcome->failure
@@ -59,6 +68,9 @@ struct JobService::Parts {
         CW_PROBE("jobs.started_again_to_hold_more");
       } else if (!outcome.ok() && failure->code == ErrorCode::kScratchLost) {
         co_await outlive_loss(point, losses++, failure->message);
+      } else if (!outcome.ok() && failure->code == ErrorCode::kUnreachable) {
+        CW_PROBE("jobs.driver_killed");
+        if (++kills == kMostKills) throw killed_error(context.env.address());
       } else {
         co_await result.finish(*outcome);
         co_return outcome.take();

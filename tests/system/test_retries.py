@@ -1,6 +1,7 @@
 """Jobs on real processes while nodes fail and ranges change. Each test is named for a fault that
 similar systems have had."""
 
+import contextlib
 import itertools
 import os
 import random
@@ -83,6 +84,27 @@ def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster):
     assert wait_until(lambda: probe(cluster, "worker.killed")) <= len(stalled)
     cluster.release(0, 1)
     ledger.check(job, slow_audit)
+
+
+def test_a_killed_driver_costs_time_until_it_keeps_happening(start_cluster):
+    cluster, ledger = start_ledger(start_cluster)
+
+    def kill_drivers():
+        for driver in cluster.processes(0, "cw-driver"):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(driver, signal.SIGKILL)
+
+    job = submit_stalled(cluster, ledger.table)
+    kill_drivers()
+    cluster.release(0, 1, 2)
+    ledger.check(job, slow_audit)
+    assert probe(cluster, "jobs.driver_killed") > 0
+
+    endless = ledger.table.submit(slow_audit, ENDLESS)
+    wait_until(lambda: kill_drivers() or endless.done())
+    with pytest.raises(chunkwise.LimitExceeded, match="killed 3 times"):
+        endless.result()
+    ledger.run()
 
 
 def test_a_job_that_left_a_paused_node_does_not_wait_for_it_again(start_cluster):
