@@ -64,6 +64,7 @@ struct UserOptions {
 };
 
 void list_users(const Target& target, bool as_json);
+void list_tokens(const Target& target, const std::string& only_user, bool as_json);
 void add_user(const Target& target, const UserOptions& options);
 void remove_user(const Target& target, const UserOptions& options);
 void add_token(const Target& target, const UserOptions& options);

@@ -230,12 +230,17 @@ class CommandLine {
         .add_flag("--json", as_json_, "Print JSON");
     add_user_command(user, "remove", "Remove a user, and stop their jobs", remove_user);
 
-    CLI::App* token = app_.add_subcommand("token", "Add and revoke tokens; `user list` shows them")
-                          ->require_subcommand(1);
+    CLI::App* token =
+        app_.add_subcommand("token", "Add, list and revoke tokens")->require_subcommand(1);
     add_user_command(token, "add", "Print another token for a user", add_token)
         .add_option("--label", user_.label, "What it is for");
+    CLI::App& list = add_client_command(
+        "list", "List tokens' ids and labels",
+        [this] { list_tokens(target_, user_.name, as_json_); }, token);
+    list.add_option("user", user_.name, "Only this user's");
+    list.add_flag("--json", as_json_, "Print JSON");
     add_user_command(token, "revoke", "Make a token worthless", revoke_token)
-        .add_option("id", user_.token_id, "As `user list` shows it, or all")
+        .add_option("id", user_.token_id, "As `token list` shows it, or all")
         ->required();
 
     CLI::App& rights = add_user_command(nullptr, "grant", "Set a user's right on a table", grant);

@@ -39,6 +39,25 @@ void list_users(const Target& target, bool as_json) {
   print_rows(users, {"name", "rights", "tokens"});
 }
 
+void list_tokens(const Target& target, const std::string& only_user, bool as_json) {
+  const Json users = target.connect()->get("/v1/users")["users"];
+  Json tokens = Json::array();
+  bool is_known = only_user.empty();
+  for (const Json& user : users) {
+    if (!only_user.empty() && user["name"] != only_user) continue;
+    is_known = true;
+    for (const Json& token : user["tokens"]) {
+      tokens.push_back({{"user", user["name"]}, {"id", token["id"]}, {"label", token["label"]}});
+    }
+  }
+  if (!is_known) {
+    throw Error(ErrorCode::kInvalidInput, "there is no user '{}' whose tokens you may see",
+                only_user);
+  }
+  if (as_json) return fmt::print("{}\n", tokens.dump(2));
+  print_rows(tokens, {"user", "id", "label"});
+}
+
 void add_user(const Target& target, const UserOptions& options) {
   print_token(target.connect()->post(
       "/v1/users", {{"name", options.name}, {"admin", options.admin}, {"label", options.label}}));

@@ -16,7 +16,7 @@ struct ApiContext {
   std::filesystem::path folder;
   Access access{env, store, settings.user_requests_per_second};
   Metrics metrics;
-  AuditLog audit{env, folder, settings.audit_bytes};
+  AuditLog audit{env, store.view(), folder, settings.audit_bytes};
   JobBook book{env, store.view(), jobs, access, audit, metrics, settings.kept_result_bytes};
   Inquirer inquirer{env, store.view(),
                     [this](Inquiry inquiry) { return find_locally(*this, std::move(inquiry)); }};

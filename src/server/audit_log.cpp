@@ -17,6 +17,16 @@ constexpr size_t kMostWaiting = 100'000;
 constexpr size_t kFiles = 8;
 constexpr size_t kMostParameterBytes = 2000;
 constexpr size_t kDigestDigits = 16;
+constexpr size_t kFurtherCopies = 2;
+
+struct CopyEvents {
+  static constexpr std::string_view kMethod = "server.copy_audit_events";
+  using Reply = Empty;
+
+  std::vector<std::string> lines;
+
+  CW_FIELDS(lines)
+};
 
 // JSON text escapes every quote inside a string, so this matches only the member itself.
 std::string member_text(std::string_view name, const std::string& value) {
@@ -34,48 +44,19 @@ std::optional<Finding> as_finding(std::string_view line) {
   return Finding{absl::ToUnixMicros(time), std::string(line)};
 }
 
-}  // namespace
-
-// `write` is for one thread at a time.
-class AuditLog::Files {
+// `append` and `flush` are for one thread at a time.
+class LineFile {
  public:
-  Files(const std::filesystem::path& folder, uint64_t total_bytes, Credentials credentials)
-      : path_(folder / "audit" / "events.jsonl"),
-        file_bytes_(total_bytes / kFiles),
-        credentials_(std::move(credentials)) {}
+  LineFile(std::filesystem::path path, uint64_t file_bytes)
+      : path_(std::move(path)), file_bytes_(file_bytes) {}
 
-  void write(const std::vector<Event>& events) {
+  void append(std::string_view line) {
     if (!file_) open();
-    for (const Event& event : events) {
-      event(*this);
-    }
-    file_->flush();
-  }
-
-  void append(const Json& event) {
-    const std::string line = to_text(event);
     file_->log(spdlog::details::log_msg("", spdlog::level::info, line));
-    // A source is written again before rotation can take its last copy.
-    if ((bytes_since_sources_ += line.size()) < file_bytes_) return;
-    bytes_since_sources_ = 0;
-    known_sources_.clear();
   }
 
-  void append_job(const JobSummary& job, const JobRequest& request) {
-    const std::string digest =
-        credentials_.sign("source", encode(request.sources)).substr(0, kDigestDigits);
-    if (known_sources_.emplace(job.user, digest).second) {
-      append({{"time", to_text(job.submitted)},
-              {"user", job.user},
-              {"action", "source"},
-              {"source", digest},
-              {"sources", describe_sources(request)}});
-    }
-    Json event = to_json(job);
-    event.update({{"action", request.explain ? "explain" : "job"},
-                  {"source", digest},
-                  {"parameters", request.parameters.substr(0, kMostParameterBytes)}});
-    append(event);
+  void flush() {
+    if (file_) file_->flush();
   }
 
   std::vector<Finding> search(const Inquiry& inquiry) const {
@@ -108,14 +89,89 @@ class AuditLog::Files {
 
   const std::filesystem::path path_;
   const uint64_t file_bytes_;
-  const Credentials credentials_;
   std::unique_ptr<RotatingFile> file_;
+};
+
+}  // namespace
+
+// `write` is for one thread at a time.
+class AuditLog::Files {
+ public:
+  Files(const std::filesystem::path& folder, uint64_t total_bytes, Credentials credentials)
+      : file_bytes_(total_bytes / kFiles),
+        credentials_(std::move(credentials)),
+        own_(folder / "audit" / "events.jsonl", file_bytes_),
+        copies_(folder / "audit" / "copies.jsonl", file_bytes_) {}
+
+  // Returns the lines of this node's own events.
+  std::vector<std::string> write(const std::vector<Event>& events) {
+    written_.clear();
+    for (const Event& event : events) {
+      event(*this);
+    }
+    own_.flush();
+    copies_.flush();
+    return std::move(written_);
+  }
+
+  void append(const Json& event) {
+    const std::string& line = written_.emplace_back(to_text(event));
+    own_.append(line);
+    // A source is written again before rotation can take its last copy.
+    if ((bytes_since_sources_ += line.size()) < file_bytes_) return;
+    bytes_since_sources_ = 0;
+    known_sources_.clear();
+  }
+
+  void append_job(const JobSummary& job, const JobRequest& request) {
+    const std::string digest =
+        credentials_.sign("source", encode(request.sources)).substr(0, kDigestDigits);
+    if (known_sources_.emplace(job.user, digest).second) {
+      append({{"time", to_text(job.submitted)},
+              {"user", job.user},
+              {"action", "source"},
+              {"source", digest},
+              {"sources", describe_sources(request)}});
+    }
+    Json event = to_json(job);
+    event.update({{"action", request.explain ? "explain" : "job"},
+                  {"source", digest},
+                  {"parameters", request.parameters.substr(0, kMostParameterBytes)}});
+    append(event);
+  }
+
+  void append_copy(std::string_view line) { copies_.append(line); }
+
+  std::vector<Finding> search(const Inquiry& inquiry) const {
+    std::vector<Finding> found = own_.search(inquiry);
+    std::ranges::move(copies_.search(inquiry), std::back_inserter(found));
+    return found;
+  }
+
+ private:
+  const uint64_t file_bytes_;
+  const Credentials credentials_;
+  LineFile own_;
+  LineFile copies_;
+  std::vector<std::string> written_;
   std::set<std::pair<std::string, std::string>> known_sources_;
   uint64_t bytes_since_sources_ = 0;
 };
 
-AuditLog::AuditLog(RealEnv& env, const std::filesystem::path& folder, uint64_t total_bytes)
-    : env_(env), files_(std::make_shared<Files>(folder, total_bytes, env.credentials())) {
+AuditLog::AuditLog(RealEnv& env, const ClusterView& view, const std::filesystem::path& folder,
+                   uint64_t total_bytes)
+    : env_(env),
+      view_(view),
+      files_(std::make_shared<Files>(folder, total_bytes, env.credentials())),
+      service_(env.rpc()) {
+  service_.serve<CopyEvents>([this](CopyEvents copy) {
+    queue([lines = std::move(copy.lines)](Files& files) {
+      for (const std::string& line : lines) {
+        files.append_copy(line);
+      }
+    });
+    return Empty{};
+  });
   tasks_.spawn([this]() -> Task<> {
     while (true) {
       co_await work_.wait();
@@ -150,11 +206,24 @@ Task<> AuditLog::flush() {
   const Semaphore::Permit alone = co_await flushing_.acquire();
   if (waiting_.empty()) co_return;
   try {
-    co_await env_.offload(
-        [files = files_, events = std::exchange(waiting_, {})] { files->write(events); });
+    send_copies(co_await env_.offload(
+        [files = files_, events = std::exchange(waiting_, {})] { return files->write(events); }));
   } catch (const std::exception& error) {
     CW_PROBE("server.audit_event_lost");
     spdlog::warn("the audit record cannot be written: {}", error.what());
+  }
+}
+
+void AuditLog::send_copies(std::vector<std::string> lines) {
+  const auto cell = view_.layout().cells().find(view_.cell());
+  if (lines.empty() || cell == view_.layout().cells().end()) return;
+  std::vector<NodeId> nodes = cell->second;
+  std::ranges::rotate(nodes, std::ranges::find(nodes, view_.self()));
+  std::erase_if(nodes, [&](NodeId node) { return node == view_.self() || view_.is_suspect(node); });
+  nodes.resize(std::min(nodes.size(), kFurtherCopies));
+  const CopyEvents copy{std::move(lines)};
+  for (const NodeId node : nodes) {
+    env_.rpc().notify(view_.address_of(node), copy);
   }
 }
 

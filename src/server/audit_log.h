@@ -1,6 +1,6 @@
 // The record of who did what: JSON lines in rotating files in the node's folder. Events wait in
-// memory for a moment, and another thread formats and writes them, so no request waits for it. For
-// the node's thread only.
+// memory for a moment, and another thread formats and writes them, so no request waits for it. Two
+// more nodes of the cell get a copy. For the node's thread only.
 #pragma once
 
 #include "io/real/real_env.h"
@@ -11,7 +11,8 @@ namespace chunkwise {
 
 class AuditLog {
  public:
-  AuditLog(RealEnv& env, const std::filesystem::path& folder, uint64_t total_bytes);
+  AuditLog(RealEnv& env, const ClusterView& view, const std::filesystem::path& folder,
+           uint64_t total_bytes);
 
   void add_job(JobSummary job, std::shared_ptr<const JobRequest> request);
   // `event` has "user", "table" and "action", in that order, and any others.
@@ -27,12 +28,15 @@ class AuditLog {
   using Event = std::function<void(Files&)>;
 
   void queue(Event event);
+  void send_copies(std::vector<std::string> lines);
 
   RealEnv& env_;
+  const ClusterView& view_;
   std::shared_ptr<Files> files_;
   std::vector<Event> waiting_;
   Semaphore flushing_{1};
   Signal work_;
+  Service service_;
   TaskGroup tasks_;
 };
 

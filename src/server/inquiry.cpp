@@ -33,20 +33,22 @@ Duration patience_for(const Inquiry& inquiry) {
   return inquiry.topic == Topic::kAudit ? 10s : 1s;
 }
 
-Task<Findings> merge_all(std::vector<Task<Findings>> parts, uint64_t limit) {
+Task<Findings> merge_all(std::vector<Task<Findings>> parts, Inquiry inquiry) {
   Findings all;
   for (Findings& part : co_await when_all(std::move(parts))) {
-    all.merge(std::move(part), limit);
+    all.merge(std::move(part), inquiry);
   }
   co_return all;
 }
 
 }  // namespace
 
-void Findings::merge(Findings other, uint64_t limit) {
+void Findings::merge(Findings other, const Inquiry& inquiry) {
   std::ranges::move(other.found, std::back_inserter(found));
-  std::ranges::sort(found, std::greater(), &Finding::rank);
-  if (found.size() > limit) found.resize(limit);
+  std::ranges::sort(found, std::greater());
+  // Several nodes keep each event.
+  if (inquiry.topic == Topic::kAudit) found.erase(std::ranges::unique(found).begin(), found.end());
+  if (found.size() > inquiry.limit) found.resize(inquiry.limit);
   silent.insert(silent.end(), other.silent.begin(), other.silent.end());
 }
 
@@ -64,7 +66,7 @@ Inquirer::Inquirer(Env& env, ClusterView& view, Answerer answer)
   service_.serve<AskCell>([this](AskCell ask) { return ask_cell(ask.cell, ask.inquiry); });
   service_.serve<AskNode>([this](AskNode ask) -> Task<Findings> {
     Findings findings;
-    findings.merge({co_await answer_(ask.inquiry)}, ask.inquiry.limit);
+    findings.merge({co_await answer_(ask.inquiry)}, ask.inquiry);
     co_return findings;
   });
 }
@@ -74,7 +76,7 @@ Task<Findings> Inquirer::ask_all(Inquiry inquiry) {
   for (const auto& [cell, nodes] : view_.layout().cells()) {
     cells.push_back(cell == view_.cell() ? ask_cell(cell, inquiry) : ask_head(cell, inquiry));
   }
-  return merge_all(std::move(cells), inquiry.limit);
+  return merge_all(std::move(cells), std::move(inquiry));
 }
 
 // The same head each time, so that a page that asks again and again opens no more connections.
@@ -97,7 +99,7 @@ Task<Findings> Inquirer::ask_cell(CellId cell, Inquiry inquiry) {
   for (const NodeId node : nodes_of(cell)) {
     nodes.push_back(ask_node(node, inquiry));
   }
-  return merge_all(std::move(nodes), inquiry.limit);
+  return merge_all(std::move(nodes), std::move(inquiry));
 }
 
 Task<Findings> Inquirer::ask_node(NodeId node, Inquiry inquiry) {

@@ -33,6 +33,7 @@ struct Finding {
   int64_t rank = 0;  // The highest are kept.
   std::string json;
 
+  auto operator<=>(const Finding&) const = default;
   CW_FIELDS(rank, json)
 };
 
@@ -40,7 +41,7 @@ struct Findings {
   std::vector<Finding> found;  // By falling rank.
   std::vector<NodeId> silent;
 
-  void merge(Findings other, uint64_t limit);
+  void merge(Findings other, const Inquiry& inquiry);
   // {name: [...], "silent": [NODE, ...]}
   HttpResponse to_response(std::string_view name) const;
 

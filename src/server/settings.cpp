@@ -26,7 +26,9 @@ void ServerSettings::declare(Settings& settings) {
   settings.add("kept_result_bytes", kept_result_bytes,
                "Memory for results that wait to be picked up.");
   settings.add("audit_bytes", audit_bytes,
-               "Disk for this node's record of who did what. The oldest events go first.", 1 << 16);
+               "Disk for this node's record of who did what; its copies of others' take as much "
+               "again. The oldest events go first.",
+               1 << 16);
   settings.add("user_requests_per_second", user_requests_per_second,
                "The most that one user may ask of one node. The cluster's own token has no limit.",
                1);

@@ -175,7 +175,7 @@ Task<HttpResponse> revoke_token(ApiCall& call) {
     };
     if (std::erase_if(existing(user, call.subject).tokens, revoked) > 0 || id == "all") return;
     throw Error(ErrorCode::kInvalidInput,
-                "{} has no token with that id; `chunkwise user list` shows the ids", call.subject);
+                "{} has no token with that id; `chunkwise token list` shows the ids", call.subject);
   });
   co_await outlast_leases(call);
   co_return json_response(Json::object());

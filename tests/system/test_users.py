@@ -4,8 +4,10 @@ import contextlib
 import itertools
 import json
 import os
+from pathlib import Path
 
 import pytest
+from ledgers import connect_through
 from local_cluster import children, wait_until
 
 import chunkwise
@@ -174,6 +176,37 @@ def test_users_and_the_record_survive_a_restart(start_cluster):
     cluster.command("user", "remove", "ann")
     with pytest.raises(chunkwise.Denied):
         theirs.get(5)
+
+
+def test_the_record_has_each_event_once_and_outlives_the_node_that_served_it(start_cluster):
+    cluster = start_cluster()
+    numbers = connect_through(cluster, 0).create_table("numbers", {"n": "int"}, "n")
+    numbers.run(total)
+
+    def finished_jobs():
+        events = json.loads(cluster.command("audit", "--json").stdout)
+        return [event for event in events if event.get("state") == "done"]
+
+    copies = [Path(node["dir"], "audit/copies.jsonl") for node in cluster.nodes[1:]]
+    wait_until(lambda: all(file.exists() and '"done"' in file.read_text() for file in copies))
+    (job,) = finished_jobs()
+    cluster.kill(0)
+    assert finished_jobs() == [job]
+    assert "def total(records)" in cluster.command("audit", "--source", job["source"]).stdout
+
+
+def test_tokens_are_listed_without_their_secrets(shared_cluster, db, user):
+    (name, _), (other, _) = user(), user()
+    token = db.users.add_token(name, "laptop")
+    listed = json.loads(shared_cluster.command("token", "list", "--json", "--token", token).stdout)
+    assert sorted((each["user"], each["label"]) for each in listed) == [
+        (name, ""),
+        (name, "laptop"),
+    ]
+    text = shared_cluster.command("token", "list", name).stdout
+    assert all(each["id"] in text for each in listed) and token not in text and other not in text
+    refused = shared_cluster.command("token", "list", other, "--token", token, check=False)
+    assert "no user" in refused.stderr
 
 
 def test_one_users_flood_is_refused_and_leaves_room_for_another(start_cluster):
