@@ -26,6 +26,8 @@ from rig.reference import identical
 
 THINNING = 50  # About four records for each account.
 LEAST_STATE_PER_LIMIT = 5
+# The first two keep too few records. The last one's result is too large for `submit` to keep.
+LEFT_OUT = {"merchant_bursts", "amount_percentiles", "account_summaries"}
 
 
 def parameters_of(name: str, dataset: Dataset) -> dict[str, Any]:
@@ -114,7 +116,8 @@ def main() -> None:
     options.set = ["cell_size=4", "workers=1", f"job_memory_bytes={options.limit}M"]
     dataset = Dataset(options.records, options.seed, thinning=THINNING)
     name = f"thin_{options.records}_{options.seed}"
-    jobs = [job for job, _ in JOBS if job.__name__ in options.jobs or not options.jobs]
+    wanted = set(options.jobs) or {job.__name__ for job, _ in JOBS} - LEFT_OUT
+    jobs = [job for job, _ in JOBS if job.__name__ in wanted]
     missed = []
     with cluster(options) as folder, chunkwise.connect(folder) as db:
         if name not in [table.name for table in db.tables()]:

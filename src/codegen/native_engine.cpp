@@ -72,6 +72,8 @@ class NativeEngine : public Engine {
   }
   void drop_addends(SinkIndex sink) override { session_.sinks[sink].addends().clear(); }
 
+  uint64_t least_calls(SinkIndex sink) const override { return session_.sinks[sink].least_calls(); }
+
   std::optional<Stretch> take() override {
     if (entries_.finish != nullptr && call(entries_.finish, 0, 1) < 0) return std::nullopt;
     settle();

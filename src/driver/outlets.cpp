@@ -14,7 +14,7 @@ namespace {
 // unless they are longer than this.
 constexpr size_t kListsWorthTables = 16;
 constexpr uint64_t kLongestListInARow = 500'000;
-constexpr int kMaxAdaptations = 12;
+constexpr int kMaxAdaptations = 24;
 constexpr int64_t kMaxPosition = int64_t{1} << 62;
 // A call without a fold runs the analyst's own code, which takes this many times as long.
 constexpr uint64_t kCostOfLoggedCall = 16;

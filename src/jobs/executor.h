@@ -100,6 +100,8 @@ class Executor {
   // These two take a while, and any thread may call them. Both throw kCorrupt for bad bytes.
   virtual MachineCode compile(std::string_view program) const = 0;
   virtual Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies) const = 0;
+  // Whether a result makes all the others of its round useless, so that it can stand for them.
+  virtual bool voids_round(std::string_view /*body*/) const { return false; }
 };
 
 }  // namespace chunkwise

@@ -1,5 +1,7 @@
 #include "jobs/holder.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cmath>
 
 #include "base/probe.h"
@@ -25,6 +27,10 @@ constexpr double kEvenPieceSeconds = 3e-3;
 constexpr double kMostEvenWaves = 4;
 // Pages of a few keys are read on the node's thread, which is quicker than a trip to another.
 constexpr uint64_t kReadInPlaceRecords = 16;
+// Results are merged while pieces still run once they have this size, or this part of a job's
+// memory.
+constexpr uint64_t kEarlyMergeBytes = 2 << 20;
+constexpr uint64_t kMemoryPerEarlyMerge = 64;
 
 struct Wanted {
   KeyInterval keys;
@@ -58,6 +64,32 @@ void add_cut_at_seeds(std::vector<LocalPart>& parts, LocalPart part, const Share
   parts.push_back(std::move(part));
 }
 
+// The dearest go first, so that all workers finish together. Those of about the usual cost go in
+// key order, so that their results can be merged as they come.
+void put_in_turn(std::vector<PlannedPiece>& pieces) {
+  constexpr double kUsualSpread = 1.5;
+  double mean = 0;
+  for (const PlannedPiece& planned : pieces) {
+    mean += planned.cost / static_cast<double>(pieces.size());
+  }
+  const auto weight = [&](double cost) {
+    return cost < mean * kUsualSpread && cost > mean / kUsualSpread ? mean : cost;
+  };
+  std::ranges::sort(pieces, [&](const PlannedPiece& a, const PlannedPiece& b) {
+    const double left = weight(a.cost);
+    const double right = weight(b.cost);
+    return std::tie(left, b.piece.interval.begin) < std::tie(right, a.piece.interval.begin);
+  });
+}
+
+uint64_t bytes_of(const std::vector<catalog::Tile>& tiles) {
+  uint64_t bytes = 0;
+  for (const catalog::Tile& tile : tiles) {
+    bytes += tile.partial.body.size();
+  }
+  return bytes;
+}
+
 ReadPurpose purpose_of(const Round& round) {
   std::vector<ColumnIndex> columns = round.code.columns;
   for (const ColumnBounds& bounds : round.bounds) {
@@ -71,14 +103,20 @@ ReadPurpose purpose_of(const Round& round) {
 // One share's pieces. A few lanes take them in turn, so a round never has more of them running or
 // queued than the node has slots.
 struct HolderRole::Work {
+  const Order& order;
   const Round& round;
   Answer& answer;
   Time arrival;
   std::shared_ptr<const RoundCode> code;
-  std::vector<PlannedPiece> pieces;  // The cheapest first, and taken from the back.
+  std::vector<PlannedPiece> pieces;  // Taken from the back.
+  double record_bytes = 0;           // Of result, as the pieces were planned.
   Duration total{};
   Duration started{};
   uint64_t result_bytes = 0;
+  uint64_t merged_bytes = 0;  // What the last merge left.
+  uint64_t saved_bytes = 0;
+  uint64_t joins = 0;
+  bool is_merging = false;
   std::shared_ptr<ShareTrace> trace;
 };
 
@@ -193,21 +231,19 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
 
 Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, Answer& answer) {
   const Round& round = *order.round;
-  Work work{round, answer, context_.env.now() - Duration(round.seniority_nanoseconds),
+  Work work{order, round, answer, context_.env.now() - Duration(round.seniority_nanoseconds),
             co_await load_code(round)};
   const auto counted = context_.crowding.count(round.user);
   work.trace = context_.traces.begin(order, parts);
   answer.tiles = kept_.take(round, order.share, parts);
   const Time planning = context_.env.now();
-  const double record_bytes = std::max(context_.programs.bytes_per_record(round),
-                                       round.source.table ? mean_record_bytes(parts) : 0);
+  work.record_bytes = std::max(context_.programs.bytes_per_record(round),
+                               round.source.table ? mean_record_bytes(parts) : 0);
   work.pieces = plan_pieces(round, order.share, parts, [&](double cost) {
-    return std::max(piece_count(round, cost), least_piece_count(round, cost * record_bytes));
+    return std::max(piece_count(round, cost), least_piece_count(round, cost * work.record_bytes));
   });
   join_uncuttable(round, order.share, work.pieces);
-  std::ranges::sort(work.pieces, [](const PlannedPiece& a, const PlannedPiece& b) {
-    return std::tie(a.cost, b.piece.interval.begin) < std::tie(b.cost, a.piece.interval.begin);
-  });
+  put_in_turn(work.pieces);
   for (const PlannedPiece& planned : work.pieces) {
     work.trace->cost += planned.cost;
     work.total += context_.programs.predict(round, planned.cost);
@@ -219,16 +255,8 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, 
     lanes.push_back(run_lane(work));
   }
   co_await when_all(std::move(lanes));
-  std::ranges::sort(answer.tiles, {},
-                    [](const auto& tile) -> const Key& { return tile.partial.interval.begin; });
-  const size_t unmerged = answer.tiles.size();
-  answer.tiles = co_await merge_neighbours(context_, order, std::move(answer.tiles));
-  if (answer.tiles.size() == unmerged) co_return;
-  uint64_t saved_bytes = work.result_bytes;
-  for (const catalog::Tile& tile : answer.tiles) {
-    saved_bytes -= std::min<uint64_t>(saved_bytes, tile.partial.body.size());
-  }
-  context_.programs.observe_merge(round, saved_bytes / (unmerged - answer.tiles.size()));
+  co_await merge_so_far(work);
+  if (work.joins > 0) context_.programs.observe_merge(round, work.saved_bytes / work.joins);
 }
 
 Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round) {
@@ -277,16 +305,23 @@ size_t HolderRole::least_piece_count(const Round& round, double bytes) const {
 }
 
 // Turns a piece's want of memory into a refusal, so that its keys are planned again.
-Error HolderRole::cut_smaller_if_it_helps(const Round& round, const PlannedPiece& planned,
+Error HolderRole::cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned,
                                           Error error) {
   constexpr double kLeastCostToCut = 10'000;  // Over two blocks.
+  const Round& round = work.round;
+  const uint64_t overflow = context_.settings.job_memory_bytes / 2;
   const std::optional<exchange::Placement>& table = round.source.table;
-  const bool can_be_cut = !round.keep_cuts && context_.settings.cut_ranges &&
-                          planned.cost >= kLeastCostToCut &&
-                          !(table && (table->one_part || table->whole_keys));
-  if (!can_be_cut || !is_out_of_memory(error.code(), error.what())) return error;
+  if (!is_out_of_memory(error.code(), error.what())) return error;
+  spdlog::info("job {} ran out of memory on a piece of {:.0f} records in round {}", round.job,
+               planned.cost, round.number);
+  // One that is still there after it has been planned again is a single key.
+  const bool was_cut = planned.cost * work.record_bytes >= static_cast<double>(overflow) / 2;
+  if (round.keep_cuts || !context_.settings.cut_ranges || planned.cost < kLeastCostToCut ||
+      (table && (table->one_part || (table->whole_keys && was_cut)))) {
+    return error;
+  }
   CW_PROBE("jobs.piece_too_large");
-  context_.programs.observe_size(round, planned.cost, context_.settings.job_memory_bytes / 2);
+  context_.programs.observe_size(round, planned.cost, overflow);
   return {ErrorCode::kOverloaded, "{}", error.what()};
 }
 
@@ -305,15 +340,51 @@ Task<> HolderRole::run_lane(Work& work) {
     Result<PartialResult> result = co_await attempt(run_piece(work, planned));
     if (!result.ok()) {
       work.answer.refusals.push_back(
-          refuse(work.round, keys, cut_smaller_if_it_helps(work.round, planned, result.error())));
+          refuse(work.round, keys, cut_smaller_if_it_helps(work, planned, result.error())));
       continue;
     }
-    context_.check_results(work.result_bytes += result->body.size());
+    work.result_bytes += result->body.size();
+    skip_rest_if_void(work, result->body);
     // Which keys a result covers is for the node to say, not the worker.
     work.answer.tiles.push_back({{keys, result->records, std::move(result->body)},
                                  1,
                                  {context_.view.self().value},
                                  std::move(planned.chunks)});
+    // Waiting until the results have doubled keeps all merges together to twice the work of one.
+    const uint64_t least =
+        std::min(kEarlyMergeBytes, context_.settings.job_memory_bytes / kMemoryPerEarlyMerge);
+    if (!work.is_merging && !work.pieces.empty() &&
+        work.result_bytes > std::max(least, 2 * work.merged_bytes)) {
+      co_await merge_so_far(work);
+    }
+    context_.check_results(work.result_bytes);
+  }
+}
+
+Task<> HolderRole::merge_so_far(Work& work) {
+  std::vector<catalog::Tile> tiles = std::exchange(work.answer.tiles, {});
+  std::ranges::sort(tiles, {},
+                    [](const auto& tile) -> const Key& { return tile.partial.interval.begin; });
+  const size_t count = tiles.size();
+  const uint64_t bytes = bytes_of(tiles);
+  work.is_merging = true;
+  tiles = co_await merge_neighbours(context_, work.order, std::move(tiles));
+  work.is_merging = false;
+  work.merged_bytes = bytes_of(tiles);
+  work.result_bytes = work.merged_bytes + bytes_of(work.answer.tiles);
+  work.saved_bytes += bytes - std::min(bytes, work.merged_bytes);
+  work.joins += count - tiles.size();
+  for (catalog::Tile& tile : tiles) {
+    skip_rest_if_void(work, tile.partial.body);
+    work.answer.tiles.push_back(std::move(tile));
+  }
+}
+
+void HolderRole::skip_rest_if_void(Work& work, const Bytes& body) const {
+  if (work.pieces.empty() || !context_.executor.voids_round(body)) return;
+  CW_PROBE("jobs.void_round_cut_short");
+  for (const PlannedPiece& planned : std::exchange(work.pieces, {})) {
+    work.answer.tiles.push_back({{planned.piece.interval, 0, body}});
   }
 }
 
@@ -336,7 +407,9 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   if (!work.round.source.table) context_.store.note_read(work.round.table, keys, took);
   // A repair stops as soon as it can, which says nothing of the program's pace.
   if (!work.round.keep_cuts) {
-    context_.programs.observe(work.round, planned.cost, took);
+    const bool is_cut_short = context_.executor.voids_round(result.partial.body);
+    const auto read = static_cast<double>(result.partial.records);
+    context_.programs.observe(work.round, is_cut_short ? read : planned.cost, took);
   }
   work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
                   planned.cost);

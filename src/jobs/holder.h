@@ -24,9 +24,11 @@ class HolderRole {
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
   size_t piece_count(const Round& round, double cost) const;
   size_t least_piece_count(const Round& round, double bytes) const;
-  Error cut_smaller_if_it_helps(const Round& round, const PlannedPiece& planned, Error error);
+  Error cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned, Error error);
   JobMemory memory_of(const Work& work) const;
   Task<> run_lane(Work& work);
+  Task<> merge_so_far(Work& work);
+  void skip_rest_if_void(Work& work, const Bytes& body) const;
   Task<PartialResult> run_piece(Work& work, PlannedPiece& planned);
   Refusal refuse(const Round& round, const KeyInterval& keys, const Error& error);
   Task<std::vector<Outline>> describe(DescribeRanges request);

@@ -66,6 +66,8 @@ struct JobService::Parts {
           point.progress->rounds > 0 && reader.note_scarce_memory()) {
         // Collections are held by their number of entries, and these may be large.
         CW_PROBE("jobs.started_again_to_hold_more");
+        spdlog::info("starting job {} again, to hold more: {}", point.progress->job,
+                     failure->message);
       } else if (!outcome.ok() && failure->code == ErrorCode::kScratchLost) {
         co_await outlive_loss(point, losses++, failure->message);
       } else if (!outcome.ok() && failure->code == ErrorCode::kUnreachable) {

@@ -41,7 +41,9 @@ double mean_record_bytes(std::span<const LocalPart> parts) {
       records += block.records;
     }
   }
-  return static_cast<double>(bytes) / static_cast<double>(records);
+  // However narrow a row is, it may well make an entry, with its objects.
+  constexpr double kLeastRecordBytes = 64;
+  return std::max(kLeastRecordBytes, static_cast<double>(bytes) / static_cast<double>(records));
 }
 
 Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys) {

@@ -151,8 +151,12 @@ const Value* Collector::threshold() const {
   return folder_->threshold();
 }
 
+uint64_t Collector::least_size() const {
+  return folder_->least_size();
+}
+
 bool Collector::is_over() const {
-  return folder_->least_size() > most_rows_;
+  return least_size() > most_rows_;
 }
 
 CallTable Collector::take() {

@@ -49,6 +49,9 @@ class Engine {
   virtual FloatAddends float_addends(SinkIndex /*sink*/) { return {}; }
   virtual void drop_addends(SinkIndex /*sink*/) {}
 
+  // take() would give at least this many calls of the sink.
+  virtual uint64_t least_calls(SinkIndex /*sink*/) const { return 0; }
+
   // Runs the program's `finish` and hands over the calls made since the last start() or take().
   // run() may follow, and goes on from the same carry. None if it could not do so exactly.
   virtual std::optional<Stretch> take() = 0;

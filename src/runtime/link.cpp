@@ -112,6 +112,14 @@ std::vector<Link> fuse_where_possible(const Program& program, std::span<const Si
   return fused;
 }
 
+bool voids_round(std::string_view body) {
+  // Only a body without links can, and so most need not be decoded.
+  static const Bytes no_links = encode(std::vector<Link>());
+  if (!body.starts_with(no_links)) return false;
+  const auto decoded = decode<Links>(body);
+  return decoded.failure || !decoded.misfit.sightings.empty();
+}
+
 Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies) {
   const Program program = load_program(code.program);
   // The options lead the arguments, so that a merge need not decode the live values.

@@ -11,4 +11,8 @@ namespace chunkwise {
 // Joins the bodies of neighbouring results, given in key order, into one. Throws kCorrupt.
 Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies);
 
+// Whether the driver will run the round again, or give it up, whatever the other results are.
+// Throws kCorrupt.
+bool voids_round(std::string_view body);
+
 }  // namespace chunkwise

@@ -159,12 +159,9 @@ class PieceRunner {
         (!engine.start(carry_) || feed(&engine, link.interval.end, limit).blocked)) {
       return std::nullopt;
     }
-    std::optional<Stretch> stretch = engine.take();
+    std::optional<Stretch> stretch = take(engine);
     if (!stretch) return std::nullopt;
     link.calls = std::move(stretch->calls);
-    for (const auto& [sink, stream] : streams_) {
-      if (stream) stream->finish(link.calls[sink]);
-    }
     link.carry_out = std::move(stretch->carry);
     records_read_ += link.records;
     return link;
@@ -183,7 +180,8 @@ class PieceRunner {
         if (engine != nullptr) leave_earlier_key(*engine, progress.first_key);
       }
       const size_t wanted = std::min<uint64_t>(batch->size, limit - progress.records);
-      const size_t reached = wanted == 0 ? 0 : engine->run(*batch, 0, wanted);
+      const size_t reached =
+          wanted == 0 || gives_up_early(*engine, progress) ? 0 : engine->run(*batch, 0, wanted);
       progress.records += reached;
       if (streaming_ && reached == wanted && engine != nullptr) stream_addends(*engine);
       if (reached < batch->size) {
@@ -195,6 +193,42 @@ class PieceRunner {
     return progress;
   }
 
+  // Throws Misfit once a sink is past what the driver takes, since the round will be run again.
+  // True if the engine has lost its calls in finding that out.
+  bool gives_up_early(Engine& engine, const Progress& progress) {
+    bool is_over = false;
+    for (SinkIndex sink = 0; sink < early_limits_.size(); ++sink) {
+      is_over = is_over || engine.least_calls(sink) > early_limits_[sink].most_rows;
+    }
+    if (!is_over) return false;
+    records_read_ += progress.records;
+    const std::vector<SinkOptions> limits = std::exchange(early_limits_, {});
+    if (std::optional<Stretch> stretch = take(engine)) check_sizes(limits, stretch->calls);
+    return true;
+  }
+
+  // Rows and leaders are taken out of a link only at its end.
+  std::vector<SinkOptions> find_early_limits() const {
+    std::vector<SinkOptions> limits(program_.sinks.size());
+    for (SinkIndex sink = 0; sink < limits.size(); ++sink) {
+      const SinkOptions& options = arguments_.inputs.sinks[sink];
+      if (options.leaders.count == 0 && !has_output(sink)) limits[sink] = options;
+    }
+    return limits;
+  }
+
+  bool has_output(SinkIndex sink) const {
+    return std::ranges::count(arguments_.outputs, sink, &Output::sink) != 0;
+  }
+
+  std::optional<Stretch> take(Engine& engine) {
+    std::optional<Stretch> stretch = engine.take();
+    for (const auto& [sink, stream] : streams_) {
+      if (stretch && stream) stream->finish(stretch->calls[sink]);
+    }
+    return stretch;
+  }
+
   // Only a stretch that is a whole link may do this: its groups then come in the order that the
   // link's had in the first round, and it is never fused with another.
   void stream_addends(Engine& engine) {
@@ -202,8 +236,7 @@ class PieceRunner {
       const FloatAddends addends = engine.float_addends(sink);
       if (addends.values.empty()) continue;
       std::unique_ptr<AddendStream>& stream = streams_[sink];
-      if (!stream && worth_summarising(addends, arguments_.min_summarised) &&
-          std::ranges::count(arguments_.outputs, sink, &Output::sink) == 0) {
+      if (!stream && worth_summarising(addends, arguments_.min_summarised) && !has_output(sink)) {
         stream = open_stream(*position_, sink);
       }
       if (!stream) continue;
@@ -267,6 +300,7 @@ class PieceRunner {
   std::vector<Value> carry_;
   KeptAddends kept_;
   std::vector<Link> links_;
+  std::vector<SinkOptions> early_limits_ = find_early_limits();
   std::map<SinkIndex, std::unique_ptr<AddendStream>> streams_;  // Of the stretch being run.
   bool streaming_ = false;
   bool stopped_ = false;

@@ -123,6 +123,11 @@ class ProcessExecutor final : public Executor {
     return merge_partials(code, bodies);
   }
 
+  bool voids_round(std::string_view body) const override {
+    Result<bool> voids = capture([&] { return chunkwise::voids_round(body); });
+    return voids.ok() && *voids;  // The merge will report bad bytes.
+  }
+
  private:
   WorkerSettings settings_;
   size_t slots_;

@@ -31,6 +31,7 @@ class NativeSink {
   // Keeps alive the atoms whose addresses a key index holds. False if the key cannot be indexed.
   bool pin(Cell key);
 
+  uint64_t least_calls() const { return collector_ ? collector_->least_size() : ticks_.size(); }
   CallTable take();
   void clear();
   void mark() const;
