@@ -99,7 +99,10 @@ def try_job(
         peaks.done.set()
         start(folder, options)
     times = " ".join(f"{each:6.1f} s" for each in seconds)
-    return "sequential" not in modes, f"{times} {peaks.disk:6} MiB spilled {'/'.join(sorted(modes))}"
+    return (
+        "sequential" not in modes,
+        f"{times} {peaks.disk:6} MiB spilled {'/'.join(sorted(modes))}",
+    )
 
 
 def main() -> None:

@@ -13,6 +13,7 @@
 #include "driver/table_stream.h"
 #include "driver/versions.h"
 #include "frontend/interrupt.h"
+#include "frontend/memory_alarm.h"
 #include "frontend/models.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/table_object.h"
@@ -44,17 +45,12 @@ class InterruptingLink : public TableLink {
   TableLink& link_;
 };
 
-Error out_of_memory(std::span<const CollectionNote> notes = {}) {
-  for (const CollectionNote& note : notes | std::views::reverse) {
-    if (note.text.starts_with("stays") || note.text.starts_with("is a view")) continue;
-    return {ErrorCode::kLimitExceeded,
-            "the job needs more memory than job_memory_bytes allows on one node, since at line {} "
-            "`{}` {}; change that, or raise the setting",
-            note.line, note.name, note.text};
+PyFrameObject* innermost_frame(const py::error_already_set& error) {
+  auto* level = reinterpret_cast<PyTracebackObject*>(error.trace().ptr());
+  while (level != nullptr && level->tb_next != nullptr) {
+    level = level->tb_next;
   }
-  return {ErrorCode::kLimitExceeded,
-          "the job needs more memory than job_memory_bytes allows on one node; keep less for each "
-          "record, or raise that setting"};
+  return level != nullptr ? level->tb_frame : nullptr;
 }
 
 // A parameter may name a column, for getattr.
@@ -115,6 +111,7 @@ class Job {
     if (const std::exception_ptr reason = take_interruption()) failure = reason;
     outcome_.printed = world.printed();
     if (failure) std::rethrow_exception(failure);
+    check_memory_alarm();
     world.check_builtins();
     if (!request_.explain) return;
     outcome_.value = explanation_.render(request_, outcome_);
@@ -138,7 +135,7 @@ class Job {
       outcome_.value = send_value(function(table.object(), **parameters), table);
     } catch (const py::error_already_set& error) {
       if (job_interrupted()) return;
-      if (error.matches(PyExc_MemoryError)) throw out_of_memory(current_run().notes);
+      if (error.matches(PyExc_MemoryError)) throw out_of_memory(innermost_frame(error));
       if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
       outcome_.exception = describe_exception(error, request_, table_.schema());
     }
@@ -160,6 +157,7 @@ class Job {
       entries = ResultEntries::of(value);
     }
     if (request_.explain) return {};
+    const MemoryUse use("its result is being sent");
     if (!request_.save_as) {
       sending_ = true;
       return stays_held ? stream_entries(*entries, format, send_)
@@ -210,6 +208,7 @@ void prepare_driver() {
 void hold_above(uint64_t entries, uint64_t memory_bytes) {
   HeldRemote::driver_memory = memory_bytes;
   Holding::threshold = entries;
+  arm_memory_alarm(memory_bytes);
 }
 
 JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send) {
@@ -230,7 +229,7 @@ JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send) {
   } catch (const Error& error) {
     fail(error);
   } catch (const std::bad_alloc&) {
-    fail(out_of_memory());
+    fail(out_of_memory(nullptr));
   } catch (const std::exception& error) {
     fail(Error(ErrorCode::kInternal, "the driver failed: {}", error.what()));
   }

@@ -1,5 +1,7 @@
 #include "driver/loop_runner.h"
 
+#include <fmt/ranges.h>
+
 #include <chrono>
 
 #include "base/probe.h"
@@ -7,6 +9,7 @@
 #include "driver/view.h"
 #include "frontend/deferred.h"
 #include "frontend/interrupt.h"
+#include "frontend/memory_alarm.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "frontend/table_object.h"
@@ -29,6 +32,16 @@ std::string why_it_stops(const Program& program) {
     });
   }
   return reason;
+}
+
+std::string what_it_keeps(const Program& program, uint32_t line) {
+  constexpr size_t kMostNames = 5;
+  std::set<std::string> names;
+  for (const Sink& sink : program.sinks) {
+    if (names.size() < kMostNames) names.insert(fmt::format("`{}`", sink.name));
+  }
+  return fmt::format("the loop at line {} keeps {}", line,
+                     names.empty() ? "its state" : fmt::to_string(fmt::join(names, ", ")));
 }
 
 }  // namespace
@@ -140,6 +153,7 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, Caution caution, const KeySet
     variables.push_back(place.get());
   }
   PassReceipt updated = receipt();
+  const MemoryUse use(what_it_keeps(plan.program, updated.line));
   Holding holding = held.holding();
   const Scoped threshold(Holding::threshold, current_run().holds_any_size ? 0 : Holding::threshold);
   PassOutcome outcome = run_pass(plan, caution, keys,

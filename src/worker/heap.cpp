@@ -1,9 +1,11 @@
 #include "worker/heap.h"
 
+#include <fcntl.h>
 #include <mimalloc.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <array>
+#include <cstdlib>
 #include <new>
 
 namespace chunkwise::worker {
@@ -16,25 +18,41 @@ void keep_freed_memory() {
 #endif
 }
 
-uint64_t private_bytes_of(int pid) {
-  uint64_t mapped = 0;
-  uint64_t resident = 0;
-  uint64_t shared = 0;
-  std::ifstream("/proc/" + std::to_string(pid) + "/statm") >> mapped >> resident >> shared;
+Descriptor open_sizes(int pid) {
+  return Descriptor(
+      open(("/proc/" + std::to_string(pid) + "/statm").c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+uint64_t private_bytes_in(const Descriptor& sizes) {
+  std::array<char, 128> text{};
+  std::ignore = pread(sizes.get(), text.data(), text.size() - 1, 0);
+  char* next = text.data();
+  std::ignore = std::strtoull(next, &next, 10);
+  const uint64_t resident = std::strtoull(next, &next, 10);
+  const uint64_t shared = std::strtoull(next, &next, 10);
   return (resident - std::min(resident, shared)) * getpagesize();
 }
 
 }  // namespace chunkwise::worker
 
 #if !__has_feature(address_sanitizer)
+namespace {
+
+void* fail() {
+  if (const std::new_handler handler = std::get_new_handler()) handler();
+  throw std::bad_alloc();
+}
+
+}  // namespace
+
 // Debian's mimalloc is built as C, so its own operators abort where these throw.
 // NOLINTBEGIN(misc-new-delete-overloads,cert-dcl54-cpp)
 void* operator new(size_t bytes) {
-  return mi_malloc(bytes) ?: throw std::bad_alloc();
+  return mi_malloc(bytes) ?: fail();
 }
 
 void* operator new(size_t bytes, std::align_val_t alignment) {
-  return mi_malloc_aligned(bytes, static_cast<size_t>(alignment)) ?: throw std::bad_alloc();
+  return mi_malloc_aligned(bytes, static_cast<size_t>(alignment)) ?: fail();
 }
 
 void* operator new[](size_t bytes) {

@@ -3,13 +3,17 @@
 
 #include <cstdint>
 
+#include "io/image.h"
+
 namespace chunkwise::worker {
 
 // Keeps freed memory from one job to the next, which saves faulting it in again. Call it before any
 // thread starts.
 void keep_freed_memory();
 
-// A process's resident memory, without files and shared memory that it maps. 0 if it has ended.
-uint64_t private_bytes_of(int pid);
+Descriptor open_sizes(int pid);
+
+// That process's resident memory, without files and shared memory that it maps. 0 if it has ended.
+uint64_t private_bytes_in(const Descriptor& sizes);
 
 }  // namespace chunkwise::worker

@@ -1,12 +1,16 @@
 #include "worker/memory_watch.h"
 
+
 #include "base/probe.h"
+#include "frontend/memory_alarm.h"
 
 namespace chunkwise::worker {
 namespace {
 
 // A process fills about ten megabytes of new memory in this time.
 constexpr Duration kCheckInterval = 10ms;
+// A driver gets this long to say which variable is too large.
+constexpr Duration kTimeToExplain = 3s;
 
 }  // namespace
 
@@ -69,7 +73,11 @@ void MemoryWatch::check(Job& job) const {
   std::pair<bool, uint64_t> largest;
   for (Seat* seat : job.seats) {
     in_node = std::max(in_node, seat->job_.in_node());
-    if (seat->child_ == nullptr || seat->verdict_ != Verdict::kNone) continue;
+    if (seat->child_ == nullptr) continue;
+    if (seat->verdict_ != Verdict::kNone) {
+      if (env_.now() - seat->judged_ > kTimeToExplain) seat->child_->kill();
+      continue;
+    }
     const std::pair size(seat->role_ == Role::kWorker, seat->child_->private_bytes());
     in_processes += size.second;
     workers += size.first ? 1 : 0;
@@ -80,7 +88,8 @@ void MemoryWatch::check(Job& job) const {
   if (hopeful) CW_PROBE("worker.evicted");
   job.most_pieces = std::max<size_t>(workers / 2, 1);
   victim->verdict_ = hopeful ? Verdict::kRunAgain : Verdict::kTooLarge;
-  victim->child_->kill();
+  victim->judged_ = env_.now();
+  victim->child_->kill(victim->role_ == Role::kDriver ? kMemoryAlarmSignal : SIGKILL);
 }
 
 }  // namespace chunkwise::worker

@@ -42,6 +42,7 @@ class MemoryWatch {
     Nursery::Child* child_ = nullptr;
     bool fresh_ = false;
     Verdict verdict_ = Verdict::kNone;
+    Time judged_;
   };
 
   MemoryWatch(Env& env, uint64_t limit) : env_(env), limit_(limit) {}

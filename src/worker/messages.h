@@ -30,8 +30,9 @@ struct Fork {
 
 struct Kill {
   uint64_t child = 0;
+  int signal = 0;
 
-  CW_FIELDS(child)
+  CW_FIELDS(child, signal)
 };
 
 using ToZygote = std::variant<Fork, Kill>;

@@ -12,6 +12,7 @@
 #include <cstring>
 
 #include "base/probe.h"
+#include "jobs/out_of_memory.h"
 #include "worker/heap.h"
 #include "worker/watchdog.h"
 
@@ -44,7 +45,7 @@ pid_t spawn_zygote(const Descriptor& pipe, bool portable_math) {
 
 // The start of what a child wrote to its standard error, made safe to show.
 std::string last_words(const Descriptor& errors) {
-  std::string text(400, '\0');
+  std::string text(600, '\0');
   text.resize(std::max<ssize_t>(0, read(errors.get(), text.data(), text.size())));
   std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, ' ');
   return text;
@@ -64,7 +65,7 @@ Nursery::Child::~Child() {
 
 uint64_t Nursery::Child::private_bytes() const {
   if (!born_ || ended()) return 0;
-  const uint64_t bytes = private_bytes_of(born_->pid);
+  const uint64_t bytes = private_bytes_in(sizes_);
   return bytes - std::min(bytes, born_->inherited_bytes);
 }
 
@@ -92,9 +93,9 @@ void Nursery::set_background_user(std::string user) {
   }
 }
 
-void Nursery::Child::kill() {
+void Nursery::Child::kill(int signal) {
   if (ended()) return;
-  nursery_.orders_.push_back({encode(ToZygote(Kill{id_}))});
+  nursery_.orders_.push_back({encode(ToZygote(Kill{id_, signal}))});
   nursery_.ordered_.notify();
 }
 
@@ -129,6 +130,9 @@ Error Nursery::Child::cause_of(int status) const {
             node, words};
   }
   if (WIFEXITED(status) && WEXITSTATUS(status) == kExitNoMemory) {
+    if (jobs::is_out_of_memory(ErrorCode::kLimitExceeded, words)) {
+      return {ErrorCode::kLimitExceeded, "{}", words};
+    }
     return {ErrorCode::kLimitExceeded,
             "the job needs more than job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
             nursery_.settings_.job_memory_bytes >> 20, node};
@@ -213,6 +217,7 @@ Task<> Nursery::receive_news() {
       child->second->exit_status_.set(exited->status);
     } else {
       child->second->born_ = std::get<Born>(news);
+      child->second->sizes_ = open_sizes(child->second->born_->pid);
       child->second->settle_priority();
     }
   }

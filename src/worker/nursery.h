@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <map>
 #include <memory>
 
@@ -28,7 +29,7 @@ class Nursery {
     Task<Bytes> receive();
 
     bool ended() const { return exit_status_.done(); }
-    void kill();
+    void kill(int signal = SIGKILL);
     void work_for(std::string user);
     // Leaving the background takes a privilege (RLIMIT_NICE) that the node may lack.
     bool stuck_in_background() const { return in_background_ && !belongs_in_background(); }
@@ -47,6 +48,7 @@ class Nursery {
     Nursery& nursery_;
     uint64_t id_;
     std::optional<Born> born_;
+    Descriptor sizes_;
     std::string user_;
     bool in_background_ = false;
     Pipe pipe_;

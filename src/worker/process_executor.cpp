@@ -105,7 +105,12 @@ class ProcessExecutor final : public Executor {
                  link.memory().scarce ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
     Result<JobOutcome> outcome = co_await attempt(
         serve(*driver, {request, link.schema(), hold_above, settings_.job_memory_bytes}, link));
-    if (seat.verdict() != MemoryWatch::Verdict::kNone) throw memory_.too_large();
+    if (seat.verdict() != MemoryWatch::Verdict::kNone) {
+      if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) {
+        throw memory_.too_large();
+      }
+      co_return outcome.take();  // It has said what is too large, or has finished in time.
+    }
     if (outcome.ok()) drivers_.give_back(std::move(driver), std::move(user));
     co_return outcome.take();
   }

@@ -15,6 +15,7 @@
 #include "cpython/embed.h"
 #include "driver/driver.h"
 #include "driver/traces.h"
+#include "frontend/memory_alarm.h"
 #include "worker/children.h"
 #include "worker/heap.h"
 #include "worker/messages.h"
@@ -29,6 +30,9 @@ namespace {
 // Writes and heartbeats come first, then drivers, which do little but hold up whole rounds.
 constexpr int kDriverNiceness = 3;
 constexpr int kWorkerExtraNiceness = 3;
+// The allocator reserves address space in large steps, so the kernel's limit is only a backstop for
+// the node's watch on what is really used.
+constexpr uint64_t kAddressSlack = 128 << 20;
 
 [[noreturn]] void die(int status, std::string_view last_words) {
   std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
@@ -68,7 +72,8 @@ class Zygote {
     after_fork_in_parent();
     if (pid > 0) {
       children_[order.child] = pid;
-      node_.send_now(encode(FromZygote(Born{order.child, pid, private_bytes_of(pid_)})));
+      node_.send_now(
+          encode(FromZygote(Born{order.child, pid, private_bytes_in(open_sizes(pid_))})));
     } else {
       node_.send_now(encode(FromZygote(Exited{order.child, SIGKILL})));
     }
@@ -77,7 +82,7 @@ class Zygote {
   // A child that is listed has not been reaped, so its pid is still its own.
   void obey(const Kill& order) {
     if (const auto child = children_.find(order.child); child != children_.end()) {
-      kill(child->second, SIGKILL);
+      kill(child->second, order.signal);
     }
   }
 
@@ -121,7 +126,8 @@ class Zygote {
     check_call(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the process to its parent");
     if (getppid() != pid_) _exit(1);
     // The sandbox's own descriptor goes last; the others may be other jobs' pipes.
-    sandbox_->enter({.bytes = order.memory_bytes, .maps_data = is_worker});
+    if (!is_worker) install_memory_alarm(kExitNoMemory);
+    sandbox_->enter({.bytes = order.memory_bytes + kAddressSlack, .maps_data = is_worker});
     check_call(close_range(kPipeDescriptor + 1, ~0U, 0), "close descriptors");
   }
 

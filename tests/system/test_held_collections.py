@@ -34,5 +34,5 @@ def test_a_collection_that_does_not_fit_is_named_only_when_it_is_needed_whole(st
     explained = table.explain(lines_by_payee, width=8, whole=False)
     assert "^ parallel, native code, over `lines`" in explained
     assert "^ `lines` stays in the cluster, with 500000 entries" in explained
-    with pytest.raises(chunkwise.LimitExceeded, match="line 16: `lines` must be brought"):
+    with pytest.raises(chunkwise.LimitExceeded, match="line 16, `lines` must be brought"):
         table.run(lines_by_payee, width=80, whole=True)

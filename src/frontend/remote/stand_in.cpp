@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "cpython/objects.h"
 #include "frontend/lower.h"
+#include "frontend/memory_alarm.h"
 #include "frontend/table_object.h"
 
 namespace chunkwise {
@@ -59,21 +60,16 @@ py::handle StandIn::fill(std::string_view why) {
   }
   if (!remote_) return original_;
   CW_PROBE("frontend.stand_in_filled");
-  const auto too_large = [&] {
-    original_.attr("clear")();
-    return Error(ErrorCode::kLimitExceeded,
-                 "line {}: `{}` must be brought to one node for {}, and is larger than "
-                 "job_memory_bytes allows; loop over it or look keys up instead, or raise that "
-                 "setting",
-                 position_of({}, current_run().source).line, name_, why);
-  };
+  const MemoryUse use(fmt::format(
+      "at line {}, `{}` must be brought to one node for {} (loop over it or look keys up instead)",
+      position_of({}, current_run().source).line, name_, why));
   try {
     original_ = std::shared_ptr(remote_)->fill(original_);
     apply_overlay();
   } catch (const std::bad_alloc&) {
-    throw too_large();
+    throw use.error();
   } catch (const py::error_already_set& error) {
-    if (error.matches(PyExc_MemoryError)) throw too_large();
+    if (error.matches(PyExc_MemoryError)) throw use.error();
     if (job_interrupted()) throw;
     // Half of it is there, and the job would not have raised here.
     give_up_holding(name_, "bringing it to the driver raised an exception");

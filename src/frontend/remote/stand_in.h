@@ -35,6 +35,7 @@ class StandIn {
   const std::string& name() const { return name_; }
   // Shows its type and its factory, but not its entries.
   py::handle original() const { return original_; }
+  py::handle known() const { return known_; }
   // Null once it is filled, and for a dict of groups.
   const std::shared_ptr<Remote>& remote() const { return remote_; }
   bool has_groups() const { return has_groups_; }
