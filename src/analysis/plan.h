@@ -18,6 +18,8 @@ struct BestOnly {
   VariableIndex limit = 0;
   bool greatest = true;
   bool sorts_all = false;  // So it raises if any two of them cannot be compared.
+
+  bool operator==(const BestOnly&) const = default;
 };
 
 // A collection that is held in the cluster, as one program sees it.
@@ -28,6 +30,8 @@ struct HeldShape {
   RowFormat format;
   std::vector<uint32_t> classes;  // The program's number for each class of the encoded objects.
   uint64_t size = 0;
+
+  bool operator==(const HeldShape&) const = default;
 };
 
 // What is known of a variable at loop entry. The defaults of the uses are the safe ones.
@@ -59,6 +63,8 @@ struct VariableFacts {
 
   // Of a held variable, without its entries.
   const Value& container() const { return held ? held->empty : value; }
+
+  bool operator==(const VariableFacts&) const = default;
 };
 
 // The analyst's loop, meaning exactly what its source means. It has no sinks, and every role is

@@ -8,6 +8,7 @@
 #include "driver/held/held_remote.h"
 #include "driver/held_collection.h"
 #include "driver/job_world.h"
+#include "driver/plan_cache.h"
 #include "driver/results.h"
 #include "driver/send_result.h"
 #include "driver/table_stream.h"
@@ -224,6 +225,7 @@ JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send) {
   };
   try {
     prepare_driver();
+    release_plans();
     Job(request, table, send, outcome).run();
     if (!outcome.exception) outcome.value.insert(0, kept);
   } catch (const Error& error) {

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "driver/held/held_loop.h"
+#include "driver/plan_cache.h"
 #include "driver/view.h"
 #include "frontend/deferred.h"
 #include "frontend/interrupt.h"
@@ -114,8 +115,10 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   HeldLoop held(context_, nest, loop, source_);
   if (held.prepare()) return std::nullopt;
   loop.lowered.most_sent = Holding::threshold;
-  const Plan plan =
-      held.obstacle().empty() ? plan_loop(loop.lowered) : Plan{.reason = held.obstacle()};
+  const auto planned = held.obstacle().empty()
+                           ? cached_plan(loop.lowered)
+                           : std::make_shared<const Plan>(Plan{.reason = held.obstacle()});
+  const Plan& plan = *planned;
   if (plan.mode == Mode::kSequential && held.fill_variables("a pass (" + plan.reason + ")")) {
     return std::nullopt;
   }

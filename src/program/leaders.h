@@ -14,6 +14,7 @@ struct Leaders {
   bool by_leading_key = false;       // So each group's calls follow one another.
   uint64_t guess_from = UINT64_MAX;  // A stretch with this many groups may hide some.
 
+  bool operator==(const Leaders&) const = default;
   CW_FIELDS(count, keeps_ties, by_leading_key, guess_from)
 };
 

@@ -18,6 +18,7 @@ struct Packing {
   std::vector<Packing> items;
   std::optional<Type> boxed;  // What the column's boxes hold.
 
+  bool operator==(const Packing&) const = default;
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
 };
@@ -73,6 +74,8 @@ struct RowFormat {
   std::optional<Packing> key;    // Of a dict or set.
   std::optional<Packing> value;  // Of a dict or list.
   bool orders_sets = false;      // As in a Box.
+
+  bool operator==(const RowFormat&) const = default;
 };
 
 }  // namespace chunkwise

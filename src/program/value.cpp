@@ -83,6 +83,19 @@ Value Value::of_items(Kind kind, std::vector<Value> items, int64_t number) {
   return value;
 }
 
+Value Value::watched(Kind kind, std::shared_ptr<const Watch> watch) {
+  Value value(kind, 0);
+  value.is_watched_ = true;
+  value.body_ = std::move(watch);
+  return value;
+}
+
+int64_t Value::read_watch() const {
+  const auto& watch = static_cast<const Watch&>(*body_);
+  watch.was_read = true;
+  return watch.number;
+}
+
 Value Value::of_field(ColumnType type, const Field& field) {
   if (std::holds_alternative<std::monostate>(field)) return none();
   switch (type) {
@@ -113,12 +126,12 @@ Field Value::as_field() const {
     case Kind::kFloat:
       return as_float();
     default:
-      return has_text(kind_) ? Field(text()) : Field(number_);
+      return has_text(kind_) ? Field(text()) : Field(number());
   }
 }
 
 bool Value::operator==(const Value& other) const {
-  return kind_ == other.kind_ && number_ == other.number_ &&
+  return kind_ == other.kind_ && number() == other.number() &&
          (body_ == other.body_ ||
           (text() == other.text() && std::ranges::equal(items(), other.items())));
 }
@@ -127,7 +140,7 @@ void Value::save(Encoder& encoder) const {
   static const Body kEmpty;
   const Body& body = body_ ? *body_ : kEmpty;
   encoder(kind_);
-  if (has_number(kind_)) encoder(number_);
+  if (has_number(kind_)) encoder(number());
   if (has_text(kind_)) encoder(body.text);
   if (has_items(kind_)) encoder(body.items);
 }

@@ -66,10 +66,15 @@ class Value {
   static Value of_items(Kind kind, std::vector<Value> items, int64_t number = 0);
   static Value of_field(ColumnType type, const Field& field);
 
+  // A number that is kept in `watch`, as are those of all its copies. Its maker learns whether any
+  // of them has been looked at, and may change them all. For one thread only.
+  struct Watch;
+  static Value watched(Kind kind, std::shared_ptr<const Watch> watch);
+
   Kind kind() const { return kind_; }
   bool bound() const { return kind_ != Kind::kUnbound; }
-  int64_t number() const { return number_; }
-  double as_float() const { return std::bit_cast<double>(number_); }
+  int64_t number() const { return is_watched_ ? read_watch() : number_; }
+  double as_float() const { return std::bit_cast<double>(number()); }
   std::string_view text() const;
   std::span<const Value> items() const;
 
@@ -85,8 +90,10 @@ class Value {
  private:
   struct Body;
   Value(Kind kind, int64_t number) : kind_(kind), number_(number) {}
+  [[gnu::cold]] int64_t read_watch() const;
 
   Kind kind_ = Kind::kUnbound;
+  bool is_watched_ = false;  // Then its body is a Watch.
   int64_t number_ = 0;
   std::shared_ptr<const Body> body_;
 };
@@ -94,6 +101,11 @@ class Value {
 struct Value::Body {
   std::string text;
   std::vector<Value> items;
+};
+
+struct Value::Watch : Body {
+  int64_t number = 0;
+  mutable bool was_read = false;
 };
 
 inline std::string_view Value::text() const {
