@@ -1,0 +1,152 @@
+"""Every example in the README and the docs runs, in a folder that has the files that it names.
+
+The commands that need many machines or minutes are only checked against their tools' options.
+"""
+
+import os
+import re
+import shlex
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from local_cluster import LocalCluster, find_program
+
+ROOT = Path(__file__).resolve().parents[2]
+PAGES = {page.stem: page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]}
+USERS_PAGES = ["backup", "cli", "http-api", "loading", "security"]
+ENVIRONMENT = {
+    **os.environ,
+    "PYTHONPATH": f"{ROOT}/python:{ROOT}/tests:{ROOT}/bench",
+    "PATH": f"{Path(find_program()).parent}:{Path(sys.executable).parent}:{os.environ['PATH']}",
+    "no_proxy": "*",
+}
+CSV = """\
+account,ts,txn_id,booked_at,channel,mcc,usd
+1,1,1,2026-01-31 14:05,web,5411,9.5
+2,2,2,2026-02-01 09:00,shop,5411,1.25
+"""
+JOBS = """
+def spend_by_category(txns, channel):
+    return {t.mcc: t.usd for t in txns if t.channel == channel}
+
+def spend(txns):
+    return sum(t.usd for t in txns)
+"""
+
+
+def examples(page, language):
+    return re.findall(rf"^```{language}\n(.*?)^```", PAGES[page].read_text(), re.S | re.M)
+
+
+def shell(script, folder):
+    line = ["bash", "-euo", "pipefail", "-c", script]
+    finished = subprocess.run(line, cwd=folder, env=ENVIRONMENT, capture_output=True, text=True)
+    assert finished.returncode == 0, f"{script}\n{finished.stdout}{finished.stderr}"
+    return finished.stdout
+
+
+def python(script, folder):
+    (folder / "example.py").write_text(script)
+    return shell("python3 example.py", folder)
+
+
+@pytest.fixture
+def folder(tmp_path):
+    (tmp_path / "jobs.py").write_text(JOBS)
+    (tmp_path / "january.csv").write_text(CSV)
+    shell("sed 's/^1,/3,/' january.csv | gzip > february.csv.gz", tmp_path)
+    yield tmp_path
+    for described in tmp_path.glob("*/cluster.json"):
+        LocalCluster(described.parent, 0, {}).destroy()
+
+
+def test_the_readmes_example(folder):
+    printed = python(*examples("README", "python"), folder)
+    spend = {0: 0.0, 1: 0.0, 2: 0.0}
+    for i in range(1000):
+        spend[i % 3] += i / 10
+    assert printed.splitlines()[0] == str(spend)
+    assert "parallel, native" in printed
+
+
+def test_the_clients_example(folder):
+    assert python(*examples("python-client", "python"), folder).count("{5411: 9.5}") == 2
+
+
+def test_the_command_lines_example(folder):
+    assert "{5411: 9.5}" in shell(*examples("cli", "sh"), folder)
+
+
+def test_the_http_example(folder):
+    shell("chunkwise up --dir D --nodes 1", folder)
+    assert '"value":10.0' in shell(*examples("http-api", "sh"), folder)
+
+
+def test_the_loading_examples(folder):
+    shell("chunkwise up --dir D --nodes 1", folder)
+    assert "loaded 4 records" in shell(*examples("loading", "sh"), folder)
+    opening = "import chunkwise\ndb = chunkwise.connect('D')\ndb.drop_table('txns')\n"
+    (example,) = examples("loading", "python")
+    assert python(f"{opening}{example}print(txns.run(len))", folder) == "3\n"
+
+
+def test_the_backup_example(folder):
+    shell("chunkwise up --dir cluster --nodes 1", folder)
+    shell("chunkwise load txns january.csv --key account --dir cluster", folder)
+    (example,) = examples("backup", "sh")
+    assert "restored 2 records into txns" in shell(example.replace("/backups/", ""), folder)
+
+
+def test_the_security_examples(folder):
+    shell("chunkwise up --dir D --nodes 1 --tls && cp D/ca.pem .", folder)
+    shell("chunkwise load txns january.csv --key account --dir D", folder)
+    assert "10.75" in shell(*examples("security", "sh"), folder)
+    shell("chunkwise token add ann --dir D > ann.token", folder)
+    (example,) = examples("security", "python")
+    example = example.replace("db1:7400", LocalCluster(folder / "D", 1, {}).nodes[0]["address"])
+    assert python(f"import chunkwise\n{example}print(db.table('txns').run(len))", folder) == "2\n"
+
+
+def test_the_deployment_examples(folder):
+    """The one with sudo changes the machine; test_monitoring.py starts a node from its file."""
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    script = "".join(example for example in examples("operations", "sh") if "sudo" not in example)
+    script = re.sub(r"db\d", "localhost", script).replace("7400", str(port))
+    script = script.replace("/var/lib/", "").replace("--found\n", "--found &>log &\n")
+    assert "leader" in shell(f"trap 'kill $(jobs -p)' EXIT\n{script}", folder)
+
+
+def commands_in(page):
+    text = "".join(examples(page, "sh")).replace("\\\n", " ")
+    return [words for line in text.splitlines() if (words := shlex.split(line, comments=True))]
+
+
+def help_for(words):
+    """None unless the words start one of this repository's tools."""
+    words = [word for word in words if not re.match(r"[A-Z_]+=", word)]
+    if words[:1] == ["./dev"]:
+        return ["./dev", "help"]
+    if words[:1] == ["chunkwise"]:
+        return [*words[:2], "--help"]
+    if words[1:2] == ["-m"] and words[2] != "pytest":
+        return ["python3", *words[1:4], "--help"]
+    script = next((word for word in words[:2] if word.endswith(".py")), None)
+    if script and any(word.startswith("--") for word in words):
+        return ["python3", script, "--help"]
+    return None
+
+
+@pytest.mark.parametrize("page", [p for p in PAGES if examples(p, "sh") and p not in USERS_PAGES])
+def test_other_commands_name_tools_and_options_that_exist(page):
+    for words in commands_in(page):
+        for path in (word for word in words if re.match(r"(bench|tests|tools)/[\w/.]+$", word)):
+            assert (ROOT / path).exists(), words
+        if line := help_for(words):
+            usage = shell(shlex.join(line), ROOT)
+            named = [word.split("=")[0] for word in words if word.startswith("--")]
+            for option in words[1:2] if line[0] == "./dev" else named:
+                assert option in usage, words
