@@ -114,7 +114,10 @@ Ref split_for_arithmetic(Flow& f, Ref value, Ref other, llvm::function_ref<Ref(R
   if (value->tags().count() > kMostTagsToSplit) return path(value);
   // Beside a float, every number becomes a float without a branch.
   if (other->is(Tag::kFloat)) return f.split(value, {kNumbers, Tag::kNone}, path);
-  return f.split(value, {kIntegers, Tag::kFloat, Tag::kNone}, path);
+  return f.split(value,
+                 {kIntegers, Tag::kFloat, Tag::kNone, Tag::kTimestamp, Tag::kTimedelta, Tag::kDate,
+                  Tag::kDecimal},
+                 path);
 }
 
 // Whether the truncated remainder has the wrong sign for Python.

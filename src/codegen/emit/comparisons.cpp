@@ -106,7 +106,8 @@ Wire relate(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (&relation == &kEqual && words_decide_equality(left, right)) return same_words(f, left, right);
   const auto split = [&](Ref value, llvm::function_ref<Ref(Ref)> path) {
     if (value->tags().count() > kMostTagsToSplit) return path(value);
-    return f.split(value, {kNumbers, Tag::kNone}, path);
+    return f.split(value, {kNumbers, Tag::kNone, Tag::kTimestamp, Tag::kTimedelta, Tag::kDate},
+                   path);
   };
   return split(left,
                [&](Ref a) {

@@ -168,26 +168,29 @@ Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& argume
 
 Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object) {
   if (object->tags().count() > kMostTagsToSplit) {
-    return f.split(object, {Tag::kObject, Tag::kTimestamp}, [&](Ref one) {
+    return f.split(object, {Tag::kObject, Tag::kTimestamp, Tag::kTimedelta}, [&](Ref one) {
       return one->tags().count() == 1 ? emit_get_attribute(f, instruction, one)
                                       : apply(f, instruction, {one});
     });
   }
-  return f.split(object, {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kNone}, [&](Ref one) {
-    if (one->is(Tag::kNone) && !instruction.name.starts_with("__"))
-      f.raise(Failure::kAttributeError);
-    if (one->is(Tag::kRecord)) return field_of_record(f, one, instruction.name);
-    if (one->is(kInstances)) {
-      return by_number(f, one, [&](int64_t number) {
-        return attribute_of_instance(f, instruction, one, number);
+  return f.split(
+      object,
+      {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kNone, Tag::kTimestamp, Tag::kTimedelta},
+      [&](Ref one) {
+        if (one->is(Tag::kNone) && !instruction.name.starts_with("__"))
+          f.raise(Failure::kAttributeError);
+        if (one->is(Tag::kRecord)) return field_of_record(f, one, instruction.name);
+        if (one->is(kInstances)) {
+          return by_number(f, one, [&](int64_t number) {
+            return attribute_of_instance(f, instruction, one, number);
+          });
+        }
+        if (one->is(kDicts) && among(instruction.name, {"get", "__getitem__"})) {
+          return f.aggregate({Tag::kMethod, instruction.name == "get" ? 1 : 0}, {one});
+        }
+        const Ref member = emit_time_member(f, instruction, one);
+        return member != nullptr ? member : apply(f, instruction, {one});
       });
-    }
-    if (one->is(kDicts) && among(instruction.name, {"get", "__getitem__"})) {
-      return f.aggregate({Tag::kMethod, instruction.name == "get" ? 1 : 0}, {one});
-    }
-    const Ref member = emit_time_member(f, instruction, one);
-    return member != nullptr ? member : apply(f, instruction, {one});
-  });
 }
 
 void emit_set_attribute(Flow& f, const Instruction& instruction, Ref object, Ref value) {
@@ -228,9 +231,11 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
     return result != nullptr ? result : apply(f, call, all);
   };
   if (arguments[0]->tags().count() > kMostTagsToSplit)
-    return f.split(arguments[0], {Tag::kObject}, on);
+    return f.split(arguments[0], {Tag::kObject, Tag::kTimedelta}, on);
   return f.split(arguments[0],
-                 {Tag::kObject, Tag::kNamedTuple, Tag::kList, Tag::kDeque, Tag::kNone}, on);
+                 {Tag::kObject, Tag::kNamedTuple, Tag::kList, Tag::kDeque, Tag::kNone,
+                  Tag::kTimestamp, Tag::kTimedelta},
+                 on);
 }
 
 Ref emit_call(Flow& f, Ref callee, const Refs& arguments,

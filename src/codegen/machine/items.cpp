@@ -258,7 +258,8 @@ bool has_substring(std::string_view text, std::string_view part) {
       if (text.substr(std::countr_zero(places)).starts_with(part)) return true;
     }
   }
-  return !text.empty() && memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
+  if (text.size() < part.size() + kAtOnce) return text.find(part) != std::string_view::npos;
+  return memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
 }
 
 }  // namespace
