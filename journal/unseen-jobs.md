@@ -1,6 +1,6 @@
 # First scores on unseen jobs
 
-Batches of 40 model-written, model-labelled jobs. In batches 1 to 5, 32 are splittable without large state; in 6 and 7, 18.
+Batches of 40 model-written, model-labelled jobs. In batches 1 to 5, 32 are splittable without large state; in the later ones, 18.
 
 | batch | commit | every pass parallel | native | also 3x on 8 cores, three runs | wrong |
 |---|---|--:|--:|---|--:|
@@ -11,6 +11,8 @@ Batches of 40 model-written, model-labelled jobs. In batches 1 to 5, 32 are spli
 | 5 | f193e59 | 31 | 31 | 22, likewise | 0 |
 | 6 | 201074f | 18 | 18 | 18, 16 (two runs, by the later method) | 0 |
 | 7 | 201074f | 17 | 17 | 17, 15 | 0 |
+| 8 | f8e3117 | 18 | 18 | 18, in one run on a busy machine | 0 |
+| 9 | f8e3117 | 18 | 18 | 16, likewise | 0 |
 
 Batch 1 first scored 26: the scorer sent jobs as text, and the client then refused four results that held the
 job's own classes. With the jobs imported as an analyst would, the same binary scored 30.
@@ -76,3 +78,35 @@ With large state, rules by another key gain 4.7 to 6.6 times, but take up to 50 
 `fastest_cash_route` 1.7. `strongest_routes` and `coordinated_senders` did not finish in 90 s.
 `source_of_funds` took 0.16 s on 9 million records and 40 s on 63 million, so its 4.3 times hides a cliff. The run was stopped
 before batch 7's last table was scored.
+
+## Batches 8 and 9
+
+These were scored on the same code as the last retiming of 6 and 7, by the same method: 34 of 36 jobs without large state, and 30
+on 9 million records alone. With large state, every pass was parallel in 38 of 40; those were not timed before their fixes.
+
+Profiles of the seven small-state misses of batches 6 to 9 showed that none was slow in its pieces:
+
+| job | where the time went | change |
+|---|---|---|
+| `escalating_claimants`, `just_under_id_limit` | `groupby` hands its last group to the driver, whose one write made the next pass fill 2 million entries: 1.3 s of 1.6 | [the driver's writes go back](held-collections.md) |
+| `cohort_retention` | a loop over each account's set ran in the driver: 3.3 s of 3.9 | pieces go through sets in CPython's order |
+| `uncollected_cash` | each piece sent the first 20,000 items of a list that was then too long to build: 105 ms of 136 | the first pass asks for 626, and a list of middling length takes a second pass |
+| `balance_drawdowns` | `accumulate` over a list | below |
+| `dispute_free_run`, `bank_change_cashouts` | 12 and 54 ms in all, of which the fixed part does not shrink | none of their own |
+
+**A batch finds one gap in 36 jobs, which is too slow a way to find the rest.** So I wrote 110 one-line probes of the library and the
+language. 62 were sequential or in the Python engine, nearly all for one reason: a model was used in a loop's body only if it was given
+a generator. Using it whenever its iterator is consumed on the spot, and falling back to the real iterator if it turns out to be kept,
+left 33. The alternative was a native iterator for each function, which would have had to call back into compiled code.
+
+The probes also showed two faults.
+
+- The reason given for such a loop blamed `group`, a variable of our own model, for growing with the table. A statement that pieces
+  cannot run now comes first.
+- A generator checks nothing until it is started, but `filter(f, None)` and `(x for x in None)` raise at once. Where the iterator was
+  never started, as the second argument of a `zip` whose first is empty, we returned an answer and CPython a `TypeError`.
+
+**Where native code calls CPython.** I guessed that the slowest native jobs, at 400 to 670 ns a record, spent their time in the library.
+A count over eight batches found only eight such calls made for over one record in twenty. The worst job kept `[time, points]` in
+a list, so that each item might be either, and the compiler specialised only on numbers. With times as well it went from 584 ns to 117
+(9 and 1.8 million records). The rest is a long tail of text operations at 30 to 100 ns each.
