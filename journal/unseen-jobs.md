@@ -84,7 +84,7 @@ before batch 7's last table was scored.
 These were scored on the same code as the last retiming of 6 and 7, by the same method: 34 of 36 jobs without large state, and 30
 on 9 million records alone. With large state, every pass was parallel in 38 of 40; those were not timed before their fixes.
 
-Profiles of the seven small-state misses of batches 6 to 9 showed that none was slow in its pieces:
+Receipts and profiles of the seven small-state misses of batches 6 to 9:
 
 | job | where the time went | change |
 |---|---|---|
@@ -94,10 +94,10 @@ Profiles of the seven small-state misses of batches 6 to 9 showed that none was 
 | `balance_drawdowns` | `accumulate` over a list | below |
 | `dispute_free_run`, `bank_change_cashouts` | 12 and 54 ms in all, of which the fixed part does not shrink | none of their own |
 
-**A batch finds one gap in 36 jobs, which is too slow a way to find the rest.** So I wrote 110 one-line probes of the library and the
-language. 62 were sequential or in the Python engine, nearly all for one reason: a model was used in a loop's body only if it was given
+**A batch finds one gap in 36 jobs, which is too slow a way to find the rest.** So I wrote 111 short probes of the library and the
+language. 53 were not both parallel and native. The commonest reason was that a model was used in a loop's body only if it was given
 a generator. Using it whenever its iterator is consumed on the spot, and falling back to the real iterator if it turns out to be kept,
-left 33. The alternative was a native iterator for each function, which would have had to call back into compiled code.
+left 32, such as `heapq.merge`, `bytearray` state and classes that define operators. The alternative was a native iterator for each function, which would have had to call back into compiled code.
 
 The probes also showed two faults.
 
