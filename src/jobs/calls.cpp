@@ -24,12 +24,13 @@ Order SentOrder::open(Time now) && {
 
 void SentOrder::save(Encoder& encoder) const {
   encoder(*order.round, order.round->source.narrow(order.share.runs), order.share, order.layout,
-          order.silent, nanoseconds_left);
+          order.silent, order.waited_nanoseconds, order.ticket, nanoseconds_left);
 }
 
 void SentOrder::load(Decoder& decoder) {
   Round round;
-  decoder(round, round.source, order.share, order.layout, order.silent, nanoseconds_left);
+  decoder(round, round.source, order.share, order.layout, order.silent, order.waited_nanoseconds,
+          order.ticket, nanoseconds_left);
   order.round = std::make_shared<const Round>(std::move(round));
 }
 

@@ -55,6 +55,9 @@ struct Order {
   Time deadline;
   Epoch layout;                // The version that the sender planned with.
   std::vector<NodeId> silent;  // Nodes that the sender has given up on.
+  // How long its keys have waited elsewhere, which they need not do again.
+  int64_t waited_nanoseconds = 0;
+  uint64_t ticket = 0;  // If not 0, a Recall may name it.
 };
 
 // An Order between nodes, whose clocks differ.
@@ -106,6 +109,16 @@ struct RunOnHolder {
   SentOrder sent;
 
   CW_FIELDS(sent)
+};
+
+// The holder refuses whatever of that order is still waiting for a worker.
+struct Recall {
+  static constexpr std::string_view kMethod = "jobs.recall";
+  using Reply = Empty;
+
+  uint64_t ticket = 0;
+
+  CW_FIELDS(ticket)
 };
 
 // Where a range can be cut, and the cost from each such key to the next.

@@ -5,9 +5,12 @@
 namespace chunkwise::jobs {
 namespace {
 
-// An outline this old is refreshed behind the round, and one this old ahead of it.
+// An outline is refreshed behind the round when it is this old, and ahead of it at ten times that.
+// Every node of a cell asks for every range, so a cell of many ranges waits longer.
 constexpr Duration kRefreshAge = 3s;
-constexpr Duration kUselessAge = 30s;
+constexpr Duration kRefreshAgePerRange = 100ms;
+constexpr Duration kLongestRefreshAge = 20s;
+constexpr int kUselessAges = 10;
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kOutlineWait = 30ms;
 constexpr Duration kOutlineTimeout = 1s;
@@ -47,15 +50,18 @@ Task<> CellCatalog::prepare(Epoch snapshot) {
   const Time now = context_.env.now();
   if (now >= next_look_) {
     next_look_ = now + kLookInterval;
+    const Duration refresh_age =
+        std::clamp<Duration>(kRefreshAgePerRange * known_.size(), kRefreshAge, kLongestRefreshAge);
+    const Duration useless_age = kUselessAges * refresh_age;
     std::map<NodeId, std::pair<std::vector<RangeId>, DescribeRanges>> calls;
     for (auto& [id, known] : known_) {
-      const Duration age = known.asked ? now - *known.asked : kUselessAge;
-      if (age < (known.outline.empty() ? kLookInterval : kRefreshAge)) continue;
+      const Duration age = known.asked ? now - *known.asked : useless_age;
+      if (age < (known.outline.empty() ? kLookInterval : refresh_age)) continue;
       const Range& range = *context_.view.layout().range(id);
       const NodeId node = std::ranges::min(range.nodes(), {}, [&](NodeId each) {
         return std::pair(context_.peers.is_down(each), each != context_.view.self());
       });
-      if (age >= kUselessAge) wait_until_ = now + kOutlineWait;
+      if (age >= useless_age) wait_until_ = now + kOutlineWait;
       known.asked = now;
       calls[node].first.push_back(id);
       calls[node].second.ranges.push_back(range.keys);

@@ -12,6 +12,11 @@ constexpr Duration kLongestBackoff = 200ms;
 // A node is slow when it has taken this much longer than half of the others did.
 constexpr int kSlowFactor = 3;
 constexpr Duration kSlowMargin = 100ms;
+// And it is late when it has taken this much longer, which is about what moving its share costs.
+constexpr double kLateFactor = 1.2;
+constexpr Duration kLateMargin = 15ms;
+// Among fewer nodes, the middle one says too little of the others.
+constexpr size_t kCrowd = 6;
 // Work that gets its worker killed this often is taken to be the cause.
 constexpr int kMostLostWorkers = 4;
 
@@ -27,11 +32,13 @@ class Gathering {
     while (!ledger_.complete()) {
       if (plan_at_ && *plan_at_ <= env_.now()) send_gaps();
       if (route_.obstacle == nullptr && !is_hopeful()) break;
-      const Time check_at = env_.now() + peers_.check_interval();
+      const Time check_at = std::min(env_.now() + peers_.check_interval(),
+                                     has_late_ ? Time::max() : late_at_.value_or(Time::max()));
       if (auto reply =
               co_await replies_.next_until(std::min(check_at, plan_at_.value_or(check_at)))) {
         receive(requests_[reply->index], std::move(reply->result));
       }
+      note_late_requests();
       check_open_requests();
     }
     co_return finish();
@@ -42,7 +49,9 @@ class Gathering {
     NodeId node;
     std::vector<KeyInterval> runs;
     Time sent;
+    uint64_t ticket = 0;
     bool open = true;
+    bool recalled = false;
     bool overdue = false;  // Its keys are being asked for elsewhere too.
   };
 
@@ -62,7 +71,7 @@ class Gathering {
     const std::vector<KeyInterval> missing = gaps(false);
     if (missing.empty()) return;
     if (!requests_.empty()) CW_PROBE("jobs.retried");
-    Assignments assignments = route_.plan(missing, avoid_);
+    Assignments assignments = route_.plan(missing, unwanted_);
     answer_.plan_seconds += to_seconds(env_.now() - started);
     for (auto& [node, runs] : assignments) {
       send(node, std::move(runs));
@@ -71,9 +80,11 @@ class Gathering {
   }
 
   void send(NodeId node, std::vector<KeyInterval> runs) {
-    Order order{order_.round, order_.share.narrow(runs), order_.deadline, view_.layout().version(),
-                peers_.silent()};
-    requests_.push_back({node, std::move(runs), env_.now()});
+    Order order{order_.round,    order_.share.narrow(runs),
+                order_.deadline, view_.layout().version(),
+                peers_.silent(), order_.waited_nanoseconds + (env_.now() - began_).count()};
+    if (route_.recall && !has_late_) order.ticket = env_.random().next() | 1;
+    requests_.push_back({node, std::move(runs), env_.now(), order.ticket});
     replies_.add(route_.ask(node, std::move(order)));
     peers_.earn_hedge();
   }
@@ -83,12 +94,13 @@ class Gathering {
     back_off();
     if (route_.obstacle == nullptr) {
       // A head stays for its open requests, and one to a silent node may never end.
-      if (is_hopeful()) std::erase_if(avoid_, [&](NodeId node) { return lagged_.erase(node) > 0; });
+      if (is_hopeful())
+        std::erase_if(unwanted_.failed, [&](NodeId node) { return lagged_.erase(node) > 0; });
       return;
     }
     if (gaps(true).empty()) return;
     *route_.obstacle = {refusal_of(keys), env_.now()};
-    avoid_.clear();
+    unwanted_.failed.clear();
   }
 
   void back_off() {
@@ -131,7 +143,13 @@ class Gathering {
       ledger_.offer(std::move(tile));
     }
     if (order_.round->page_records == 0) context_.check_results(ledger_.bytes());
+    std::erase_if(answer.refusals, [&](const Refusal& refusal) {
+      return request.recalled && refusal.code == ErrorCode::kOverloaded;
+    });
     if (!answer.refusals.empty()) note(request.node, std::move(answer.refusals.front()));
+    if (!late_at_ && requests_.size() >= kCrowd && 2 * durations_.size() >= requests_.size()) {
+      late_at_ = began_ + from_seconds(kLateFactor * to_seconds(env_.now() - began_)) + kLateMargin;
+    }
   }
 
   void fail(const Request& request, const Error& error) {
@@ -142,7 +160,7 @@ class Gathering {
 
   void note(NodeId node, Refusal refusal) {
     CW_PROBE("jobs.refused");
-    avoid_.insert(node);
+    unwanted_.failed.insert(node);
     if (refusal.code == ErrorCode::kTimeout) {
       peers_.shun(node);
       lagged_.insert(node);
@@ -157,12 +175,31 @@ class Gathering {
     last_refusal_ = std::move(refusal);
   }
 
+  // This happens once a round, so that a share is not passed around.
+  void note_late_requests() {
+    if (has_late_ || !late_at_ || env_.now() < *late_at_) return;
+    has_late_ = true;
+    for (Request& request : requests_) {
+      if (!request.open || request.overdue || request.ticket == 0) continue;
+      CW_PROBE("jobs.recalled");
+      request.recalled = true;
+      unwanted_.late.insert(request.node);
+      recalls_.spawn(route_.recall(request.node, request.ticket));
+    }
+  }
+
+  // Under load all of a crowd wait alike, and pinging them all would only add to the load.
+  bool is_waiting_with_the_crowd() const {
+    return requests_.size() >= kCrowd && !has_late_ &&
+           env_.now() - began_ < 2 * context_.settings.silence_limit;
+  }
+
   void check_open_requests() {
     if (env_.now() < next_check_) return;
     next_check_ = env_.now() + peers_.check_interval();
     for (Request& request : requests_) {
       if (!request.open || request.overdue) continue;
-      peers_.check(request.node, request.sent);
+      if (!is_waiting_with_the_crowd()) peers_.check(request.node, request.sent);
       if (peers_.is_silent(request.node)) {
         CW_PROBE("jobs.hedged_silent");
       } else if (is_slow(request) && peers_.spend_hedge()) {
@@ -172,7 +209,7 @@ class Gathering {
         continue;
       }
       request.overdue = true;
-      avoid_.insert(request.node);
+      unwanted_.failed.insert(request.node);
       plan_now();
     }
   }
@@ -212,16 +249,20 @@ class Gathering {
 
   std::vector<Request> requests_;  // Numbered as in `replies_`.
   std::vector<Duration> durations_;
-  std::set<NodeId> avoid_;
+  Unwanted unwanted_;
   std::set<NodeId> lagged_;  // Those avoided only until there is nobody else to ask.
   std::optional<Refusal> last_refusal_;
+  Time began_ = env_.now();
   std::optional<Time> plan_at_ = Time{};
+  std::optional<Time> late_at_;
+  bool has_late_ = false;
   Time next_check_ = env_.now() + peers_.check_interval();
   Duration backoff_ = kFirstBackoff;
   double slowest_plan_ = 0;
   int lost_workers_ = 0;
   bool hedged_ = false;
   Completions<Answer> replies_;
+  TaskGroup recalls_;
 };
 
 }  // namespace

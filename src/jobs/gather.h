@@ -1,6 +1,7 @@
 // Sends out the parts of a share and collects results until they tile it. Keys that a node refuses,
 // or that it has been silent or very slow about, are planned afresh without it, so a retry may be
-// cut differently; the first request stays open, and the ledger keeps whichever fits. The driver's
+// cut differently; the first request stays open, and the ledger keeps whichever fits. A node that
+// is only late is asked to give back what it has not started. The driver's
 // node gathers from heads, and a head from holders. For the node's thread only.
 #pragma once
 
@@ -21,11 +22,17 @@ struct Obstacle {
   Time seen;
 };
 
+struct Unwanted {
+  std::set<NodeId> failed;  // Not to be asked again.
+  std::set<NodeId> late;    // To be asked only if nobody else has the keys.
+};
+
 struct Route {
-  std::function<Assignments(const std::vector<KeyInterval>& runs, const std::set<NodeId>& avoid)>
-      plan;
+  std::function<Assignments(const std::vector<KeyInterval>& runs, const Unwanted& unwanted)> plan;
   std::function<Task<Answer>(NodeId, Order)> ask;
   bool hedge_slow_nodes = false;
+  // If set, it asks a node that is late to give back what it has not started of that ticket.
+  std::function<Task<>(NodeId, uint64_t ticket)> recall;
   // If set, the gathering never gives up, and notes here what it is waiting for. Otherwise it asks
   // each node once, and answers with refusals for the rest.
   std::optional<Obstacle>* obstacle = nullptr;

@@ -102,6 +102,9 @@ Task<Answer> HeadRole::run(Order order) {
     if (first) times[node] = context_.env.now() - began;
     co_return answer;
   };
+  if (!order.round->source.table && order.round->page_records == 0) {
+    route.recall = [this](NodeId node, uint64_t ticket) { return recall(node, ticket); };
+  }
   Answer answer = co_await gather(context_, order, std::move(route));
   const bool was_shared_out = !order.round->keep_cuts && !order.round->source.table;
   if (was_shared_out && 2 * times.size() > cell_size()) {
@@ -111,6 +114,14 @@ Task<Answer> HeadRole::run(Order order) {
     handicaps_.observe(times);
   }
   co_return answer;
+}
+
+Task<> HeadRole::recall(NodeId node, uint64_t ticket) {
+  if (node == context_.view.self()) co_return holder_.recall(ticket);
+  const NodeInfo* info = context_.view.layout().node(node);
+  if (info == nullptr) co_return;
+  co_await attempt(
+      context_.env.rpc().call(info->address, Recall{ticket}, context_.settings.silence_limit));
 }
 
 Task<> HeadRole::prepare(TableId table, Epoch snapshot) {
@@ -125,7 +136,7 @@ uint64_t HeadRole::estimate_records(TableId table) {
 
 Route HeadRole::route_to_holders(const Order& order) {
   return {.plan = [this, &order](const auto& runs,
-                                 const auto& avoid) { return plan(order, runs, avoid); },
+                                 const auto& unwanted) { return plan(order, runs, unwanted); },
           .ask =
               [this](NodeId node, Order part) {
                 if (node == context_.view.self()) return holder_.run(std::move(part));
@@ -135,15 +146,15 @@ Route HeadRole::route_to_holders(const Order& order) {
 }
 
 Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& runs,
-                           const std::set<NodeId>& avoid) {
+                           const Unwanted& unwanted) {
   const Round& round = *order.round;
   if (round.source.table) {
     return assign(*round.source.table, runs, order.share.keys,
-                  [&](NodeId node) { return avoid.contains(node) ? NodeId{} : node; });
+                  [&](NodeId node) { return unwanted.failed.contains(node) ? NodeId{} : node; });
   }
   const double records_a_second = 1 / context_.programs.seconds_per_record(round);
   catalog::CoverPolicy policy{
-      .usable = [&](const catalog::Holders& holders) { return usable(holders, avoid); },
+      .usable = [&](const catalog::Holders& holders) { return usable(holders, unwanted); },
       .least_share = to_seconds(context_.settings.least_piece_time) * records_a_second,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
@@ -184,15 +195,16 @@ size_t HeadRole::cell_size() const {
   return cell == cells.end() ? 1 : cell->second.size();
 }
 
-catalog::Holders HeadRole::usable(const catalog::Holders& holders,
-                                  const std::set<NodeId>& avoid) const {
+catalog::Holders HeadRole::usable(const catalog::Holders& holders, const Unwanted& unwanted) const {
   const Peers& peers = context_.peers;
   catalog::Holders up = holders;
   std::erase_if(up, [&](auto node) { return peers.is_down(NodeId{node}); });
   if (up.size() < majority_of(holders.size())) return {};
-  std::erase_if(up, [&](auto node) { return avoid.contains(NodeId{node}); });
+  std::erase_if(up, [&](auto node) { return unwanted.failed.contains(NodeId{node}); });
   catalog::Holders prompt = up;
-  std::erase_if(prompt, [&](auto node) { return peers.is_shunned(NodeId{node}); });
+  std::erase_if(prompt, [&](auto node) {
+    return peers.is_shunned(NodeId{node}) || unwanted.late.contains(NodeId{node});
+  });
   return prompt.empty() ? up : prompt;
 }
 

@@ -38,11 +38,12 @@ class HeadRole {
 
  private:
   Task<Answer> serve(Order order);
+  Task<> recall(NodeId node, uint64_t ticket);
   Assignments plan(const Order& order, const std::vector<KeyInterval>& runs,
-                   const std::set<NodeId>& avoid);
+                   const Unwanted& unwanted);
   std::map<catalog::Holder, double> head_starts(const Round& round, const KeySet& keys);
   size_t cell_size() const;
-  catalog::Holders usable(const catalog::Holders& holders, const std::set<NodeId>& avoid) const;
+  catalog::Holders usable(const catalog::Holders& holders, const Unwanted& unwanted) const;
   std::shared_ptr<CellCatalog> catalog_of(TableId table);
 
   Context& context_;

@@ -1,5 +1,6 @@
 #include "jobs/holder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
@@ -106,6 +107,7 @@ struct HolderRole::Work {
   const Order& order;
   const Round& round;
   Answer& answer;
+  const bool& recalled;
   Time arrival;
   std::shared_ptr<const RoundCode> code;
   std::vector<PlannedPiece> pieces;  // Taken from the back.
@@ -130,10 +132,23 @@ HolderRole::HolderRole(Context& context)
     const Duration left(call.sent.nanoseconds_left);
     return with_timeout(left, run(std::move(call.sent).open(context_.env.now())));
   });
+  service_.serve<Recall>([this](Recall call) {
+    recall(call.ticket);
+    return Empty{};
+  });
   service_.serve<DescribeRanges>([this](DescribeRanges call) { return describe(std::move(call)); });
 }
 
+void HolderRole::recall(uint64_t ticket) {
+  for (auto [order, end] = recalled_.equal_range(ticket); order != end; ++order) {
+    order->second = true;
+  }
+  queue_.stir();
+}
+
 Task<Answer> HolderRole::run(Order order) {
+  const auto recalled = recalled_.emplace(order.ticket, false);
+  const absl::Cleanup forget = [&] { recalled_.erase(recalled); };
   Answer answer;
   context_.depot.follow(order.round->source.inventory);
   std::vector<LocalPart> parts;
@@ -147,7 +162,7 @@ Task<Answer> HolderRole::run(Order order) {
   if (order.round->page_records > 0) {
     co_await read_pages(order, std::move(parts), answer);
   } else if (!parts.empty()) {
-    co_await run_pieces(order, std::move(parts), answer);
+    co_await run_pieces(order, std::move(parts), recalled->second, answer);
   }
   answer.backlog_seconds = to_seconds(queue_.backlog());
   co_return answer;
@@ -229,10 +244,12 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
   }
 }
 
-Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts, Answer& answer) {
+Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
+                              const bool& recalled, Answer& answer) {
   const Round& round = *order.round;
-  Work work{order, round, answer, context_.env.now() - Duration(round.seniority_nanoseconds),
-            co_await load_code(round)};
+  const Duration seniority(round.seniority_nanoseconds + order.waited_nanoseconds);
+  Work work{
+      order, round, answer, recalled, context_.env.now() - seniority, co_await load_code(round)};
   const auto counted = context_.crowding.count(round.user);
   work.trace = context_.traces.begin(order, parts);
   answer.tiles = kept_.take(round, order.share, parts);
@@ -270,6 +287,8 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
   if (!code.object.empty() && round.machine_code.cpu_level != context_.executor.cpu_level()) {
     CW_PROBE("jobs.compiled_for_own_processor");
     code.object = (co_await context_.programs.machine_code(round.code.program)).object;
+  } else {
+    context_.programs.adopt(round);
   }
   co_return std::make_shared<const RoundCode>(std::move(code));
 }
@@ -392,8 +411,9 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   const Duration predicted = context_.programs.predict(work.round, planned.cost);
   work.started += predicted;
   auto sides = co_await open_sides(context_, work.round, planned.piece.keys);
-  auto turn = co_await queue_.enter(
-      {work.round.user, queue_.due(work.arrival, work.total, work.started), predicted});
+  auto turn =
+      co_await queue_.enter({work.round.user, queue_.due(work.arrival, work.total, work.started),
+                             predicted, &work.recalled});
   const Time began = context_.env.now();
   KeyInterval keys = planned.piece.interval;
   std::optional<KeptResults::Inputs> inputs = kept_.inputs_of(work.round, planned);

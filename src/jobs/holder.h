@@ -14,13 +14,15 @@ class HolderRole {
   explicit HolderRole(Context& context);
 
   Task<Answer> run(Order order);
+  void recall(uint64_t ticket);
 
  private:
   struct Work;
 
   Task<std::vector<LocalPart>> open_replicas(const Order& order, Answer& answer);
   Task<> read_pages(const Order& order, std::vector<LocalPart> parts, Answer& answer);
-  Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, Answer& answer);
+  Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, const bool& recalled,
+                    Answer& answer);
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
   size_t piece_count(const Round& round, double cost) const;
   size_t least_piece_count(const Round& round, double bytes) const;
@@ -37,6 +39,7 @@ class HolderRole {
   PieceQueue queue_;
   KeptResults kept_;
   uint64_t rounds_ = 0;
+  std::multimap<uint64_t, bool> recalled_;  // By the ticket of each order that is here.
   Service service_;
 };
 

@@ -73,6 +73,10 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
     wake_next();
   };
   while (next() != &called) {
+    if (ticket.recalled != nullptr && *ticket.recalled) {
+      CW_PROBE("jobs.piece_given_back");
+      throw Error(ErrorCode::kOverloaded, "other holders have less to do");
+    }
     wake_next();
     co_await called.wait();
   }
@@ -81,6 +85,14 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
   co_return std::make_unique<Turn>(
       *this, ticket.user,
       std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience));
+}
+
+void PieceQueue::stir() const {
+  for (const auto& [name, user] : users_) {
+    for (const auto& [place, waiter] : user.waiting) {
+      waiter->wake_all();
+    }
+  }
 }
 
 const PieceQueue::User* PieceQueue::background() const {

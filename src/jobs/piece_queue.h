@@ -18,6 +18,7 @@ class PieceQueue {
     std::string user;
     Time due;
     Duration predicted;
+    const bool* recalled = nullptr;  // Whoever sets it must then call `stir`.
   };
 
   // The right to run one piece. A piece that runs far longer than predicted gives its place up and
@@ -43,8 +44,10 @@ class PieceQueue {
   // When a piece is due. Its round has `total` work here, and `so_far` up to and including it.
   Time due(Time arrival, Duration total, Duration so_far) const;
 
-  // Throws kOverloaded if the queue is full.
+  // Throws kOverloaded if the queue is full, or if the piece is recalled and would have to wait.
   Task<std::unique_ptr<Turn>> enter(Ticket ticket);
+  // Has each waiting piece look whether it was recalled.
+  void stir() const;
 
   // The pieces that one of this user's would wait among.
   size_t waiting_beside(const std::string& user) const;

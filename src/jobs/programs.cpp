@@ -39,6 +39,16 @@ Task<MachineCode> Programs::machine_code(const Bytes& program) {
   co_return co_await code;
 }
 
+void Programs::adopt(const Round& round) {
+  if (round.machine_code.cpu_level != executor_.cpu_level()) return;
+  const auto [entry, added] = compiled_.try_emplace(round.code.program);
+  entry->second.last_use = ++uses_;
+  if (!added) return;
+  program_bytes_ += round.code.program.size();
+  entry->second.code.set(round.machine_code);
+  evict();
+}
+
 Task<> Programs::compile(Bytes program) {
   auto code = co_await attempt(
       env_.offload([&executor = executor_, program] { return executor.compile(program); }));

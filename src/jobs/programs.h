@@ -16,6 +16,8 @@ class Programs {
 
   // Compiles off the node's thread, once however many ask. Throws kInternal for a bad program.
   Task<MachineCode> machine_code(const Bytes& program);
+  // Keeps what another node has compiled, so that a job sent here need not wait for the compiler.
+  void adopt(const Round& round);
 
   // The predicted time of one unit of a chunk's cost.
   double seconds_per_record(const Round& round) const;

@@ -115,13 +115,14 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
 }
 
 Route Reader::route_to_heads(const Order& order) {
-  return {.plan = [this, &order](const auto& runs,
-                                 const auto& avoid) { return plan(order, runs, avoid); },
-          .ask =
-              [this](NodeId node, Order part) {
-                if (node == context_.view.self()) return head_.run(std::move(part));
-                return context_.send<RunInCell>(node, std::move(part));
-              }};
+  return {
+      .plan = [this, &order](const auto& runs,
+                             const auto& unwanted) { return plan(order, runs, unwanted.failed); },
+      .ask =
+          [this](NodeId node, Order part) {
+            if (node == context_.view.self()) return head_.run(std::move(part));
+            return context_.send<RunInCell>(node, std::move(part));
+          }};
 }
 
 KeyInterval Reader::first_holding(const exchange::PlacedSource& source, const KeySet& keys) const {
@@ -147,9 +148,9 @@ Task<Page> Reader::read_page(PageRequest request) {
        .source = std::move(source)},
       keys);
   Route route = request.scattered ? route_to_heads(order) : head_.route_to_holders(order);
-  route.plan = [this, plan = std::move(route.plan)](const auto& runs, const auto& avoid) {
+  route.plan = [this, plan = std::move(route.plan)](const auto& runs, const auto& unwanted) {
     layout_with_table();
-    return plan(runs, avoid);
+    return plan(runs, unwanted);
   };
   Page page =
       join_pages(*order.round, joined, request.keys, (co_await gather_all(order, route)).tiles);

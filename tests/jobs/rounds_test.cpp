@@ -173,6 +173,38 @@ TEST(Scheduling, ASlowNodeComesToGetLessOfEachScan) {
   EXPECT_LT(times.back(), times[2] * 4 / 5);
 }
 
+TEST(Scheduling, ANodeThatFallsBehindGivesItsSharesBackUnstarted) {
+  JobCluster cluster({.nodes = 9, .ranges = 90, .accounts = 900, .records_per_account = 10});
+  cluster.set_time_per_record(10us);
+  const auto slowest_of_many = [&] {
+    std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> jobs;
+    for (size_t i = 0; i < 27; ++i) {
+      jobs.push_back(cluster.start(i % 9, {JobCluster::round()}));
+    }
+    Duration slowest{};
+    for (const auto& job : jobs) {
+      EXPECT_EQ(cluster.check(cluster.wait(job)).statistics.dropped, 0);
+      slowest = std::max(slowest, job->value().time);
+    }
+    return slowest;
+  };
+  slowest_of_many();
+  const Duration even = slowest_of_many();
+  const ProbeCount given_back("jobs.piece_given_back");
+  cluster.node(4).executor.time_per_record *= 3;
+  EXPECT_LT(slowest_of_many(), even * 3 / 2);
+  EXPECT_GT(given_back(), 0);
+}
+
+TEST(Rounds, AHolderKeepsTheCodeThatAnotherNodeCompiled) {
+  JobCluster cluster({});
+  cluster.set_time_per_record(10us);
+  cluster.scan(0);
+  cluster.scan(0);
+  cluster.scan(1);
+  EXPECT_EQ(cluster.node(1).executor.compilations, 0);
+}
+
 TEST(Scheduling, AShortJobPassesLongOnes) {
   JobCluster cluster({.nodes = 3, .ranges = 100, .accounts = 1000});
   cluster.set_time_per_record(100us);
