@@ -7,6 +7,7 @@
 #include "runtime/float_sum.h"
 #include "runtime/group_index.h"
 #include "runtime/leaders.h"
+#include "runtime/sealed_carry.h"
 
 namespace chunkwise {
 namespace {
@@ -30,7 +31,7 @@ class PieceRunner {
         columns_(program.columns()),
         position_(piece.interval.begin),
         seed_(piece.seed ? decode<Seed>(*piece.seed) : guess()),
-        carry_(seed_.carry),
+        carry_(unseal(seed_.carry)),
         kept_(arguments.outputs.empty() ? keeping : Keeping(), piece.keys) {}
 
   std::vector<Link> run() {
@@ -42,7 +43,7 @@ class PieceRunner {
     for (const Checkpoint& target : seed_.targets) {
       if (done() || !piece_.interval.contains(target.at)) break;
       run_section(target.at, kUnlimited);
-      if (!stopped_ && carry_ == target.carry) {
+      if (!stopped_ && carry_ == unseal(target.carry)) {
         CW_PROBE("repair rejoined a guess");
         return finish();
       }
@@ -277,7 +278,16 @@ class PieceRunner {
       drop_stragglers(arguments_.inputs.sinks, link.calls);
       check_sizes(arguments_.inputs.sinks, link.calls);
     }
+    seal_carries();
     return std::move(links_);
+  }
+
+  void seal_carries() {
+    std::vector<Value> carry = seal(seed_.carry);
+    for (Link& link : links_) {
+      link.carry_in = std::move(carry);
+      carry = link.carry_out = seal(std::move(link.carry_out));
+    }
   }
 
   // Null if the second round has no guesses for this sum, which then stays listed.

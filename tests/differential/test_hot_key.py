@@ -37,6 +37,13 @@ SPLITTABLE = {
         while window[0] < t.ts - 300:
             window.popleft()
         n += len(window) > 100""",
+    "two long windows, one of them bounded": """
+        times, amounts = state.setdefault(t.k, (deque(), deque(maxlen=250)))
+        times.append(t.ts)
+        amounts.append(t.x)
+        while times[0] < t.ts - 400:
+            times.popleft()
+        n += len(times) + (amounts[0] > t.x)""",
     "streak": """
         run = run + 1 if t.declined and t.k == previous else 0
         previous = t.k
