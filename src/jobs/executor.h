@@ -35,7 +35,6 @@ class JobLink {
   virtual Task<Page> read_page(PageRequest request) = 0;
   virtual exchange::Space& space() = 0;
   virtual JobMemory memory() = 0;
-  virtual size_t nodes() const { return 1; }  // In the cluster.
   virtual Task<> take_result(ResultPart part) = 0;
 };
 

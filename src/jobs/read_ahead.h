@@ -18,7 +18,6 @@ class ReadAhead final : public JobLink {
   Task<Page> read_page(PageRequest request) override;
   exchange::Space& space() override { return link_.space(); }
   JobMemory memory() override { return link_.memory(); }
-  size_t nodes() const override { return link_.nodes(); }
   Task<> take_result(ResultPart part) override { return link_.take_result(std::move(part)); }
 
  private:

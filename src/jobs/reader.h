@@ -33,7 +33,6 @@ class Reader final : public JobLink {
             memory_is_scarce_};
   }
 
-  size_t nodes() const override { return context_.view.layout().nodes().size(); }
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
 
   // False if that was known.

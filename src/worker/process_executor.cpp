@@ -19,9 +19,6 @@ namespace {
 constexpr size_t kIdleWorkersPerSlot = 4;
 // So that a few collections that are not held fit in the driver, whatever the limit.
 constexpr uint64_t kMemoryPerEntry = 2048;
-// An exchange costs every node something, so a larger cluster sends the driver more before it
-// holds.
-constexpr size_t kNodesOfSmallCluster = 4;
 constexpr uint64_t kFewEntries = 64;
 
 // glibc picks among variants of exp, log and others by what the processor has, and their last bits
@@ -101,7 +98,7 @@ class ProcessExecutor final : public Executor {
     MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
     seat.take(*driver, /*fresh=*/true);
     const uint64_t hold_above =
-        std::min(settings_.hold_above * std::max<size_t>(1, link.nodes() / kNodesOfSmallCluster),
+        std::min(settings_.hold_above,
                  link.memory().scarce ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
     Result<JobOutcome> outcome = co_await attempt(
         serve(*driver, {request, link.schema(), hold_above, settings_.job_memory_bytes}, link));

@@ -9,8 +9,7 @@ void WorkerSettings::declare(Settings& settings) {
   settings.add("job_memory_bytes", job_memory_bytes,
                "The most memory that one job may use on one node.", 1 << 20);
   settings.add("hold_above", hold_above,
-               "A dict, set or list with more entries than this, for every four nodes, stays in "
-               "the cluster if it can.");
+               "A dict, set or list with more entries than this stays in the cluster if it can.");
   settings.add(
       "kept_addend_bytes", kept_addend_bytes,
       "Memory, for each worker, in which float sums keep their addends to spare a second scan.");
