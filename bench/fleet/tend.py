@@ -32,7 +32,7 @@ def roles_of(counters: Entry) -> set[str]:
     for_itself = heading and not count("jobs.run_in_cell", "serving")
     has = {
         "leader": counters["leads_log"],
-        "relay": count("ingest.pull", "serving") > 1,
+        "relay": counters["is_relay"],
         "intake": count("log.propose", "calling"),
         "head": heading,
         "driver": count("jobs.run_in_cell", "calling") or for_itself,

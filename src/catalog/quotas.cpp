@@ -1,6 +1,8 @@
 #include "catalog/quotas.h"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 namespace chunkwise::catalog {
 namespace {
@@ -20,6 +22,51 @@ Quotas::Quotas(std::span<const Demand> groups, std::vector<double> backlog, doub
   for (int sweep = 0; sweep < kSweeps; ++sweep) {
     for (size_t group = 0; group < groups.size(); ++group) {
       pour(groups[group].cost, quotas_[group], backlog);
+    }
+  }
+  concentrate();
+}
+
+// Each quota becomes a piece, with its fixed costs and its own result. Groups and holders are the
+// vertices of a graph whose edges are the quotas. Moving work round a cycle changes nobody's total
+// and empties one edge, so what is left is a forest: under two quotas for each holder, not three.
+void Quotas::concentrate() {
+  struct Vertex {
+    std::optional<size_t> parent;
+    double* edge = nullptr;  // To the parent.
+  };
+  std::vector<Vertex> forest(quotas_.size() + slack_.size());
+  const auto make_root = [&](size_t vertex) {
+    Vertex reversed;
+    for (std::optional at = vertex; at;) {
+      const Vertex old = std::exchange(forest[*at], reversed);
+      reversed = {at, old.edge};
+      at = old.parent;
+    }
+  };
+  std::vector<size_t> path;
+  for (size_t group = 0; group < quotas_.size(); ++group) {
+    for (Quota& quota : quotas_[group]) {
+      if (quota.left <= 0) continue;
+      make_root(group);
+      path = {quotas_.size() + quota.holder};
+      while (const auto parent = forest[path.back()].parent) {
+        path.push_back(*parent);
+      }
+      if (path.back() == group) {
+        // This quota grows, so the path's first edge shrinks, its second grows, and so on.
+        size_t least = 0;
+        for (size_t i = 0; i + 1 < path.size(); i += 2) {
+          if (*forest[path[i]].edge < *forest[path[least]].edge) least = i;
+        }
+        const double moved = *forest[path[least]].edge;
+        for (size_t i = 0; i + 1 < path.size(); ++i) {
+          *forest[path[i]].edge += i % 2 == 0 ? -moved : moved;
+        }
+        quota.left += moved;
+        forest[path[least]] = {};
+      }
+      forest[group] = {path.front(), &quota.left};
     }
   }
 }

@@ -31,6 +31,8 @@ class Quotas {
 
   static void pour(double cost, std::vector<Quota>& quotas, std::vector<double>& level);
 
+  void concentrate();
+
   std::vector<std::vector<Quota>> quotas_;  // By group.
   std::vector<double> slack_;               // By holder.
 };

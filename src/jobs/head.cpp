@@ -12,30 +12,34 @@ using catalog::ChunkSize;
 // node gets none of a round only when it is this far behind the others.
 constexpr double kTellingBacklogSeconds = 0.4;
 
-using Weigh = std::function<double(const KeyInterval&)>;
+constexpr size_t kRememberedJobs = 256;
+
+// The chunk for these keys, of that size and with those holders.
+using MakeChunk = std::function<Chunk(ChunkSize, const KeyInterval&, catalog::Holders)>;
 
 // One chunk for `keys`, held by the nodes that hold all of it, and under it one for each range.
 void add_uncut(std::vector<Chunk>& chunks, const std::vector<const Range*>& ranges,
-               const KeyInterval& keys, const Weigh& weigh) {
+               const KeyInterval& keys, const MakeChunk& make) {
   if (ranges.size() > 1) {
     catalog::Holders common = holders_of(*ranges.front());
     for (const Range* range : ranges) {
       std::erase_if(common, [&](auto node) { return range->holder(NodeId{node}) == nullptr; });
     }
-    chunks.push_back({ChunkSize::kSpan, keys, weigh(keys), std::move(common)});
+    chunks.push_back(make(ChunkSize::kSpan, keys, std::move(common)));
   }
   for (const Range* range : ranges) {
     const KeyInterval part = range->keys.intersect(keys);
-    chunks.push_back({ChunkSize::kRange, part, weigh(part), holders_of(*range)});
+    chunks.push_back(make(ChunkSize::kRange, part, holders_of(*range)));
   }
 }
 
 // A catalog whose chunks are the stretches from one seed to the next.
 catalog::Catalog catalog_between_seeds(const Layout& layout, const Order& order,
-                                       const std::vector<KeyInterval>& runs, const Weigh& weigh) {
+                                       const std::vector<KeyInterval>& runs,
+                                       const MakeChunk& make) {
   std::vector<Chunk> chunks;
   const auto add = [&](const KeyInterval& keys) {
-    add_uncut(chunks, layout.ranges_in(order.round->table, keys), keys, weigh);
+    add_uncut(chunks, layout.ranges_in(order.round->table, keys), keys, make);
   };
   const auto& seeds = order.share.seeds;
   for (KeyInterval rest : runs) {
@@ -113,7 +117,26 @@ Task<Answer> HeadRole::run(Order order) {
     }
     handicaps_.observe(times);
   }
+  if (was_shared_out) note_runners(order.round->job, answer);
   co_return answer;
+}
+
+void HeadRole::note_runners(JobId job, const Answer& answer) {
+  if (!runners_.contains(job)) remembered_.push_back(job);
+  std::map<Key, NodeId>& runners = runners_[job] = {};
+  for (const catalog::Tile& tile : answer.tiles) {
+    if (!tile.nodes.empty()) runners[tile.partial.interval.begin] = NodeId{tile.nodes.front()};
+  }
+  if (remembered_.size() <= kRememberedJobs) return;
+  runners_.erase(remembered_.front());
+  remembered_.pop_front();
+}
+
+NodeId HeadRole::last_to_run(JobId job, const Key& key) const {
+  const auto runners = runners_.find(job);
+  if (runners == runners_.end()) return {};
+  const auto after = runners->second.upper_bound(key);
+  return after == runners->second.begin() ? NodeId{} : std::prev(after)->second;
 }
 
 Task<> HeadRole::recall(NodeId node, uint64_t ticket) {
@@ -162,12 +185,17 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   policy.backlog = head_starts(round, keys);
   catalog::Cover cover;
   if (round.keep_cuts) {
-    const Weigh weigh = [&](const KeyInterval& stretch) {
-      if (round.page_records > 0) return 0.0;
-      return predict_cost(catalog_of(round.table)->get(), keys.intersect(stretch));
+    const MakeChunk make = [&](ChunkSize size, const KeyInterval& stretch,
+                               catalog::Holders holders) {
+      if (round.page_records > 0) return Chunk{size, stretch, 0, std::move(holders)};
+      // The node that ran these keys before has them in its caches, and may have kept its addends.
+      const catalog::Holder last = last_to_run(round.job, stretch.begin).value;
+      if (std::ranges::count(usable(holders, unwanted), last) > 0) holders = {last};
+      const double cost = predict_cost(catalog_of(round.table)->get(), keys.intersect(stretch));
+      return Chunk{size, stretch, cost, std::move(holders)};
     };
     cover =
-        plan_cover(catalog_between_seeds(context_.view.layout(), order, runs, weigh), keys, policy);
+        plan_cover(catalog_between_seeds(context_.view.layout(), order, runs, make), keys, policy);
   } else {
     cover = plan_cover(catalog_of(round.table)->get(), keys, policy);
   }

@@ -3,6 +3,8 @@
 // node's thread only.
 #pragma once
 
+#include <deque>
+
 #include "catalog/planner.h"
 #include "jobs/cell_catalog.h"
 #include "jobs/gather.h"
@@ -39,6 +41,8 @@ class HeadRole {
  private:
   Task<Answer> serve(Order order);
   Task<> recall(NodeId node, uint64_t ticket);
+  void note_runners(JobId job, const Answer& answer);
+  NodeId last_to_run(JobId job, const Key& key) const;
   Assignments plan(const Order& order, const std::vector<KeyInterval>& runs,
                    const Unwanted& unwanted);
   std::map<catalog::Holder, double> head_starts(const Round& round, const KeySet& keys);
@@ -50,6 +54,10 @@ class HeadRole {
   HolderRole& holder_;
   std::map<TableId, std::shared_ptr<CellCatalog>> catalogs_;
   Handicaps handicaps_;
+  // For the latest jobs, oldest first: who ran the keys from each one on, when they were shared
+  // out.
+  std::deque<JobId> remembered_;
+  std::map<JobId, std::map<Key, NodeId>> runners_;
   Service service_;
 };
 

@@ -32,6 +32,9 @@ constexpr uint64_t kReadInPlaceRecords = 16;
 // memory.
 constexpr uint64_t kEarlyMergeBytes = 2 << 20;
 constexpr uint64_t kMemoryPerEarlyMerge = 64;
+// A quick scan must not pass others as a lookup does. It would do so on some nodes and not on
+// others, and a round waits for the node on which it comes last.
+constexpr double kQueuedSecondsPerRecord = 40e-9;
 
 struct Wanted {
   KeyInterval keys;
@@ -265,6 +268,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
     work.trace->cost += planned.cost;
     work.total += context_.programs.predict(round, planned.cost);
   }
+  work.total = std::max(work.total, from_seconds(work.trace->cost * kQueuedSecondsPerRecord));
   answer.plan_seconds = to_seconds(context_.env.now() - planning);
 
   std::vector<Task<>> lanes;

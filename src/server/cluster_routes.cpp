@@ -123,11 +123,14 @@ Task<HttpResponse> status(ApiCall& call) {
 Task<HttpResponse> node_counters(ApiCall& call) {
   RealEnv& env = call.context.env;
   const RpcStatistics& rpc = env.rpc().statistics();
+  const ClusterView& view = call.context.store.view();
   co_return json_response({{"address", env.address()},
-                           {"id", call.context.store.view().self().value},
-                           {"epoch", call.context.store.view().epoch().value},
-                           {"cell", call.context.store.view().cell().value},
+                           {"id", view.self().value},
+                           {"epoch", view.epoch().value},
+                           {"cell", view.cell().value},
                            {"leads_log", call.context.store.member().is_leader()},
+                           {"is_relay", view.layout().cells().contains(view.cell()) &&
+                                            view.monitor_of(view.cell()) == view.self()},
                            {"peer_connections", env.peer_connections()},
                            {"messages_sent", rpc.messages_sent},
                            {"messages_received", rpc.messages_received},

@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "catalog/quotas.h"
 #include "catalog/support.h"
 
 namespace chunkwise::catalog {
@@ -122,6 +123,30 @@ TEST(Planner, GivesEachHolderOneRunOfRangesThatAllHold) {
   const Cover cover = plan_cover(Catalog(chunks), KeySet(interval(0, 200'000)), {});
   ASSERT_EQ(cover.size(), 3);
   EXPECT_GT(cover[0].chunks[static_cast<size_t>(ChunkSize::kSpan)], 0);
+}
+
+TEST(Quotas, EvenTotalsNeedFewerThanTwoQuotasForEachHolder) {
+  constexpr size_t kHolders = 32;
+  std::vector<Quotas::Demand> groups;
+  for (size_t i = 0; i < kHolders; ++i) {
+    groups.push_back(
+        {100.0 + static_cast<double>(i % 3), {i, (i + 1) % kHolders, (i + 7) % kHolders}});
+  }
+  const Quotas quotas(groups, std::vector<double>(kHolders), 0);
+  std::vector<double> totals(kHolders);
+  size_t used = 0;
+  for (size_t group = 0; group < kHolders; ++group) {
+    double shared = 0;
+    for (const size_t holder : groups[group].holders) {
+      const double room = quotas.room(group, holder);
+      used += room > 0 ? 1 : 0;
+      shared += room;
+      totals[holder] += room;
+    }
+    EXPECT_NEAR(shared, groups[group].cost, 1e-6);
+  }
+  EXPECT_LT(used, 2 * kHolders);
+  EXPECT_LT(std::ranges::max(totals), 102);
 }
 
 TEST(Planner, GivesASmallJobToTheNearestHolderInOnePiece) {

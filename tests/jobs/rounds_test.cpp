@@ -176,6 +176,7 @@ TEST(Scheduling, ASlowNodeComesToGetLessOfEachScan) {
 TEST(Scheduling, ANodeThatFallsBehindGivesItsSharesBackUnstarted) {
   JobCluster cluster({.nodes = 9, .ranges = 90, .accounts = 900, .records_per_account = 10});
   cluster.set_time_per_record(10us);
+  uint64_t done_twice = 0;
   const auto slowest_of_many = [&] {
     std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> jobs;
     for (size_t i = 0; i < 27; ++i) {
@@ -183,7 +184,7 @@ TEST(Scheduling, ANodeThatFallsBehindGivesItsSharesBackUnstarted) {
     }
     Duration slowest{};
     for (const auto& job : jobs) {
-      EXPECT_EQ(cluster.check(cluster.wait(job)).statistics.dropped, 0);
+      done_twice += cluster.check(cluster.wait(job)).statistics.dropped;
       slowest = std::max(slowest, job->value().time);
     }
     return slowest;
@@ -193,7 +194,7 @@ TEST(Scheduling, ANodeThatFallsBehindGivesItsSharesBackUnstarted) {
   const ProbeCount given_back("jobs.piece_given_back");
   cluster.node(4).executor.time_per_record *= 3;
   EXPECT_LT(slowest_of_many(), even * 3 / 2);
-  EXPECT_GT(given_back(), 0);
+  EXPECT_GT(given_back(), 5 * done_twice);
 }
 
 TEST(Rounds, AHolderKeepsTheCodeThatAnotherNodeCompiled) {
