@@ -202,6 +202,23 @@ std::vector<Log> find_logs(const Split& split, const IndexSet& state, const Inde
   return logs;
 }
 
+void foresee_size(Log& log, const Program& program, const Arguments& arguments) {
+  const auto keeps_all = [&](SinkIndex sink) { return program.sinks[sink].fold == Fold::kAll; };
+  const auto follows_leading_key = [&](SinkIndex sink) {
+    return std::ranges::any_of(std::span(arguments[sink]).first(program.sinks[sink].keys),
+                               &Argument::is_leading_key);
+  };
+  log.grows_steadily = std::ranges::any_of(log.sinks, follows_leading_key);
+  bool may_skip = false;
+  for (const Instruction& step : program.functions[program.body].body) {
+    log.has_call_per_row |= !may_skip && step.op == Op::kEmit &&
+                            std::ranges::count(log.sinks, step.index) != 0 &&
+                            (keeps_all(step.index) ||
+                             (follows_leading_key(step.index) && program.schema.key.size() == 1));
+    for_each_within(step, [&](const Instruction& inner) { may_skip |= inner.op == Op::kReturn; });
+  }
+}
+
 Access access_of(const Function& handler, VariableIndex variable) {
   const Origins origins(handler);
   Access access;

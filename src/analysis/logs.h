@@ -43,6 +43,9 @@ bool holds_code(const Type& type);
 // variables that the driver changes after the replay.
 std::vector<Log> find_logs(const Split& split, const IndexSet& state, const IndexSet& excluded);
 
+// Fills in what the log's size can be foreseen by.
+void foresee_size(Log& log, const Program& program, const Arguments& arguments);
+
 // The variables that a function loads or stores itself.
 IndexSet variables_in(const Function& function);
 

@@ -109,7 +109,10 @@ struct Log {
   bool has_entries = false;
   bool may_hold = false;  // Its first variable.
   bool is_large = false;  // Likewise.
-  Leaders leaders;        // Of its one sink, unless the pass stops.
+  // These two only help to foresee its size. Its calls grow in step with the rows that are read;
+  bool grows_steadily = false;
+  bool has_call_per_row = false;  // it keeps at least one for each.
+  Leaders leaders;                // Of its one sink, unless the pass stops.
 };
 
 // The source is joined with these columns of a held variable, at its leading key.

@@ -247,6 +247,7 @@ IndexSet add_logs(Split& split, Basis basis, Plan& plan) {
       if (!choice) continue;
       if (!log.is_folded) remark_on(*choice, log, split);
     }
+    foresee_size(log, loop.program, shared->arguments);
     plan.logs.push_back(std::move(log));
   }
   shared->tangled = split.logged;

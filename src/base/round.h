@@ -113,6 +113,8 @@ class TableLink {
   virtual const Schema& schema() const = 0;
   virtual RoundResult run_round(const RoundRequest& request) = 0;
   virtual Page read_page(const PageRequest& request) = 0;
+  // About how many records it has; zero if that is not known.
+  virtual uint64_t rough_size() const { return 0; }
   // Null if nothing can be kept in the cluster.
   virtual ScratchSpace* scratch() { return nullptr; }
 };

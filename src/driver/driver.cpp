@@ -31,6 +31,7 @@ class InterruptingLink : public TableLink {
 
   RoundResult run_round(const RoundRequest& request) override { return link_.run_round(request); }
 
+  uint64_t rough_size() const override { return link_.rough_size(); }
   ScratchSpace* scratch() override { return link_.scratch(); }
 
   Page read_page(const PageRequest& request) override {

@@ -8,6 +8,7 @@
 #include "analysis/plan.h"
 #include "cpython/convert.h"
 #include "driver/scratch_link.h"
+#include "driver/sieves.h"
 #include "runtime/outputs.h"
 
 namespace chunkwise {
@@ -68,6 +69,8 @@ struct Holding {
 
   // What the job's earlier passes have found too large, by their programs.
   std::map<Bytes, Misfit>* lessons = nullptr;
+  Sieves* sieves = nullptr;
+  bool reads_again = false;  // The job seems to make more passes over its table.
 };
 
 }  // namespace chunkwise

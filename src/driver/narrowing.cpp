@@ -41,9 +41,14 @@ std::optional<Value> as_column_value(ColumnType type, py::handle object) {
   return std::nullopt;
 }
 
-// The values that `condition` compares with, encoded as keys and sorted.
-std::optional<std::vector<Key>> operands_of(const Condition& condition, const Schema& schema,
-                                            Interpreter& interpreter) {
+struct Operand {
+  Key key;
+  Value value;
+};
+
+// The values that `condition` compares with, sorted.
+std::optional<std::vector<Operand>> operands_of(const Condition& condition, const Schema& schema,
+                                                Interpreter& interpreter) {
   py::object operands = interpreter.call(condition.value);
   PyObject* raw = operands.ptr();
   if (condition.relation != "in") {
@@ -54,31 +59,34 @@ std::optional<std::vector<Key>> operands_of(const Condition& condition, const Sc
   }
   const ColumnType type = schema.columns[condition.column].type;
   const Schema alone{.columns = {{"", type}}, .key = {0}};
-  std::vector<Key> keys;
+  std::vector<Operand> keys;
   for (const py::handle operand : operands) {
     const auto value = as_column_value(type, operand);
     if (!value) return std::nullopt;
     const Field field = value->as_field();
-    keys.push_back(make_key(alone, std::span(&field, 1)));
+    keys.push_back({make_key(alone, std::span(&field, 1)), *value});
   }
-  std::ranges::sort(keys);
+  std::ranges::sort(keys, {}, &Operand::key);
   return keys;
 }
 
-void apply(const Condition& condition, const std::vector<Key>& operands, const Schema& schema,
+void apply(const Condition& condition, const std::vector<Operand>& operands, const Schema& schema,
            Narrowing& narrowing) {
   if (operands.empty()) {
     narrowing.keys = {};
     return;
   }
   ColumnBounds bounds{condition.column};
-  if (!condition.relation.starts_with('<')) bounds.low = operands.front();
-  if (!condition.relation.starts_with('>')) bounds.high = operands.back();
+  if (!condition.relation.starts_with('<')) bounds.low = operands.front().key;
+  if (!condition.relation.starts_with('>')) bounds.high = operands.back().key;
   if (condition.column != schema.key.front()) {
+    narrowing.limits.push_back({condition.column, bounds.low ? operands.front().value : Value(),
+                                bounds.high ? operands.back().value : Value()});
     narrowing.bounds.push_back(std::move(bounds));
   } else if (condition.relation == "in" && operands.size() <= kMaxSeeks) {
     std::vector<KeyInterval> members;
-    std::ranges::transform(operands, std::back_inserter(members), KeyInterval::with_prefix);
+    std::ranges::transform(operands, std::back_inserter(members), KeyInterval::with_prefix,
+                           &Operand::key);
     narrowing.keys = narrowing.keys.intersect(KeySet(std::move(members)));
   } else {
     narrowing.keys = narrowing.keys.intersect(

@@ -23,6 +23,10 @@ constexpr uint64_t kExpectedPieces = 16;
 // Merging a group that is never replayed costs this many times less.
 constexpr uint64_t kUnreplayedPerCall = 16;
 constexpr uint64_t kGroupsWorthAGuess = 1024;
+// A piece gives up on a log after this share of its limit, if it is set to pass that this many
+// times.
+constexpr uint64_t kTrialsInLimit = 32;
+constexpr uint64_t kSafetyOfForecast = 2;
 
 bool has_sink(const Log& log, SinkIndex sink) {
   return std::ranges::count(log.sinks, sink) != 0;
@@ -84,8 +88,10 @@ Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathere
     Outlet& outlet = outlets_.emplace_back(Outlet{.log = &log, .is_forced = log.must_stay});
     outlet.leaders = log.leaders;
     outlet.leaders.guess_from = std::min(kGroupsWorthAGuess, Holding::threshold / kExpectedPieces);
+    outlet.is_forced |= log.has_call_per_row && log.leaders.count == 0 && id_of(source) &&
+                        source.rough_size() > most_rows_of(log);
     // A stage that follows an exchange is dear to run twice, and has no folds to spoil.
-    if (log.must_stay || plan.stride != 0) find_route(outlet);
+    if (outlet.is_forced || plan.stride != 0) find_route(outlet);
   }
   const auto* const lessons = context.holding.lessons;
   if (outlets_.empty() || lessons == nullptr || lessons->empty()) return;
@@ -117,14 +123,23 @@ Program Outlets::program() const {
   return program;
 }
 
-void Outlets::configure(RoundArguments& arguments) const {
+bool Outlets::writes_rows() const {
+  return std::ranges::any_of(outlets_, [](const Outlet& each) { return each.route.has_value(); });
+}
+
+void Outlets::configure(RoundArguments& arguments, uint64_t records) const {
   std::vector<SinkOptions>& options = arguments.inputs.sinks;
   for (const SinkIndex sink : plan_.limited) {
     if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = !plan_.filter});
   }
   for (const Outlet& outlet : outlets_) {
     for (const SinkIndex sink : outlet.log->sinks) {
-      if (outlet.is_limited) options[sink].most_rows = most_rows_of(*outlet.log);
+      if (!outlet.is_limited) break;
+      const uint64_t most = options[sink].most_rows = most_rows_of(*outlet.log);
+      if (!outlet.log->grows_steadily || outlet.route || outlet.leaders.count > 0 || records == 0)
+        continue;
+      options[sink].trial_rows = most / kTrialsInLimit;
+      options[sink].most_per_record = double(kSafetyOfForecast * most) / double(records);
     }
     if (outlet.leaders.count > 0) {
       SinkOptions& own = options[outlet.log->sinks[0]];

@@ -46,7 +46,9 @@ class Outlets {
 
   // The plan's, with folds that keep enough for any later stage.
   Program program() const;
-  void configure(RoundArguments& arguments) const;
+  bool writes_rows() const;
+  // The rounds will read about this many `records`, or else that is zero.
+  void configure(RoundArguments& arguments, uint64_t records) const;
   // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
 

@@ -66,7 +66,7 @@ class Pass {
   // Returns the records that a filter picked.
   std::vector<py::object> finish(PassStage& stage) {
     const Link& link = stage.link();
-    report(link, stage.verdict());
+    report(stage.records(), stage.verdict());
     std::vector<py::object> picked;
     if (plan_->filter) {
       for (size_t row = 0; link.records > 0 && row < link.calls[0].size(); ++row) {
@@ -80,9 +80,9 @@ class Pass {
     return picked;
   }
 
-  void report(const Link& link, const Verdict& verdict) {
+  void report(uint64_t records, const Verdict& verdict) {
     PassReceipt& receipt = context_.receipt;
-    receipt.records += link.records;
+    receipt.records += records;
     receipt.reason = plan_->mode == Mode::kParallel ? verdict.why_partly : plan_->reason;
     receipt.mode = plan_->mode == Mode::kParallel && receipt.reason.empty() ? "parallel" : "partly";
     const std::string& not_native = receipt.statistics.not_native;

@@ -23,12 +23,16 @@ class ScratchLink final : public TableLink {
   // This source with one more side (see Side). `side` has none of its own.
   Ptr join(const ScratchLink& side, std::vector<ColumnIndex> columns) const;
 
+  // This source, which is the job's table with any sides, but with the records of `part`.
+  Ptr narrowed_to(const ScratchLink& part, ColumnPlaces places) const;
+
   // Zeros for the job's own table.
   const ScratchTable& table() const { return table_; }
 
   const Schema& schema() const override { return schema_; }
   RoundResult run_round(const RoundRequest& request) override;
   Page read_page(const PageRequest& request) override;
+  uint64_t rough_size() const override { return table_.id ? table_.rows : job_.rough_size(); }
   ScratchSpace* scratch() override { return job_.scratch(); }
 
  private:

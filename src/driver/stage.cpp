@@ -86,10 +86,13 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
   const Narrowing narrowing = narrow(plan_, keys, interpreter_);
   const std::map<Key, Seed> seeds = plan_.totals ? prefix_seeds(narrowing) : std::map<Key, Seed>();
   Outlets outlets(plan_, table_, source_, context_);
+  if (may_sift()) context_.holding.sieves->count_pass(narrowing);
   while (true) {
-    Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table_,
-                  interpreter_, context_.definitions, context_.receipt);
-    outlets.configure(rounds.arguments());
+    const ScratchLink::Ptr sifted = sift(narrowing, outlets);
+    TableLink& table = sifted ? *sifted : table_;
+    Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table, interpreter_,
+                  context_.definitions, context_.receipt);
+    outlets.configure(rounds.arguments(), narrowing.keys == KeySet::all() ? table.rough_size() : 0);
     try {
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
@@ -104,6 +107,22 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
       outlets.adapt(misfit);
     }
   }
+}
+
+bool PassStage::may_sift() const {
+  const auto* const scratch = dynamic_cast<const ScratchLink*>(&table_);
+  return context_.may_regroup && context_.holding.sieves != nullptr &&
+         (scratch != nullptr ? !scratch->table().id : &table_ == context_.holding.job);
+}
+
+// Null if the rounds must read the table itself.
+ScratchLink::Ptr PassStage::sift(const Narrowing& narrowing, const Outlets& outlets) {
+  if (!may_sift()) return nullptr;
+  const Sieve* const sieve = context_.holding.sieves->find(
+      narrowing, plan_.program.columns(), outlets.writes_rows() || joined_, context_);
+  sifted_out_ = sieve != nullptr ? sieve->left_out : 0;
+  if (sieve == nullptr) return nullptr;
+  return (joined_ ? joined_ : ScratchLink::of(table_))->narrowed_to(*sieve->table, sieve->places);
 }
 
 // Runs the totals, and scans them on a copy of the state to get each piece's true carry.
@@ -293,7 +312,7 @@ void PassStage::commit() {
 void PassStage::judge(uint64_t serial_records) {
   // Whatever the weights, listing an addend for most records is work for each in one place.
   const bool lists_most = std::ranges::any_of(link_.calls, [&](const CallTable& table) {
-    return table.addend_rows.size() >= link_.records / 2;
+    return table.addend_rows.size() >= records() / 2;
   });
   const bool is_logged = std::ranges::any_of(plan_.logs, [&](const Log& log) {
     return !log.is_folded && !link_.calls.empty() && link_.calls[log.sinks[0]].size() > 0;
@@ -301,7 +320,7 @@ void PassStage::judge(uint64_t serial_records) {
   const uint64_t work = replay_work(link_.calls);
   if (serial_records > link_.records / 2) {
     verdict_.why_partly = "its carried state never forgets, so the pieces ran one after another";
-  } else if (work >= kNoticeableRecords && (lists_most || is_logged || work >= link_.records / 2)) {
+  } else if (work >= kNoticeableRecords && (lists_most || is_logged || work >= records() / 2)) {
     verdict_.why_partly = "it keeps something for most records, which the driver puts together";
   }
   verdict_.is_native = link_.native_records * 2 >= link_.records;

@@ -35,6 +35,10 @@ class PassStage {
   void commit();
 
   const Link& link() const { return link_; }
+  // With those that a sieve spared it from reading.
+  uint64_t records() const {
+    return link_.records + (link_.end == LinkEnd::kStop ? 0 : sifted_out_);
+  }
   const Verdict& verdict() const { return verdict_; }
   std::vector<py::object>& variables() { return variables_; }
 
@@ -50,6 +54,8 @@ class PassStage {
   };
 
   std::vector<GatheredLog> run_rounds(const KeySet& keys);
+  bool may_sift() const;
+  ScratchLink::Ptr sift(const Narrowing& narrowing, const Outlets& outlets);
   std::map<Key, Seed> prefix_seeds(const Narrowing& narrowing);
   bool carries_more_than_totals() const;
   [[noreturn]] void throw_first_stop();
@@ -72,6 +78,7 @@ class PassStage {
   Interpreter interpreter_;
 
   Link link_;
+  uint64_t sifted_out_ = 0;
   Verdict verdict_;
   std::vector<Next> next_;
   std::vector<Made> made_;

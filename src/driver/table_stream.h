@@ -27,7 +27,8 @@ struct StreamContext {
   Setbacks& setbacks;
   std::vector<PassReceipt>& receipts;
   Explanation* explanation = nullptr;
-  mutable std::map<Bytes, Misfit> lessons;  // For Holding.
+  mutable std::map<Bytes, Misfit> lessons;  // For Holding, as is this:
+  mutable Sieves sieves;
 };
 
 std::unique_ptr<RecordStream> open_stream(const StreamContext& context);

@@ -43,7 +43,7 @@ Placement Placement::narrow(std::span<const KeyInterval> runs) const {
 }
 
 PlacedSource PlacedSource::narrow(std::span<const KeyInterval> runs) const {
-  PlacedSource kept{.inventory = inventory, .own_columns = own_columns};
+  PlacedSource kept{.inventory = inventory, .own_columns = own_columns, .places = places};
   if (table) kept.table = table->narrow(runs);
   for (const PlacedSide& side : sides) {
     kept.sides.push_back({side.placement.narrow(runs), side.columns});

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "exchange/in_place.h"
+#include "rows/rename.h"
 
 namespace chunkwise::exchange {
 namespace {
@@ -97,7 +98,8 @@ PlacedSource Space::place(const Source& source) const {
   }
   PlacedSource placed{inventory_};
   if (source.table) placed.table = placement_of(source.table);
-  placed.own_columns = (placed.table ? placed.table->schema : schema_).columns.size();
+  if (source.table) placed.places = source.places;
+  placed.own_columns = schema_of(placed).columns.size();
   for (const Side& side : source.sides) {
     placed.sides.push_back({placement_of(side.table), side.columns});
   }
@@ -106,6 +108,7 @@ PlacedSource Space::place(const Source& source) const {
 
 Schema Space::schema_of(const PlacedSource& source) const {
   Schema schema = source.table ? source.table->schema : schema_;
+  if (!source.places.empty()) schema = rows::rename(schema, source.places);
   for (const PlacedSide& side : source.sides) {
     schema = joined_schema(std::move(schema), side.placement.schema, side.columns);
   }

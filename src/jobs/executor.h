@@ -35,6 +35,7 @@ class JobLink {
   virtual Task<Page> read_page(PageRequest request) = 0;
   virtual exchange::Space& space() = 0;
   virtual JobMemory memory() = 0;
+  virtual uint64_t rough_size() { return 0; }  // As a TableLink's.
   virtual Task<> take_result(ResultPart part) = 0;
 };
 
@@ -53,8 +54,9 @@ struct RoundCode {
   PieceCode code;
   Bytes object;
   std::vector<ColumnBounds> bounds;
+  ColumnPlaces places;
 
-  CW_FIELDS(code, object, bounds)
+  CW_FIELDS(code, object, bounds, places)
 };
 
 struct PieceTask {

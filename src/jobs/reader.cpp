@@ -88,8 +88,9 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
     check_columns(joined, {&bounds.column, 1});
   }
   // Only the source's own blocks can be skipped.
-  std::erase_if(request.bounds,
-                [&](const ColumnBounds& bounds) { return bounds.column >= source.own_columns; });
+  std::erase_if(request.bounds, [&](const ColumnBounds& bounds) {
+    return bounds.column >= source.own_columns || !source.places.empty();
+  });
   const Time started = context_.env.now();
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
@@ -135,6 +136,7 @@ KeyInterval Reader::first_holding(const exchange::PlacedSource& source, const Ke
 }
 
 Task<Page> Reader::read_page(PageRequest request) {
+  request.source.places.clear();
   exchange::PlacedSource source = space_->place(request.source);
   const Schema joined = space_->schema_of(source);
   check_columns(joined, request.columns);

@@ -33,6 +33,7 @@ class Reader final : public JobLink {
             memory_is_scarce_};
   }
 
+  uint64_t rough_size() override { return head_.estimate_records(point_.table.id); }
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
 
   // False if that was known.

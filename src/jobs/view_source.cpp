@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "rows/join.h"
+#include "rows/rename.h"
 #include "storage/scanner.h"
 
 namespace chunkwise::jobs {
@@ -94,9 +95,13 @@ class JoinedViews final : public RecordSource {
 class ViewsWithSides final : public RecordSource {
  public:
   ViewsWithSides(std::vector<View> views, std::vector<ColumnBounds> bounds,
-                 std::vector<SideViews> sides) {
+                 std::vector<SideViews> sides, const ColumnPlaces& places) {
     Schema schema = sides.empty() ? Schema() : views.front().schema;
     sources_.push_back(std::make_unique<JoinedViews>(std::move(views), std::move(bounds), false));
+    if (!places.empty()) {
+      sources_.push_back(rows::rename(*sources_.back(), places));
+      if (!sides.empty()) schema = rows::rename(schema, places);
+    }
     for (SideViews& side : sides) {
       const Schema side_schema = side.views.front().schema;
       RecordSource& records = *sources_.back();
@@ -119,8 +124,9 @@ class ViewsWithSides final : public RecordSource {
 }  // namespace
 
 std::unique_ptr<RecordSource> open_views(std::vector<View> views, std::vector<ColumnBounds> bounds,
-                                         std::vector<SideViews> sides) {
-  return std::make_unique<ViewsWithSides>(std::move(views), std::move(bounds), std::move(sides));
+                                         std::vector<SideViews> sides, const ColumnPlaces& places) {
+  return std::make_unique<ViewsWithSides>(std::move(views), std::move(bounds), std::move(sides),
+                                          places);
 }
 
 }  // namespace chunkwise::jobs

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/record_source.h"
+#include "base/scratch.h"
 #include "storage/view.h"
 
 namespace chunkwise::jobs {
@@ -16,6 +17,7 @@ struct SideViews {
 
 // `views` are in key order and disjoint. A scan of keys that they lack throws kStale.
 std::unique_ptr<RecordSource> open_views(std::vector<View> views, std::vector<ColumnBounds> bounds,
-                                         std::vector<SideViews> sides);
+                                         std::vector<SideViews> sides,
+                                         const ColumnPlaces& places = {});
 
 }  // namespace chunkwise::jobs

@@ -18,8 +18,16 @@ struct SinkOptions {
   // More calls than this are too many for the driver (runtime/outputs.h).
   uint64_t most_rows = UINT64_MAX;
   Leaders leaders;
+  // A piece gives up on more calls than this, if they come at more than this rate.
+  uint64_t trial_rows = UINT64_MAX;
+  double most_per_record = 0;
 
-  CW_FIELDS(limit, ordered, most_rows, leaders)
+  bool is_too_many(uint64_t rows, uint64_t records) const {
+    return rows > most_rows ||
+           (rows > trial_rows && double(rows) > most_per_record * double(records));
+  }
+
+  CW_FIELDS(limit, ordered, most_rows, leaders, trial_rows, most_per_record)
 };
 
 class SinkFolder;

@@ -97,6 +97,10 @@ CallSighting sighting_of(SinkIndex sink, const CallTable& table) {
   return sighting;
 }
 
+uint64_t rows_of(const CallTable& table) {
+  return table.size() + table.addend_rows.size() / kAddendsPerRow;
+}
+
 bool has_nan(const ValueColumn& column) {
   if (column.integers() != nullptr) return false;
   if (const auto* floats = column.floats()) {
@@ -258,21 +262,22 @@ CallTable sorted_by(const CallTable& table, const ValueColumn& positions) {
   return sorted;
 }
 
-void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls) {
-  const auto rows = [&](SinkIndex sink) {
-    return calls[sink].size() + calls[sink].addend_rows.size() / kAddendsPerRow;
-  };
-  bool is_over = false;
-  for (SinkIndex sink = 0; sink < calls.size(); ++sink) {
-    is_over = is_over || rows(sink) > options[sink].most_rows;
-  }
-  if (!is_over) return;
+Misfit misfit_of(std::span<const SinkOptions> options, std::span<const CallTable> calls,
+                 uint64_t records) {
   Misfit misfit;
   for (SinkIndex sink = 0; sink < calls.size(); ++sink) {
     // One that is well on its way would only cost another round.
-    if (rows(sink) > options[sink].most_rows / 4) misfit.add(sighting_of(sink, calls[sink]));
+    if (options[sink].is_too_many(4 * rows_of(calls[sink]), records)) {
+      misfit.add(sighting_of(sink, calls[sink]));
+    }
   }
-  throw std::move(misfit);
+  return misfit;
+}
+
+void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls) {
+  for (SinkIndex sink = 0; sink < calls.size(); ++sink) {
+    if (rows_of(calls[sink]) > options[sink].most_rows) throw misfit_of(options, calls, UINT64_MAX);
+  }
 }
 
 }  // namespace chunkwise

@@ -90,6 +90,10 @@ std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Ou
 // The calls of a sink that is no sum, with `positions` for their ticks. Throws kCorrupt.
 CallTable sorted_by(const CallTable& table, const ValueColumn& positions);
 
+// Names the sinks whose calls from `records` are too many, or well on their way to that.
+Misfit misfit_of(std::span<const SinkOptions> options, std::span<const CallTable> calls,
+                 uint64_t records);
+
 // Throws Misfit if a table is past its SinkOptions::most_rows.
 void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls);
 

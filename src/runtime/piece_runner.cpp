@@ -199,21 +199,22 @@ class PieceRunner {
   bool gives_up_early(Engine& engine, const Progress& progress) {
     bool is_over = false;
     for (SinkIndex sink = 0; sink < early_limits_.size(); ++sink) {
-      is_over = is_over || engine.least_calls(sink) > early_limits_[sink].most_rows;
+      is_over = is_over || early_limits_[sink].is_too_many(engine.least_calls(sink), progress.records);
     }
     if (!is_over) return false;
     records_read_ += progress.records;
     const std::vector<SinkOptions> limits = std::exchange(early_limits_, {});
-    if (std::optional<Stretch> stretch = take(engine)) check_sizes(limits, stretch->calls);
+    if (std::optional<Stretch> stretch = take(engine)) {
+      throw misfit_of(limits, stretch->calls, progress.records);
+    }
     return true;
   }
 
   // Rows and leaders are taken out of a link only at its end.
   std::vector<SinkOptions> find_early_limits() const {
-    std::vector<SinkOptions> limits(program_.sinks.size());
+    std::vector<SinkOptions> limits = arguments_.inputs.sinks;
     for (SinkIndex sink = 0; sink < limits.size(); ++sink) {
-      const SinkOptions& options = arguments_.inputs.sinks[sink];
-      if (options.leaders.count == 0 && !has_output(sink)) limits[sink] = options;
+      if (limits[sink].leaders.count > 0 || has_output(sink)) limits[sink].most_rows = UINT64_MAX;
     }
     return limits;
   }

@@ -14,10 +14,16 @@ constexpr long kMostGrowthKibibytes = 48 << 10;
 
 class NodeLink final : public TableLink, public ScratchSpace {
  public:
-  NodeLink(Pipe& node, Schema schema) : node_(node), schema_(std::move(schema)) {}
+  NodeLink(Pipe& node, Schema schema, uint64_t size)
+      : node_(node), schema_(std::move(schema)), size_(size) {}
 
   const Schema& schema() const override { return schema_; }
-  RoundResult run_round(const RoundRequest& request) override { return ask<RoundResult>(request); }
+  uint64_t rough_size() const override { return size_; }
+  RoundResult run_round(const RoundRequest& request) override {
+    auto result = ask<RoundResult>(request);
+    size_ = result.table_records;
+    return result;
+  }
   Page read_page(const PageRequest& request) override { return ask<Page>(request); }
   ScratchSpace* scratch() override { return this; }
 
@@ -52,6 +58,7 @@ class NodeLink final : public TableLink, public ScratchSpace {
 
   Pipe& node_;
   Schema schema_;
+  uint64_t size_;
 };
 
 long peak_kibibytes() {
@@ -63,7 +70,7 @@ long peak_kibibytes() {
 void serve_one_job(Pipe& node) {
   auto start = decode<StartJob>(node.receive_now());
   hold_above(start.hold_above, start.memory_bytes);
-  NodeLink link(node, std::move(start.schema));
+  NodeLink link(node, std::move(start.schema), start.rough_size);
   const Bytes outcome = encode(
       FromDriver(run_job(start.request, link, [&](const ResultPart& part) { link.send(part); })));
   try {

@@ -60,8 +60,9 @@ struct StartJob {
   Schema schema;
   uint64_t hold_above = 0;
   uint64_t memory_bytes = UINT64_MAX;
+  uint64_t rough_size = 0;  // Of the table.
 
-  CW_FIELDS(request, schema, hold_above, memory_bytes)
+  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size)
 };
 
 // It has no answer.

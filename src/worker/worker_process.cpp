@@ -91,7 +91,7 @@ class WorkerProcess {
     });
     const Keeping keeping = keeping_for(request);
     const auto source =
-        jobs::open_views(std::move(request.views), round_.bounds, std::move(request.sides));
+        jobs::open_views(std::move(request.views), round_.bounds, std::move(request.sides), round_.places);
     PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
     return {pieces_.run(round_.code, round_.object, request.piece, *source, &writer, keeping),

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "rows/join.h"
+#include "rows/rename.h"
 #include "rows/sort.h"
 
 namespace chunkwise {
@@ -46,6 +47,10 @@ MemoryScratch::Opened MemoryScratch::open(const Source& source) {
   Opened opened{table_of(source.table), table_of(source.table).schema()};
   opened.whole_keys = whole_keys_.contains(source.table);
   opened.one_part = one_part_.contains(source.table);
+  if (!source.places.empty()) {
+    opened.joins.push_back(rows::rename(opened.source(), source.places));
+    opened.schema = rows::rename(opened.schema, source.places);
+  }
   for (const Side& side : source.sides) {
     MemoryTable& table = table_of(side.table);
     opened.joins.push_back(

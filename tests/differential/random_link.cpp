@@ -24,7 +24,7 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
   const std::set<Key> cuts = choose_cuts(request, opened);
   std::vector<ColumnBounds> bounds = request.bounds;
   std::erase_if(bounds, [&](const ColumnBounds& each) {
-    return each.column >= opened.table.schema().columns.size();
+    return each.column >= opened.table.schema().columns.size() || !request.source.places.empty();
   });
   opened.table.skip_outside(one_in(4) ? std::span<const ColumnBounds>() : bounds);
   const Keeping keeping{options_.shelf && request.source == Source() ? &shelf_ : nullptr};

@@ -23,6 +23,7 @@ class RandomLink : public TableLink {
   const Schema& schema() const override { return table_.schema(); }
   RoundResult run_round(const RoundRequest& request) override;
   Page read_page(const PageRequest& request) override;
+  uint64_t rough_size() const override { return table_.size(); }
   ScratchSpace* scratch() override { return &scratch_; }
 
   // The text of each distinct program that ran.

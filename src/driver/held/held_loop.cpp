@@ -159,7 +159,11 @@ bool HeldLoop::fill(std::span<const VariableIndex> variables, const std::string&
 }
 
 Holding HeldLoop::holding() const {
-  Holding holding{.job = &context_.table, .lessons = &context_.lessons};
+  Holding holding{.job = &context_.table,
+                  .lessons = &context_.lessons,
+                  .sieves = &context_.sieves,
+                  .reads_again = source_ == nullptr && !nest_.empty() &&
+                                 is_iterated_again(*nest_.front().loop)};
   for (const Origin& origin : origins_) {
     if (origin.variable) holding.variables[*origin.variable] = origin.remote->whole();
   }
