@@ -1,4 +1,4 @@
-"""What a trickle of writes costs jobs, on local nodes that each have one core and its share of data.
+"""What a trickle of writes costs jobs, on local nodes with one core and its share of data each.
 
 Needs a core for each node, and one or two for the clients.
 """
@@ -31,7 +31,8 @@ def pin(folder: Path) -> None:
         parent = int(Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[1])
         for thread in Path(f"/proc/{process}/task").iterdir():
             os.sched_setaffinity(
-                int(thread.name), cores_of.get(process) or cores_of.setdefault(process, cores_of[parent])
+                int(thread.name),
+                cores_of.get(process) or cores_of.setdefault(process, cores_of[parent]),
             )
     os.sched_setaffinity(0, cores[len(nodes) :])
 
@@ -41,7 +42,9 @@ def milliseconds_by_program(folder: Path) -> Counter[str]:
     for process, ticks in cluster_processes(folder).items():
         name = Path(f"/proc/{process}/comm").read_text().strip()
         spent["workers" if name == "cw-worker" else "others"] += ticks
-    return Counter({name: ticks * 1000 // os.sysconf("SC_CLK_TCK") for name, ticks in spent.items()})
+    return Counter(
+        {name: ticks * 1000 // os.sysconf("SC_CLK_TCK") for name, ticks in spent.items()}
+    )
 
 
 def measure(name: str, mix: Mix, nodes: int) -> None:

@@ -28,6 +28,9 @@ class ColumnReader {
   // Valid until the next call; the dictionary is valid until another block is opened.
   ColumnView read(size_t begin, size_t end);
 
+  // As they are stored.
+  const ColumnParts& parts() const { return parts_; }
+
   bool has_decimal_words() const { return decimal_words_; }
   // If it has them.
   ColumnView read_decimal_words(size_t begin, size_t end);

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/vector_clones.h"
-
 namespace chunkwise {
 namespace {
 
@@ -36,91 +34,103 @@ std::optional<uint32_t> find_in_sorted(const ColumnView& view, std::string_view 
   return *found;
 }
 
-// Copies whole lines, so that the usual short run takes no branch that depends on its length. The
-// excess is harmless: a Scratch has a spare line, and in a segment the footer follows all columns.
-CW_VECTOR_CLONES void concatenate(const BatchPlan& plan, const void* const* starts, size_t width,
-                                  char* to) {
-  for (const Run& run : plan.runs) {
-    const size_t skipped = (run.begin - plan.spans[run.depth].begin) * width;
-    const char* from = static_cast<const char*>(starts[run.depth]) + skipped;
-    const size_t bytes = run.size() * width;
-    size_t done = 0;
-    do {
-      std::memcpy(to + done, from + done, kLineBytes);
-      done += kLineBytes;
-    } while (done < bytes);
-    to += bytes;
-  }
+PackedArray from_row(PackedArray array, uint32_t row) {
+  array.data += size_t{row} * array.packing.width;
+  return array;
 }
 
 }  // namespace
 
 ColumnView ColumnSplicer::assemble(const BatchPlan& plan) {
-  if (sources_.size() <= plan.stack.back().layer) sources_.resize(plan.stack.back().layer + 1);
+  if (readers_.size() <= plan.stack.back().layer) readers_.resize(plan.stack.back().layer + 1);
   bool words = plan.decimal_words;
-  for (const Run& span : plan.spans) {
-    if (span.size() == 0) continue;
-    const BlockIndex& block = *plan.stack[span.depth].index;
-    ColumnReader& reader = source_at(plan, span.depth).reader;
+  for (const uint32_t depth : plan.depths) {
+    const BlockIndex& block = *plan.stack[depth].index;
+    ColumnReader& reader = reader_at(plan, depth);
     reader.open(block.segment(), block.number(), index_, column_);
     words &= reader.has_decimal_words();
   }
-  for (const Run& span : plan.spans) {
-    if (span.size() == 0) continue;
-    Source& source = source_at(plan, span.depth);
-    source.view = words ? source.reader.read_decimal_words(span.begin, span.end)
-                        : source.reader.read(span.begin, span.end);
-  }
-  ColumnView out = source_at(plan, plan.main_depth).view;
   const bool has_codes = is_text(column_.type) && !words;
-  if (has_codes) {
-    for (const Run& span : plan.spans) {
-      if (span.size() == 0 || span.depth == plan.main_depth) continue;
-      recode(source_at(plan, span.depth), span.size(), source_at(plan, plan.main_depth), out);
-    }
-    name_dictionary(out);
-  }
-  if (plan.runs.size() == 1) return out;
-
-  if (column_.nullable) out.nulls = copy_runs<uint8_t>(plan, &ColumnView::nulls, nulls_);
-  if (has_codes) {
-    out.values = copy_runs<uint32_t>(plan, &ColumnView::values, values_);
+  const BatchPlan::Part& main = plan.parts[plan.depths.front()];
+  ColumnView out;
+  if (plan.depths.size() == 1 && main.moves.size() == 1) {
+    ColumnReader& reader = reader_at(plan, plan.depths.front());
+    out =
+        words ? reader.read_decimal_words(main.begin, main.end) : reader.read(main.begin, main.end);
+  } else if (has_codes) {
+    out = splice_as<uint32_t>(plan, words);
   } else if (column_.type == ColumnType::kBool) {
-    out.values = copy_runs<uint8_t>(plan, &ColumnView::values, values_);
+    out = splice_as<uint8_t>(plan, words);
   } else {
-    out.values = copy_runs<uint64_t>(plan, &ColumnView::values, values_);
+    out = splice_as<int64_t>(plan, words);
   }
+  if (has_codes) name_dictionary(out);
   return out;
 }
 
-template <class T, class Member>
-const T* ColumnSplicer::copy_runs(const BatchPlan& plan, Member member, Scratch& scratch) {
-  starts_.resize(plan.spans.size());
-  for (const Run& span : plan.spans) {
-    starts_[span.depth] = source_at(plan, span.depth).view.*member;
+ColumnSplicer::Source ColumnSplicer::source_at(const BatchPlan& plan, uint32_t depth, bool words) {
+  ColumnReader& reader = reader_at(plan, depth);
+  const BatchPlan::Part& part = plan.parts[depth];
+  Source source{
+      {}, from_row(reader.parts().values, part.begin), from_row(reader.parts().nulls, part.begin)};
+  if (reader.has_decimal_words()) {
+    source.dictionary =
+        words ? reader.read_decimal_words(part.begin, part.end) : reader.read(part.begin, part.end);
+    const uint8_t width = words ? sizeof(int64_t) : sizeof(uint32_t);
+    source.values = {static_cast<const char*>(source.dictionary.values), {.width = width}};
+  } else if (is_text(column_.type)) {
+    source.dictionary = reader.read(0, 0);
   }
-  T* const out = scratch.get<T>(plan.records);
-  concatenate(plan, starts_.data(), sizeof(T), reinterpret_cast<char*>(out));
-  return out;
+  return source;
 }
 
-// Rewrites the first `count` codes of `source` as codes of `out`, adding entries as needed.
-void ColumnSplicer::recode(Source& source, size_t count, const Source& main, ColumnView& out) {
-  constexpr uint32_t kUnknown = UINT32_MAX;
-  ColumnView& view = source.view;
-  if (is_small(view) && has_dictionary(view, offsets_of(main.view), text_of(main.view))) return;
-  new_codes_.assign(view.dictionary_size, kUnknown);
-  auto* codes = source.codes.get<uint32_t>(count);
-  for (size_t i = 0; i < count; ++i) {
-    const uint32_t code = static_cast<const uint32_t*>(view.values)[i];
-    if (new_codes_[code] == kUnknown) {
-      std::optional<uint32_t> found;
-      if (main.reader.sorted_dictionary()) found = find_in_sorted(main.view, view.entry(code));
-      new_codes_[code] = found ? *found : add_entry(view.entry(code), out);
+// The longest part is decoded straight to its places, and the others' few rows are then filled in.
+template <class T>
+ColumnView ColumnSplicer::splice_as(const BatchPlan& plan, bool words) {
+  const uint32_t main_depth = plan.depths.front();
+  const Source main = source_at(plan, main_depth, words);
+  T* const values = values_.get<T>(plan.records);
+  uint8_t* const nulls = column_.nullable ? nulls_.get<uint8_t>(plan.records) : nullptr;
+  ColumnView out = main.dictionary;
+  out.values = values;
+  out.nulls = nulls;
+  main.values.spread(plan.parts[main_depth].moves, values);
+  if (nulls != nullptr) main.nulls.spread(plan.parts[main_depth].moves, nulls);
+  for (const uint32_t depth : std::span(plan.depths).subspan(1)) {
+    const Source source = source_at(plan, depth, words);
+    const std::span<const Move> moves = plan.parts[depth].moves;
+    source.values.patch(moves, values);
+    if (nulls != nullptr) source.nulls.patch(moves, nulls);
+    if constexpr (std::is_same_v<T, uint32_t>) {
+      recode(source, moves, main.dictionary, reader_at(plan, main_depth).sorted_dictionary(), out,
+             values);
     }
-    codes[i] = new_codes_[code];
   }
-  view.values = codes;
+  return out;
+}
+
+// Rewrites the codes that were moved from `source` as codes of `out`, adding entries as needed.
+void ColumnSplicer::recode(const Source& source, std::span<const Move> moves,
+                           const ColumnView& main, bool is_sorted, ColumnView& out,
+                           uint32_t* codes) {
+  constexpr uint32_t kUnknown = UINT32_MAX;
+  constexpr size_t kEntriesClearedInOneSearch = 64;
+  const ColumnView& own = source.dictionary;
+  if (is_small(own) && has_dictionary(own, offsets_of(main), text_of(main))) return;
+  const size_t rows = moves.back().from + moves.back().count;
+  const bool remember = own.dictionary_size <= kEntriesClearedInOneSearch * rows;
+  if (remember) new_codes_.assign(own.dictionary_size, kUnknown);
+  for (const Move& move : moves) {
+    for (uint32_t& code : std::span(codes + move.to, move.count)) {
+      uint32_t once = kUnknown;
+      uint32_t& known = remember ? new_codes_[code] : once;
+      if (known == kUnknown) {
+        const auto found = is_sorted ? find_in_sorted(main, own.entry(code)) : std::nullopt;
+        known = found ? *found : add_entry(own.entry(code), out);
+      }
+      code = known;
+    }
+  }
 }
 
 uint32_t ColumnSplicer::add_entry(std::string_view entry, ColumnView& out) {

@@ -7,10 +7,16 @@ namespace chunkwise {
 
 // Which rows make up a batch.
 struct BatchPlan {
+  // What one block gives.
+  struct Part {
+    std::vector<Move> moves;  // From `begin` on.
+    uint32_t begin = 0;
+    uint32_t end = 0;
+  };
+
   BlockStack stack;
-  std::vector<Run> runs;
-  std::vector<Run> spans;   // By depth: the rows to decode, which hold all of that depth's runs.
-  uint32_t main_depth = 0;  // Of the longest span.
+  std::vector<Part> parts;       // By depth; there may be more.
+  std::vector<uint32_t> depths;  // Of the parts that have moves, the longest first.
   size_t records = 0;
   bool decimal_words = false;  // Whether they are allowed.
 };
@@ -25,25 +31,27 @@ class ColumnSplicer {
   ColumnView assemble(const BatchPlan& plan);
 
  private:
+  // A part's rows of the column.
   struct Source {
-    ColumnReader reader;
-    ColumnView view;  // Of its span.
-    Scratch codes;
+    ColumnView dictionary;
+    PackedArray values;
+    PackedArray nulls;
   };
 
-  Source& source_at(const BatchPlan& plan, uint32_t depth) {
-    return sources_[plan.stack[depth].layer];
+  ColumnReader& reader_at(const BatchPlan& plan, uint32_t depth) {
+    return readers_[plan.stack[depth].layer];
   }
-  template <class T, class Member>
-  const T* copy_runs(const BatchPlan& plan, Member member, Scratch& scratch);
-  void recode(Source& source, size_t count, const Source& main, ColumnView& out);
+  Source source_at(const BatchPlan& plan, uint32_t depth, bool words);
+  template <class T>
+  ColumnView splice_as(const BatchPlan& plan, bool words);
+  void recode(const Source& source, std::span<const Move> moves, const ColumnView& main,
+              bool is_sorted, ColumnView& out, uint32_t* codes);
   uint32_t add_entry(std::string_view entry, ColumnView& out);
   void name_dictionary(ColumnView& out);
 
   ColumnIndex index_;
   Column column_;
-  std::vector<Source> sources_;  // By layer.
-  std::vector<const void*> starts_;
+  std::vector<ColumnReader> readers_;  // By layer.
   Scratch values_;
   Scratch nulls_;
 

@@ -62,6 +62,57 @@ CW_VECTOR_CLONES void widen_to_64(const char* data, NumberPacking packing, size_
   widen_to(data, packing, count, out);
 }
 
+// Writes whole lines, so that a short move takes no branch that depends on its length. All but the
+// first of each are aligned.
+template <class Narrow, class Wide>
+[[gnu::always_inline]] inline void spread_as(const char* data, Wide base, const Move* moves,
+                                             size_t count, Wide* out) {
+  constexpr size_t kLanes = kLineBytes / sizeof(Wide);
+  using Narrows [[gnu::vector_size(kLanes * sizeof(Narrow))]] = Narrow;
+  using Wides [[gnu::vector_size(kLineBytes)]] = Wide;
+  for (size_t index = 0; index < count; ++index) {
+    const Move move = moves[index];
+    const char* from = data + size_t{move.from} * sizeof(Narrow);
+    Wide* to = out + move.to;
+    size_t done = 0;
+    for (size_t next = kLanes - move.to % kLanes; done < move.count; next += kLanes) {
+      Narrows narrow;
+      std::memcpy(&narrow, from + done * sizeof(Narrow), sizeof narrow);
+      const Wides wide = __builtin_convertvector(narrow, Wides) + base;
+      std::memcpy(to + done, &wide, sizeof wide);
+      done = next;
+    }
+  }
+}
+
+template <class Wide>
+[[gnu::always_inline]] inline void spread_to(const char* data, NumberPacking packing,
+                                             const Move* moves, size_t count, Wide* out) {
+  const auto base = static_cast<Wide>(packing.base);
+  if (packing.width == sizeof(Wide)) return spread_as<Wide>(data, base, moves, count, out);
+  if constexpr (sizeof(Wide) > 1) {
+    if (packing.width == 1) return spread_as<uint8_t>(data, base, moves, count, out);
+    if (packing.width == 2) return spread_as<uint16_t>(data, base, moves, count, out);
+    if (packing.width == 4) return spread_as<uint32_t>(data, base, moves, count, out);
+  }
+  std::fill_n(out, moves[count - 1].to + moves[count - 1].count, base);
+}
+
+CW_VECTOR_CLONES void spread_to_8(const char* data, NumberPacking packing, const Move* moves,
+                                  size_t count, uint8_t* out) {
+  spread_to(data, packing, moves, count, out);
+}
+
+CW_VECTOR_CLONES void spread_to_32(const char* data, NumberPacking packing, const Move* moves,
+                                   size_t count, uint32_t* out) {
+  spread_to(data, packing, moves, count, out);
+}
+
+CW_VECTOR_CLONES void spread_to_64(const char* data, NumberPacking packing, const Move* moves,
+                                   size_t count, uint64_t* out) {
+  spread_to(data, packing, moves, count, out);
+}
+
 template <class T>
 [[gnu::always_inline]] inline Extremes<T> find_extremes(const T* values, size_t count) {
   T least = values[0];
@@ -127,6 +178,18 @@ void Scratch::grow(size_t lines) {
     lines_ = std::move(spares().back());
     spares().pop_back();
   }
+}
+
+void PackedArray::spread(std::span<const Move> moves, uint8_t* out) const {
+  spread_to_8(data, packing, moves.data(), moves.size(), out);
+}
+
+void PackedArray::spread(std::span<const Move> moves, uint32_t* out) const {
+  spread_to_32(data, packing, moves.data(), moves.size(), out);
+}
+
+void PackedArray::spread(std::span<const Move> moves, int64_t* out) const {
+  spread_to_64(data, packing, moves.data(), moves.size(), reinterpret_cast<uint64_t*>(out));
 }
 
 void PackedArray::widen(size_t /*begin*/, size_t count, uint8_t* out) const {

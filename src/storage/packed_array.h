@@ -58,6 +58,13 @@ class Scratch {
   std::vector<Line> lines_;
 };
 
+// Elements [from, from + count) of one array go to `to` in another.
+struct Move {
+  uint32_t from = 0;
+  uint32_t to = 0;
+  uint32_t count = 0;
+};
+
 struct PackedArray {
   const char* data = nullptr;
   NumberPacking packing;
@@ -73,6 +80,29 @@ struct PackedArray {
     T* out = scratch.get<T>(count);
     widen(begin, count, out);
     return out;
+  }
+
+  // Makes the moves, which rise, into a Scratch. Whatever lies between and after them there is
+  // lost. It reads up to a line past the last element; in a segment the footer follows all columns.
+  void spread(std::span<const Move> moves, uint8_t* out) const;
+  void spread(std::span<const Move> moves, uint32_t* out) const;
+  void spread(std::span<const Move> moves, int64_t* out) const;
+
+  // Makes the moves, and touches nothing else.
+  template <class T>
+  void patch(std::span<const Move> moves, T* out) const {
+    constexpr uint32_t kFew = 16;
+    for (const auto& [from, to, count] : moves) {
+      if (count <= kFew) {
+        for (uint32_t i = 0; i < count; ++i) {
+          out[to + i] = static_cast<T>((*this)[from + i]);
+        }
+      } else if (packing.width == sizeof(T)) {
+        std::memcpy(out + to, data + from * sizeof(T), count * sizeof(T));
+      } else {
+        widen(from, count, out + to);
+      }
+    }
   }
 
  private:

@@ -41,12 +41,15 @@ class ViewCursor final : public BatchCursor {
 
   Key key_at(size_t row) override {
     CW_CHECK(row < plan_.records);
-    auto run = plan_.runs.begin();
-    for (; row >= run->size(); ++run) {
-      row -= run->size();
-    }
     Key key;
-    plan_.stack[run->depth].index->read_key(run->begin + row, key.bytes);
+    for (const uint32_t depth : plan_.depths) {
+      const BatchPlan::Part& part = plan_.parts[depth];
+      const auto after = std::ranges::upper_bound(part.moves, row, {}, &Move::to);
+      if (after == part.moves.begin()) continue;
+      const Move& move = *std::prev(after);
+      if (row >= move.to + move.count) continue;
+      plan_.stack[depth].index->read_key(part.begin + move.from + row - move.to, key.bytes);
+    }
     return key;
   }
 
@@ -67,31 +70,36 @@ class ViewCursor final : public BatchCursor {
   }
 
   void plan_batch() {
-    plan_.runs.clear();
-    plan_.records = 0;
-    plan_.spans.resize(plan_.stack.size());
-    for (uint32_t depth = 0; depth < plan_.spans.size(); ++depth) {
-      plan_.spans[depth] = {.depth = depth};
+    for (const uint32_t depth : plan_.depths) {
+      plan_.parts[depth].moves.clear();
     }
+    plan_.depths.clear();
+    plan_.records = 0;
+    if (plan_.parts.size() < plan_.stack.size()) plan_.parts.resize(plan_.stack.size());
     while (!runs_.empty() && plan_.records < stripe_batch_records_ && take_run()) {
     }
-    plan_.main_depth = std::ranges::max(plan_.spans, {}, &Run::size).depth;
+    const auto length = [&](uint32_t depth) {
+      return plan_.parts[depth].end - plan_.parts[depth].begin;
+    };
+    std::iter_swap(plan_.depths.begin(), std::ranges::max_element(plan_.depths, {}, length));
   }
 
   // Adds as much of the next run as fits; false if it is too far from the others.
   bool take_run() {
     const Run& next = runs_.front();
-    Run& span = plan_.spans[next.depth];
-    if (span.size() == 0) {
-      span.begin = row_;
-    } else if (row_ - span.end > kMaxGapRows) {
+    BatchPlan::Part& part = plan_.parts[next.depth];
+    if (part.moves.empty()) {
+      plan_.depths.push_back(next.depth);
+      part.begin = row_;
+    } else if (row_ - part.end > kMaxGapRows) {
       return false;
     }
-    const size_t count = std::min<size_t>(next.end - row_, stripe_batch_records_ - plan_.records);
-    span.end = row_ + static_cast<uint32_t>(count);
-    plan_.runs.push_back({next.depth, row_, span.end});
+    const auto count = static_cast<uint32_t>(
+        std::min<size_t>(next.end - row_, stripe_batch_records_ - plan_.records));
+    part.end = row_ + count;
+    part.moves.push_back({row_ - part.begin, static_cast<uint32_t>(plan_.records), count});
     plan_.records += count;
-    row_ = span.end;
+    row_ = part.end;
     if (row_ == next.end) {
       runs_ = runs_.subspan(1);
       if (!runs_.empty()) row_ = runs_.front().begin;

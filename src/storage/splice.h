@@ -54,7 +54,10 @@ class SpliceCache {
     uint32_t height = 0;
     uint32_t used = 0;
     Splice splice;
+    std::span<const Run> runs;  // Its own, where they can be seen without a wait for memory.
   };
+
+  void prefetch_after(size_t block) const;
 
   std::mutex mutex_;
   std::vector<std::vector<Entry>> blocks_;
