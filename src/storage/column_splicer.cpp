@@ -98,7 +98,7 @@ ColumnView ColumnSplicer::splice_as(const BatchPlan& plan, bool words) {
   if (nulls != nullptr) main.nulls.spread(plan.parts[main_depth].moves, nulls);
   for (const uint32_t depth : std::span(plan.depths).subspan(1)) {
     const Source source = source_at(plan, depth, words);
-    const std::span<const Move> moves = plan.parts[depth].moves;
+    const std::span<const SingleMove> moves = plan.parts[depth].rows;
     source.values.patch(moves, values);
     if (nulls != nullptr) source.nulls.patch(moves, nulls);
     if constexpr (std::is_same_v<T, uint32_t>) {
@@ -110,26 +110,24 @@ ColumnView ColumnSplicer::splice_as(const BatchPlan& plan, bool words) {
 }
 
 // Rewrites the codes that were moved from `source` as codes of `out`, adding entries as needed.
-void ColumnSplicer::recode(const Source& source, std::span<const Move> moves,
+void ColumnSplicer::recode(const Source& source, std::span<const SingleMove> moves,
                            const ColumnView& main, bool is_sorted, ColumnView& out,
                            uint32_t* codes) {
   constexpr uint32_t kUnknown = UINT32_MAX;
   constexpr size_t kEntriesClearedInOneSearch = 64;
   const ColumnView& own = source.dictionary;
   if (is_small(own) && has_dictionary(own, offsets_of(main), text_of(main))) return;
-  const size_t rows = moves.back().from + moves.back().count;
-  const bool remember = own.dictionary_size <= kEntriesClearedInOneSearch * rows;
+  const bool remember = own.dictionary_size <= kEntriesClearedInOneSearch * moves.size();
   if (remember) new_codes_.assign(own.dictionary_size, kUnknown);
-  for (const Move& move : moves) {
-    for (uint32_t& code : std::span(codes + move.to, move.count)) {
-      uint32_t once = kUnknown;
-      uint32_t& known = remember ? new_codes_[code] : once;
-      if (known == kUnknown) {
-        const auto found = is_sorted ? find_in_sorted(main, own.entry(code)) : std::nullopt;
-        known = found ? *found : add_entry(own.entry(code), out);
-      }
-      code = known;
+  for (const SingleMove move : moves) {
+    uint32_t& code = codes[move.to];
+    uint32_t once = kUnknown;
+    uint32_t& known = remember ? new_codes_[code] : once;
+    if (known == kUnknown) {
+      const auto found = is_sorted ? find_in_sorted(main, own.entry(code)) : std::nullopt;
+      known = found ? *found : add_entry(own.entry(code), out);
     }
+    code = known;
   }
 }
 

@@ -9,7 +9,8 @@ namespace chunkwise {
 struct BatchPlan {
   // What one block gives.
   struct Part {
-    std::vector<Move> moves;  // From `begin` on.
+    std::vector<Move> moves;           // From `begin` on.
+    std::span<const SingleMove> rows;  // The same, for all but the longest part.
     uint32_t begin = 0;
     uint32_t end = 0;
   };
@@ -44,7 +45,7 @@ class ColumnSplicer {
   Source source_at(const BatchPlan& plan, uint32_t depth, bool words);
   template <class T>
   ColumnView splice_as(const BatchPlan& plan, bool words);
-  void recode(const Source& source, std::span<const Move> moves, const ColumnView& main,
+  void recode(const Source& source, std::span<const SingleMove> moves, const ColumnView& main,
               bool is_sorted, ColumnView& out, uint32_t* codes);
   uint32_t add_entry(std::string_view entry, ColumnView& out);
   void name_dictionary(ColumnView& out);

@@ -65,6 +65,11 @@ struct Move {
   uint32_t count = 0;
 };
 
+struct SingleMove {
+  uint32_t from = 0;
+  uint32_t to = 0;
+};
+
 struct PackedArray {
   const char* data = nullptr;
   NumberPacking packing;
@@ -90,22 +95,33 @@ struct PackedArray {
 
   // Makes the moves, and touches nothing else.
   template <class T>
-  void patch(std::span<const Move> moves, T* out) const {
-    constexpr uint32_t kFew = 16;
-    for (const auto& [from, to, count] : moves) {
-      if (count <= kFew) {
-        for (uint32_t i = 0; i < count; ++i) {
-          out[to + i] = static_cast<T>((*this)[from + i]);
+  void patch(std::span<const SingleMove> moves, T* out) const {
+    switch (packing.width) {
+      case 0:
+        for (const SingleMove move : moves) {
+          out[move.to] = static_cast<T>(packing.base);
         }
-      } else if (packing.width == sizeof(T)) {
-        std::memcpy(out + to, data + from * sizeof(T), count * sizeof(T));
-      } else {
-        widen(from, count, out + to);
-      }
+        return;
+      case 1:
+        return patch_from<uint8_t>(moves, out);
+      case 2:
+        return patch_from<uint16_t>(moves, out);
+      case 4:
+        return patch_from<uint32_t>(moves, out);
+      default:
+        return patch_from<uint64_t>(moves, out);
     }
   }
 
  private:
+  template <class Narrow, class T>
+  void patch_from(std::span<const SingleMove> moves, T* out) const {
+    const auto base = static_cast<uint64_t>(packing.base);
+    const auto* from = reinterpret_cast<const Narrow*>(data);
+    for (const SingleMove move : moves) {
+      out[move.to] = static_cast<T>(base + from[move.from]);
+    }
+  }
   uint64_t distance(size_t index) const {
     switch (packing.width) {
       case 0:

@@ -82,6 +82,25 @@ class ViewCursor final : public BatchCursor {
       return plan_.parts[depth].end - plan_.parts[depth].begin;
     };
     std::iter_swap(plan_.depths.begin(), std::ranges::max_element(plan_.depths, {}, length));
+    if (plan_.depths.size() > 1) list_rows();
+  }
+
+  // Short moves differ in length, so a loop over each would be mispredicted, for every column.
+  void list_rows() {
+    constexpr uint32_t kAtOnce = 8;
+    auto* next = rows_.get<SingleMove>(plan_.records + kAtOnce);
+    for (const uint32_t depth : std::span(plan_.depths).subspan(1)) {
+      const SingleMove* const first = next;
+      for (const Move move : plan_.parts[depth].moves) {
+        for (uint32_t done = 0; done < move.count; done += kAtOnce) {
+          for (uint32_t lane = 0; lane < kAtOnce; ++lane) {
+            next[done + lane] = {move.from + done + lane, move.to + done + lane};
+          }
+        }
+        next += move.count;
+      }
+      plan_.parts[depth].rows = {first, next};
+    }
   }
 
   // Adds as much of the next run as fits; false if it is too far from the others.
@@ -116,6 +135,7 @@ class ViewCursor final : public BatchCursor {
   uint32_t row_ = 0;
   size_t stripe_batch_records_ = 0;
 
+  Scratch rows_;
   BatchPlan plan_;
   ColumnBatch batch_;
 };
