@@ -6,9 +6,6 @@
 namespace chunkwise {
 namespace {
 
-// A chunk lives for seconds and is on the path of every write, so speed counts for more than size.
-constexpr int kCompressionLevel = -3;
-
 Bytes encode_sized(const ChunkBatches& batches) {
   size_t size = 0;
   for (const TableBatch& each : batches) {
@@ -22,6 +19,15 @@ Bytes encode_sized(const ChunkBatches& batches) {
 }
 
 }  // namespace
+
+Bytes squeeze(std::string_view plain) {
+  constexpr int kLevel = -3;
+  return compress(plain, kLevel);
+}
+
+Bytes unsqueeze(std::string_view bytes) {
+  return decompress(bytes, kMaxMessageBytes);
+}
 
 std::optional<TableBatch> TableBatch::slice(const TableKeys& keys) const {
   if (keys.contains(table, bounds_of(*batch))) return *this;
@@ -41,14 +47,14 @@ StoreChunk pack_chunk(ChunkInfo info, const ChunkBatches& batches) {
     bounds = bounds.hull(own);
   }
   const Bytes plain = encode_sized(batches);
-  Bytes packed = compress(plain, kCompressionLevel);
+  Bytes packed = squeeze(plain);
   info.bytes = plain.size();
   info.checksum = checksum(packed);
   return {std::move(info), std::move(packed)};
 }
 
 ChunkBatches unpack_chunk(std::string_view bytes) {
-  return decode<ChunkBatches>(decompress(bytes, kMaxMessageBytes));
+  return decode<ChunkBatches>(unsqueeze(bytes));
 }
 
 uint64_t unpacked_size(std::string_view bytes) {

@@ -31,6 +31,11 @@ struct TableBatch {
   }
 };
 
+// For records on their way to replicas. They are on the path of every write and live for seconds,
+// so speed counts for more than size. `unsqueeze` throws kCorrupt.
+Bytes squeeze(std::string_view plain);
+Bytes unsqueeze(std::string_view bytes);
+
 // A load's part is a segment. Any other chunk is these, encoded and compressed.
 using ChunkBatches = std::vector<TableBatch>;
 
@@ -41,6 +46,9 @@ KeyInterval bounds_of(const WriteBatch& batch);
 inline Duration transfer_allowance(uint64_t bytes) {
   return bytes * Duration(20);
 }
+
+// Its relay has little to do, and can afford to answer every node after every round.
+inline constexpr size_t kSmallCell = 8;
 
 // Where each node holds a third of the keys or more, a compressed chunk is no larger than its
 // slice.

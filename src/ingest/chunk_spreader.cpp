@@ -58,7 +58,9 @@ bool ChunkSpreader::send_to_another() {
       const NodeInfo* other = layout.node(copy.node);
       return copy.progress <= Progress::kSent && other != nullptr && other->domain == info.domain;
     });
-    return std::tuple(shares_domain, slow_.rank(node), !info.takes_data());
+    const bool is_busy_relay =
+        layout.cells().at(info.cell).size() > kSmallCell && view_.monitor_of(info.cell) == node;
+    return std::tuple(shares_domain, slow_.rank(node), !info.takes_data(), is_busy_relay);
   };
   // A second copy in one domain is better than waiting for a domain that seems to be down.
   const bool is_extra = copies_.size() >= wanted_;

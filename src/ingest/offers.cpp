@@ -16,7 +16,7 @@ OfferSlices cut_offer(ChunkId chunk, const ChunkBatches& batches, const CellKeys
   for (uint32_t index = 0; index < batches.size(); ++index) {
     if (auto slice = batches[index].slice(cell.keys)) slices.emplace_back(index, std::move(*slice));
   }
-  return {chunk, cell.digest, encode(slices)};
+  return {chunk, cell.digest, squeeze(encode(slices))};
 }
 
 }  // namespace
@@ -71,7 +71,7 @@ std::optional<ChunkBatches> Offers::take(const CommittedChunk& chunk, const Cell
   if (found->second.digest == keys.digest) {
     CW_PROBE("ingest.offer_taken");
     slices.emplace();
-    for (auto& [index, slice] : decode<IndexedSlices>(found->second.slices)) {
+    for (auto& [index, slice] : decode<IndexedSlices>(unsqueeze(found->second.slices))) {
       if (!std::ranges::binary_search(chunk.skipped, index)) slices->push_back(std::move(slice));
     }
   } else {

@@ -16,7 +16,7 @@ struct OfferSlices {
 
   ChunkId chunk;
   uint64_t digest = 0;  // Of the keys for which they were cut.
-  Bytes slices;         // With the index of each one's batch.
+  Bytes slices;         // Squeezed, with the index of each one's batch.
 
   CW_FIELDS(chunk, digest, slices)
 };

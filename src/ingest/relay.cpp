@@ -65,7 +65,7 @@ Task<Pull::Reply> Relay::on_pull(Pull pull) {
         for (const auto& whole : rounds) {
           delivery.append(*whole, pull.after, pull.node, pull.keys);
         }
-        return delivery;
+        return squeeze(encode(delivery));
       });
 }
 

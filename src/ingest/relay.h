@@ -14,7 +14,7 @@ namespace chunkwise {
 struct Pull {
   static constexpr std::string_view kMethod = "ingest.pull";
   static constexpr bool kCancellable = true;
-  using Reply = std::optional<Delivery>;
+  using Reply = std::optional<Bytes>;  // A Delivery, squeezed.
 
   NodeId node;
   TableKeys keys;
@@ -31,8 +31,6 @@ struct PingRelay : Empty {
 };
 
 inline constexpr Duration kPullWait = 5s;
-// Its relay can afford to answer every node after every round.
-inline constexpr size_t kSmallCell = 8;
 
 class Relay {
  public:

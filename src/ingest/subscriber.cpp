@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/state.h"
+#include "ingest/offload.h"
 
 namespace chunkwise {
 namespace {
@@ -94,7 +95,11 @@ Task<Subscriber::Arrival> Subscriber::from_relay(const Position& position) {
     if (reply) {
       relay_failures_ = 0;
       if (!*reply) co_return Arrival{};
-      auto whole = co_await attempt(node_.fetcher.fetch(std::move(**reply), position.keys));
+      const uint64_t bytes = unpacked_size(**reply);
+      Delivery delivery = co_await offload_if_large(env_, bytes, [packed = std::move(**reply)] {
+        return decode<Delivery>(unsqueeze(packed));
+      });
+      auto whole = co_await attempt(node_.fetcher.fetch(std::move(delivery), position.keys));
       if (whole) co_return Arrival{whole.take()};
       // The chunks may have moved or gone since the relay heard of them.
       co_return co_await from_sources(position, 0s);
