@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <variant>
 #include <vector>
@@ -52,9 +53,17 @@ struct ColumnView {
   }
 };
 
+// A hint: stored bytes that later batches will need, about as many as the current one took.
+class BytesAhead {
+ public:
+  virtual ~BytesAhead() = default;
+  virtual std::span<const std::string_view> bytes_ahead() = 0;
+};
+
 struct ColumnBatch {
   size_t size = 0;
   std::vector<ColumnView> columns;  // By ColumnIndex; only the columns asked for are set.
+  BytesAhead* ahead = nullptr;
 };
 
 }  // namespace chunkwise

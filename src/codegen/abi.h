@@ -19,6 +19,7 @@ inline constexpr size_t kMaxSinks = 256;
 inline constexpr size_t kMaxKeyIndexes = 512;
 inline constexpr size_t kMaxEntryTables = 256;
 inline constexpr size_t kMaxTallyArrays = 32;
+inline constexpr size_t kMostLinesPerGroup = 4;
 
 // How a sink's fold is carried out.
 enum class Strategy : uint8_t {
@@ -108,6 +109,8 @@ struct Frame {
   int64_t tally_groups = 0;
   RowBits* tally_bits = nullptr;  // By TallyPlan.
   RowWords* tally_words = nullptr;
+  // Addresses to prefetch, as many as the manifest says.
+  const char* const* ahead = nullptr;
   std::array<Cell*, kMaxEntryTables> entry_tables{};  // By code; unbound until first asked for.
   std::array<double, 256> decimal_divisors = kDecimalDivisors;
   std::array<SinkState, kMaxSinks> sinks;
@@ -158,11 +161,14 @@ struct Manifest {
   std::vector<KeyIndexPlan> indexes;
   std::vector<EntryTablePlan> entry_tables;
   std::vector<TallyPlan> tallies;
+  // How many lines are prefetched for each group of rows. Without a vector loop, the body does it.
+  uint32_t filter_lines = 0;
+  uint32_t tally_lines = 0;
   bool has_filter = false;
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, indexes, entry_tables,
-            tallies, has_filter, computes_decimals)
+            tallies, filter_lines, tally_lines, has_filter, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

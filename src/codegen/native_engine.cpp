@@ -56,6 +56,7 @@ class NativeEngine : public Engine {
     } catch (const Raised&) {
       return begin;
     }
+    session_.lookahead.begin_batch(batch);
     for (size_t base = begin; base < end; base += kBlockRows) {
       session_.frame.base = static_cast<int64_t>(base);
       const size_t rows = std::min(kBlockRows, end - base);
@@ -99,6 +100,7 @@ class NativeEngine : public Engine {
   int64_t run_block(size_t rows) {
     Selection& selection = session_.selection;
     selection.begin_block(session_.frame, rows, session_.manifest.has_filter);
+    look_ahead(session_.manifest.filter_lines, rows);
     // The first call runs the filter, which narrows the selection.
     const int64_t reached = call(entries_.body, 0, selection.size());
     busy_rows_ = selection.size();
@@ -116,6 +118,7 @@ class NativeEngine : public Engine {
     Tallies& tallies = *session_.tallies;
     session_.selection.begin_block(frame, rows, false);
     frame.tally_groups = static_cast<int64_t>(rows / kFilterLanes);
+    look_ahead(session_.manifest.tally_lines, rows);
     const int64_t failure = call(entries_.body, 0, 0);
     frame.tally_groups = 0;
     if (failure < 0) return failure;
@@ -134,6 +137,10 @@ class NativeEngine : public Engine {
     }
     tallies.advance(rows, rows);
     return size;
+  }
+
+  void look_ahead(size_t lines_per_group, size_t rows) {
+    session_.frame.ahead = session_.lookahead.take(lines_per_group * (rows / kFilterLanes + 1));
   }
 
   void settle() {

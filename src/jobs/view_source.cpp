@@ -63,6 +63,7 @@ class JoinedViews final : public RecordSource {
     // Two scanners may use one id for different dictionaries.
     const ColumnBatch* renumber(const ColumnBatch& batch) {
       batch_.size = batch.size;
+      batch_.ahead = batch.ahead;
       batch_.columns.resize(batch.columns.size());
       for (const ColumnIndex index : columns_) {
         ColumnView& column = batch_.columns[index] = batch.columns[index];

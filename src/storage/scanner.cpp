@@ -12,12 +12,13 @@ namespace {
 // Decoding this many unwanted rows costs about as much as starting another batch.
 constexpr uint32_t kMaxGapRows = 256;
 
-class ViewCursor final : public BatchCursor {
+class ViewCursor final : public BatchCursor, BytesAhead {
  public:
   ViewCursor(const View& view, const KeySet& keys, std::span<const ColumnIndex> columns,
              std::span<const ColumnBounds> bounds, size_t batch_records)
       : walker_(view, keys, bounds), batch_records_(batch_records) {
     batch_.columns.resize(view.schema.columns.size());
+    batch_.ahead = this;
     splicers_.reserve(columns.size());
     for (const ColumnIndex index : columns) {
       if (index >= view.schema.columns.size()) {
@@ -67,6 +68,19 @@ class ViewCursor final : public BatchCursor {
     const size_t batches = (records + batch_records_ - 1) / batch_records_;
     stripe_batch_records_ = (records + batches - 1) / batches;
     return true;
+  }
+
+  // The same share of the next block as the batch has of this one.
+  std::span<const std::string_view> bytes_ahead() override {
+    const Run& span = plan_.spans[plan_.main_depth];
+    const BlockIndex& block = *plan_.stack[span.depth].index;
+    ahead_.clear();
+    for (const ColumnSplicer& splicer : splicers_) {
+      const std::string_view next = block.segment().next_bytes(block.number(), splicer.index());
+      ahead_.push_back(next.substr(next.size() * span.begin / block.size(),
+                                   next.size() * span.size() / block.size()));
+    }
+    return ahead_;
   }
 
   void plan_batch() {
@@ -137,6 +151,7 @@ class ViewCursor final : public BatchCursor {
 
   Scratch rows_;
   BatchPlan plan_;
+  std::vector<std::string_view> ahead_;
   ColumnBatch batch_;
 };
 

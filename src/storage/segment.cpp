@@ -150,6 +150,12 @@ void Segment::prefetch_next_column(size_t block, size_t column) const {
   }
 }
 
+std::string_view Segment::next_bytes(size_t block, size_t column) const {
+  if (block + 1 == blocks().size() || column >= label().schema.columns.size()) return {};
+  const ColumnBlock& described = blocks()[block + 1].columns[column];
+  return image_->bytes().substr(described.offset, described.size);
+}
+
 void Segment::verify() const {
   checked_footer(image_->bytes());
   const std::vector<Column>& columns = label().schema.columns;

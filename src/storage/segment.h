@@ -35,6 +35,8 @@ class Segment {
   // look at it would otherwise wait for memory.
   void prefetch_next_blocks(size_t block) const;
   void prefetch_next_column(size_t block, size_t column) const;
+  // They are not checked, so they are only for prefetching.
+  std::string_view next_bytes(size_t block, size_t column) const;
 
   // Checks every byte. Throws kCorrupt.
   void verify() const;

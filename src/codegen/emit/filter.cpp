@@ -111,10 +111,46 @@ void store_bits(Flow& f, Wire mask, Wire bits, Wire group) {
   f.store(f.CreateBitCast(mask, f.getInt8Ty()), f.element(bits, group, 1));
 }
 
+// For each group of rows. A guess, since most columns are stored as narrow as each block allows.
+uint32_t lines_needed(const Program& program) {
+  size_t bytes = 0;
+  for (const ColumnIndex index : program.columns()) {
+    const ColumnType type = program.schema.columns[index].type;
+    const bool is_code = type == ColumnType::kBool || type == ColumnType::kStr;
+    bytes += type == ColumnType::kFloat ? 8 : is_code ? 1 : 4;
+  }
+  return std::min((bytes * kFilterLanes + 63) / 64, kMostLinesPerGroup);
+}
+
+// A loop that asks for lines faster than memory gives them is slower than one that asks for none.
+uint32_t lines_affordable(BasicBlock& turn) {
+  constexpr size_t kInstructionsPerLine = 16;
+  constexpr size_t kLeastInstructions = 30;
+  llvm::SmallPtrSet<llvm::Value*, 32> needed;
+  size_t count = 0;
+  for (llvm::Instruction& instruction : llvm::reverse(turn)) {
+    if (!instruction.mayHaveSideEffects() && !needed.contains(&instruction)) continue;
+    needed.insert(instruction.op_begin(), instruction.op_end());
+    const bool is_free =
+        llvm::isa<llvm::FreezeInst, llvm::GetElementPtrInst, llvm::InsertElementInst,
+                  llvm::ShuffleVectorInst, llvm::BitCastInst, llvm::LoadInst>(instruction);
+    count += is_free ? 0 : 1;
+  }
+  return count < kLeastInstructions ? 0 : count / kInstructionsPerLine;
+}
+
+void emit_prefetch(Flow& f, Wire place) {
+  const Wire lines = f.hoist([&] { return f.load_pointer(f.frame(), offsetof(Frame, ahead)); });
+  const Wire line = f.load_pointer(f.element(lines, place, sizeof(const char*)));
+  // For reading, into the second-level cache, as data.
+  f.CreateIntrinsic(llvm::Intrinsic::prefetch, {f.getPtrTy()},
+                    {line, f.getInt32(0), f.getInt32(2), f.getInt32(1)});
+}
+
 // A loop over as many groups of rows as the frame's member says, which sets the frame's
 // filter_bits to what `turn` returns. It ends with `finish`. If `turn` returns null, nothing leads
 // to its blocks, and they are removed.
-bool emit_vector_loop(Flow& f, size_t groups_member,
+bool emit_vector_loop(Flow& f, size_t groups_member, uint32_t& lines,
                       llvm::function_ref<Wire(VectorLoop, Wire group)> turn,
                       llvm::function_ref<void(BasicBlock* rest)> finish) {
   BasicBlock* rest = f.prologue()->getSingleSuccessor();
@@ -136,6 +172,10 @@ bool emit_vector_loop(Flow& f, size_t groups_member,
   const Wire passes = turn({preheader, row}, group);
   if (passes != nullptr)
     store_bits(f, passes, f.at(f.frame(), offsetof(Frame, filter_bits)), group);
+  lines = passes == nullptr ? 0 : std::min(lines_needed(f.program), lines_affordable(*scan));
+  const Wire first_line = f.CreateMul(group, f.word(lines));
+  for (uint32_t line = 0; line < lines; ++line)
+    emit_prefetch(f, f.CreateAdd(first_line, f.word(line)));
   const Wire next = f.CreateAdd(group, f.word(1));
   group->addIncoming(f.word(0), preheader);
   group->addIncoming(next, scan);
@@ -206,6 +246,13 @@ Wire write_tallies(Flow& f, RowSorter& sorter, VectorLoop vector_loop, Wire grou
 
 }  // namespace
 
+void emit_body_prefetch(Flow& f, const RowLoop& loop, Wire position) {
+  f.SetInsertPoint(loop.latch->getTerminator());
+  const Wire lines =
+      f.CreateMul(position, f.word(f.manifest.filter_lines = lines_needed(f.program)));
+  emit_prefetch(f, f.CreateUDiv(lines, f.word(kFilterLanes)));
+}
+
 bool emit_filter(Flow& f, const RowLoop& loop) {
   RowSorter sorter(f, loop);
   const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
@@ -213,7 +260,8 @@ bool emit_filter(Flow& f, const RowLoop& loop) {
     f.call("select_rows", {f.frame()});
     f.CreateBr(rest);
   };
-  return sorter.could_spare() && emit_vector_loop(f, offsetof(Frame, filter_groups), turn, select);
+  return sorter.could_spare() &&
+         emit_vector_loop(f, offsetof(Frame, filter_groups), f.manifest.filter_lines, turn, select);
 }
 
 bool emit_tally_loop(Flow& f, const RowLoop& loop) {
@@ -230,7 +278,8 @@ bool emit_tally_loop(Flow& f, const RowLoop& loop) {
   };
   const auto leave = [&](BasicBlock*) { f.CreateRet(f.word(0)); };
   const bool emitted =
-      sorter.could_spare() && emit_vector_loop(f, offsetof(Frame, tally_groups), turn, leave);
+      sorter.could_spare() &&
+      emit_vector_loop(f, offsetof(Frame, tally_groups), f.manifest.tally_lines, turn, leave);
   for (size_t i = 0; i < calls.size(); ++i) {
     f.tally_sites[i].entry->getTerminator()->setSuccessor(0, calls[i]);
   }

@@ -24,5 +24,7 @@ struct RowLoop {
 // spare the body no row.
 bool emit_filter(Flow& f, const RowLoop& loop);
 bool emit_tally_loop(Flow& f, const RowLoop& loop);
+// Without either, the body itself must prefetch what the next block needs.
+void emit_body_prefetch(Flow& f, const RowLoop& loop, Wire position);
 
 }  // namespace chunkwise::codegen

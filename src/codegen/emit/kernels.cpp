@@ -106,7 +106,10 @@ void emit_body(Flow& f, std::span<const FunctionIndex> settlers) {
   if (f.types.changed) return;
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
   f.manifest.has_filter = emit_filter(f, loop);
-  if (!emit_tally_loop(f, loop) && !f.manifest.has_filter) selected->replaceAllUsesWith(position);
+  if (!emit_tally_loop(f, loop) && !f.manifest.has_filter) {
+    selected->replaceAllUsesWith(position);
+    emit_body_prefetch(f, loop, position);
+  }
   expand_text_reads(f);
 }
 

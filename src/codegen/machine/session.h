@@ -7,6 +7,7 @@
 
 #include "codegen/machine/dictionaries.h"
 #include "codegen/machine/key_index.h"
+#include "codegen/machine/lookahead.h"
 #include "codegen/machine/machine.h"
 #include "codegen/machine/selection.h"
 #include "codegen/machine/sink.h"
@@ -29,6 +30,7 @@ struct Session {
   Machine machine;
   Dictionaries dictionaries;
   Selection selection;
+  Lookahead lookahead;
   uint64_t clock = 0;  // The next tick.
   std::vector<Cell> variables;
   std::vector<Cell> constants;
