@@ -1,36 +1,16 @@
 #include "cpython/interpreter.h"
 
-#include <absl/container/fixed_array.h>
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
 
 #include "cpython/objects.h"
-#include "cpython/slot.h"
-#include "cpython/step.h"
+#include "cpython/routine.h"
+#include "runtime/progress.h"
 
 namespace chunkwise {
 namespace {
-
-enum class Flow : uint8_t { kNext, kLeave, kContinue, kReturn, kRaise };
-
-class Frame {
- public:
-  explicit Frame(size_t count) : slots_(count) { std::memset(slots_.data(), 0, slots_.memsize()); }
-  Frame(const Frame&) = delete;
-  ~Frame() {
-    for (Slot& slot : slots_)
-      slot.clear();
-  }
-
-  Slot& operator[](Register r) { return slots_[r]; }
-
-  uint32_t label = 0;  // Of a kLeave or kContinue on its way out.
-  py::object result;
-
- private:
-  absl::FixedArray<Slot, 48> slots_;
-};
 
 using Arguments = std::span<PyObject* const>;
 using ArgumentList = absl::InlinedVector<PyObject*, 8>;
@@ -45,27 +25,44 @@ py::handle interruption() {
   return kType;
 }
 
-Flow raise(PyObject* type, const char* message) {
+PyObject* raise(PyObject* type, const char* message) {
   PyErr_SetString(type, message);
-  return Flow::kRaise;
+  return nullptr;
 }
 
-Flow stop() {
+PyObject* stop() {
   PyErr_SetNone(interruption().ptr());
-  return Flow::kRaise;
+  return nullptr;
 }
 
-Flow assign(Frame& frame, const Step& step, PyObject* value) {
-  if (value == nullptr) return Flow::kRaise;
-  frame[step.result].take(value);
-  return Flow::kNext;
+// Negative if it raised.
+int truth_of(PyObject* object) {
+  if (object == Py_True || object == Py_False) return object == Py_True ? 1 : 0;
+  return object == nullptr ? -1 : PyObject_IsTrue(object);
 }
 
-// So that every step has a register to write.
-void send_unwanted_results(std::vector<Step>& steps, Register spare) {
-  for_each_instruction(steps, [&](Step& step) {
-    if (step.result == kNoRegister) step.result = spare;
-  });
+// Null unless it is there, in a plain tuple or list.
+PyObject* item_at(const Slot& container, const Slot& index) {
+  PyObject* const items = container.pointer();
+  int64_t position = 0;
+  if (items == nullptr || !(PyTuple_CheckExact(items) || PyList_CheckExact(items)) ||
+      !index.read(position)) {
+    return nullptr;
+  }
+  if (position < 0) position += Py_SIZE(items);
+  return position >= 0 && position < Py_SIZE(items) ? PySequence_Fast_GET_ITEM(items, position)
+                                                    : nullptr;
+}
+
+// Takes the pending exception, unless it is of none of the `types`.
+PyObject* catch_exception(std::span<const Register> types, const Slot* frame) {
+  // Only an Exception is the job's own; these two also depend on where the code runs.
+  const auto is = [](PyObject* type) { return PyErr_ExceptionMatches(type) != 0; };
+  if (!is(PyExc_Exception) || is(PyExc_MemoryError) || is(PyExc_RecursionError) ||
+      std::ranges::none_of(types, [&](Register type) { return is(frame[type].pointer()); })) {
+    return nullptr;
+  }
+  return py::error_already_set().value().inc_ref().ptr();
 }
 
 }  // namespace
@@ -78,7 +75,8 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         definitions_(definitions),
         variables_(variables),
         emit_(std::move(emit)),
-        bodies_(program.functions.size()),
+        routines_(program.functions.size()),
+        keeps_identity_(tests_identity(program)),
         outer_make_(std::move(definitions.make_function)),
         outer_read_(std::move(definitions.read_function)) {
     definitions.make_function = [this](const Value& function) {
@@ -98,10 +96,23 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   py::object call(FunctionIndex function, std::span<PyObject* const> arguments) {
     turns_ = 0;
     if (PyObject* result = invoke(function, arguments)) return checked(result);
-    if (PyErr_ExceptionMatches(interruption().ptr()) == 0) throw py::error_already_set();
-    PyErr_Clear();
-    if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
-    throw StopRequested{};
+    throw_failure();
+  }
+
+  void run_rows(size_t& row, size_t end) {
+    const bool finished = enter([&] {
+      Routine& body = routine_of(program_.body);
+      Slot result;
+      const absl::Cleanup drop = [&] { result.clear(); };
+      for (; row < end; ++row) {
+        turns_ = 0;
+        set_row(row);
+        if (!run(body, enter_frame(body), result)) return false;
+        note_progress();
+      }
+      return true;
+    });
+    if (!finished) throw_failure();
   }
 
   py::object evaluate(const Step& step, Arguments arguments) {
@@ -120,12 +131,6 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       texts.clear();
   }
 
-  void set_row(size_t row) {
-    row_ = row;
-    record_ = {};
-    if (!nans_.empty()) nans_.clear();
-  }
-
   bool bounded = false;
   AddAll add_all;
   std::shared_ptr<void> live_closures = std::make_shared<char>();
@@ -137,6 +142,19 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     py::tuple captures;
     std::shared_ptr<void> counted;
   };
+
+  void set_row(size_t row) {
+    row_ = row;
+    if (record_) record_ = {};
+    if (!nans_.empty()) nans_.clear();
+  }
+
+  [[noreturn]] void throw_failure() {
+    if (PyErr_ExceptionMatches(interruption().ptr()) == 0) throw py::error_already_set();
+    PyErr_Clear();
+    if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
+    throw StopRequested{};
+  }
 
   // Counts one turn of a loop, or one call.
   bool is_spent() { return bounded && ++turns_ > kMaxWorkPerRecord; }
@@ -152,11 +170,19 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     if (view.nulls != nullptr && view.nulls[row_] != 0) return into.share(Py_None);
     if (type == ColumnType::kInt)
       return into.set_integer(static_cast<const int64_t*>(view.values)[row_]);
+    if (type == ColumnType::kBool)
+      return into.set_truth(static_cast<const uint8_t*>(view.values)[row_] != 0);
     if (type == ColumnType::kFloat) {
       const double value = static_cast<const double*>(view.values)[row_];
       if (!std::isnan(value)) return into.set_real(value);
     }
-    if (type != ColumnType::kStr || view.dictionary_size > kMostKeptTexts) {
+    read_object(index, into);
+  }
+
+  [[gnu::noinline]] void read_object(ColumnIndex index, Slot& into) {
+    const ColumnView& view = batch_->columns[index];
+    if (program_.schema.columns[index].type != ColumnType::kStr ||
+        view.dictionary_size > kMostKeptTexts) {
       return into.take(field(index).release().ptr());
     }
     if (texts_[index].empty()) texts_[index].resize(view.dictionary_size);
@@ -180,16 +206,35 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     return nans_.try_emplace(index, std::move(value)).first->second;
   }
 
-  const std::vector<Step>& body_of(FunctionIndex function) {
-    if (!bodies_[function]) {
-      std::vector<Step> steps;
-      for (const Instruction& instruction : program_.functions[function].body) {
-        steps.push_back(resolve(instruction, definitions_));
-      }
-      send_unwanted_results(steps, program_.functions[function].registers);
-      bodies_[function] = std::move(steps);
+  Routine& routine_of(FunctionIndex function) {
+    std::unique_ptr<Routine>& routine = routines_[function];
+    if (!routine) routine = std::make_unique<Routine>(program_.functions[function], definitions_);
+    return *routine;
+  }
+
+  Slot* enter_frame(Routine& routine) {
+    if (!routine.holds_objects()) holding_.push_back(&routine);
+    return routine.enter();
+  }
+
+  // For a call from outside. `work` returns false if it raised, and so does this. Never throws.
+  template <class Work>
+  bool enter(Work work) {
+    if (Py_EnterRecursiveCall("") != 0) return false;
+    ++entries_;
+    bool finished = false;
+    try {
+      finished = work();
+    } catch (...) {
+      thrown_ = std::current_exception();
+      stop();
     }
-    return *bodies_[function];
+    for (; entries_ == 1 && !holding_.empty(); holding_.pop_back()) {
+      holding_.back()->release();
+    }
+    --entries_;
+    Py_LeaveRecursiveCall();
+    return finished;
   }
 
   // Returns a new reference, or null if it raised. Never throws.
@@ -199,196 +244,215 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       return PyErr_Format(PyExc_TypeError, "%s() takes %u arguments", function.name.c_str(),
                           function.parameters);
     }
-    if (Py_EnterRecursiveCall("") != 0) return nullptr;
-    Frame frame(function.registers + 1);
-    for (size_t i = 0; i < arguments.size(); ++i)
-      frame[i].share(arguments[i]);
-    Flow flow = Flow::kRaise;
-    try {
-      flow = is_spent() ? stop() : run(body_of(index), frame);
-    } catch (...) {
-      thrown_ = std::current_exception();
-      PyErr_SetNone(interruption().ptr());
-    }
-    Py_LeaveRecursiveCall();
-    if (flow == Flow::kRaise) return nullptr;
-    return frame.result ? frame.result.release().ptr() : Py_NewRef(Py_None);
+    if (is_spent()) return stop();
+    Slot result;
+    const bool finished = enter([&] {
+      Routine& routine = routine_of(index);
+      Slot* const frame = enter_frame(routine);
+      for (size_t i = 0; i < arguments.size(); ++i)
+        frame[i].share(arguments[i]);
+      return run(routine, frame, result);
+    });
+    PyObject* const object = finished ? Py_XNewRef(result.object()) : nullptr;
+    result.clear();
+    return object;
   }
 
-  // The frequent steps are done here, on their registers.
-  Flow run(const std::vector<Step>& block, Frame& frame) {
-    for (const Step& step : block) {
-      Slot& result = frame[step.result];
-      switch (step.op) {
-        case Op::kConstant:
-          result.share(step.object.ptr());
+  // A call within the program, whose numbers need no objects.
+  bool call_function(const Step& step, Slot* caller, Slot& result) {
+    const Function& function = program_.functions[step.index];
+    if (step.arguments.size() != function.captures + function.parameters) {
+      return invoke(step.index, ArgumentList(step.arguments.size())) != nullptr;
+    }
+    if (is_spent()) return stop() != nullptr;
+    Routine& routine = routine_of(step.index);
+    Slot* const frame = enter_frame(routine);
+    Slot* parameter = frame;
+    const auto pass = [&](Register source) {
+      return parameter++->copy(caller[source], keeps_identity_);
+    };
+    if (!std::ranges::all_of(step.arguments, pass) || Py_EnterRecursiveCall("") != 0) {
+      return routine.leave(), false;
+    }
+    const absl::Cleanup leave = Py_LeaveRecursiveCall;
+    return run(routine, frame, result);
+  }
+
+  // Leaves the frame, which has been entered. False if it raised.
+  bool run(Routine& routine, Slot* const frame, Slot& returned) {
+    const absl::Cleanup leave = [&] { routine.leave(); };
+    const Word* const words = routine.words();
+    for (const Word* next = words;;) {
+      const Word& word = *next++;
+      const auto compute = [&](Arithmetic arithmetic) __attribute__((always_inline)) {
+        return frame[word.result].compute(arithmetic, frame[word.left], frame[word.right]);
+      };
+      // What the word gives, as a new reference; null if it raised.
+      PyObject* made = nullptr;
+      bool holds = false;
+      switch (word.code) {
+        case Code::kField:
+          read_field(word.left, frame[word.result]);
           continue;
-        case Op::kField:
-          read_field(step.index, result);
-          continue;
-        case Op::kLoad:
-          if (!variables_[step.index]) break;
-          result.share(variables_[step.index].ptr());
-          continue;
-        case Op::kMove:
-          if (PyObject* const value = frame[step.arguments[0]].object()) {
-            result.share(value);
-            continue;
-          }
-          return Flow::kRaise;
-        case Op::kBinary:
-        case Op::kInPlace:
-        case Op::kCompare:
-          if (step.arithmetic != Arithmetic::kNone &&
-              result.compute(step.arithmetic, frame[step.arguments[0]], frame[step.arguments[1]])) {
-            continue;
-          }
+        case Code::kLoad:
+          made = Py_XNewRef(variables_[word.left].ptr())
+                     ?: raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
           break;
-        case Op::kIf:
-          if (const Flow flow = branch(step, frame); flow != Flow::kNext) return flow;
+        case Code::kMove:
+          if (frame[word.result].copy(frame[word.left], keeps_identity_)) continue;
+          break;
+        case Code::kGetItem:
+          made = Py_XNewRef(item_at(frame[word.left], frame[word.right]))
+                     ?: run_step(*word.step, frame);
+          break;
+        case Code::kCallFunction:
+          if (call_function(*word.step, frame, frame[word.result])) continue;
+          break;
+        case Code::kAdd:
+          if (compute(Arithmetic::kAdd)) continue;
+          made = run_step(*word.step, frame);
+          break;
+        case Code::kSubtract:
+          if (compute(Arithmetic::kSubtract)) continue;
+          made = run_step(*word.step, frame);
+          break;
+        case Code::kMultiply:
+          if (compute(Arithmetic::kMultiply)) continue;
+          made = run_step(*word.step, frame);
+          break;
+        case Code::kArithmetic:
+          if (compute(word.arithmetic)) continue;
+          [[fallthrough]];
+        case Code::kStep:
+          made = run_step(*word.step, frame);
+          break;
+        case Code::kCompare:
+          made = Slot::compare(word.arithmetic, frame[word.left], frame[word.right], holds)
+                     ? Py_NewRef(holds ? Py_True : Py_False)
+                     : run_step(*word.step, frame);
+          break;
+        case Code::kCompareAndJump:
+          if (!Slot::compare(word.arithmetic, frame[word.left], frame[word.right], holds)) {
+            PyObject* const outcome = run_step(*word.step, frame);
+            const int truth = truth_of(outcome);
+            Py_XDECREF(outcome);
+            if (truth < 0) break;
+            holds = truth != 0;
+          }
+          if (!holds) next = words + word.target;
           continue;
+        case Code::kJump:
+          next = words + word.target;
+          continue;
+        case Code::kJumpUnless: {
+          const int truth = truth_of(frame[word.left].object());
+          if (truth < 0) break;
+          if (truth == 0) next = words + word.target;
+          continue;
+        }
+        case Code::kTurn:
+          if (!is_spent()) continue;
+          stop();
+          break;
+        case Code::kIterate:
+          if (PyObject* const items = frame[word.left].object()) made = PyObject_GetIter(items);
+          break;
+        case Code::kNext:
+          made = PyIter_Next(frame[word.left].pointer());
+          if (made != nullptr || PyErr_Occurred() != nullptr) break;
+          next = words + word.target;
+          continue;
+        case Code::kCatch:
+          made = catch_exception(word.step->arguments, frame);
+          break;
+        case Code::kReturn:
+          if (returned.copy(frame[word.left], keeps_identity_)) return true;
+          break;
         default:
-          break;
+          __builtin_unreachable();
       }
-      if (const Flow flow = run_on_objects(step, frame); flow != Flow::kNext) return flow;
+      if (made != nullptr) [[likely]] {
+        frame[word.result].take(made);
+      } else if (word.handler != Word::kNowhere) {
+        next = words + word.handler;
+      } else {
+        return false;
+      }
     }
-    return Flow::kNext;
   }
 
-  Flow branch(const Step& step, Frame& frame) {
-    PyObject* const condition = frame[step.arguments[0]].object();
-    if (condition == nullptr) return Flow::kRaise;
-    const int truth = condition == Py_True    ? 1
-                      : condition == Py_False ? 0
-                                              : PyObject_IsTrue(condition);
-    if (truth < 0) return Flow::kRaise;
-    const std::vector<Step>& side = step.blocks[truth != 0 ? 0 : 1];
-    return side.empty() ? Flow::kNext : run(side, frame);
-  }
-
-  [[gnu::noinline]] Flow run_on_objects(const Step& step, Frame& frame) {
-    absl::FixedArray<PyObject*, 8> arguments(step.arguments.size());
-    for (size_t i = 0; i < arguments.size(); ++i) {
+  // Returns a new reference, or null if it raised.
+  [[gnu::noinline]] PyObject* run_step(const Step& step, Slot* frame) {
+    std::array<PyObject*, 8> few;  // NOLINT: filled below.
+    const size_t count = step.arguments.size();
+    const auto many = count > few.size() ? std::make_unique<PyObject*[]>(count) : nullptr;
+    PyObject** const arguments = many ? many.get() : few.data();
+    for (size_t i = 0; i < count; ++i) {
       arguments[i] = frame[step.arguments[i]].object();
-      if (arguments[i] == nullptr) return Flow::kRaise;
+      if (arguments[i] == nullptr) return nullptr;
     }
-    return execute(step, {arguments.data(), arguments.size()}, frame);
+    if (step.op == Op::kEmit) {
+      emit_(step.index, {arguments, count});
+      return Py_NewRef(Py_None);
+    }
+    if (step.needs_machine) return run_own_step(step, {arguments, count}).release().ptr();
+    if (bounded && step.growth != Growth::kNone &&
+        is_too_much_work(step.growth, {arguments, count})) {
+      return stop();
+    }
+    if (definitions_.arrivals == nullptr || !adds_to_set(step, {arguments, count})) {
+      return apply(step, arguments, definitions_);
+    }
+    const Py_ssize_t members = PySet_GET_SIZE(arguments[0]);
+    PyObject* const result = apply(step, arguments, definitions_);
+    if (result != nullptr && PySet_GET_SIZE(arguments[0]) > members) {
+      definitions_.arrivals->note(arguments[0], arguments[1]);
+    }
+    return result;
   }
 
-  Flow execute(const Step& step, Arguments arguments, Frame& frame) {
-    const auto give = [&](py::object value) { return assign(frame, step, value.release().ptr()); };
+  // Null if it raised.
+  [[gnu::noinline]] py::object run_own_step(const Step& step, Arguments arguments) {
     switch (step.op) {
       case Op::kRecord:
-        return give(record());
+        return record();
       case Op::kUnbox: {
         const auto bytes = py::handle(arguments[0]).cast<std::string_view>();
-        return give(to_python(program_.boxes[step.index].open(bytes), definitions_));
+        return to_python(program_.boxes[step.index].open(bytes), definitions_);
       }
-      case Op::kLoad:
-        return raise(PyExc_UnboundLocalError, "a variable is read before it has a value");
       case Op::kStore:
         variables_[step.index] =
             py::reinterpret_borrow<py::object>(arguments.empty() ? nullptr : arguments[0]);
-        return Flow::kNext;
+        return py::none();
       case Op::kIsBound:
-        return give(py::bool_(static_cast<bool>(variables_[step.index])));
+        return py::bool_(static_cast<bool>(variables_[step.index]));
       case Op::kMakeFunction: {
         py::list captures;
         for (PyObject* capture : arguments) {
           captures.append(capture);
         }
-        return give(make_closure(step.index, captures));
+        return make_closure(step.index, captures);
       }
-      case Op::kCallFunction:
-        return assign(frame, step, invoke(step.index, arguments));
-      case Op::kEmit:
-        emit_(step.index, arguments);
-        return Flow::kNext;
       case Op::kAddAll:
-        return give(add_all(arguments.size() == 2 ? arguments[0] : nullptr, arguments.back()));
-      default:
-        if (step.op >= Op::kIf) return control(step, arguments, frame);
-        if (bounded && step.growth != Growth::kNone && is_too_much_work(step.growth, arguments))
-          return stop();
-        const bool is_noted = definitions_.arrivals != nullptr && adds_to_set(step, arguments);
-        const Py_ssize_t members = is_noted ? PySet_GET_SIZE(arguments[0]) : 0;
-        const Flow flow = assign(frame, step, apply(step, arguments.data(), definitions_));
-        if (is_noted && flow == Flow::kNext && PySet_GET_SIZE(arguments[0]) > members) {
-          definitions_.arrivals->note(arguments[0], arguments[1]);
-        }
-        return flow;
-    }
-  }
-
-  static bool adds_to_set(const Step& step, Arguments arguments) {
-    return step.op == Op::kCallMethod && arguments.size() == 2 && PySet_CheckExact(arguments[0]) &&
-           PyUnicode_CompareWithASCIIString(step.object.ptr(), "add") == 0;
-  }
-
-  Flow control(const Step& step, Arguments arguments, Frame& frame) {
-    switch (step.op) {
-      case Op::kBlock:
-      case Op::kLoop:
-      case Op::kForEach:
-        return repeat(step, arguments, frame);
-      case Op::kLeave:
-      case Op::kContinue:
-        frame.label = step.index;
-        return step.op == Op::kLeave ? Flow::kLeave : Flow::kContinue;
-      case Op::kReturn:
-        if (!arguments.empty()) frame.result = py::reinterpret_borrow<py::object>(arguments[0]);
-        return Flow::kReturn;
-      case Op::kTry:
-        return attempt(step, arguments, frame);
+        return add_all(arguments.size() == 2 ? arguments[0] : nullptr, arguments.back());
       case Op::kRaise:
         if (PyExceptionClass_Check(arguments[0])) {
           PyErr_SetNone(arguments[0]);
         } else if (PyExceptionInstance_Check(arguments[0])) {
           PyErr_SetObject(PyExceptionInstance_Class(arguments[0]), arguments[0]);
         } else {
-          return raise(PyExc_TypeError, "exceptions must derive from BaseException");
+          raise(PyExc_TypeError, "exceptions must derive from BaseException");
         }
-        return Flow::kRaise;
+        return {};
       default:
-        return stop();
+        stop();
+        return {};
     }
   }
 
-  Flow repeat(const Step& step, Arguments arguments, Frame& frame) {
-    py::object iterator;
-    if (step.op == Op::kForEach) {
-      iterator = py::reinterpret_steal<py::object>(PyObject_GetIter(arguments[0]));
-      if (!iterator) return Flow::kRaise;
-    }
-    do {
-      if (step.op != Op::kBlock && is_spent()) return stop();
-      if (iterator && assign(frame, step, PyIter_Next(iterator.ptr())) == Flow::kRaise) {
-        return PyErr_Occurred() != nullptr ? Flow::kRaise : Flow::kNext;
-      }
-      const Flow flow = run(step.blocks[0], frame);
-      if (flow == Flow::kNext) continue;
-      if (flow >= Flow::kReturn || frame.label != step.index) return flow;
-      if (flow == Flow::kLeave) break;
-    } while (step.op != Op::kBlock);
-    return Flow::kNext;
-  }
-
-  Flow attempt(const Step& step, Arguments arguments, Frame& frame) {
-    py::list types;
-    for (PyObject* type : arguments) {
-      types.append(type);
-    }
-    const Flow flow = run(step.blocks[0], frame);
-    if (flow != Flow::kRaise) return flow;
-    // Only an Exception is the job's own; these two also depend on where the code runs.
-    const auto is = [](py::handle type) { return PyErr_ExceptionMatches(type.ptr()) != 0; };
-    if (!is(PyExc_Exception) || is(PyExc_MemoryError) || is(PyExc_RecursionError) ||
-        std::none_of(types.begin(), types.end(), is)) {
-      return flow;
-    }
-    const py::error_already_set error;
-    assign(frame, step, error.value().inc_ref().ptr());
-    return run(step.blocks[1], frame);
+  static bool adds_to_set(const Step& step, Arguments arguments) {
+    return step.op == Op::kCallMethod && arguments.size() == 2 && PySet_CheckExact(arguments[0]) &&
+           PyUnicode_CompareWithASCIIString(step.object.ptr(), "add") == 0;
   }
 
   static PyObject* call_closure(PyObject* self, PyObject* const* given, Py_ssize_t count) {
@@ -435,10 +499,13 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   Definitions& definitions_;
   std::vector<py::object>& variables_;
   Emit emit_;
-  std::vector<std::optional<std::vector<Step>>> bodies_;
+  std::vector<std::unique_ptr<Routine>> routines_;
+  const bool keeps_identity_;
   decltype(Definitions::make_function) outer_make_;
   decltype(Definitions::read_function) outer_read_;
   std::exception_ptr thrown_;
+  std::vector<Routine*> holding_;  // Those whose frames hold objects.
+  int entries_ = 0;                // Calls from outside that are running.
 
   const ColumnBatch* batch_ = nullptr;
   size_t row_ = 0;
@@ -464,8 +531,8 @@ void Interpreter::set_batch(const ColumnBatch& batch) {
   machine_->set_batch(batch);
 }
 
-void Interpreter::set_row(size_t row) {
-  machine_->set_row(row);
+void Interpreter::run_rows(size_t& row, size_t end) {
+  machine_->run_rows(row, end);
 }
 
 void Interpreter::bound_work() {

@@ -33,7 +33,8 @@ class Interpreter {
 
   // What kField and kRecord read.
   void set_batch(const ColumnBatch& batch);
-  void set_row(size_t row);
+  // Runs the body on the batch's rows up to `end`. If it throws, as `call` does, it was on `row`.
+  void run_rows(size_t& row, size_t end);
 
   // A null argument is an unset register. Throws py::error_already_set and StopRequested.
   py::object call(FunctionIndex function, std::span<const py::object> arguments = {});

@@ -3,13 +3,25 @@
 #include <algorithm>
 
 #include "cpython/classes.h"
+#include "cpython/objects.h"
 #include "cpython/scalars.h"
-#include "runtime/progress.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr Py_ssize_t kLongestKeptText = 64;
+constexpr Py_ssize_t kMostKeptGroups = 1 << 14;
+
+// Whether comparing it runs none of the job's code.
+bool is_plain_key(PyObject* key, bool in_tuple = false) {
+  if (PyUnicode_CheckExact(key) || PyLong_CheckExact(key) || PyFloat_CheckExact(key) ||
+      PyBool_Check(key) || key == Py_None) {
+    return true;
+  }
+  return !in_tuple && PyTuple_CheckExact(key) &&
+         std::all_of(&PyTuple_GET_ITEM(key, 0), &PyTuple_GET_ITEM(key, 0) + Py_SIZE(key),
+                     [](PyObject* item) { return is_plain_key(item, true); });
+}
 
 // Values are trees, so one that holds an object twice would come back holding two.
 bool is_tree(std::vector<const void*>& mutables) {
@@ -66,6 +78,7 @@ bool PythonEngine::start(std::span<const Value> carry) {
   for (SinkIndex i = 0; i < program_.sinks.size(); ++i) {
     collectors_.emplace_back(program_.sinks[i], i, inputs_->sinks.at(i), program_.classes);
   }
+  forget_groups();
   tick_ = 0;
   arrivals_.clear();
   return attempt([&] {
@@ -80,15 +93,15 @@ bool PythonEngine::start(std::span<const Value> carry) {
   });
 }
 
+void PythonEngine::forget_groups() {
+  groups_ = std::vector<py::dict>(program_.sinks.size());
+}
+
 size_t PythonEngine::run(const ColumnBatch& batch, size_t begin, size_t end) {
   size_t row = begin;
   attempt([&] {
     interpreter_.set_batch(batch);
-    for (; row < end; ++row) {
-      interpreter_.set_row(row);
-      interpreter_.call(program_.body);
-      note_progress();
-    }
+    interpreter_.run_rows(row, end);
   });
   return row;
 }
@@ -103,6 +116,7 @@ std::optional<Stretch> PythonEngine::take() {
     }
   });
   if (!taken || !is_tree(mutables)) return std::nullopt;
+  forget_groups();
   for (Collector& collector : collectors_) {
     stretch.calls.push_back(collector.take());
   }
@@ -129,7 +143,28 @@ Value PythonEngine::simple_value(PyObject* object, bool in_tuple) {
   return Value::tuple(std::move(items));
 }
 
-void PythonEngine::emit(SinkIndex sink, std::span<PyObject* const> arguments) {
+// Most calls of a sum are for a group that it has, which a dict finds quicker than its keys could
+// be made into values.
+void PythonEngine::emit(SinkIndex index, std::span<PyObject* const> arguments) {
+  const Sink& sink = program_.sinks[index];
+  if (sink.fold != Fold::kSum || sink.keys != 1 || sink.operands != 1 ||
+      !is_plain_key(arguments[0])) {
+    return collect(index, arguments);
+  }
+  PyObject* const groups = groups_[index].ptr();
+  PyObject* const group = PyDict_GetItem(groups, arguments[0]);
+  if (group != nullptr) {
+    if (const Value addend = scalar_to_value(arguments[1]); addend.bound()) {
+      return collectors_[index].add_to(PyLong_AsLong(group), addend);
+    }
+  }
+  collect(index, arguments);
+  if (PyDict_GET_SIZE(groups) < kMostKeptGroups) {
+    checked(PyDict_SetItem(groups, arguments[0], py::int_(collectors_[index].last_group()).ptr()));
+  }
+}
+
+void PythonEngine::collect(SinkIndex sink, std::span<PyObject* const> arguments) {
   emitted_.clear();
   for (PyObject* argument : arguments) {
     if (Value simple = simple_value(argument); simple.bound()) {

@@ -33,7 +33,9 @@ class PythonEngine : public Engine, public Library {
   bool attempt(Body body);
   // Unbound unless it is one.
   Value simple_value(PyObject* object, bool in_tuple = false);
-  void emit(SinkIndex sink, std::span<PyObject* const> arguments);
+  void emit(SinkIndex index, std::span<PyObject* const> arguments);
+  void collect(SinkIndex sink, std::span<PyObject* const> arguments);
+  void forget_groups();
 
   const Program& program_;
   const std::vector<VariableIndex> carried_;
@@ -46,6 +48,7 @@ class PythonEngine : public Engine, public Library {
   const EngineInputs* inputs_ = nullptr;
   bool constants_set_ = false;
   std::vector<Collector> collectors_;
+  std::vector<py::dict> groups_;  // By sink: the numbers of some of a sum's groups.
   std::vector<Value> emitted_;
   std::array<std::pair<py::object, Value>, 61> recent_texts_;  // By address.
   uint64_t tick_ = 0;

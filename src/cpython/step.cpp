@@ -158,14 +158,10 @@ py::object build(const Step& step, PyObject* const* arguments, const Definitions
 }  // namespace
 
 Step resolve(const Instruction& instruction, Definitions& definitions) {
-  Step step{instruction.op, instruction.result, instruction.arguments, instruction.index};
+  Step step{instruction.op, instruction.arguments, instruction.index};
   step.growth = growth_of(instruction);
-  for (const Block& block : instruction.blocks) {
-    auto& steps = step.blocks.emplace_back();
-    for (const Instruction& inner : block) {
-      steps.push_back(resolve(inner, definitions));
-    }
-  }
+  step.needs_machine = (step.op < Op::kUnary && step.op != Op::kMove) || step.op >= Op::kIf ||
+                       step.op == Op::kUnbox || step.op == Op::kMakeFunction;
   if (!instruction.keywords.empty()) {
     py::list names;
     for (const std::string& keyword : instruction.keywords) {

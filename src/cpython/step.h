@@ -14,10 +14,8 @@ namespace chunkwise {
 
 struct Step {
   Op op = Op::kMove;
-  Register result = kNoRegister;
   std::vector<Register> arguments;
   uint32_t index = 0;
-  std::vector<std::vector<Step>> blocks;
 
   // The constant, the attribute's or method's name, the callee, or for an item the Counter type.
   py::object object;
@@ -26,6 +24,7 @@ struct Step {
   binaryfunc binary = nullptr;  // Also a comparison.
   Arithmetic arithmetic = Arithmetic::kNone;
   Growth growth = Growth::kNone;
+  bool needs_machine = false;  // Or else `apply` can run it.
 };
 
 Step resolve(const Instruction& instruction, Definitions& definitions);

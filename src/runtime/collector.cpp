@@ -147,6 +147,14 @@ void Collector::absorb(const CallTable& table, uint64_t tick_offset) {
   }
 }
 
+uint32_t Collector::last_group() const {
+  return folder_->last_group();
+}
+
+void Collector::add_to(uint32_t group, const Value& addend) {
+  folder_->add_to(group, addend);
+}
+
 const Value* Collector::threshold() const {
   return folder_->threshold();
 }

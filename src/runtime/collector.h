@@ -42,6 +42,10 @@ class Collector {
   // `arguments` are the keys, then the operands. Ticks must rise. Throws FoldFailed.
   void emit(uint64_t tick, std::span<const Value> arguments);
 
+  // kSum: the group of the last call, and a further call of such a group.
+  uint32_t last_group() const;
+  void add_to(uint32_t group, const Value& addend);
+
   // kBest without keys: the first operand of the worst call kept, once `limit` are kept; else null.
   // A caller may leave out calls that are strictly worse. Valid until the next change.
   const Value* threshold() const;

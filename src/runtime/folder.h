@@ -32,6 +32,11 @@ class SinkFolder {
   virtual void absorb(const CallTable& table, uint64_t tick_offset);
   virtual CallTable take() = 0;
   virtual const Value* threshold() const { return nullptr; }
+  uint32_t last_group() const { return table_.addend_rows.back(); }
+  void add_to(uint32_t group, const Value& addend) {
+    table_.addend_rows.push_back(group);
+    table_.addends.push_back(addend);
+  }
   size_t least_size() const { return std::max(table_.size(), groups_.size()); }
 
  protected:

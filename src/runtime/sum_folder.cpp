@@ -19,8 +19,7 @@ class SumFolder : public SinkFolder {
       add_operands(tick, arguments.subspan(sink_.keys));
       table_.operands[0].set(group, Value::integer(0));
     }
-    table_.addend_rows.push_back(group);
-    table_.addends.push_back(arguments[sink_.keys]);
+    add_to(group, arguments[sink_.keys]);
     emitted_ = true;
     last_runs_.clear();
   }
