@@ -218,7 +218,10 @@ Task<> Subscriber::wait_for_memory() {
 Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,
                                  ReadPurpose purpose) {
   const uint64_t direct_before = direct_deliveries_;
-  if (!co_await until(deadline, wait_until_complete(table, keys, snapshot))) {
+  // A wait also lets other tasks run, which a holder that opens many ranges must do now and then.
+  constexpr uint64_t kReadsInOneTurn = 16;
+  const bool waits = ++reads_ % kReadsInOneTurn == 0 || !is_complete(table, keys, snapshot);
+  if (waits && !co_await until(deadline, wait_until_complete(table, keys, snapshot))) {
     throw Error(ErrorCode::kTimeout, "{} has not caught up with snapshot {}", env_.address(),
                 snapshot);
   }
@@ -226,15 +229,16 @@ Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot
   co_return LocalRead{co_await view_of(table, keys, snapshot, std::move(purpose)), direct};
 }
 
-// Or until it is clear that this node does not have the keys.
+// Or it is clear that this node does not have the keys.
+bool Subscriber::is_complete(TableId table, const KeyInterval& keys, Epoch snapshot) const {
+  const auto reaches = [&](const ReplicaPtr& part) { return part->complete() >= snapshot; };
+  return node_.view.epoch() >= snapshot &&
+         (std::ranges::all_of(node_.host.replicas_in(table, keys), reaches) ||
+          !node_.host.missing(table, keys).empty());
+}
+
 Task<> Subscriber::wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot) {
-  while (true) {
-    const auto is_complete = [&](const ReplicaPtr& part) { return part->complete() >= snapshot; };
-    if (node_.view.epoch() >= snapshot &&
-        (!node_.host.missing(table, keys).empty() ||
-         std::ranges::all_of(node_.host.replicas_in(table, keys), is_complete))) {
-      co_return;
-    }
+  while (!is_complete(table, keys, snapshot)) {
     node_.view.want(snapshot);
     co_await node_.host.changed().wait();
   }
@@ -246,7 +250,9 @@ Task<View> Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch sna
     throw snapshot_expired_error(snapshot, node_.view.retention());
   }
   const TableInfo* info = node_.view.layout().table(table);
-  if (info == nullptr || keys.empty() || !node_.host.missing(table, keys).empty()) {
+  const std::vector<ReplicaPtr> replicas = node_.host.replicas_in(table, keys);
+  const bool is_in_one = replicas.size() == 1 && replicas[0]->keys().contains(keys);
+  if (info == nullptr || keys.empty() || !(is_in_one || node_.host.missing(table, keys).empty())) {
     CW_PROBE("ingest.read_refused");
     throw Error(ErrorCode::kStale, "{} has no replica of those keys", env_.address());
   }
@@ -258,7 +264,7 @@ Task<View> Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch sna
              expiries_at(info->expiries, snapshot),
              std::move(purpose.columns)};
   const ColumnsRead columns{columns_needed(whole), purpose.recurring};
-  for (const ReplicaPtr& replica : node_.host.replicas_in(table, keys)) {
+  for (const ReplicaPtr& replica : replicas) {
     View part =
         co_await node_.store.read(replica, keys.intersect(replica->keys()), snapshot, columns);
     std::ranges::move(part.layers, std::back_inserter(whole.layers));

@@ -56,6 +56,7 @@ class Subscriber {
   void apply(const Position& position, const Delivery& delivery);
   Task<> wait_for_memory();
 
+  bool is_complete(TableId table, const KeyInterval& keys, Epoch snapshot) const;
   Task<> wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot);
   Task<View> view_of(TableId table, const KeyInterval& keys, Epoch snapshot, ReadPurpose purpose);
 
@@ -65,6 +66,7 @@ class Subscriber {
   const IngestSettings& settings_;
 
   std::optional<TableKeys> joining_;  // They have caught up, but for the stream's last few epochs.
+  uint64_t reads_ = 0;
   uint64_t direct_deliveries_ = 0;
   int relay_failures_ = 0;
   Pacer pulls_;  // Those that a reader waits for.

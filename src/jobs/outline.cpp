@@ -1,6 +1,7 @@
 #include "jobs/outline.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace chunkwise::jobs {
 namespace {
@@ -12,7 +13,7 @@ constexpr double kSkipCost = 10;
 // One value of the leading key is cut only into parts of at least this much of the view.
 constexpr double kLeastPartOfOneKey = 1.0 / 64;
 
-// A view's cost is judged from about this many blocks.
+// A layer's cost is judged from this many blocks.
 constexpr size_t kBlocksForCost = 4;
 
 // A block, standing for itself and those up to the next sample of its layer.
@@ -24,7 +25,8 @@ struct Sample {
 std::span<const Block> blocks_in(const Layer& layer, const KeyInterval& keys) {
   const Segment& segment = *layer.segment;
   const std::span<const Block> blocks = segment.blocks();
-  if (blocks.empty()) return blocks;
+  const KeyInterval& own = segment.label().keys;
+  if (blocks.empty() || (keys.contains(own) && layer.keys.contains(own))) return blocks;
   const size_t first = segment.find_block(std::max(layer.keys.begin, keys.begin).bytes);
   size_t last = blocks.size() - 1;
   for (const auto* end : {&keys.end, &layer.keys.end}) {
@@ -88,7 +90,21 @@ Outline outline_of(const View& view, std::span<const ColumnBounds> bounds, size_
 }
 
 double cost_of(const View& view, std::span<const ColumnBounds> bounds) {
-  return kRangeCost + cost_of(sample(view, bounds, kBlocksForCost));
+  double cost = kRangeCost;
+  for (const Layer& layer : view.layers) {
+    const std::span<const Block> blocks = blocks_in(layer, view.keys);
+    if (blocks.empty()) continue;
+    const double records = static_cast<double>(layer.segment->records()) /
+                           static_cast<double>(layer.segment->blocks().size());
+    const size_t count = bounds.empty() ? 0 : std::min(kBlocksForCost, blocks.size());
+    double skipped = 0;
+    for (size_t i = 0; i < count; ++i) {
+      const Block& block = blocks[(2 * i + 1) * blocks.size() / (2 * count)];
+      if (!block.may_match(bounds)) skipped += 1 / static_cast<double>(count);
+    }
+    cost += static_cast<double>(blocks.size()) * std::lerp(records, kSkipCost, skipped);
+  }
+  return cost;
 }
 
 double cost_of(const Outline& outline) {

@@ -13,6 +13,7 @@ namespace {
 using catalog::ChunkSize;
 
 constexpr size_t kMostSteps = 1024;
+constexpr size_t kSampledParts = 8;
 // A piece that has this many parts is even enough without cutting any.
 constexpr double kUncutPartsPerPiece = 4;
 // A larger one is outlined in steps of this fraction of such a part.
@@ -23,15 +24,27 @@ ChunkSize size_of(const LocalPart& part) {
   return part.view.layers.size() == 1 ? ChunkSize::kSegment : ChunkSize::kRange;
 }
 
+// The round's bounds, unless a sample shows that they skip nothing: most do not, and reading the
+// statistics of every part would take longer than the rest of planning.
+std::span<const ColumnBounds> telling_bounds(const Round& round, std::span<const LocalPart> parts) {
+  if (parts.size() <= kSampledParts) return round.bounds;
+  for (size_t i = 0; i < kSampledParts; ++i) {
+    const View& view = parts[i * (parts.size() - 1) / (kSampledParts - 1)].view;
+    if (cost_of(view, round.bounds) < cost_of(view, {})) return round.bounds;
+  }
+  return {};
+}
+
 // Lists the blocks only of parts that may have to be cut, or that are not wholly needed.
 catalog::Catalog catalog_of(const Round& round, const KeySet& needed,
                             std::span<const LocalPart> parts,
                             const std::function<size_t(double)>& count) {
+  const std::span<const ColumnBounds> bounds = telling_bounds(round, parts);
   std::vector<double> costs;
   for (const LocalPart& part : parts) {
     const auto wanted = catalog::overlapping(needed.intervals(), part.view.keys);
     const bool whole = !wanted.empty() && wanted.front().contains(part.view.keys);
-    costs.push_back(whole ? cost_of(part.view, round.bounds) : 0);
+    costs.push_back(whole ? cost_of(part.view, bounds) : 0);
   }
   const double total = std::reduce(costs.begin(), costs.end());
   const auto pieces = static_cast<double>(std::max<size_t>(count(total), 1));
@@ -47,7 +60,7 @@ catalog::Catalog catalog_of(const Round& round, const KeySet& needed,
             : kMostSteps / kStepsPerSmall / parts.size() + kStepsPerSmall;
     add_outlined(chunks, {size_of(parts[i]), view.keys},
                  all_whole && costs[i] <= small ? Outline{{view.keys.begin, costs[i]}}
-                                                : outline_of(view, round.bounds, steps));
+                                                : outline_of(view, bounds, steps));
   }
   return catalog::Catalog(std::move(chunks));
 }

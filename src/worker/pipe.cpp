@@ -1,5 +1,6 @@
 #include "worker/pipe.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -169,6 +170,9 @@ void Pipe::send_now(std::string_view message) {
 
 Bytes Pipe::receive_now() {
   while (!has_message()) {
+    // A process that sleeps in a read is also woken, for nothing, when its last message is taken.
+    pollfd readable{.fd = socket_.get(), .events = POLLIN};
+    if (received_.empty()) poll(&readable, 1, -1);
     read_some(Side::kChild);
   }
   return take_message();

@@ -23,16 +23,27 @@ namespace {
 constexpr std::array kReadableFolders{CHUNKWISE_PYTHON_STDLIB, CHUNKWISE_SYSTEM_LIBRARIES,
                                       "/usr/share/zoneinfo"};
 
-constexpr std::array kFreeCalls{
-    "access",          "brk",          "clock_getres",   "clock_gettime", "clock_nanosleep",
-    "close",           "close_range",  "exit",           "exit_group",    "faccessat",
-    "fstat",           "futex",        "getcwd",         "getdents64",    "getegid",
-    "geteuid",         "getgid",       "getpid",         "getrandom",     "gettid",
-    "gettimeofday",    "getuid",       "lseek",          "mprotect",      "mremap",
-    "munmap",          "newfstatat",   "pread64",        "read",          "recvmsg",
-    "restart_syscall", "rt_sigaction", "rt_sigprocmask", "rt_sigreturn",  "sched_yield",
-    "sendmsg",         "sigaltstack",  "sysinfo",        "uname",         "write",
-    "writev"};
+constexpr std::array kFreeCalls{"access",          "brk",
+                                "clock_getres",    "clock_gettime",
+                                "clock_nanosleep", "close",
+                                "close_range",     "exit",
+                                "exit_group",      "faccessat",
+                                "fstat",           "futex",
+                                "getcwd",          "getdents64",
+                                "getegid",         "geteuid",
+                                "getgid",          "getpid",
+                                "getrandom",       "gettid",
+                                "gettimeofday",    "getuid",
+                                "lseek",           "mprotect",
+                                "mremap",          "munmap",
+                                "newfstatat",      "poll",
+                                "pread64",         "read",
+                                "recvmsg",         "restart_syscall",
+                                "rt_sigaction",    "rt_sigprocmask",
+                                "rt_sigreturn",    "sched_yield",
+                                "sendmsg",         "sigaltstack",
+                                "sysinfo",         "uname",
+                                "write",           "writev"};
 
 Descriptor make_file_rules() {
   // Every right of Landlock's first version. Later ones concern calls that seccomp denies.
