@@ -24,7 +24,7 @@ struct Round {
   // If not 0 there is no program, and each body is a Page of at most this many records.
   uint64_t page_records = 0;
   uint64_t page_bytes = 0;  // About the most in one.
-  // It is queued as if it had come this much earlier.
+  // How much earlier its job began.
   int64_t seniority_nanoseconds = 0;
   JobId job;
   uint64_t number = 0;            // Among the job's rounds, from 1.

@@ -47,6 +47,11 @@ struct Context {
         settings.job_memory_bytes >> 20, env.address());
   }
 
+  // Whether the keys after `result` may be left unread. A repair's seeds may be wrong.
+  bool ends_round(const Round& round, const PartialResult& result) const {
+    return !round.keep_cuts && executor.ends_round(result.body);
+  }
+
   // Sends an order that lasts until its own deadline.
   template <class Call>
   Task<Answer> send(NodeId node, Order order) const {

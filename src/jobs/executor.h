@@ -103,6 +103,9 @@ class Executor {
   virtual Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies) const = 0;
   // Whether a result makes all the others of its round useless, so that it can stand for them.
   virtual bool voids_round(std::string_view /*body*/) const { return false; }
+  // Whether the loop ends inside a result, and what then stands for the results of later keys.
+  virtual bool ends_round(std::string_view /*body*/) const { return false; }
+  virtual Bytes unread_body(const KeyInterval& /*keys*/) const { return {}; }
 };
 
 }  // namespace chunkwise

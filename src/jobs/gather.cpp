@@ -137,11 +137,15 @@ class Gathering {
     durations_.push_back(env_.now() - request.sent);
     answer_.dropped += answer.dropped;
     slowest_plan_ = std::max(slowest_plan_, answer.plan_seconds);
+    std::optional<Key> stop;
     for (catalog::Tile& tile : answer.tiles) {
       const auto run = catalog::overlapping(request.runs, tile.partial.interval);
       CW_CHECK(run.size() == 1 && run[0].contains(tile.partial.interval));
-      ledger_.offer(std::move(tile));
+      const bool ends = !stop && context_.ends_round(*order_.round, tile.partial);
+      const Key begin = tile.partial.interval.begin;
+      if (ledger_.offer(std::move(tile)) && ends) stop = begin;
     }
+    if (stop) leave_unread(*stop);
     if (order_.round->page_records == 0) context_.check_results(ledger_.bytes());
     std::erase_if(answer.refusals, [&](const Refusal& refusal) {
       return request.recalled && refusal.code == ErrorCode::kOverloaded;
@@ -149,6 +153,16 @@ class Gathering {
     if (!answer.refusals.empty()) note(request.node, std::move(answer.refusals.front()));
     if (!late_at_ && requests_.size() >= kCrowd && 2 * durations_.size() >= requests_.size()) {
       late_at_ = began_ + from_seconds(kLateFactor * to_seconds(env_.now() - began_)) + kLateMargin;
+    }
+  }
+
+  // The loop ends in the tile at `stop`, so no answer for later keys is waited for.
+  void leave_unread(const Key& stop) {
+    for (const KeyInterval& gap :
+         catalog::cut_along(ledger_.gaps(), order_.share.runs, order_.share.keys)) {
+      if (gap.begin < stop) continue;
+      CW_PROBE("jobs.share_past_a_stop");
+      ledger_.offer({{gap, 0, context_.executor.unread_body(gap)}});
     }
   }
 

@@ -32,9 +32,6 @@ constexpr uint64_t kReadInPlaceRecords = 16;
 // memory.
 constexpr uint64_t kEarlyMergeBytes = 2 << 20;
 constexpr uint64_t kMemoryPerEarlyMerge = 64;
-// A quick scan must not pass others as a lookup does. It would do so on some nodes and not on
-// others, and a round waits for the node on which it comes last.
-constexpr double kQueuedSecondsPerRecord = 40e-9;
 
 struct Wanted {
   KeyInterval keys;
@@ -111,18 +108,22 @@ struct HolderRole::Work {
   const Round& round;
   Answer& answer;
   const bool& recalled;
-  Time arrival;
+  PieceQueue::Demand demand;
   std::shared_ptr<const RoundCode> code;
   std::vector<PlannedPiece> pieces;  // Taken from the back.
   double record_bytes = 0;           // Of result, as the pieces were planned.
-  Duration total{};
-  Duration started{};
   uint64_t result_bytes = 0;
   uint64_t merged_bytes = 0;  // What the last merge left.
   uint64_t saved_bytes = 0;
   uint64_t joins = 0;
   bool is_merging = false;
   std::shared_ptr<ShareTrace> trace;
+  std::map<Key, KeyInterval> unanswered;  // Pieces, by where they begin.
+  std::optional<Key> stop;                // Where the first piece begins that ends the round.
+
+  bool has_stopped() const {
+    return stop && !is_merging && unanswered.lower_bound(*stop) == unanswered.begin();
+  }
 };
 
 HolderRole::HolderRole(Context& context)
@@ -250,9 +251,11 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
 Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
                               const bool& recalled, Answer& answer) {
   const Round& round = *order.round;
-  const Duration seniority(round.seniority_nanoseconds + order.waited_nanoseconds);
-  Work work{
-      order, round, answer, recalled, context_.env.now() - seniority, co_await load_code(round)};
+  const PieceQueue::Demand demand{
+      .round = round.number,
+      .arrival = context_.env.now() - Duration(order.waited_nanoseconds),
+      .seniority = Duration(round.seniority_nanoseconds)};
+  Work work{order, round, answer, recalled, demand, co_await load_code(round)};
   const auto counted = context_.crowding.count(round.user);
   work.trace = context_.traces.begin(order, parts);
   answer.tiles = kept_.take(round, order.share, parts);
@@ -265,17 +268,17 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
   join_uncuttable(round, order.share, work.pieces);
   put_in_turn(work.pieces);
   for (const PlannedPiece& planned : work.pieces) {
-    work.trace->cost += planned.cost;
-    work.total += context_.programs.predict(round, planned.cost);
+    work.unanswered.emplace(planned.piece.interval.begin, planned.piece.interval);
+    work.demand.records = work.trace->cost += planned.cost;
+    work.demand.total += context_.programs.predict(round, planned.cost);
   }
-  work.total = std::max(work.total, from_seconds(work.trace->cost * kQueuedSecondsPerRecord));
   answer.plan_seconds = to_seconds(context_.env.now() - planning);
 
-  std::vector<Task<>> lanes;
-  while (lanes.size() < std::min(work.pieces.size(), context_.executor.slots())) {
-    lanes.push_back(run_lane(work));
+  co_await run_lanes(work);
+  for (const auto& [begin, keys] : work.unanswered) {
+    CW_PROBE("jobs.piece_past_a_stop");
+    answer.tiles.push_back({{keys, 0, context_.executor.unread_body(keys)}});
   }
-  co_await when_all(std::move(lanes));
   co_await merge_so_far(work);
   if (work.joins > 0) context_.programs.observe_merge(round, work.saved_bytes / work.joins);
 }
@@ -356,12 +359,24 @@ JobMemory HolderRole::memory_of(const Work& work) const {
           }};
 }
 
+// Cancels the pieces that are past a stop.
+Task<> HolderRole::run_lanes(Work& work) {
+  Completions<> lanes;
+  for (size_t count = std::min(work.pieces.size(), context_.executor.slots()); count > 0; --count) {
+    lanes.add(run_lane(work));
+  }
+  while (lanes.pending() > 0 && !work.has_stopped()) {
+    (co_await lanes.next()).result.take();
+  }
+}
+
 Task<> HolderRole::run_lane(Work& work) {
   while (!work.pieces.empty()) {
     PlannedPiece planned = std::move(work.pieces.back());
     work.pieces.pop_back();
     const KeyInterval keys = planned.piece.interval;
     Result<PartialResult> result = co_await attempt(run_piece(work, planned));
+    work.unanswered.erase(keys.begin);
     if (!result.ok()) {
       work.answer.refusals.push_back(
           refuse(work.round, keys, cut_smaller_if_it_helps(work, planned, result.error())));
@@ -369,6 +384,11 @@ Task<> HolderRole::run_lane(Work& work) {
     }
     work.result_bytes += result->body.size();
     skip_rest_if_void(work, result->body);
+    if (context_.ends_round(work.round, *result) && (!work.stop || keys.begin < *work.stop)) {
+      work.stop = keys.begin;
+      std::erase_if(work.pieces,
+                    [&](auto& next) { return keys.begin < next.piece.interval.begin; });
+    }
     // Which keys a result covers is for the node to say, not the worker.
     work.answer.tiles.push_back({{keys, result->records, std::move(result->body)},
                                  1,
@@ -408,17 +428,16 @@ void HolderRole::skip_rest_if_void(Work& work, const Bytes& body) const {
   if (work.pieces.empty() || !context_.executor.voids_round(body)) return;
   CW_PROBE("jobs.void_round_cut_short");
   for (const PlannedPiece& planned : std::exchange(work.pieces, {})) {
+    work.unanswered.erase(planned.piece.interval.begin);
     work.answer.tiles.push_back({{planned.piece.interval, 0, body}});
   }
 }
 
 Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   const Duration predicted = context_.programs.predict(work.round, planned.cost);
-  work.started += predicted;
+  work.demand.started += predicted;
   auto sides = co_await open_sides(context_, work.round, planned.piece.keys);
-  auto turn =
-      co_await queue_.enter({work.round.user, queue_.due(work.arrival, work.total, work.started),
-                             predicted, &work.recalled});
+  auto turn = co_await queue_.enter({work.round.user, work.demand, predicted, &work.recalled});
   const Time began = context_.env.now();
   KeyInterval keys = planned.piece.interval;
   std::optional<KeptResults::Inputs> inputs = kept_.inputs_of(work.round, planned);
@@ -432,7 +451,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   if (!work.round.source.table) context_.store.note_read(work.round.table, keys, took);
   // A repair stops as soon as it can, which says nothing of the program's pace.
   if (!work.round.keep_cuts) {
-    const bool is_cut_short = context_.executor.voids_round(result.partial.body);
+    const bool is_cut_short = context_.executor.voids_round(result.partial.body) ||
+                              context_.ends_round(work.round, result.partial);
     const auto read = static_cast<double>(result.partial.records);
     context_.programs.observe(work.round, is_cut_short ? read : planned.cost, took);
   }

@@ -10,13 +10,30 @@ namespace {
 // A long round keeps about one part in this many of a node that short rounds could fill.
 constexpr int kYieldFactor = 8;
 // A round of next to no work passes scans that have waited for up to this long. The lead shrinks
-// to nothing at kLookupTime of work.
+// to nothing at either size. Records count too, or a cheap scan would pass one a little dearer.
 constexpr Duration kLeadOfLookups = 1s;
-constexpr Duration kLookupTime = 4ms;
+constexpr Duration kScanTime = 8ms;
+constexpr double kScanRecords = 200'000;
+// A job keeps its place for a few rounds, or two passes would mean two full waits. Its later rounds
+// are long, unless they are this small a part of a scan, and so is any that needs this much time.
+constexpr uint64_t kSeniorRounds = 4;
+constexpr Duration kMostSeniority = 3s;
+constexpr double kPartOfLookup = 0.05;
+constexpr Duration kLongTime = 500ms;
+// While both lines wait, the short one gets this many times the other's time. The long one can save
+// up enough for each slot to start one round at once.
+constexpr int kShortPerLong = 2;
+constexpr Duration kMostCredit = 10ms;
 constexpr int kOverrunFactor = 4;
 constexpr Duration kLeastPatience = 250ms;
 constexpr Duration kMostPatience = 1s;
 constexpr size_t kAsidePerSlot = 4;
+
+// From 0 for a lookup to 1 for a scan.
+double size_of(const PieceQueue::Demand& demand) {
+  return std::min(1.0, std::max(demand.records / kScanRecords,
+                                to_seconds(demand.total) / to_seconds(kScanTime)));
+}
 
 }  // namespace
 
@@ -47,9 +64,32 @@ Task<> PieceQueue::Turn::step_aside(Duration patience) {
   queue_.wake_next();
 }
 
-Time PieceQueue::due(Time arrival, Duration total, Duration so_far) const {
-  return arrival + kLeadOfLookups / kLookupTime * std::min(total, kLookupTime) +
-         kYieldFactor * so_far / slots_;
+bool PieceQueue::is_long(const Demand& demand) const {
+  return (demand.round > kSeniorRounds && size_of(demand) > kPartOfLookup) ||
+         demand.total / slots_ > kLongTime;
+}
+
+Time PieceQueue::due(const Demand& demand) const {
+  // Among long jobs the oldest goes first, so that they do not all finish late together.
+  const bool is_senior = demand.round <= kSeniorRounds || is_long(demand);
+  return demand.arrival - (is_senior ? std::min(demand.seniority, kMostSeniority) : 0s) +
+         from_seconds(size_of(demand) * to_seconds(kLeadOfLookups)) +
+         kYieldFactor * demand.started / slots_;
+}
+
+WaitList* PieceQueue::User::first() const {
+  const bool takes_long = short_line.empty() || (!long_line.empty() && long_credit >= 0s);
+  return (takes_long ? long_line : short_line).begin()->second;
+}
+
+void PieceQueue::charge(User& user, const Line& line, Duration time) const {
+  user.served += time;
+  if (&line == &user.short_line) {
+    user.long_credit =
+        std::min<Duration>(user.long_credit + time / kShortPerLong, kMostCredit * slots_);
+  } else if (!user.short_line.empty()) {
+    user.long_credit -= time;
+  }
 }
 
 Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
@@ -57,17 +97,18 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
     throw Error(ErrorCode::kOverloaded, "{} pieces are waiting on {}", waiting_, env_.address());
   }
   std::erase_if(users_, [&](const auto& entry) {
-    return entry.second.waiting.empty() && entry.second.running == 0 &&
+    return entry.second.waiting() == 0 && entry.second.running == 0 &&
            entry.second.served <= clock_;
   });
   User& user = users_[ticket.user];
   user.served = std::max(user.served, clock_);
   WaitList called;
-  const auto place = user.waiting.emplace(Place(ticket.due, ++arrivals_), &called).first;
+  Line& line = is_long(ticket.demand) ? user.long_line : user.short_line;
+  const auto place = line.emplace(Place(due(ticket.demand), ++arrivals_), &called).first;
   ++waiting_;
   backlog_ += ticket.predicted;
   const absl::Cleanup leave = [&] {
-    user.waiting.erase(place);
+    line.erase(place);
     --waiting_;
     backlog_ -= ticket.predicted;
     wake_next();
@@ -81,7 +122,7 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
     co_await called.wait();
   }
   clock_ = user.served;
-  user.served += ticket.predicted;
+  charge(user, line, ticket.predicted);
   co_return std::make_unique<Turn>(
       *this, ticket.user,
       std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience));
@@ -89,8 +130,10 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
 
 void PieceQueue::stir() const {
   for (const auto& [name, user] : users_) {
-    for (const auto& [place, waiter] : user.waiting) {
-      waiter->wake_all();
+    for (const Line* line : {&user.short_line, &user.long_line}) {
+      for (const auto& [place, waiter] : *line) {
+        waiter->wake_all();
+      }
     }
   }
 }
@@ -102,7 +145,7 @@ const PieceQueue::User* PieceQueue::background() const {
 
 size_t PieceQueue::waiting_beside(const std::string& user) const {
   const User* apart = user == crowding_.background_user() ? nullptr : background();
-  return waiting_ - (apart == nullptr ? 0 : apart->waiting.size());
+  return waiting_ - (apart == nullptr ? 0 : apart->waiting());
 }
 
 WaitList* PieceQueue::next() const {
@@ -111,11 +154,11 @@ WaitList* PieceQueue::next() const {
   const User* poorest = nullptr;
   for (const auto& [name, user] : users_) {
     if ((&user == apart ? running_apart : running_ - running_apart) >= slots_) continue;
-    if (!user.waiting.empty() && (poorest == nullptr || user.served < poorest->served)) {
+    if (user.waiting() > 0 && (poorest == nullptr || user.served < poorest->served)) {
       poorest = &user;
     }
   }
-  return poorest == nullptr ? nullptr : poorest->waiting.begin()->second;
+  return poorest == nullptr ? nullptr : poorest->first();
 }
 
 void PieceQueue::wake_next() const {

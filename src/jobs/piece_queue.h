@@ -1,7 +1,8 @@
-// Decides whose piece a node's workers run next. Users get equal shares. Within a user's share the
-// piece that is due first runs first. A piece is due later the larger its round is and the more of
-// it has run: short rounds pass long ones, and nothing starves. The pieces of a
-// background user (crowding.h) have slots of their own. For the node's thread only.
+// Decides whose piece a node's workers run next. Users get equal shares. Within a user's share,
+// rounds of long jobs together get a third while others wait, and the rest is for short ones. In
+// each of those two lines, the piece that is due first runs first. A piece is due later the larger
+// its round is and the more of it has run: short rounds pass long ones, and nothing starves. The
+// pieces of a background user (crowding.h) have slots of their own. For the node's thread only.
 #pragma once
 
 #include <map>
@@ -14,9 +15,19 @@ namespace chunkwise::jobs {
 
 class PieceQueue {
  public:
+  // One round's share of this node.
+  struct Demand {
+    uint64_t round = 1;    // Among its job's, from 1.
+    Time arrival;          // Here, or wherever it has waited before.
+    Duration seniority{};  // How much earlier its job began.
+    double records = 0;
+    Duration total{};
+    Duration started{};  // Up to and including the piece that waits.
+  };
+
   struct Ticket {
     std::string user;
-    Time due;
+    Demand demand;
     Duration predicted;
     const bool* recalled = nullptr;  // Whoever sets it must then call `stir`.
   };
@@ -41,9 +52,6 @@ class PieceQueue {
   PieceQueue(Env& env, const Crowding& crowding, size_t slots, size_t capacity)
       : env_(env), crowding_(crowding), slots_(slots), capacity_(capacity) {}
 
-  // When a piece is due. Its round has `total` work here, and `so_far` up to and including it.
-  Time due(Time arrival, Duration total, Duration so_far) const;
-
   // Throws kOverloaded if the queue is full, or if the piece is recalled and would have to wait.
   Task<std::unique_ptr<Turn>> enter(Ticket ticket);
   // Has each waiting piece look whether it was recalled.
@@ -56,11 +64,21 @@ class PieceQueue {
 
  private:
   using Place = std::pair<Time, uint64_t>;
+  using Line = std::map<Place, WaitList*>;
   struct User {
     Duration served{};
     size_t running = 0;
-    std::map<Place, WaitList*> waiting;
+    Line short_line;
+    Line long_line;
+    Duration long_credit{};  // The long line has the next turn unless this is negative.
+
+    size_t waiting() const { return short_line.size() + long_line.size(); }
+    WaitList* first() const;
   };
+
+  bool is_long(const Demand& demand) const;
+  Time due(const Demand& demand) const;
+  void charge(User& user, const Line& line, Duration time) const;
 
   // Null if nobody waits, or no slot is free.
   WaitList* next() const;

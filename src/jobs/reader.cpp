@@ -10,10 +10,6 @@ namespace {
 // An obstacle that has not been met again for this long has gone.
 constexpr Duration kObstacleLifetime = 2s;
 
-// A job keeps its place in the queues for a few rounds, or two passes would mean two full waits.
-constexpr uint64_t kSeniorRounds = 4;
-constexpr Duration kMostSeniority = 1s;
-
 // A node's heads have its own place in their cells. So it talks to one node of each, which talks to
 // it in turn, where random heads would in time connect every node to every other.
 uint64_t place_in_cell(const ClusterView& view) {
@@ -95,9 +91,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
 
-  const Duration seniority =
-      ++rounds_ <= kSeniorRounds ? std::min(started - point_.started, kMostSeniority) : 0s;
-  point_.progress->rounds = rounds_;
+  point_.progress->rounds = ++rounds_;
   point_.progress->paged_records = 0;
   Order order = order_for({.code = std::move(request.code),
                            .machine_code = std::move(machine_code),
@@ -105,7 +99,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                            .bounds = std::move(request.bounds),
                            .keep_cuts = request.keep_cuts,
                            .merge = request.merge,
-                           .seniority_nanoseconds = seniority.count(),
+                           .seniority_nanoseconds = (started - point_.started).count(),
                            .source = std::move(source)},
                           request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);

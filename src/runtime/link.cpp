@@ -112,6 +112,14 @@ std::vector<Link> fuse_where_possible(const Program& program, std::span<const Si
   return fused;
 }
 
+bool ends_round(std::string_view body) {
+  return body.ends_with(encode(true));
+}
+
+Bytes unread_body(const KeyInterval& keys) {
+  return encode(Links{.links = {{keys, LinkEnd::kUnread}}});
+}
+
 bool voids_round(std::string_view body) {
   // Only a body without links can, and so most need not be decoded.
   static const Bytes no_links = encode(std::vector<Link>());
@@ -140,7 +148,8 @@ Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bo
   }
   if (!misfit.sightings.empty()) return encode(Links{.misfit = std::move(misfit)});
   try {
-    return encode(Links{fuse_where_possible(program, options, std::move(links))});
+    return encode(Links{.links = fuse_where_possible(program, options, std::move(links)),
+                        .stops = std::ranges::any_of(bodies, ends_round)});
   } catch (Misfit& found) {
     return encode(Links{.misfit = std::move(found)});
   } catch (const FoldFailed& failed) {

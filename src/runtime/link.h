@@ -87,8 +87,11 @@ struct Links {
   std::vector<Link> links;
   std::optional<FoldFailure> failure;
   Misfit misfit;  // With any sighting, there are no links.
+  // Some link's stop owes nothing to a guess, so no later key is likely to be needed. It is encoded
+  // last.
+  bool stops = false;
 
-  CW_FIELDS(links, failure, misfit)
+  CW_FIELDS(links, failure, misfit, stops)
 };
 
 // Throws kCorrupt unless the bytes are links of `program`.

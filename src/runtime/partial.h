@@ -15,4 +15,10 @@ Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bo
 // Throws kCorrupt.
 bool voids_round(std::string_view body);
 
+// Whether the loop ends inside this result, so that later keys need not be read.
+bool ends_round(std::string_view body);
+
+// The body of a result that says only that these keys were not read.
+Bytes unread_body(const KeyInterval& keys);
+
 }  // namespace chunkwise

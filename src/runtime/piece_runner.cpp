@@ -56,6 +56,7 @@ class PieceRunner {
     return finish();
   }
 
+  bool surely_stopped() const { return stopped_ && !seed_.guessed; }
   uint64_t records_read() const { return records_read_; }
 
  private:
@@ -330,6 +331,7 @@ PartialResult run_piece(const Program& program, const RoundArguments& arguments,
   Links body;
   try {
     body.links = runner.run();
+    body.stops = runner.surely_stopped();
   } catch (const FoldFailed& failed) {
     body.failure = FoldFailure{failed.sink, failed.what()};
   } catch (Misfit& misfit) {

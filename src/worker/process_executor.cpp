@@ -125,6 +125,9 @@ class ProcessExecutor final : public Executor {
     return merge_partials(code, bodies);
   }
 
+  bool ends_round(std::string_view body) const override { return chunkwise::ends_round(body); }
+  Bytes unread_body(const KeyInterval& keys) const override { return chunkwise::unread_body(keys); }
+
   bool voids_round(std::string_view body) const override {
     Result<bool> voids = capture([&] { return chunkwise::voids_round(body); });
     return voids.ok() && *voids;  // The merge will report bad bytes.

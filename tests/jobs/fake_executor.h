@@ -63,6 +63,12 @@ class FakeExecutor final : public Executor {
     return fmt::format("{}", fmt::join(bodies, ""));
   }
 
+  bool ends_round(std::string_view body) const override {
+    return !stop_line.empty() && body.find("\n" + stop_line) != std::string_view::npos;
+  }
+  Bytes unread_body(const KeyInterval& /*keys*/) const override { return "unread\n"; }
+
+  std::string stop_line;  // How the record begins at which loops end.
   size_t slot_count = 2;
   std::string processor = "fake";
   std::string library_names = "fake";

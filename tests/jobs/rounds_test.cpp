@@ -224,12 +224,9 @@ TEST(Scheduling, AShortJobPassesLongOnes) {
   }
 }
 
-TEST(Scheduling, BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce) {
-  JobCluster cluster({.nodes = 3, .ranges = 30});
-  cluster.set_time_per_record(3us);
-  scan_twice(cluster);
-  const KeySet one(KeyInterval::with_prefix(cluster.key(7)));
-  for (size_t client = 0; client < 60; ++client) {
+// Clients that each submit a scan as soon as they have the last one's answer.
+void keep_busy(JobCluster& cluster, size_t clients) {
+  for (size_t client = 0; client < clients; ++client) {
     cluster.simulator.spawn_on(cluster.machine(client % 3), [&, client]() -> Task<> {
       JobService& jobs = cluster.node(client % 3).jobs;
       const JobRequest scan = FakeExecutor::job_of({JobCluster::round()});
@@ -239,10 +236,52 @@ TEST(Scheduling, BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce) {
     });
   }
   cluster.simulator.run_for(1s);
+}
+
+TEST(Scheduling, BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce) {
+  JobCluster cluster({.nodes = 3, .ranges = 30});
+  cluster.set_time_per_record(3us);
+  scan_twice(cluster);
+  const KeySet one(KeyInterval::with_prefix(cluster.key(7)));
+  keep_busy(cluster, 60);
   const Duration scan = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
   EXPECT_GT(scan, 200ms);
   EXPECT_LT(cluster.wait(cluster.start(0, std::vector(3, JobCluster::round(one)))).time, scan / 3);
   EXPECT_LT(cluster.wait(cluster.start(0, std::vector(3, JobCluster::round()))).time, 1.5 * scan);
+}
+
+TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
+  JobCluster cluster({.nodes = 3, .ranges = 30});
+  cluster.set_time_per_record(3us);
+  scan_twice(cluster);
+  keep_busy(cluster, 60);
+  const Duration scan = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
+  EXPECT_LT(cluster.wait(cluster.start(0, std::vector(16, JobCluster::round()))).time, 3 * scan);
+
+  for (size_t i = 0; i < 30; ++i) {
+    cluster.start(i % 3, std::vector(100, JobCluster::round()));
+  }
+  cluster.simulator.run_for(10 * scan);
+  EXPECT_LT(cluster.wait(cluster.start(0, {JobCluster::round()})).time, 1.75 * scan);
+}
+
+TEST(Scheduling, ARoundWaitsForNoPiecePastAStop) {
+  WaitList never;
+  JobCluster cluster({.nodes = 6, .ranges = 100, .accounts = 1000});
+  cluster.set_time_per_record(100us);
+  const std::string all = FakeExecutor::text_of(scan_twice(cluster));
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.stop_line = "300 ";
+    cluster.node(i).executor.before_result = [&](const Piece& piece) -> Task<> {
+      if (cluster.key(301) < piece.interval.begin) co_await never.wait();
+    };
+  }
+  const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}));
+  const std::string text = FakeExecutor::text_of(job.rounds.at(0));
+  const size_t read = text.find("unread");
+  ASSERT_NE(read, std::string::npos);
+  EXPECT_GT(read, all.find("\n300 "));
+  EXPECT_EQ(text.substr(0, read), all.substr(0, read));
 }
 
 TEST(Scheduling, OneUsersManyJobsAtMostDoubleAnothersWait) {
