@@ -37,6 +37,12 @@ NodeId ClusterView::monitor_of(CellId cell, const std::map<NodeId, Time>& shunne
   return usable == nodes.rend() ? NodeId{} : *usable;
 }
 
+bool ClusterView::is_spared(const NodeInfo& node) const {
+  constexpr size_t kLargeCell = 16;
+  return node.dedicated ||
+         (layout_.cells().at(node.cell).size() >= kLargeCell && monitor_of(node.cell) == node.id);
+}
+
 Task<> ClusterView::require_majority(TableId table, KeySet keys, Time deadline) {
   while (true) {
     const auto& lacking = ranges_without_majority();

@@ -52,6 +52,9 @@ class ClusterView {
   bool is_suspect(NodeId node) const { return suspects_.contains(node); }
   // The first choice as a cell's monitor and relay, among those not `shunned`. May be none.
   NodeId monitor_of(CellId cell, const std::map<NodeId, Time>& shunned = {}) const;
+  // A node that is kept for the log, or is the relay of a large cell, has enough to do. Others are
+  // preferred for whatever any node can do.
+  bool is_spared(const NodeInfo& node) const;
   // None once the leader's word is a few seconds old.
   std::optional<CellId> late_cell() const;
 

@@ -15,11 +15,14 @@ NodeId Courier::counterpart(NodeId node, CellId cell) const {
   const std::vector<NodeId>& own = layout.cells().at(info->cell);
   const size_t seat = std::ranges::lower_bound(own, node) - own.begin();
   const std::vector<NodeId>& nodes = layout.cells().at(cell);
+  NodeId last_resort;
   for (size_t i = 0; i < nodes.size(); ++i) {
     const NodeId other = nodes[(seat + i) % nodes.size()];
-    if (!seems_down(other)) return other;
+    if (seems_down(other)) continue;
+    if (!view_.is_spared(*layout.node(other))) return other;
+    last_resort = other;
   }
-  return {};
+  return last_resort;
 }
 
 NodeId Courier::hop_to(NodeId to) const {

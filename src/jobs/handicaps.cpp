@@ -8,8 +8,9 @@ namespace {
 // Small, since every head of the cell is correcting the same error, and queues answer late.
 constexpr double kStep = 0.06;
 constexpr double kFading = 0.01;
-// A slow node keeps some work, or nobody would see it recover.
-constexpr double kLargest = 0.7;
+// A node that gets no work is tried again as its handicap fades.
+constexpr double kLargest = 1.1;
+constexpr double kLeast = -0.7;
 // Shorter rounds show the network more than the node.
 constexpr Duration kTellingTime = 4ms;
 
@@ -27,7 +28,7 @@ void Handicaps::observe(const std::map<NodeId, Duration>& times) {
   }
   for (const auto& [node, time] : times) {
     const double lateness = std::min(to_seconds(time) / mean - 1, 1.0);
-    handicaps_[node] = std::clamp(handicaps_[node] + kStep * lateness, -kLargest, kLargest);
+    handicaps_[node] = std::clamp(handicaps_[node] + kStep * lateness, kLeast, kLargest);
   }
 }
 

@@ -18,9 +18,6 @@ uint64_t place_in_cell(const ClusterView& view) {
   return std::ranges::lower_bound(cell->second, view.self()) - cell->second.begin();
 }
 
-// The relay of so many nodes has enough to do without being a head.
-constexpr size_t kCellOfBusyRelay = 16;
-
 // A driver holds a page several times over, and once as objects.
 constexpr uint64_t kMemoryPerPageByte = 64;
 
@@ -255,12 +252,10 @@ NodeId Reader::choose_head(CellId cell, const std::set<NodeId>& avoid) const {
   const auto found = view.layout().cells().find(cell);
   if (found == view.layout().cells().end()) return {};
   const std::vector<NodeId>& nodes = found->second;
-  const NodeId relay = nodes.size() >= kCellOfBusyRelay ? view.monitor_of(cell) : NodeId{};
   const auto is_fit = [&](NodeId node) {
-    const NodeInfo* info = view.layout().node(node);
-    return !avoid.contains(node) && node != relay && (info == nullptr || !info->dedicated);
+    return !avoid.contains(node) && !view.is_spared(*view.layout().node(node));
   };
-  if (cell == view.cell() && is_fit(view.self())) return view.self();
+  if (std::ranges::count(nodes, view.self()) > 0 && is_fit(view.self())) return view.self();
   NodeId last_resort;
   for (size_t i = 0; i < nodes.size(); ++i) {
     const NodeId node = nodes[(lot_ + i) % nodes.size()];

@@ -93,7 +93,8 @@ Task<HttpResponse> live_nodes(ApiCall& call) {
   const ClusterView& view = call.context.store.view();
   Json addresses = Json::array();
   for (const auto& [id, node] : view.layout().nodes()) {
-    if (!view.is_suspect(id) && node.takes_data()) addresses.push_back(node.address);
+    if (!view.is_suspect(id) && !node.draining && !view.is_spared(node))
+      addresses.push_back(node.address);
   }
   co_return json_response({{"nodes", addresses}});
 }
