@@ -55,7 +55,11 @@ def spells_of(entries: Entries) -> dict[int, list[Spell]]:
     spells = defaultdict(list)
     for (part, phase), before in sorted(noted.items()):
         after = noted.get((part, phase + 1))
-        if after is not None and after["pid"] == before["pid"]:
+        if (
+            after is not None
+            and after["pid"] == before["pid"]
+            and after["time"] > before["time"] + 1
+        ):
             spells[phase].append(Spell(before, after))
     return spells
 
