@@ -72,13 +72,13 @@ class ViewCursor final : public BatchCursor, BytesAhead {
 
   // The same share of the next block as the batch has of this one.
   std::span<const std::string_view> bytes_ahead() override {
-    const Run& span = plan_.spans[plan_.main_depth];
-    const BlockIndex& block = *plan_.stack[span.depth].index;
+    const BatchPlan::Part& part = plan_.parts[plan_.depths.front()];
+    const BlockIndex& block = *plan_.stack[plan_.depths.front()].index;
     ahead_.clear();
     for (const ColumnSplicer& splicer : splicers_) {
       const std::string_view next = block.segment().next_bytes(block.number(), splicer.index());
-      ahead_.push_back(next.substr(next.size() * span.begin / block.size(),
-                                   next.size() * span.size() / block.size()));
+      ahead_.push_back(next.substr(next.size() * part.begin / block.size(),
+                                   next.size() * (part.end - part.begin) / block.size()));
     }
     return ahead_;
   }
