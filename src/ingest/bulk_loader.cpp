@@ -17,9 +17,11 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
   const uint64_t bytes = records.byte_size();
   const Semaphore::Permit room = co_await intake_.admit(bytes, deadline);
   const Page sorted = co_await offload_if_large(
-      env_, bytes, [schema = table.schema, records = std::move(records)]() mutable {
+      env_, bytes,
+      [schema = table.schema, records = std::move(records)]() mutable {
         return std::make_shared<const WriteBatch>(WriteBatch::make(schema, std::move(records)));
-      });
+      },
+      Haste::kJob);
   while (true) {
     StagePage command{load, table.id, page};
     for (StoredChunk& part : co_await store_page(table, sorted, deadline)) {
@@ -56,8 +58,9 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
   const Semaphore::Permit slot = co_await slots.acquire();
   co_await view_.require_majority(table.id, KeySet(range.keys), deadline);
   const SegmentOptions options{.block_records = settings_.block_records};
-  StoreChunk part =
-      co_await offload_if_large(env_, page->byte_size(), [table, page, keys = range.keys, options] {
+  StoreChunk part = co_await offload_if_large(
+      env_, page->byte_size(),
+      [table, page, keys = range.keys, options] {
         const TableBatch slice = *TableBatch{table.id, page}.slice(TableKeys({{table.id, {keys}}}));
         StoreChunk encoded{{.kind = ChunkKind::kLoadPart},
                            encode_bulk_segment(table.id, table.schema, *slice.batch, options)};
@@ -65,7 +68,8 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
         encoded.info.bytes = encoded.bytes.size();
         encoded.info.bounds[table.id] = bounds_of(*slice.batch);
         return encoded;
-      });
+      },
+      Haste::kJob);
   part.info.id = ChunkId{env_.random().nonzero()};
   part.info.expiry = intake_.expiry();
 

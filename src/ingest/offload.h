@@ -7,11 +7,11 @@ namespace chunkwise {
 
 // `function` must own all that it uses, as for Env::offload.
 template <class Function>
-Task<std::invoke_result_t<Function&>> offload_if_large(Env& env, uint64_t bytes,
-                                                       Function function) {
+Task<std::invoke_result_t<Function&>> offload_if_large(Env& env, uint64_t bytes, Function function,
+                                                       Haste haste = Haste::kWrite) {
   constexpr uint64_t kLargeBytes = 256 << 10;
   if (bytes < kLargeBytes) co_return function();
-  co_return co_await env.offload(std::move(function));
+  co_return co_await env.offload(std::move(function), haste);
 }
 
 }  // namespace chunkwise

@@ -14,6 +14,13 @@
 
 namespace chunkwise {
 
+// Who waits for some work. Each kind has threads of its own, so that none queues behind another.
+enum class Haste : uint8_t {
+  kWrite,
+  kJob,
+  kUpkeep,  // Nobody, for now. It yields the core to the node's other threads.
+};
+
 class Env : public Scheduler {
  public:
   // `Time now() const` is inherited. The clock never goes back, but it may jump ahead.
@@ -33,10 +40,10 @@ class Env : public Scheduler {
   // Runs `function` on another thread, and returns what it returns or throws. It runs on even if
   // the task is cancelled, so it must own all that it uses: capture by value or shared_ptr.
   template <class Function>
-  Task<std::invoke_result_t<Function&>> offload(Function function) {
+  Task<std::invoke_result_t<Function&>> offload(Function function, Haste haste = Haste::kJob) {
     using T = std::invoke_result_t<Function&>;
     auto result = std::make_shared<std::optional<Result<T>>>();
-    co_await run_in_pool([result, owned = std::make_shared<Function>(std::move(function))] {
+    co_await run_in_pool(haste, [result, owned = std::make_shared<Function>(std::move(function))] {
       result->emplace(capture(*owned));
     });
     co_return (*result)->take();
@@ -51,7 +58,7 @@ class Env : public Scheduler {
   [[noreturn]] virtual void halt(const std::string& reason) = 0;
 
  protected:
-  virtual Future<> run_in_pool(std::function<void()> work) = 0;
+  virtual Future<> run_in_pool(Haste haste, std::function<void()> work) = 0;
 };
 
 }  // namespace chunkwise

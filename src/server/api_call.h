@@ -55,10 +55,11 @@ class ApiCall {
   // Runs `work`, which owns all that it uses, on another thread if `bytes` of input make it worth
   // the trip.
   template <class Work>
-  Task<std::invoke_result_t<Work&>> compute(size_t bytes, Work work) const {
+  Task<std::invoke_result_t<Work&>> compute(size_t bytes, Work work,
+                                            Haste haste = Haste::kJob) const {
     constexpr size_t kLargestInline = 32 << 10;
     if (bytes <= kLargestInline) co_return work();
-    co_return co_await context.env.offload(std::move(work));
+    co_return co_await context.env.offload(std::move(work), haste);
   }
 
   ApiContext& context;

@@ -19,13 +19,16 @@ class Body {
 
   // Hands the operations to `finish`, on another thread if they are many.
   template <class Finish>
-  auto read(const Schema& schema, Content content, Finish finish) const {
+  auto read(const Schema& schema, Content content, Finish finish, Haste haste = Haste::kJob) const {
     const bool packed = call_.request.header("content-type") == kPackedType;
-    return call_.compute(bytes_->size(), [=, bytes = bytes_] {
-      if (packed) return finish(schema, unpack(schema, *bytes));
-      const auto columns = content == Content::kKeys ? schema.key : schema.all_columns();
-      return finish(schema, Operations{records_from_json(schema, columns, *bytes)});
-    });
+    return call_.compute(
+        bytes_->size(),
+        [=, bytes = bytes_] {
+          if (packed) return finish(schema, unpack(schema, *bytes));
+          const auto columns = content == Content::kKeys ? schema.key : schema.all_columns();
+          return finish(schema, Operations{records_from_json(schema, columns, *bytes)});
+        },
+        haste);
   }
 
  private:
@@ -90,11 +93,13 @@ template <Content kContent>
 Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const TableInfo& table) {
   const std::optional<BatchId> clients_id = clients_batch_id(call);
   const auto make_batch = kContent == Content::kKeys ? as_deletes : as_batch;
-  auto [records, batch] =
-      co_await body.read(table.schema, kContent, [=](const Schema& schema, Operations operations) {
+  auto [records, batch] = co_await body.read(
+      table.schema, kContent,
+      [=](const Schema& schema, Operations operations) {
         const uint64_t count = operations.records.size;
         return std::pair(count, make_batch(schema, std::move(operations)));
-      });
+      },
+      Haste::kWrite);
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
   HttpResponse response = co_await call.acknowledge(
       doubt_failure(call.context.store.write({table.id, id, std::move(batch)}, call.deadline())),

@@ -202,9 +202,11 @@ Task<uint64_t> Upkeep::write_file(Replica& replica, LayerRange range) {
   };
   MergeRules rules = replica.merge_rules(range.begin);
   rules.options.compress = true;
-  auto merged = co_await attempt(store_.env_.offload([rules, inputs, batches = std::move(batches)] {
-    return merge_versions(rules, inputs, batches);
-  }));
+  auto merged = co_await attempt(store_.env_.offload(
+      [rules, inputs, batches = std::move(batches)] {
+        return merge_versions(rules, inputs, batches);
+      },
+      Haste::kUpkeep));
   if (!merged && merged.error().code() == ErrorCode::kCorrupt) replica.mark_damaged(merged.error());
   if (is_overtaken()) {
     CW_PROBE("storage.merge_overtaken");

@@ -14,9 +14,10 @@ constexpr Duration kAcceptRetryDelay = 50ms;
 }  // namespace
 
 void IoSettings::declare(Settings& settings) {
-  settings.add(
-      "cpu_threads", cpu_threads,
-      "The most threads that encode, compact and merge. 0: one for each core, and at least two.");
+  settings.add("cpu_threads", cpu_threads,
+               "The most threads that compute for writes, for jobs, and for flushes and "
+               "compaction, each. 0: "
+               "one for each core, and at least two.");
   settings.add("disk_threads", disk_threads, "The most disk operations at once.", 1);
   settings.add("max_client_connections", max_client_connections,
                "The most clients that a node serves at once.", 1);
@@ -30,6 +31,16 @@ uint32_t usable_cores() {
   return CPU_COUNT(&cores);
 }
 
+namespace {
+
+constexpr int kUpkeepNiceness = 3;  // Between the node's own and its workers'.
+
+size_t cpu_threads(const IoSettings& settings) {
+  return settings.cpu_threads != 0 ? settings.cpu_threads : std::max(2U, usable_cores());
+}
+
+}  // namespace
+
 RealEnv::RealEnv(Address address, Descriptor socket, const posix::Path& folder,
                  Credentials credentials, const IoSettings& settings)
     : settings_(settings),
@@ -39,8 +50,9 @@ RealEnv::RealEnv(Address address, Descriptor socket, const posix::Path& folder,
       listener_(reactor_, std::move(socket)),
       disk_(reactor_, folder, settings.disk_threads),
       marks_(cluster_id_, address),
-      cpu_pool_(reactor_,
-                settings.cpu_threads != 0 ? settings.cpu_threads : std::max(2U, usable_cores())),
+      cpu_pools_{{{reactor_, cpu_threads(settings)},
+                  {reactor_, cpu_threads(settings)},
+                  {reactor_, cpu_threads(settings), kUpkeepNiceness}}},
       network_(reactor_, std::move(address), credentials_, settings.peer_idle_time),
       rpc_(*this, network_, random_.next() >> 1),
       new_clients_(settings.max_client_connections) {
@@ -78,9 +90,9 @@ void RealEnv::halt(const std::string& reason) {
   std::_Exit(EXIT_FAILURE);
 }
 
-Future<> RealEnv::run_in_pool(std::function<void()> work) {
+Future<> RealEnv::run_in_pool(Haste haste, std::function<void()> work) {
   auto done = std::make_shared<Promise<>>();
-  cpu_pool_.submit(std::move(work), [done] { done->set(); });
+  cpu_pools_.at(static_cast<size_t>(haste)).submit(std::move(work), [done] { done->set(); });
   return done->future();
 }
 

@@ -49,7 +49,7 @@ class RealEnv final : public Env {
 
  private:
   void on_new_work() override {}  // The reactor looks after every event.
-  Future<> run_in_pool(std::function<void()> work) override;
+  Future<> run_in_pool(Haste haste, std::function<void()> work) override;
   Task<> accept_forever();
   Task<> greet(Stream stream);
 
@@ -61,7 +61,7 @@ class RealEnv final : public Env {
   Listener listener_;
   RealDisk disk_;
   RealMarks marks_;
-  ThreadPool cpu_pool_;
+  std::array<ThreadPool, 3> cpu_pools_;  // By Haste.
   TcpNetwork network_;
   Rpc rpc_;
   Channel<Stream> new_clients_;

@@ -31,7 +31,11 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::serve() {
-  take_short_turns();
+  if (niceness_ == 0) {
+    take_short_turns();
+  } else {
+    give_way(niceness_);
+  }
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;

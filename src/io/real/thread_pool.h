@@ -12,7 +12,8 @@ namespace chunkwise {
 
 class ThreadPool {
  public:
-  ThreadPool(Reactor& reactor, size_t max_threads) : reactor_(reactor), max_threads_(max_threads) {}
+  ThreadPool(Reactor& reactor, size_t max_threads, int niceness = 0)
+      : reactor_(reactor), max_threads_(max_threads), niceness_(niceness) {}
   // Waits for the work that has begun. The rest never runs.
   ~ThreadPool();
 
@@ -30,6 +31,7 @@ class ThreadPool {
 
   Reactor& reactor_;
   size_t max_threads_;
+  int niceness_;
   std::mutex mutex_;
   std::condition_variable job_added_;
   std::condition_variable thread_ended_;

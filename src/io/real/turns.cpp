@@ -18,4 +18,8 @@ void take_short_turns() {
   syscall(SYS_sched_setattr, 0, &wanted, 0);
 }
 
+void give_way(int niceness) {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + niceness);
+}
+
 }  // namespace chunkwise

@@ -9,4 +9,7 @@ namespace chunkwise {
 // it.
 void take_short_turns();
 
+// Raises the calling thread's niceness by that much, for good.
+void give_way(int niceness);
+
 }  // namespace chunkwise

@@ -100,7 +100,7 @@ void Process::schedule_turn(Duration least_delay) {
   });
 }
 
-Future<> Process::run_in_pool(std::function<void()> work) {
+Future<> Process::run_in_pool(Haste /*haste*/, std::function<void()> work) {
   auto done = std::make_shared<Promise<>>();
   events_.after(events_.random().between(1us, kLongestOffload), [this, done, work] {
     enter([done, work] {

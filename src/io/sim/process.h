@@ -52,7 +52,7 @@ class Process final : public Env, Disk, Marks, Network {
   void enter(EventQueue::Action action);
   void schedule_turn(Duration least_delay);
   void on_new_work() override { schedule_turn(0us); }
-  Future<> run_in_pool(std::function<void()> work) override;
+  Future<> run_in_pool(Haste haste, std::function<void()> work) override;
 
   template <class Operation>
   Future<std::invoke_result_t<Operation&>> on_drive(std::initializer_list<std::string> names,
