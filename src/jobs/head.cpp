@@ -233,7 +233,14 @@ catalog::Holders HeadRole::usable(const catalog::Holders& holders, const Unwante
   std::erase_if(prompt, [&](auto node) {
     return peers.is_shunned(NodeId{node}) || unwanted.late.contains(NodeId{node});
   });
-  return prompt.empty() ? up : prompt;
+  if (prompt.empty()) return up;
+  // Every read in the cell waits for a relay that falls behind.
+  catalog::Holders free = prompt;
+  std::erase_if(free, [&](auto node) {
+    const NodeInfo* info = context_.view.layout().node(NodeId{node});
+    return info != nullptr && context_.view.is_spared(*info);
+  });
+  return free.empty() ? prompt : free;
 }
 
 std::shared_ptr<CellCatalog> HeadRole::catalog_of(TableId table) {
