@@ -8,6 +8,7 @@
 #include "driver/guards.h"
 #include "driver/results.h"
 #include "driver/traces.h"
+#include "driver/word_parameters.h"
 #include "frontend/hooks.h"
 #include "frontend/interrupt.h"
 #include "frontend/scopes.h"
@@ -32,14 +33,6 @@ py::object make_import(const py::dict& modules) {
       },
       py::arg("name"), py::arg("globals") = py::none(), py::arg("locals") = py::none(),
       py::arg("fromlist") = py::tuple(), py::arg("level") = 0);
-}
-
-py::object literal_or_text(py::handle word) {
-  try {
-    return library_object("ast.literal_eval")(word);
-  } catch (const py::error_already_set&) {
-    return py::reinterpret_borrow<py::object>(word);
-  }
 }
 
 // Every change to the dict gives it another.
@@ -139,13 +132,10 @@ py::dict JobWorld::parameters(const py::dict& globals) const {
   if (!PyDict_Check(given.ptr()) || !std::all_of(given.begin(), given.end(), is_name)) {
     throw Error(ErrorCode::kInvalidInput, "the job's parameters must map names to values");
   }
-  py::dict parameters = given;
   if (request_.parameter_format == ParameterFormat::kWords) {
-    for (auto [name, word] : parameters) {
-      parameters[name] = literal_or_text(word);
-    }
+    read_words(given, function(globals), current_run().source, current_run().schema);
   }
-  return parameters;
+  return given;
 }
 
 void JobWorld::check_builtins() const {

@@ -261,6 +261,37 @@ def test_run_and_explain(shared_cluster, table, file):
     assert "total += r.id" in shared_cluster.command("explain", *job).stdout
 
 
+@pytest.mark.parametrize(
+    "signature, condition, found",
+    [
+        ("source", "r.account == source", 1),
+        ("source", "r.n < 5 and source <= r.account", 2),
+        ("source: str", "r.account in {source}", 1),
+        ("*, source: str | None = None", "r.account in {source}", 1),
+        ("other=3, source=''", "r.account in {source}", 1),
+        ("source", "r.n + 1041 == source", 1),
+        ("source", "r.account == str(source) and source > 0", 1),
+        ("account", "int(r.account) == account", 1),
+        ("account: int", "r.n + 1041 in {account}", 1),
+        ("account", "r.account in {account}", None),
+    ],
+)
+def test_digits_stay_text_where_the_job_wants_text(
+    shared_cluster, table, file, signature, condition, found
+):
+    records = [{"account": "1042", "n": 1}, {"account": "77", "n": 2}]
+    accounts = table({"account": "str", "n": "int"}, ["account"], records)
+    jobs = file("jobs.py", f"def count(t, {signature}): return sum(1 for r in t if {condition})")
+    name = "source" if "source" in signature else "account"
+    line = ["run", f"{jobs}:count", "--table", accounts.name, "--param"]
+    finished = shared_cluster.command(*line, f"{name}=1042", check=False)
+    if found is None:
+        assert "account='1042'" in complaint(finished)
+        assert shared_cluster.command(*line, "account='1042'").stdout == "1\n"
+    else:
+        assert finished.stdout == f"{found}\n", finished.stderr
+
+
 def test_run_reports_what_went_wrong(shared_cluster, table, file):
     name = table({"id": "int"}, ["id"]).name
     jobs = file("jobs.py", JOBS)
