@@ -1,13 +1,25 @@
-"""Set order is part of an answer, so the reference must hash strings as the cluster does."""
-
 import os
 import sys
 
 import pytest
+from xdist.scheduler import LoadScheduling
 
 
 def pytest_configure():
     if build := os.environ.get("CHUNKWISE_BUILD"):
         os.environ["CHUNKWISE_BIN"] = os.path.join(build, "bin", "chunkwise")
+    # Set order is part of an answer, so the reference must hash strings as the cluster does.
     if sys.flags.hash_randomization:
         pytest.exit("run the tests with PYTHONHASHSEED=0, as ./dev test does", returncode=2)
+
+
+class InTurns(LoadScheduling):
+    """Xdist hands out long runs of neighbouring tests, which leaves slow files to one process."""
+
+    def _send_tests(self, node, count):
+        # A process needs to know its next test, or that there is none, before it runs one.
+        super()._send_tests(node, min(count, 2 - len(self.node2pending[node])))
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return InTurns(config, log)

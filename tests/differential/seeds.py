@@ -10,8 +10,11 @@ def _outcome(write, check, seed):
     return check(write(seed), seed)
 
 
-def outcomes_of(generator, count):
+def side_by_side(check_seed, count):
     processes = max(1, len(os.sched_getaffinity(0)) // 4)
-    work = functools.partial(_outcome, generator.write, generator.check)
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        return list(pool.map(work, range(count), chunksize=5))
+        return list(pool.map(check_seed, range(count), chunksize=5))
+
+
+def outcomes_of(generator, count):
+    return side_by_side(functools.partial(_outcome, generator.write, generator.check), count)
