@@ -156,15 +156,6 @@ std::string column_hint(const py::error_already_set& error, const Schema& schema
 
 }  // namespace
 
-std::string text_of(py::handle object) {
-  try {
-    return owned(PyUnicode_AsEncodedString(py::str(object).ptr(), "utf-8", "backslashreplace"))
-        .cast<std::string>();
-  } catch (const py::error_already_set&) {
-    return fmt::format("<unprintable {}>", Py_TYPE(object.ptr())->tp_name);
-  }
-}
-
 std::vector<std::string> lines_of(const JobRequest& request, const std::string& filename) {
   std::vector<std::string> lines;
   for (const SourceUnit& unit : request.sources) {

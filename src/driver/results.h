@@ -8,13 +8,11 @@
 #include <vector>
 
 #include "base/job.h"
+#include "frontend/text_of.h"
 
 namespace chunkwise {
 
 namespace py = pybind11;
-
-// str() of anything, as valid UTF-8. It does not raise.
-std::string text_of(py::handle object);
 
 // The analyst's lines of one file, from all the units that are part of it. Line 1 is first.
 std::vector<std::string> lines_of(const JobRequest& request, const std::string& filename);
