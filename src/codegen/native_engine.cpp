@@ -6,6 +6,7 @@
 #include "base/decimal_word.h"
 #include "codegen/loader.h"
 #include "codegen/machine/builtins.h"
+#include "codegen/machine/passing_keys.h"
 #include "codegen/machine/session.h"
 #include "runtime/progress.h"
 
@@ -24,7 +25,10 @@ class NativeEngine : public Engine {
  public:
   NativeEngine(const Program& program, const Manifest& manifest, Entries entries,
                const EngineInputs& inputs, Library& library)
-      : entries_(entries), carry_(program.carry()), session_(program, manifest, inputs, library) {}
+      : entries_(entries),
+        carry_(program.carry()),
+        session_(program, manifest, inputs, library),
+        passing_(program, manifest) {}
 
   bool fits(VariableIndex variable) const {
     return Tags::of_bits(session_.manifest.variable_tags[variable])
@@ -33,6 +37,7 @@ class NativeEngine : public Engine {
 
   bool start(std::span<const Value> carry) override {
     session_.clear_calls();
+    passing_.clear();
     session_.dictionaries.begin_cursor();
     if (session_.machine.heap().collection_due()) session_.collect_garbage();
     try {
@@ -64,6 +69,7 @@ class NativeEngine : public Engine {
       const int64_t reached = tallied ? tally_block(rows) : run_block(rows);
       if (reached < 0) return base + std::min<size_t>(session_.frame.selection[~reached], rows - 1);
       settle();
+      passing_.advance(batch, base + rows, session_.frame, session_.indexes);
     }
     return end;
   }
@@ -92,6 +98,7 @@ class NativeEngine : public Engine {
       return std::nullopt;
     }
     session_.clear_calls();
+    passing_.clear();
     return stretch;
   }
 
@@ -161,6 +168,7 @@ class NativeEngine : public Engine {
   const Entries entries_;
   const std::vector<VariableIndex> carry_;
   Session session_;
+  PassingKeys passing_;
   size_t busy_rows_ = kBlockRows;  // How many of the last block's rows did anything.
 };
 

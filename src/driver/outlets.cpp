@@ -118,6 +118,9 @@ Program Outlets::program() const {
       Sink& sink = program.sinks[output.sink];
       // Which scores with parts fail to compare depends on which of them meet.
       sink.keep_displaced |= sink.fold == Fold::kBest && has_parts(output.arguments[sink.keys]);
+      // Finding each call's group is wasted if they all become rows.
+      const bool lists_all = std::ranges::count(outlet.route->ordered_sums, output.sink) != 0;
+      if (lists_all && outlet.is_forced && !output.keeps_ends) sink.fold = Fold::kAll;
     }
   }
   return program;

@@ -6,6 +6,8 @@ namespace chunkwise::exchange {
 namespace {
 
 constexpr Duration kInventoryInterval = 1s;
+// The nodes of a larger cluster ask less often, so as not to keep a driver's node busy.
+constexpr size_t kAskersPerInterval = 128;
 // A driver's node that is out of reach this often in a row has been given up on by its client too.
 constexpr int kMostMissedInventories = 3;
 
@@ -65,7 +67,8 @@ const std::shared_ptr<Stock>& Depot::stock_of(const Inventory& inventory) {
 
 Task<> Depot::keep_while_needed(SpaceId space) {
   for (int missed = 0; missed < kMostMissedInventories;) {
-    co_await env_.sleep(kInventoryInterval);
+    co_await env_.sleep(kInventoryInterval *
+                        (1 + view_.layout().nodes().size() / kAskersPerInterval));
     shelf_.sweep();
     if (!stocks_.contains(space)) break;
     auto reply = co_await attempt(courier_.call(space.driver, TakeInventory{space}));

@@ -162,8 +162,8 @@ std::vector<NodeId> Space::choose_nodes(const Gathering& gathering) const {
   const auto add = [&](const std::vector<NodeId>& cell) {
     for (size_t i = 0; i < cell.size() && nodes.size() < wanted; ++i) {
       const NodeId node = cell[(inventory_.space.number % cell.size() + i) % cell.size()];
-      if (node != view_.self() && !layout.node(node)->draining && !layout.node(node)->dedicated &&
-          !depot_.courier_.seems_down(node)) {
+      if (node != view_.self() && !layout.node(node)->draining &&
+          !view_.is_spared(*layout.node(node)) && !depot_.courier_.seems_down(node)) {
         nodes.push_back(node);
       }
     }

@@ -1,10 +1,14 @@
 #include "program/compare.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cmath>
+#include <numeric>
 
 #include "base/checksum.h"
+#include "base/decimal_word.h"
 #include "program/decimal.h"
 
 namespace chunkwise {
@@ -258,9 +262,26 @@ void append_tagged(Bytes& out, Kind kind, std::string_view text) {
   out += '\xff';
 }
 
+// The usual price, such as 19.99, which is neither an int nor a float. False for any other.
+bool append_short_fraction(Bytes& out, std::string_view decimal) {
+  constexpr int kMostPlaces = 18;
+  const int64_t word = parse_plain_decimal(decimal);
+  if (word == 0 || exponent_of(word) >= 0 || exponent_of(word) < -kMostPlaces) return false;
+  int64_t denominator = 1;
+  for (int place = exponent_of(word); place < 0; ++place) {
+    denominator *= 10;
+  }
+  const int64_t common = std::gcd(coefficient_of(word), denominator);
+  if (denominator / common % 5 != 0) return false;
+  append_tagged(out, Kind::kDecimal,
+                fmt::format("{}/{}", coefficient_of(word) / common, denominator / common));
+  return true;
+}
+
 // A number is written as an int if it is one, else as a float if it is one, else as a fraction.
 bool append_number_identity(Bytes& out, const Value& number) {
   double real = number.as_float();
+  if (number.kind() == Kind::kDecimal && append_short_fraction(out, number.text())) return true;
   if (number.kind() != Kind::kFloat) {
     const auto value = exact(number);
     if (!value) return false;
@@ -282,13 +303,13 @@ bool append_number_identity(Bytes& out, const Value& number) {
   return !std::isnan(real);
 }
 
-bool append_items_identity(Bytes& out, const Value& key, Classes classes) {
+bool append_set_identity(Bytes& out, const Value& key, Classes classes) {
   std::vector<Bytes> items(key.items().size());
   for (size_t i = 0; i < items.size(); ++i) {
     if (!append_identity(items[i], key.items()[i], classes)) return false;
   }
-  if (key.kind() == Kind::kFrozenSet) std::ranges::sort(items);
-  out += static_cast<char>(key.kind());
+  std::ranges::sort(items);
+  out += static_cast<char>(Kind::kFrozenSet);
   for (const Bytes& item : items) {
     out += item;
   }
@@ -311,6 +332,15 @@ bool append_object_identity(Bytes& out, const Value& object, Classes classes) {
 }
 
 }  // namespace
+
+bool append_tuple_identity(Bytes& out, std::span<const Value> items, Classes classes) {
+  out += static_cast<char>(Kind::kTuple);
+  for (const Value& item : items) {
+    if (!append_identity(out, item, classes)) return false;
+  }
+  out += '\xff';
+  return true;
+}
 
 bool append_identity(Bytes& out, const Value& key, Classes classes) {
   switch (key.kind()) {
@@ -338,8 +368,9 @@ bool append_identity(Bytes& out, const Value& key, Classes classes) {
       append_tagged(out, key.kind(), key.number());
       return true;
     case Kind::kTuple:
+      return append_tuple_identity(out, key.items(), classes);
     case Kind::kFrozenSet:
-      return append_items_identity(out, key, classes);
+      return append_set_identity(out, key, classes);
     case Kind::kObject:
       return append_object_identity(out, key, classes);
     default:

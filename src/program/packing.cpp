@@ -14,10 +14,6 @@ namespace {
 constexpr std::array kColumnKinds = {Kind::kInt,   Kind::kFloat,     Kind::kStr,    Kind::kBool,
                                      Kind::kBytes, Kind::kTimestamp, Kind::kDecimal};
 
-Kind kind_of(ColumnType type) {
-  return kColumnKinds.at(static_cast<size_t>(type));
-}
-
 // The column that holds all values of `type`, if there is one.
 std::optional<Column> column_for(const Type& type) {
   Column column;
@@ -35,6 +31,10 @@ std::optional<Column> column_for(const Type& type) {
 }
 
 }  // namespace
+
+Kind kind_of(ColumnType type) {
+  return kColumnKinds.at(static_cast<size_t>(type));
+}
 
 void Packing::save(Encoder& encoder) const {
   encoder(column, items, boxed);

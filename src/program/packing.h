@@ -23,6 +23,9 @@ struct Packing {
   void load(Decoder& decoder);
 };
 
+// Of the values in such a column.
+Kind kind_of(ColumnType type);
+
 ColumnIndex add_column(Schema& schema, ColumnType type, bool nullable = false);
 
 // Packs values of `type`. It takes what it can of the `spare` columns, and adds others to `schema`.

@@ -97,6 +97,32 @@ bool are_ordered(const std::vector<const Type*>& types) {
   return true;
 }
 
+// As append_sort_key on what unpack() gives, without making tuples.
+bool append_packed(Bytes& out, const Packing& packing, const Schema& schema,
+                   const ColumnBatch& batch, size_t row) {
+  if (packing.column) return append_sort_key(out, unpack(packing, schema, batch, row));
+  for (const Packing& item : packing.items) {
+    out += '\1';
+    if (!append_packed(out, item, schema, batch, row)) return false;
+  }
+  out += '\0';
+  return true;
+}
+
+bool fill_from_words(const SortColumn& order, RecordBatch& rows) {
+  const ColumnData& source = rows.columns.at(order.values.column.value());
+  Bytes& keys = rows.columns.at(order.column).values = source.values;
+  for (int64_t& key :
+       std::span(reinterpret_cast<int64_t*>(keys.data()), keys.size() / sizeof(int64_t))) {
+    if (source.type == ColumnType::kFloat) {
+      if (std::isnan(std::bit_cast<double>(key))) return false;
+      key = sort_key_of(std::bit_cast<double>(key));
+    }
+    if (order.descending) key = ~key;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool is_totally_ordered(const Type& type) {
@@ -158,19 +184,13 @@ ColumnType sort_column_type(const Packing& packing, const Schema& schema) {
 bool SortColumn::fill(const Schema& schema, RecordBatch& rows) const {
   ColumnData keys = rows.columns.at(column);
   const ColumnBatch batch = rows.view(schema);
+  if (keys.type == ColumnType::kInt) return fill_from_words(*this, rows);
   Bytes bytes;
   for (size_t row = 0; row < rows.size; ++row) {
-    const Value value = unpack(values, schema, batch, row);
-    if (keys.type == ColumnType::kInt) {
-      const bool is_float = value.kind() == Kind::kFloat;
-      if (is_float && std::isnan(value.as_float())) return false;
-      const int64_t key = is_float ? sort_key_of(value.as_float()) : value.number();
-      keys.append(descending ? ~key : key);
-      continue;
-    }
     bytes.clear();
     // A key escapes its zero bytes, and has a position too.
-    if (!append_sort_key(bytes, value) || bytes.size() > kMaxKeyBytes / 3) return false;
+    if (!append_packed(bytes, values, schema, batch, row) || bytes.size() > kMaxKeyBytes / 3)
+      return false;
     if (descending) std::ranges::transform(bytes, bytes.begin(), std::bit_not());
     keys.append(std::string_view(bytes));
   }

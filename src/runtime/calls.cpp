@@ -2,18 +2,41 @@
 
 #include <algorithm>
 
-#include "base/error.h"
+#include "base/codec.h"
 
 namespace chunkwise {
 
+ValueColumn ValueColumn::of_items(std::vector<ValueColumn> items) {
+  ValueColumn tuples{std::vector<Value>()};
+  tuples.items_ = std::move(items);
+  return tuples;
+}
+
+void ValueColumn::save(Encoder& encoder) const {
+  if (items_.empty()) return void(encoder(storage_));
+  ValueColumn whole = *this;
+  whole.boxed();
+  encoder(whole.storage_);
+}
+
+void ValueColumn::load(Decoder& decoder) {
+  items_.clear();
+  decoder(storage_);
+}
+
 size_t ValueColumn::size() const {
+  if (!items_.empty()) return items_.front().size();
   return std::visit([](const auto& values) { return values.size(); }, storage_);
 }
 
 Value ValueColumn::at(size_t row) const {
   if (const auto* values = integers()) return Value::integer((*values)[row]);
   if (const auto* values = floats()) return Value::real((*values)[row]);
-  return std::get<2>(storage_)[row];
+  if (items_.empty()) return std::get<2>(storage_)[row];
+  std::vector<Value> tuple(items_.size());
+  std::ranges::transform(items_, tuple.begin(),
+                         [&](const ValueColumn& item) { return item.at(row); });
+  return Value::tuple(std::move(tuple));
 }
 
 void ValueColumn::push_back(const Value& value) {
@@ -39,8 +62,12 @@ void ValueColumn::set(size_t row, const Value& value) {
 
 void ValueColumn::append(const ValueColumn& other) {
   if (size() == 0) {
-    storage_ = other.storage_;
-  } else if (storage_.index() == other.storage_.index()) {
+    *this = other;
+  } else if (!items_.empty() && items_.size() == other.items_.size()) {
+    for (size_t i = 0; i < items_.size(); ++i) {
+      items_[i].append(other.items_[i]);
+    }
+  } else if (storage_.index() == other.storage_.index() && items_.empty() && other.items_.empty()) {
     std::visit(
         [&]<class Values>(Values& values) {
           const auto& more = std::get<Values>(other.storage_);
@@ -55,12 +82,13 @@ void ValueColumn::append(const ValueColumn& other) {
 }
 
 std::vector<Value>& ValueColumn::boxed() {
-  if (storage_.index() != 2) {
+  if (values() == nullptr) {
     std::vector<Value> values(size());
     for (size_t row = 0; row < values.size(); ++row) {
       values[row] = at(row);
     }
     storage_ = std::move(values);
+    items_.clear();
   }
   return std::get<2>(storage_);
 }
@@ -68,11 +96,18 @@ std::vector<Value>& ValueColumn::boxed() {
 ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows) {
   if (const auto* integers = column.integers()) return ValueColumn(pick(*integers, rows));
   if (const auto* floats = column.floats()) return ValueColumn(pick(*floats, rows));
-  ValueColumn picked;
-  for (const uint32_t row : rows) {
-    picked.push_back(column.at(row));
+  if (column.items().empty()) {
+    ValueColumn picked;
+    for (const uint32_t row : rows) {
+      picked.push_back((*column.values())[row]);
+    }
+    return picked;
   }
-  return picked;
+  std::vector<ValueColumn> items;
+  for (const ValueColumn& item : column.items()) {
+    items.push_back(pick(item, rows));
+  }
+  return ValueColumn::of_items(std::move(items));
 }
 
 CallTable pick(const CallTable& table, std::span<const uint32_t> rows) {

@@ -14,13 +14,16 @@
 
 namespace chunkwise {
 
-// Values, packed while they are all ints or all floats.
+// Values, packed while they are all ints or all floats. Tuples may be kept as columns of their
+// items.
 class ValueColumn {
  public:
   using Storage = std::variant<std::vector<int64_t>, std::vector<double>, std::vector<Value>>;
 
   ValueColumn() = default;
   explicit ValueColumn(Storage storage) : storage_(std::move(storage)) {}
+  // There is at least one, and they have the same size.
+  static ValueColumn of_items(std::vector<ValueColumn> items);
 
   size_t size() const;
   Value at(size_t row) const;
@@ -31,13 +34,20 @@ class ValueColumn {
   const std::vector<int64_t>* integers() const { return std::get_if<0>(&storage_); }
   std::vector<int64_t>* integers() { return std::get_if<0>(&storage_); }
   const std::vector<double>* floats() const { return std::get_if<1>(&storage_); }
+  // These two are null and empty unless it is kept so.
+  const std::vector<Value>* values() const {
+    return items_.empty() ? std::get_if<2>(&storage_) : nullptr;
+  }
+  const std::vector<ValueColumn>& items() const { return items_; }
 
-  CW_FIELDS(storage_)
+  void save(Encoder& encoder) const;
+  void load(Decoder& decoder);
 
  private:
   std::vector<Value>& boxed();
 
-  Storage storage_;
+  Storage storage_;  // No Values, if there are items.
+  std::vector<ValueColumn> items_;
 };
 
 // Stands for a run of one group's addends over which its sum stays inside one power of two.

@@ -1,7 +1,6 @@
 #include "runtime/outputs.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -9,22 +8,13 @@
 #include "program/compare.h"
 #include "rows/sort.h"
 #include "runtime/group_index.h"
+#include "runtime/row_maker.h"
 
 namespace chunkwise {
 namespace {
 
 // The driver adds this many listed addends in the time that it replays one call.
 constexpr uint64_t kAddendsPerRow = 64;
-
-template <class T>
-std::string_view bytes_of(const std::vector<T>& values) {
-  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)};
-}
-
-const ValueColumn& argument_of(const CallTable& calls, size_t index) {
-  const size_t keys = calls.keys.size();
-  return index < keys ? calls.keys[index] : calls.operands.at(index - keys);
-}
 
 // A call for each listed addend. Those after a group's first take new ticks from `next_tick`.
 CallTable spread_addends(CallTable table, uint64_t& next_tick) {
@@ -71,9 +61,11 @@ std::optional<std::vector<std::vector<uint32_t>>> few_groups(const ValueColumn& 
   GroupIndex index(1, {});
   std::vector<std::vector<uint32_t>> groups;
   try {
+    SeenTexts seen;
     for (uint32_t row = 0; row < column.size(); ++row) {
       const Value key = column.at(row);
-      const uint32_t group = index.insert({&key, 1});
+      const auto insert = [&] { return index.insert({&key, 1}); };
+      const uint32_t group = key.kind() == Kind::kStr ? seen.number_of(key, insert) : insert();
       if (group == kFewGroups) return std::nullopt;
       if (group == groups.size()) groups.emplace_back();
       groups[group].push_back(row);
@@ -100,99 +92,6 @@ CallSighting sighting_of(SinkIndex sink, const CallTable& table) {
 uint64_t rows_of(const CallTable& table) {
   return table.size() + table.addend_rows.size() / kAddendsPerRow;
 }
-
-bool has_nan(const ValueColumn& column) {
-  if (column.integers() != nullptr) return false;
-  if (const auto* floats = column.floats()) {
-    return std::ranges::any_of(*floats, [](double value) { return std::isnan(value); });
-  }
-  for (size_t row = 0; row < column.size(); ++row) {
-    if (holds_nan(column.at(row))) return true;
-  }
-  return false;
-}
-
-class RowMaker {
- public:
-  RowMaker(const Program& program, const Output& output, const CallTable& calls)
-      : program_(program),
-        output_(output),
-        calls_(calls),
-        rows_(RecordBatch::with_all_columns(output.schema)) {}
-
-  // Adds what its boxes hold to `boxes`.
-  RecordBatch make(std::map<ColumnIndex, Type>& boxes) {
-    rows_.size = calls_.size();
-    for (size_t i = 0; i < output_.arguments.size(); ++i) {
-      if (output_.arguments[i]) fill_argument(*output_.arguments[i], argument_of(calls_, i), boxes);
-    }
-    if (output_.group) fill_groups(*output_.group);
-    if (output_.order && !output_.order->fill(output_.schema, rows_)) {
-      throw FoldFailed(output_.sink, "its sort keys hold a NaN or are too long");
-    }
-    if (output_.ticks) fill_packed(rows_.columns.at(*output_.ticks), bytes_of(calls_.ticks));
-    if (output_.tag_column) {
-      fill_packed(rows_.columns.at(*output_.tag_column),
-                  bytes_of(std::vector<int64_t>(rows_.size, output_.tag)));
-    }
-    for (ColumnData& column : rows_.columns) {
-      while (column.values.size() < rows_.size * value_width(column.type)) {
-        column.append_blank();
-      }
-    }
-    return std::move(rows_);
-  }
-
- private:
-  void fill_packed(ColumnData& column, std::string_view values) const {
-    column.values = values;
-    if (column.nullable) column.nulls.assign(calls_.size(), '\0');
-  }
-
-  bool try_packed(ColumnData& column, const ValueColumn& values) const {
-    if (values.integers() != nullptr && column.type == ColumnType::kInt) {
-      return fill_packed(column, bytes_of(*values.integers())), true;
-    }
-    if (values.floats() != nullptr && column.type == ColumnType::kFloat) {
-      return fill_packed(column, bytes_of(*values.floats())), true;
-    }
-    return false;
-  }
-
-  void fill_argument(Packing packing, const ValueColumn& values,
-                     std::map<ColumnIndex, Type>& boxes) {
-    if (has_nan(values)) throw FoldFailed(output_.sink, "it keeps a NaN");
-    if (packing.column && try_packed(rows_.columns.at(*packing.column), values)) return;
-    for_each_leaf(packing, [](Packing& leaf) {
-      if (leaf.boxed) leaf.boxed = Type();
-    });
-    for (size_t row = 0; row < calls_.size(); ++row) {
-      if (!pack(packing, values.at(row), rows_)) misfit();
-    }
-    for_each_leaf(packing, [&](Packing& leaf) {
-      if (leaf.boxed) boxes[*leaf.column] = std::move(*leaf.boxed);
-    });
-  }
-
-  void fill_groups(const GroupColumn& from) {
-    ColumnData& column = rows_.columns.at(0);
-    const ValueColumn& keys = argument_of(calls_, from.argument);
-    if (try_packed(column, keys)) return;
-    for (size_t row = 0; row < calls_.size(); ++row) {
-      const std::optional<Value> group = from.grouping.group_of(keys.at(row), program_.classes);
-      if (!group) throw FoldFailed(output_.sink, "only CPython can tell its keys apart");
-      if (!group->bound() && !from.is_lookup) misfit();
-      group->bound() ? column.append(group->as_field()) : column.append_blank();
-    }
-  }
-
-  [[noreturn]] void misfit() const { throw Misfit{{sighting_of(output_.sink, calls_)}}; }
-
-  const Program& program_;
-  const Output& output_;
-  const CallTable& calls_;
-  RecordBatch rows_;
-};
 
 // Returns the first call of each group.
 template <class Write>
@@ -235,9 +134,10 @@ std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Ou
     if (taken.size() == 0) continue;
     const auto write = [&](const CallTable& rows, Value group) {
       WrittenRun written{.sink = output.sink, .ticks = next_tick, .group = std::move(group)};
-      RecordBatch made = RowMaker(program, output, rows).make(written.boxes);
-      auto ends = rows::ends_if_sorted(output.schema, made.view(output.schema));
-      written.run = writer.write(output.schema, std::move(made));
+      std::optional<RecordBatch> made = make_rows(program, output, rows, written.boxes);
+      if (!made) throw Misfit{{sighting_of(output.sink, rows)}};
+      auto ends = rows::ends_if_sorted(output.schema, made->view(output.schema));
+      written.run = writer.write(output.schema, std::move(*made));
       written.run.ends = std::move(ends);
       runs.push_back(std::move(written));
     };

@@ -121,37 +121,40 @@ bool Pipe::read_some(Side side) {
       descriptors_.emplace_back(number);
     }
   }
-  received_.append(buffer.data(), static_cast<size_t>(size));
-  // Growing step by step would copy a long message again, and need up to three times its size.
-  if (const auto length = next_size()) received_.reserve(sizeof(Length) + *length);
+  for (std::string_view rest(buffer.data(), size); !rest.empty();) {
+    const size_t count = std::min(rest.size(), length_.value_or(sizeof(Length)) - part_.size());
+    part_.append(rest.substr(0, count));
+    rest.remove_prefix(count);
+    if (!length_ && part_.size() == sizeof(Length)) begin_message();
+    if (length_ == part_.size()) {
+      messages_.push_back(std::exchange(part_, {}));
+      length_.reset();
+    }
+  }
   return true;
 }
 
-std::optional<size_t> Pipe::next_size() const {
-  if (received_.size() < sizeof(Length)) return std::nullopt;
+void Pipe::begin_message() {
   Length length = 0;
-  std::memcpy(&length, received_.data(), sizeof length);
+  std::memcpy(&length, part_.data(), sizeof length);
   check_size(length);
-  return length;
-}
-
-bool Pipe::has_message() const {
-  const auto size = next_size();
-  return size && received_.size() >= sizeof(Length) + *size;
+  length_ = length;
+  part_.clear();
+  // Growing step by step would copy a long message again, and need up to three times its size.
+  part_.reserve(length);
 }
 
 bool Pipe::is_quiet() const {
   char byte = 0;
   iovec vector{&byte, 1};
   msghdr header{.msg_iov = &vector, .msg_iovlen = 1};
-  return received_.empty() && would_block(recvmsg(socket_.get(), &header, MSG_PEEK | MSG_DONTWAIT));
+  return messages_.empty() && !length_ && part_.empty() &&
+         would_block(recvmsg(socket_.get(), &header, MSG_PEEK | MSG_DONTWAIT));
 }
 
 Bytes Pipe::take_message() {
-  const size_t end = sizeof(Length) + next_size().value();
-  Bytes message = std::exchange(received_, received_.substr(end));
-  message.resize(end);
-  message.erase(0, sizeof(Length));
+  Bytes message = std::move(messages_.front());
+  messages_.pop_front();
   return message;
 }
 
@@ -172,7 +175,7 @@ Bytes Pipe::receive_now() {
   while (!has_message()) {
     // A process that sleeps in a read is also woken, for nothing, when its last message is taken.
     pollfd readable{.fd = socket_.get(), .events = POLLIN};
-    if (received_.empty()) poll(&readable, 1, -1);
+    if (!length_) poll(&readable, 1, -1);
     read_some(Side::kChild);
   }
   return take_message();
@@ -185,7 +188,7 @@ Task<> Pipe::send(Env& env, Bytes message, std::vector<Descriptor> descriptors) 
 }
 
 Task<Bytes> Pipe::receive(Env& env) {
-  while (!has_message()) {
+  while (messages_.empty()) {
     // Waiting before every read keeps a child that never stops writing from holding up the node.
     co_await env.readable(socket_.get());
     read_some(Side::kNode);

@@ -31,8 +31,8 @@ class Pipe {
   // For a child.
   void send_now(std::string_view message);
   Bytes receive_now();
-  bool has_message() const;
   bool is_quiet() const;  // Nothing has been sent to this end that it has not taken.
+  bool has_message() const { return !messages_.empty(); }
   // Descriptors arrive in order, no later than the message that they were sent with.
   Descriptor take_descriptor();
 
@@ -48,11 +48,13 @@ class Pipe {
   // These two return false if the node would have to wait.
   bool write_some(Frame& frame, Side side);
   bool read_some(Side side);
-  std::optional<size_t> next_size() const;
+  void begin_message();
   Bytes take_message();
 
   Descriptor socket_;
-  Bytes received_;
+  std::deque<Bytes> messages_;
+  std::optional<size_t> length_;  // Of the next message.
+  Bytes part_;                    // Of that message, or of its length.
   std::deque<Descriptor> descriptors_;
 };
 

@@ -17,6 +17,7 @@ constexpr size_t kMaxMappings = 30'000;
 // The newest writes are small images that live for a few jobs. Copying them is cheaper than
 // mapping.
 constexpr size_t kMaxCopiedBytes = 32 << 10;
+constexpr size_t kMostDecodedInPlace = 512 << 10;
 constexpr size_t kSampledViews = 6;
 
 // A worker may fail a piece only in ways that a piece can fail.
@@ -159,8 +160,11 @@ Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat)
   Result<Bytes> message = co_await attempt(worker->child->receive());
   std::move(if_cancelled).Cancel();
 
-  auto reply = capture([&] { return decode<FromWorker>(*message); });
-  if (message.ok() && !reply.ok()) throw Error(ErrorCode::kInternal, "a worker talked nonsense");
+  const bool has_spoken = message.ok();
+  const bool is_long = has_spoken && message->size() > kMostDecodedInPlace;
+  auto read = [message = std::move(message)]() mutable { return decode<FromWorker>(*message); };
+  auto reply = is_long ? co_await attempt(env_.offload(std::move(read))) : capture(read);
+  if (has_spoken && !reply.ok()) throw Error(ErrorCode::kInternal, "a worker talked nonsense");
   // A worker whose piece failed may be left bloated or with a damaged mapping, so it is not kept.
   if (const auto* failure = std::get_if<JobFailure>(&*reply)) throw believable(*failure);
   worker->used = env_.now();

@@ -35,6 +35,17 @@ class PieceRuns final : public RunWriter {
   RunId next_;
 };
 
+Bytes encode_result(PieceResult result) {
+  size_t size = result.partial.body.size();
+  for (const RunRows& run : result.runs) {
+    size += run.describe({}).bytes;
+  }
+  Bytes bytes;
+  bytes.reserve(size + size / 16 + 1024);
+  Encoder{bytes}(FromWorker(std::move(result)));
+  return bytes;
+}
+
 class WorkerProcess {
  public:
   explicit WorkerProcess(Pipe& node) : node_(node) {}
@@ -62,7 +73,7 @@ class WorkerProcess {
 
   void operator()(RunPiece request) {
     try {
-      node_.send_now(encode(FromWorker(run(std::move(request)))));
+      node_.send_now(encode_result(run(std::move(request))));
     } catch (const Error& error) {
       node_.send_now(encode(FromWorker(JobFailure{error.code(), error.what()})));
     }
@@ -90,8 +101,8 @@ class WorkerProcess {
       layer.segment = mapped.segment;
     });
     const Keeping keeping = keeping_for(request);
-    const auto source =
-        jobs::open_views(std::move(request.views), round_.bounds, std::move(request.sides), round_.places);
+    const auto source = jobs::open_views(std::move(request.views), round_.bounds,
+                                         std::move(request.sides), round_.places);
     PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
     return {pieces_.run(round_.code, round_.object, request.piece, *source, &writer, keeping),

@@ -1,4 +1,4 @@
-// Builds a ValueColumn from cells, without making Values of ints and floats.
+// Builds a ValueColumn from cells, without making Values of ints, floats and flat tuples.
 #pragma once
 
 #include <utility>
@@ -24,8 +24,10 @@ class ColumnBuilder {
 
  private:
   void push_other(const Machine& machine, Cell cell);
+  bool push_items(const Machine& machine, Cell cell);
 
-  Tag packed_ = Tag::kInt;  // Of all of words_; kFailed once values_ is in use.
+  Tag packed_ = Tag::kInt;  // Of all of words_; kFailed once values_ or items_ is in use.
+  std::vector<ColumnBuilder> items_;
   std::vector<int64_t> words_;
   std::vector<Value> values_;
 };

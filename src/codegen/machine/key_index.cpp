@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kMissing = UINT32_MAX;
 constexpr size_t kLeastSlots = 256;
 constexpr size_t kMostToSort = 10'000;
+constexpr size_t kLeastForgotten = 1024;
 constexpr size_t kLongestArray = 1 << 16;
 // Keys that keep leaving the array, such as the leading key, are better off without one.
 constexpr int kMostRefits = 6;
@@ -112,15 +113,28 @@ void KeyIndex::allocate(size_t slots) {
 
 void KeyIndex::commit(uint64_t* entry, uint32_t group) {
   entry[0] = uint64_t{group} + 1;
-  if (slots_for(++used_) <= state_.mask + 1) return;
+  if (slots_for(++used_) > state_.mask + 1) rebuild(2 * slots_for(used_), first_group_);
+}
+
+void KeyIndex::forget_below(uint32_t group) {
+  // Each slot that is cleared must pay for itself.
+  constexpr size_t kSlotsPerForgotten = 8;
+  if (group - first_group_ < std::max(kLeastForgotten, state_.mask / kSlotsPerForgotten)) return;
+  CW_PROBE("codegen.keys_forgotten");
+  rebuild(state_.mask + 1, first_group_ = group);
+}
+
+void KeyIndex::rebuild(size_t slots, uint32_t first_group) {
   const std::vector<uint64_t> old = std::move(entries_);
-  allocate(2 * slots_for(used_));
+  allocate(slots);
   // Frequent keys tend to come early, and so get the slots that are tried first.
   std::vector<const uint64_t*> in_order;
   for (const uint64_t* from = old.data(); from != old.data() + old.size(); from += stride_) {
-    if (from[0] != 0) in_order.push_back(from);
+    if (from[0] > first_group) in_order.push_back(from);
   }
-  if (used_ < kMostToSort) std::ranges::sort(in_order, {}, [](const uint64_t* e) { return *e; });
+  used_ = in_order.size();
+  if (used_ < kMostToSort && first_group == 0)
+    std::ranges::sort(in_order, {}, [](const uint64_t* e) { return *e; });
   for (const uint64_t* from : in_order) {
     uint64_t hash = 0;
     for (size_t i = 1; i < stride_; ++i)
@@ -168,6 +182,7 @@ void KeyIndex::find_all(const PickedWords* keys, std::span<uint32_t> groups,
 void KeyIndex::clear() {
   array_.clear();
   refits_ = 0;
+  first_group_ = 0;
   // The next stretch is likely to have as many keys as this one.
   if (used_ > 0)
     allocate(std::min<size_t>(state_.mask + 1, 2 * slots_for(std::exchange(used_, 0))));

@@ -16,6 +16,8 @@ class KeyIndex {
   // Takes the entry that compiled code has filled in. Entries may move.
   void commit(uint64_t* entry, uint32_t group);
   void clear();
+  // The keys of groups below this one will not be looked for again.
+  void forget_below(uint32_t group);
 
   // The groups of some calls, with an array of `keys` for each word. It lists the calls whose keys
   // are new as `missing`.
@@ -24,11 +26,13 @@ class KeyIndex {
 
  private:
   void allocate(size_t slots);
+  void rebuild(size_t slots, uint32_t first_group);
   bool fit_array(std::span<const int64_t> keys);
 
   KeyIndexState& state_;
   size_t stride_;
   size_t used_ = 0;
+  uint32_t first_group_ = 0;
   std::vector<uint64_t> entries_;
 
   // For keys of one word that lie close together: the groups that find_all() has found, by their
