@@ -32,7 +32,8 @@ NodeId ClusterView::monitor_of(CellId cell, const std::map<NodeId, Time>& shunne
   // From the newest node, because the oldest ones tend to be the log's members.
   const std::vector<NodeId>& nodes = layout_.cells().at(cell);
   auto usable = std::find_if(nodes.rbegin(), nodes.rend(), [&](NodeId node) {
-    return !shunned.contains(node) && !is_suspect(node) && !layout_.node(node)->dedicated;
+    return !shunned.contains(node) && !relieved_.contains(node) && !is_suspect(node) &&
+           !layout_.node(node)->dedicated;
   });
   return usable == nodes.rend() ? NodeId{} : *usable;
 }
@@ -110,6 +111,7 @@ std::optional<CellId> ClusterView::late_cell() const {
 
 void ClusterView::set_health(Health health) {
   late_cell_ = health.late_cell;
+  relieved_ = std::move(health.relieved);
   health_heard_ = env_.now();
   if (health.suspects == suspects_) return;
   suspects_ = std::move(health.suspects);

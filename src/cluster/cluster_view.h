@@ -10,12 +10,16 @@
 
 namespace chunkwise {
 
+// Its relay has little to do, and can afford to answer every node after every round.
+inline constexpr size_t kSmallCell = 8;
+
 // The leader's word on the cluster, which monitors pass on.
 struct Health {
   std::set<NodeId> suspects;
   std::optional<CellId> late_cell;  // One whose delivery is falling behind the log.
+  std::set<NodeId> relieved;        // They were too slow as relays.
 
-  CW_FIELDS(suspects, late_cell)
+  CW_FIELDS(suspects, late_cell, relieved)
 };
 
 class ClusterView {
@@ -50,6 +54,7 @@ class ClusterView {
   // Nodes that have missed their heartbeats for a few seconds, in any cell.
   const std::set<NodeId>& suspects() const { return suspects_; }
   bool is_suspect(NodeId node) const { return suspects_.contains(node); }
+  const std::set<NodeId>& relieved() const { return relieved_; }
   // The first choice as a cell's monitor and relay, among those not `shunned`. May be none.
   NodeId monitor_of(CellId cell, const std::map<NodeId, Time>& shunned = {}) const;
   // A node that is kept for the log, or is the relay of a large cell, has enough to do. Others are
@@ -85,6 +90,7 @@ class ClusterView {
   Epoch retention_;
   Horizon horizon_;
   std::set<NodeId> suspects_;
+  std::set<NodeId> relieved_;
   std::optional<CellId> late_cell_;
   Time health_heard_;
   mutable std::optional<std::vector<const Range*>> without_majority_;

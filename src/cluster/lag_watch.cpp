@@ -5,7 +5,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr Duration kToleratedLag = 1s;
 // A late node that then makes no progress for this long is stuck, and no longer counts.
 constexpr Duration kLongestRound = 5s;
 
@@ -13,7 +12,7 @@ constexpr Duration kLongestRound = 5s;
 
 void LagWatch::sample(Epoch epoch, Time now) {
   samples_.emplace_back(now, epoch);
-  while (now - samples_.front().first > kToleratedLag + settings_.suspect_after()) {
+  while (now - samples_.front().first > tolerated_ + settings_.suspect_after()) {
     samples_.pop_front();
   }
 }
@@ -21,17 +20,16 @@ void LagWatch::sample(Epoch epoch, Time now) {
 void LagWatch::record(const NodeReport& report, Time heard) {
   Progress& progress = progress_.try_emplace(report.node, report.epoch).first->second;
   if (report.epoch <= progress.epoch) return;
-  // The node may have got there a whole heartbeat ago.
-  const Time due = heard - std::max(kToleratedLag, 2 * settings_.heartbeat_interval);
   const bool late = std::ranges::any_of(samples_, [&](const auto& sample) {
-    return sample.first <= due && sample.second > report.epoch;
+    return sample.first <= heard - tolerated_ && sample.second > report.epoch;
   });
   progress = {report.epoch, late ? heard + kLongestRound : Time{}};
 }
 
-std::optional<CellId> LagWatch::late_cell(const Layout& layout, const std::set<NodeId>& suspects,
-                                          Time now) {
+std::vector<CellId> LagWatch::late_cells(const Layout& layout, const std::set<NodeId>& suspects,
+                                         Time now) {
   std::erase_if(progress_, [&](const auto& entry) { return layout.node(entry.first) == nullptr; });
+  std::vector<CellId> cells;
   for (const auto& [cell, nodes] : layout.cells()) {
     size_t live = 0;
     size_t late = 0;
@@ -42,9 +40,9 @@ std::optional<CellId> LagWatch::late_cell(const Layout& layout, const std::set<N
       if (found != progress_.end() && now < found->second.late_until) ++late;
     }
     // A smaller cell holds no ranges, so no reader waits for it.
-    if (nodes.size() >= 3 && late >= 2 && late >= majority_of(live)) return cell;
+    if (nodes.size() >= 3 && late >= 2 && late >= majority_of(live)) cells.push_back(cell);
   }
-  return std::nullopt;
+  return cells;
 }
 
 }  // namespace chunkwise

@@ -13,13 +13,14 @@ namespace chunkwise {
 
 class LagWatch {
  public:
-  explicit LagWatch(const ClusterSettings& settings) : settings_(settings) {}
+  LagWatch(const ClusterSettings& settings, Duration tolerated)
+      : settings_(settings), tolerated_(tolerated) {}
 
   // How far the log has got. Call it a few times a second.
   void sample(Epoch epoch, Time now);
   void record(const NodeReport& report, Time heard);
-  // A cell in which most live nodes, and at least two, are late.
-  std::optional<CellId> late_cell(const Layout& layout, const std::set<NodeId>& suspects, Time now);
+  // The cells in which most live nodes, and at least two, are late.
+  std::vector<CellId> late_cells(const Layout& layout, const std::set<NodeId>& suspects, Time now);
 
  private:
   struct Progress {
@@ -28,6 +29,7 @@ class LagWatch {
   };
 
   const ClusterSettings& settings_;
+  Duration tolerated_;
   std::deque<std::pair<Time, Epoch>> samples_;
   std::map<NodeId, Progress> progress_;
 };

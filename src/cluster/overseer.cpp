@@ -9,13 +9,14 @@ constexpr int kSamplesEachRetention = 8;
 
 }  // namespace
 
-Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client,
-                   const ClusterSettings& settings)
+Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, const ClusterView& view,
+                   ClusterClient& client, const ClusterSettings& settings)
     : env_(env),
       member_(member),
       state_(state),
       client_(client),
       settings_(settings),
+      relays_(view, settings),
       service_(env.rpc()),
       reports_(env.rpc(), Priority::kUrgent) {
   service_.serve<ReadFeed>([this](ReadFeed request) { return on_read_feed(request); });
@@ -53,24 +54,24 @@ Health Overseer::on_report(ReportCell request) {
   for (AgedReport& aged : request.reports) {
     suspects_.erase(aged.report.node);
     const Time heard = env_.now() - aged.age_ms * 1ms;
-    lag_.record(aged.report, heard);
+    relays_.record(aged.report, heard);
     census_.record(std::move(aged.report), heard);
   }
-  return {suspects_, late_cell_};
+  return {suspects_, relays_.late_cell(), relays_.relieved()};
 }
 
 Task<> Overseer::watch_forever() {
   while (true) {
     co_await env_.sleep(settings_.heartbeat_interval / 2);
     sample_epoch();
-    lag_.sample(state_.horizon().epoch, env_.now());
+    relays_.sample(state_.horizon().epoch, env_.now());
     if (!follow_leadership()) continue;
     census_.follow(state_.layout(), env_.now());
     suspects_.clear();
     for (const auto& [id, node] : state_.layout().nodes()) {
       if (census_.silence(id, env_.now()) > settings_.suspect_after()) suspects_.insert(id);
     }
-    late_cell_ = lag_.late_cell(state_.layout(), suspects_, env_.now());
+    relays_.judge(state_.layout(), census_, suspects_, env_.now());
   }
 }
 
@@ -83,7 +84,7 @@ bool Overseer::follow_leadership() {
   if (!last_led_ || env_.now() - *last_led_ > 2 * settings_.heartbeat_interval) {
     census_.restart(env_.now());
     suspects_.clear();
-    late_cell_.reset();
+    relays_.restart(env_.now());
   }
   last_led_ = env_.now();
   return true;

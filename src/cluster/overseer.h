@@ -4,8 +4,8 @@
 #pragma once
 
 #include "cluster/cluster_client.h"
-#include "cluster/lag_watch.h"
 #include "cluster/pulse.h"
+#include "cluster/relay_watch.h"
 #include "cluster/state.h"
 #include "log/member.h"
 
@@ -13,8 +13,8 @@ namespace chunkwise {
 
 class Overseer {
  public:
-  Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client,
-           const ClusterSettings& settings);
+  Overseer(Env& env, LogMember& member, const ClusterState& state, const ClusterView& view,
+           ClusterClient& client, const ClusterSettings& settings);
 
   const Census& census() const { return census_; }
 
@@ -44,8 +44,7 @@ class Overseer {
   std::optional<Time> last_led_;
   Census census_;
   std::set<NodeId> suspects_;
-  LagWatch lag_{settings_};
-  std::optional<CellId> late_cell_;
+  RelayWatch relays_;
   std::deque<Sample> samples_;
 
   Service service_;

@@ -81,7 +81,7 @@ std::optional<Health> Pulse::on_heartbeat(NodeReport report) {
     newcomer_.notify();
   }
   if (failed_reports_ > kFailedReportsTolerated) return std::nullopt;
-  return Health{view_.suspects(), view_.late_cell()};
+  return Health{view_.suspects(), view_.late_cell(), view_.relieved()};
 }
 
 Task<> Pulse::report_forever() {

@@ -47,9 +47,6 @@ inline Duration transfer_allowance(uint64_t bytes) {
   return bytes * Duration(20);
 }
 
-// Its relay has little to do, and can afford to answer every node after every round.
-inline constexpr size_t kSmallCell = 8;
-
 // Where each node holds a third of the keys or more, a compressed chunk is no larger than its
 // slice.
 inline bool takes_whole_chunks(const Layout& layout) {

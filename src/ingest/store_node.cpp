@@ -75,7 +75,7 @@ struct StoreNode::Parts {
   ClusterClient client{env, log, view};
   Snapshots snapshots{env, log, client, view, settings.cluster};
   Membership membership{env, log, members, client, view, settings.cluster};
-  Overseer overseer{env, member, state, client, settings.cluster};
+  Overseer overseer{env, member, state, view, client, settings.cluster};
   Beacon beacon;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
   SlowNodes slow{env, view};

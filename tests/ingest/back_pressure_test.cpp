@@ -101,6 +101,30 @@ TEST_F(BackPressure, APausedReplicaSlowsNoWriteEvenWhileItCatchesUp) {
   expect_writes_unhindered();
 }
 
+TEST_F(BackPressure, ASlowRelayOfALargeCellIsRelieved) {
+  settings.ingest.delivery_bytes = 1;
+  keys_written = 5;
+  start(10);
+  create_table();
+  const std::vector<size_t> writers{1, 2, 3};
+  offer(20, 6s, writers);
+  EXPECT_TRUE(node(1).view().relieved().empty());
+  // It answers every heartbeat and ping in time, but makes only 12 rounds a second.
+  const auto relieved = [&] { return node(1).view().relieved().contains(id_of(9)); };
+  for (int turn = 0; turn < 100 && !relieved(); ++turn) {
+    machine(9).pause();
+    offer(25, 80ms, writers);
+    machine(9).resume();
+    simulator.run_for(10us);
+  }
+  ASSERT_TRUE(relieved());
+  machine(9).pause();
+  offer(20, 3s, writers);
+  EXPECT_EQ(node(1).view().monitor_of(node(1).view().cell()), id_of(8));
+  EXPECT_GT(node(1).view().epoch().value + 5, newest.value);
+  expect_writes_unhindered();
+}
+
 TEST_F(BackPressure, ADeadRelaySlowsNoWrite) {
   start_with_slow_delivery(5);
   offer(20, 2s, {0, 1, 2, 3});
