@@ -116,7 +116,8 @@ def test_the_deployment_examples(folder):
         port = free.getsockname()[1]
     script = "".join(example for example in examples("operations", "sh") if "sudo" not in example)
     script = re.sub(r"db\d", "localhost", script).replace("7400", str(port))
-    script = script.replace("/var/lib/", "").replace("--found\n", "--found &>log &\n")
+    started = "&>log &\nuntil grep -qs serving log; do kill -0 $!; sleep 0.05; done"
+    script = script.replace("/var/lib/", "").replace("--found\n", f"--found {started}\n")
     assert "leader" in shell(f"trap 'kill $(jobs -p)' EXIT\n{script}", folder)
 
 
