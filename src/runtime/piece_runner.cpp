@@ -200,7 +200,8 @@ class PieceRunner {
   bool gives_up_early(Engine& engine, const Progress& progress) {
     bool is_over = false;
     for (SinkIndex sink = 0; sink < early_limits_.size(); ++sink) {
-      is_over = is_over || early_limits_[sink].is_too_many(engine.least_calls(sink), progress.records);
+      is_over =
+          is_over || early_limits_[sink].is_too_many(engine.least_calls(sink), progress.records);
     }
     if (!is_over) return false;
     records_read_ += progress.records;

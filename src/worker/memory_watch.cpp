@@ -1,6 +1,5 @@
 #include "worker/memory_watch.h"
 
-
 #include "base/probe.h"
 #include "frontend/memory_alarm.h"
 

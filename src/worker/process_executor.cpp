@@ -100,8 +100,9 @@ class ProcessExecutor final : public Executor {
     const uint64_t hold_above =
         std::min(settings_.hold_above,
                  link.memory().scarce ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
-    Result<JobOutcome> outcome = co_await attempt(
-        serve(*driver, {request, link.schema(), hold_above, settings_.job_memory_bytes, link.rough_size()}, link));
+    Result<JobOutcome> outcome = co_await attempt(serve(
+        *driver,
+        {request, link.schema(), hold_above, settings_.job_memory_bytes, link.rough_size()}, link));
     if (seat.verdict() != MemoryWatch::Verdict::kNone) {
       if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) {
         throw memory_.too_large();
