@@ -23,7 +23,8 @@ def folder(tmp_path_factory):
     return folder / "record"
 
 
-def test_the_promises_hold_under_faults(folder):
+# One test, as the fixture is costly and tests are spread over several processes.
+def test_the_promises_hold_under_faults_and_a_doctored_record_fails(folder):
     report = checker.check(record.read(folder), processes=2)
     assert not report.violations, f"{folder}\n{report}"
     figures = report.figures
@@ -32,8 +33,6 @@ def test_the_promises_hold_under_faults(folder):
     for kind in record.READ_KINDS:
         assert figures["reads"][f"{kind}: exact"] > len(jobs.PARAMETERS), str(report)
 
-
-def test_the_same_record_fails_once_a_write_is_said_to_be_refused(folder):
     ops = record.read(folder)
     write = next(
         op for op in ops if op["kind"] == "write" and op.get("closing") and "snapshot" in op
