@@ -79,6 +79,7 @@ class Tender:
             time=time.time(),
             pid=pid,
             roles=sorted(roles_of(counters) & {"leader", "relay"}),
+            cell=counters["cell"],
             connections=counters["peer_connections"],
             sent={
                 method: [counts["messages_sent"], counts["bytes_sent"]]
