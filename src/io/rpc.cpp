@@ -123,7 +123,11 @@ class Rpc::Impl final : public Network::Receiver {
     }
     for (const auto& [from, id] :
          select([](const Incoming& call) { return call.method->cancellable; })) {
-      if (from == peer) stop_handler(from, id);
+      if (from != peer) continue;
+      stop_handler(from, id);
+      // The call may have come by a newer connection, so that the caller has noticed nothing.
+      fail(from, id,
+           Error(ErrorCode::kUnreachable, "{} lost a connection: {}", network_.address(), reason));
     }
   }
 

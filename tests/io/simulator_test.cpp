@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "io/combine.h"
 #include "io/echo.h"
 #include "io/error_code.h"
 
@@ -43,6 +44,50 @@ TEST_F(SimulatorTest, TimeoutCancelsTheHandler) {
   EXPECT_EQ(node.program<EchoServer>().running, 1);
   simulator.run_for(10ms);
   EXPECT_EQ(node.program<EchoServer>().running, 0);
+}
+
+// One end of a wire that loses nothing.
+struct Wire final : Network {
+  explicit Wire(Address own) : name(std::move(own)) {}
+
+  const Address& address() const override { return name; }
+  void set_receiver(Receiver* to) override { receiver = to; }
+  bool send(const Address& /*to*/, Bytes message) override {
+    sent.push_back(std::move(message));
+    return true;
+  }
+  void deliver_to(const Wire& other) {
+    for (Bytes& message : std::exchange(sent, {})) {
+      other.receiver->on_message(name, std::move(message));
+    }
+  }
+
+  Address name;
+  Receiver* receiver = nullptr;
+  std::vector<Bytes> sent;
+};
+
+TEST_F(SimulatorTest, ACallerLearnsThatAnOldConnectionsEndHasStoppedItsCall) {
+  const auto call_across_a_loss = [&]() -> Task<std::string> {
+    Env& env = simulator.env();
+    Wire near("near");
+    Wire far("far");
+    Rpc caller(env, near, 1);
+    Rpc callee(env, far, 1);
+    Service service(callee);
+    service.serve<Echo>([&](Echo request) -> Task<std::string> {
+      co_await env.sleep(1min);
+      co_return request.text;
+    });
+    Completions<std::string> reply;
+    reply.add(caller.call("far", Echo{"slow"}, 1h));
+    co_await env.sleep(1s);
+    near.deliver_to(far);
+    far.receiver->on_disconnect("near", "an earlier connection was reset");
+    far.deliver_to(near);
+    co_return (co_await reply.next()).result.take();
+  };
+  EXPECT_EQ(error_code_of([&] { simulator.run(call_across_a_loss()); }), ErrorCode::kUnreachable);
 }
 
 TEST_F(SimulatorTest, DeadNodesRefuseAndCutNodesAreSilent) {
