@@ -121,6 +121,8 @@ struct Frame {
 using Kernel = int64_t (*)(Frame* frame, int64_t begin);
 
 inline constexpr const char* kBodySymbol = "body";
+// It only filters, and reads two more columns: the key's first two, some rows back.
+inline constexpr const char* kScoutSymbol = "scout";
 inline constexpr const char* kFinishSymbol = "finish";
 
 struct KeyIndexPlan {
@@ -151,6 +153,18 @@ struct TallyPlan {
   CW_FIELDS(sink, key_index, key_arrays, literal_addend, addend_array)
 };
 
+// A sliding window whose rows a scout can pick (rewrite/scout.cpp).
+struct ScoutPlan {
+  // What the window's length is compared with.
+  std::optional<VariableIndex> limit_variable;
+  Value limit;
+  bool takes_every_row = false;
+  bool counts_itself = false;  // The test is `>=`, so one earlier item fewer is enough.
+  uint32_t lines = 0;          // To prefetch for each group of rows.
+
+  CW_FIELDS(limit_variable, limit, takes_every_row, counts_itself, lines)
+};
+
 // A CompiledProgram's `object`.
 struct Manifest {
   Bytes machine_code;                   // An ELF object.
@@ -164,11 +178,12 @@ struct Manifest {
   // How many lines are prefetched for each group of rows. Without a vector loop, the body does it.
   uint32_t filter_lines = 0;
   uint32_t tally_lines = 0;
+  std::optional<ScoutPlan> scout;
   bool has_filter = false;
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, indexes, entry_tables,
-            tallies, filter_lines, tally_lines, has_filter, computes_decimals)
+            tallies, filter_lines, tally_lines, scout, has_filter, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

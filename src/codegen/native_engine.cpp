@@ -7,6 +7,7 @@
 #include "codegen/loader.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/passing_keys.h"
+#include "codegen/machine/scouting.h"
 #include "codegen/machine/session.h"
 #include "runtime/progress.h"
 
@@ -19,6 +20,7 @@ constexpr size_t kLeastTalliedRows = 64;
 struct Entries {
   Kernel body = nullptr;
   Kernel finish = nullptr;
+  Kernel scout = nullptr;
 };
 
 class NativeEngine : public Engine {
@@ -65,8 +67,12 @@ class NativeEngine : public Engine {
     for (size_t base = begin; base < end; base += kBlockRows) {
       session_.frame.base = static_cast<int64_t>(base);
       const size_t rows = std::min(kBlockRows, end - base);
-      const bool tallied = rows >= kLeastTalliedRows && session_.tallies->wanted(busy_rows_, rows);
-      const int64_t reached = tallied ? tally_block(rows) : run_block(rows);
+      // Where the body's own filter leaves few rows, a scout would cost more than it spares.
+      const RowBits* const only =
+          busy_rows_ > rows / 8 ? scouting_.rows_needed(batch, base, rows) : nullptr;
+      const bool tallied = only == nullptr && rows >= kLeastTalliedRows &&
+                           session_.tallies->wanted(busy_rows_, rows);
+      const int64_t reached = tallied ? tally_block(rows) : run_block(rows, only);
       if (reached < 0) return base + std::min<size_t>(session_.frame.selection[~reached], rows - 1);
       settle();
       passing_.advance(batch, base + rows, session_.frame, session_.indexes);
@@ -104,13 +110,13 @@ class NativeEngine : public Engine {
 
  private:
   // Like a Kernel, these return ~position for one that they cannot do.
-  int64_t run_block(size_t rows) {
+  int64_t run_block(size_t rows, const RowBits* only) {
     Selection& selection = session_.selection;
-    selection.begin_block(session_.frame, rows, session_.manifest.has_filter);
+    selection.begin_block(session_.frame, rows, session_.manifest.has_filter, only);
     look_ahead(session_.manifest.filter_lines, rows);
     // The first call runs the filter, which narrows the selection.
     const int64_t reached = call(entries_.body, 0, selection.size());
-    busy_rows_ = selection.size();
+    busy_rows_ = selection.passed();
     return run_positions(reached, selection.size());
   }
 
@@ -169,6 +175,7 @@ class NativeEngine : public Engine {
   const std::vector<VariableIndex> carry_;
   Session session_;
   PassingKeys passing_;
+  Scouting scouting_{session_, entries_.scout};
   size_t busy_rows_ = kBlockRows;  // How many of the last block's rows did anything.
 };
 
@@ -191,7 +198,8 @@ std::unique_ptr<Engine> NativeCode::make_engine(const EngineInputs& inputs,
   using namespace codegen;  // NOLINT(google-build-using-namespace)
   const Program& program = loaded_->program;
   const Entries entries{reinterpret_cast<Kernel>(loaded_->object.symbol(kBodySymbol)),
-                        reinterpret_cast<Kernel>(loaded_->object.symbol(kFinishSymbol))};
+                        reinterpret_cast<Kernel>(loaded_->object.symbol(kFinishSymbol)),
+                        reinterpret_cast<Kernel>(loaded_->object.symbol(kScoutSymbol))};
   try {
     auto engine =
         std::make_unique<NativeEngine>(program, loaded_->manifest, entries, inputs, library);

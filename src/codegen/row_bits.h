@@ -23,6 +23,18 @@ struct RowBits {
     std::fill_n(reinterpret_cast<uint8_t*>(&words) + group, sizeof words - group, 0);
   }
 
+  void set(size_t begin, size_t end) {
+    for (size_t word = begin / 64; word * 64 < end; ++word) {
+      const uint64_t from = word == begin / 64 ? UINT64_MAX << begin % 64 : UINT64_MAX;
+      words[word] |= word == end / 64 ? from & ~(UINT64_MAX << end % 64) : from;
+    }
+  }
+
+  void operator&=(const RowBits& other) {
+    for (size_t i = 0; i < words.size(); ++i)
+      words[i] &= other.words[i];
+  }
+
   void operator|=(const RowBits& other) {
     for (size_t i = 0; i < words.size(); ++i)
       words[i] |= other.words[i];

@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <random>
 
+#include "base/probe.h"
 #include "codegen/compile.h"
 #include "engine_pair.h"
+#include "grammar.h"
 
 namespace chunkwise {
 namespace {
@@ -102,6 +104,64 @@ TEST(NativeRewrites, AWindowThatCouldShowItIsLeftAlone) {
                                          {.after = "old += len(w)"}}) {
     check(window, false);
   }
+}
+
+// As storage gives them: by user and then by time, which is now and then dense.
+TestTable table_in_key_order(const std::string& user_type) {
+  TestTable table({"user " + user_type, "ts int", "b bool", "rare bool"});
+  table.schema.key = {1, 2, 0};
+  std::mt19937_64 random(9);
+  const auto below = [&](int limit) { return static_cast<int64_t>(random() % limit); };
+  int64_t user = 1000;
+  int64_t time = 0;
+  for (size_t row = 0; row < 6005; ++row) {
+    if (below(row < 1500 ? 12 : 400) == 0) std::tie(user, time) = std::pair(user + 1, below(99));
+    time += below(row % 256 < 20 || row > 5990 ? 8 : 90);
+    const std::string name = std::to_string(user);
+    table.add(
+        {user_type == "int" ? Field(user) : Field(name), time, below(5) > 0, below(200) == 0});
+  }
+  table.merge_repeated_texts();
+  return table;
+}
+
+TEST(NativeRewrites, AScoutLeavesOutRowsThatNoWindowNeeds) {
+  const Grammar grammar = {
+      {'L',
+       {0,
+        {"$B\n        w = windows[t.user]\n        w.append(t.ts)\n        while $O: w.popleft()\n"
+         "        if $T: $E\n        $A"}}},
+      {'B',
+       {0,
+        {"pass", "pass", "if not t.b: continue", "if t.rare: continue",
+         "if t.rare: windows[t.user].clear()", "if t.rare: counts['before'] += 1",
+         "if t.rare: windows[t.user] = deque(maxlen=4)"}}},
+      {'O', {0, {"t.ts - w[0] > 30", "w and w[0] <= t.ts - SPAN", "w[0] + 9 < t.ts"}}},
+      {'T', {0, {"len(w) > LIMIT", "len(w) >= LIMIT", "len(w) > 1", "len(w) >= 9", "len(w) >= 1"}}},
+      {'E',
+       {0,
+        {"counts[t.user] += 1", "out.append((t.row, len(w), w[0]))", "w.clear()", "continue",
+         "out.append(t.row); continue"}}},
+      {'A',
+       {0,
+        {"pass", "pass", "if t.rare: out.append(t.row)", "if t.rare: w.clear()",
+         "if t.rare and flag: out.append(0)\n        flag = t.rare"}}}};
+  const std::array tables = {table_in_key_order("int"), table_in_key_order("str")};
+  const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
+  const size_t loops = wanted != nullptr ? std::stoul(wanted) : 60;
+  const uint64_t before = probe_counts()["codegen.scouted_block"];
+  for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    const std::string body =
+        "    SPAN, LIMIT, flag = 25, 3, False\n"
+        "    windows, counts, out = defaultdict(deque), Counter(), []\n"
+        "    for t in txns:\n        " +
+        expand(grammar, 'L', 1, random) + "\n    return counts, out";
+    SCOPED_TRACE(body);
+    const TestTable& table = tables[seed % 2];
+    EnginePair(TestLoop::planned(body, table.schema), table, host_cpu_level()).compare_stretch();
+  }
+  EXPECT_GT(probe_counts()["codegen.scouted_block"] - before, loops);
 }
 
 TEST(NativeRewrites, AWindowThatWouldEmptyIsLeftToCPython) {

@@ -264,6 +264,21 @@ bool emit_filter(Flow& f, const RowLoop& loop) {
          emit_vector_loop(f, offsetof(Frame, filter_groups), f.manifest.filter_lines, turn, select);
 }
 
+bool emit_scout_loop(Flow& f, const RowLoop& loop, uint32_t& lines) {
+  RowSorter sorter(f, loop);
+  const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
+  const auto leave = [&](BasicBlock*) { f.CreateRet(f.word(0)); };
+  if (!sorter.could_spare() ||
+      !emit_vector_loop(f, offsetof(Frame, filter_groups), lines, turn, leave))
+    return false;
+  expand_text_reads(f);
+  // It is never called without groups, so the body need not be compiled.
+  auto* const test =
+      llvm::cast<llvm::BranchInst>(f.prologue()->getSingleSuccessor()->getTerminator());
+  test->setCondition(f.getFalse());
+  return true;
+}
+
 bool emit_tally_loop(Flow& f, const RowLoop& loop) {
   if (f.tally_sites.empty()) return false;
   // For as long as the body is read, its calls are jumped over.

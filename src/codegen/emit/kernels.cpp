@@ -65,7 +65,12 @@ void settle(Flow& f, std::span<const FunctionIndex> settlers) {
     emit_function(f, settler, {});
 }
 
-void emit_body(Flow& f, std::span<const FunctionIndex> settlers) {
+struct BodyLoop : RowLoop {
+  Wire position = nullptr;
+  Wire selected = nullptr;
+};
+
+BodyLoop emit_row_loop(Flow& f, std::span<const FunctionIndex> settlers) {
   load_variables(f);
   const Wire base = f.load_word(f.frame(), offsetof(Frame, base));
   const Wire selection = f.load_pointer(f.frame(), offsetof(Frame, selection));
@@ -73,12 +78,10 @@ void emit_body(Flow& f, std::span<const FunctionIndex> settlers) {
   f.slots.push_back(f.integer(f.function().getArg(1)));
   f.knowledge.loops[kRowLoop].try_emplace(counter, Layout{{Tag::kInt}});
 
-  RowLoop loop;
-  Wire position = nullptr;
-  Wire selected = nullptr;
+  BodyLoop loop;
   loop.latch = f.loop(kRowLoop, {}, [&](Join& again) {
     loop.head = f.GetInsertBlock();
-    position = f.slots[counter]->payload;
+    const Wire position = loop.position = f.slots[counter]->payload;
     for (const Ref slot : std::span(f.slots).subspan(f.program.variables.size())) {
       loop.counters.push_back(slot->payload);
     }
@@ -94,21 +97,26 @@ void emit_body(Flow& f, std::span<const FunctionIndex> settlers) {
            Odds::kUnlikely);
     f.report_on_failure(position);
     loop.start = f.GetInsertBlock();
-    selected = f.CreateZExt(f.CreateLoad(f.getInt16Ty(), f.element(selection, position, 2)),
-                            f.getInt64Ty());
-    f.reads.row = f.CreateAdd(base, selected);
+    loop.selected = f.CreateZExt(f.CreateLoad(f.getInt16Ty(), f.element(selection, position, 2)),
+                                 f.getInt64Ty());
+    f.reads.row = f.CreateAdd(base, loop.selected);
     f.site = kRowLoop;
     emit_function(f, f.program.body, {});
     restate_current_key(f);
     f.slots[counter] = f.integer(f.CreateAdd(position, f.word(1)));
     again.arrive();
   });
+  return loop;
+}
+
+void emit_body(Flow& f, const RewrittenProgram& rewritten) {
+  const BodyLoop loop = emit_row_loop(f, rewritten.settlers);
   if (f.types.changed) return;
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
   f.manifest.has_filter = emit_filter(f, loop);
-  if (!emit_tally_loop(f, loop) && !f.manifest.has_filter) {
-    selected->replaceAllUsesWith(position);
-    emit_body_prefetch(f, loop, position);
+  if (!emit_tally_loop(f, loop) && !f.manifest.has_filter && !rewritten.scout) {
+    loop.selected->replaceAllUsesWith(loop.position);
+    emit_body_prefetch(f, loop, loop.position);
   }
   expand_text_reads(f);
 }
@@ -130,7 +138,7 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
   knowledge.key_indexes.clear();
   knowledge.types.changed = false;
   Flow body(*module, kBodySymbol, program, knowledge, manifest);
-  emit_body(body, rewritten.settlers);
+  emit_body(body, rewritten);
   if (program.finish) {
     Flow finish(*module, kFinishSymbol, program, knowledge, manifest);
     try {
@@ -143,6 +151,39 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
   return module;
 }
 
+// False if its types have grown, or it would spare no row.
+bool emit_scout_once(llvm::Module& module, const Scout& scout, Knowledge& knowledge,
+                     Manifest& manifest) {
+  knowledge.types.changed = false;
+  const std::vector<uint64_t> tags = manifest.variable_tags;
+  Flow f(module, kScoutSymbol, scout.program, knowledge, manifest);
+  const BodyLoop loop = emit_row_loop(f, {});
+  manifest.variable_tags = tags;
+  manifest.scout = scout.plan;
+  return !f.types.changed && loop.latch != nullptr &&
+         emit_scout_loop(f, loop, manifest.scout->lines);
+}
+
+// The loop can do without, so it is first tried on the side.
+void add_scout(llvm::Module& module, const Scout& scout, Manifest& manifest) {
+  Knowledge knowledge(scout.program);
+  bool works = false;
+  try {
+    for (int emission = 0; emission < kMaxEmissions && !works; ++emission) {
+      llvm::Module trial("trial", module.getContext());
+      Manifest copy = manifest;
+      works = emit_scout_once(trial, scout, knowledge, copy);
+      if (!knowledge.types.changed) break;
+    }
+  } catch (const DeadEnd&) {
+    return;
+  } catch (const Unsupported&) {
+    return;
+  }
+  if (works && !emit_scout_once(module, scout, knowledge, manifest))
+    throw Unsupported("the compiler made a mistake in a window");
+}
+
 }  // namespace
 
 std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Program& program,
@@ -153,7 +194,9 @@ std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Pro
     if (program.sinks.size() > kMaxSinks) throw Unsupported("the loop updates too many things");
     for (int emission = 0; emission < kMaxEmissions; ++emission) {
       auto module = emit_once(context, rewritten, knowledge, manifest);
-      if (!knowledge.types.changed) return module;
+      if (knowledge.types.changed) continue;
+      if (rewritten.scout) add_scout(*module, *rewritten.scout, manifest);
+      return module;
     }
     throw Unsupported("the types of the loop's values keep growing");
   } catch (const DeadEnd&) {

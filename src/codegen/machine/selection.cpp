@@ -15,10 +15,14 @@ Selection::Selection() {
   std::iota(every_row_.begin(), every_row_.end(), 0);
 }
 
-void Selection::begin_block(Frame& frame, size_t rows, bool has_filter) {
-  size_ = static_cast<int64_t>(rows);
+void Selection::begin_block(Frame& frame, size_t rows, bool has_filter, const RowBits* only) {
+  only_ = only;
+  passed_ = size_ = static_cast<int64_t>(rows);
   frame.selection = every_row_.data();
   frame.filter_groups = has_filter && unfiltered_blocks_-- <= 0 ? size_ / kFilterLanes : 0;
+  if (only == nullptr || frame.filter_groups > 0) return;
+  frame.filter_bits = *only;
+  narrow(frame);
 }
 
 int64_t Selection::narrow(Frame& frame) {
@@ -34,8 +38,12 @@ int64_t Selection::narrow(Frame& frame) {
 int64_t Selection::apply_filter(Frame& frame) {
   frame.filter_groups = 0;
   const int64_t rows = size_;
+  frame.filter_bits.clear_from(rows / kFilterLanes);
+  passed_ = static_cast<int64_t>(frame.filter_bits.count()) + rows % kFilterLanes;
+  if (only_ != nullptr) frame.filter_bits &= *only_;
+  narrow(frame);
   // A stretch's first block passes whole while tables fill; two such blocks in a row are a trend.
-  const bool useless = narrow(frame) > rows - rows / 16;
+  const bool useless = passed_ > rows - rows / 16;
   unfiltered_blocks_ = useless && was_useless_ ? kBlocksWithoutFilter : 0;
   was_useless_ = useless;
   if (size_ < rows / 8) CW_PROBE("codegen.sparse_block");

@@ -12,7 +12,8 @@ class Selection {
   Selection();
 
   // Selects every row, and asks for the filter unless it has lately passed nearly everything.
-  void begin_block(Frame& frame, size_t rows, bool has_filter);
+  // With `only`, which must last through the block, no other rows will be selected.
+  void begin_block(Frame& frame, size_t rows, bool has_filter, const RowBits* only = nullptr);
   // Narrows the selection to the frame's filter_bits and the rows after the last whole group, and
   // returns its size.
   int64_t narrow(Frame& frame);
@@ -20,11 +21,15 @@ class Selection {
   int64_t apply_filter(Frame& frame);
 
   int64_t size() const { return size_; }
+  // What it would have been without `only`.
+  int64_t passed() const { return passed_; }
 
  private:
   RowList every_row_{};
   RowList survivors_{};
   int64_t size_ = 0;
+  int64_t passed_ = 0;
+  const RowBits* only_ = nullptr;
   int64_t unfiltered_blocks_ = 0;
   bool was_useless_ = false;
 };

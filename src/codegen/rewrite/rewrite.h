@@ -2,14 +2,21 @@
 // outside a kernel, so the other engine and the driver keep the program as it was.
 #pragma once
 
-#include "program/program.h"
+#include "codegen/abi.h"
 
 namespace chunkwise::codegen {
+
+// A program whose filter finds the rows that a sliding window needs. It is never run.
+struct Scout {
+  Program program;
+  ScoutPlan plan;
+};
 
 struct RewrittenProgram {
   Program program;
   // They catch up on what the body has put off, and run before a kernel returns.
   std::vector<FunctionIndex> settlers;
+  std::optional<Scout> scout;
 };
 
 // An empty container that one branch alone uses, as with `setdefault(key, [])`, is made there.

@@ -9,12 +9,12 @@
 // the test needs old items gone only while there are more than n, and then the loop turns about
 // once for each record. An item that is old stays old as the times rise, so the others can wait:
 // until a time falls, or the kernel returns. When the test holds, none is waiting.
+#include "codegen/rewrite/windows.h"
+
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "codegen/rewrite/registers.h"
-#include "codegen/rewrite/rewrite.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -68,18 +68,6 @@ std::set<FunctionIndex> functions_of_pieces(const Program& program) {
   }
   return found;
 }
-
-struct SlidingWindow {
-  size_t append = 0;  // Places in their block.
-  size_t loop = 0;
-  VariableIndex variable = 0;
-  Register deque = 0;
-  Register time = 0;
-  Register is_old = 0;                    // The loop's condition.
-  std::map<Register, Instruction> steps;  // All that it is computed from.
-  Instruction limit;
-  std::string relation;  // Of the length to the limit.
-};
 
 class WindowMatcher {
  public:
@@ -212,6 +200,7 @@ class WindowMatcher {
     }
     const Instruction* limit = uses_.writer(compare->arguments[1]);
     if (limit == nullptr || !is_constant(*limit)) return false;
+    found_.test = found_.loop + 1 + (compare - rest.begin());
     found_.limit = *limit;
     found_.relation = compare->name;
     known_uses_.insert(rest.data());
@@ -272,6 +261,16 @@ class WindowMatcher {
   std::set<const Instruction*> known_uses_;
 };
 
+Register copy_steps(const SlidingWindow& window, Function& function, Block& out, Register r,
+                    Register item, Register time) {
+  Instruction step = window.steps.at(r);
+  if (step.op == Op::kGetItem || step.op == Op::kField) return step.op == Op::kField ? time : item;
+  for (Register& argument : step.arguments)
+    argument = copy_steps(window, function, out, argument, item, time);
+  step.result = function.new_register();
+  return out.emplace_back(std::move(step)).result;
+}
+
 class WindowWriter {
  public:
   WindowWriter(Function& function, const SlidingWindow& window, uint32_t label)
@@ -283,7 +282,7 @@ class WindowWriter {
   }
 
   Register is_old(Block& out, Register item, Register time) {
-    return copy(out, window_.is_old, item, time);
+    return window_.write_is_old(function_, out, item, time);
   }
 
   // With `lazily`, only while the test might hold.
@@ -329,15 +328,6 @@ class WindowWriter {
     return add(out, {.op = Op::kGetItem, .arguments = {deque, index}});
   }
 
-  Register copy(Block& out, Register r, Register item, Register time) {
-    Instruction step = window_.steps.at(r);
-    if (step.op == Op::kGetItem || step.op == Op::kField)
-      return step.op == Op::kField ? time : item;
-    for (Register& argument : step.arguments)
-      argument = copy(out, argument, item, time);
-    return add(out, std::move(step));
-  }
-
   Function& function_;
   const SlidingWindow& window_;
   const uint32_t label_;
@@ -368,14 +358,16 @@ Function settler_of(const SlidingWindow& window) {
 }
 
 // It does not look inside a kTry, which could see the exceptions that are put off.
-void find_windows(Program& program, Block& block, std::vector<SlidingWindow>& found) {
+void find_windows(RewrittenProgram& rewritten, Block& block, std::vector<SlidingWindow>& found) {
+  Program& program = rewritten.program;
   for (size_t i = 0; i < block.size(); ++i) {
     if (block[i].op == Op::kIf || block[i].op == Op::kBlock) {
       for (Block& inner : block[i].blocks)
-        find_windows(program, inner, found);
+        find_windows(rewritten, inner, found);
     }
     if (!calls(block[i], "append", 2)) continue;
     if (const std::optional<SlidingWindow> window = WindowMatcher(program, block, i).run()) {
+      if (found.empty()) rewritten.scout = make_scout(program, block, *window);
       make_lazy(program.functions[program.body], block, found.emplace_back(*window));
     }
   }
@@ -383,10 +375,15 @@ void find_windows(Program& program, Block& block, std::vector<SlidingWindow>& fo
 
 }  // namespace
 
+Register SlidingWindow::write_is_old(Function& function, Block& out, Register item,
+                                     Register time) const {
+  return copy_steps(*this, function, out, is_old, item, time);
+}
+
 void trim_windows_lazily(RewrittenProgram& rewritten) {
   Program& program = rewritten.program;
   std::vector<SlidingWindow> windows;
-  find_windows(program, program.functions[program.body].body, windows);
+  find_windows(rewritten, program.functions[program.body].body, windows);
   for (const SlidingWindow& window : windows) {
     rewritten.settlers.push_back(program.functions.size());
     program.functions.push_back(settler_of(window));
