@@ -222,9 +222,8 @@ Bytes ReplicaCopier::on_read(const ReadCopy& request) {
     throw Error(ErrorCode::kStale, "{} has ended the copy", env_.address());
   }
   found->second.last_read = env_.now();
-  const std::string_view image =
-      found->second.state.layers[request.layer].segment->image()->bytes();
-  return Bytes(image.substr(std::min<uint64_t>(request.offset, image.size()), request.size));
+  const Image& image = *found->second.state.layers[request.layer].segment->image();
+  return Bytes(image.read(std::min<uint64_t>(request.offset, image.bytes().size()), request.size));
 }
 
 void ReplicaCopier::on_close(const CloseCopy& request) {

@@ -99,7 +99,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
 }
 
 Task<Bytes> ChunkHolder::read(ChunkId id) {
-  if (const SegmentPtr part = load_part(id)) co_return Bytes(part->image()->bytes());
+  if (const SegmentPtr part = load_part(id)) co_return Bytes(part->image()->read(0, SIZE_MAX));
   std::optional<Bytes> bytes = co_await files_.read(id);
   if (!bytes) throw Error(ErrorCode::kStale, "{} has no copy of chunk {}", env_.address(), id);
   co_return std::move(*bytes);

@@ -37,6 +37,11 @@ class Image {
 
   // Aligned to at least 64 bytes.
   virtual std::string_view bytes() const = 0;
+  // A part of them. In a node, it throws kCorrupt where touching that part would end the process
+  // with SIGBUS: a sector cannot be read, or the file has been cut short.
+  virtual std::string_view read(size_t offset, size_t size) const {
+    return bytes().substr(offset, size);
+  }
   // A new read-only descriptor of the same bytes, to mmap. Descriptors are scarce: close it once
   // it has been sent. Throws kDiskFailure.
   virtual Descriptor open_descriptor() const = 0;

@@ -28,13 +28,14 @@ void prefetch(const T& object) {
   }
 }
 
-std::string_view checked_footer(std::string_view bytes) {
+std::string_view checked_footer(const Image& image) {
+  size_t size = image.bytes().size();
   SegmentTrailer trailer;
-  require(bytes.size() >= sizeof trailer, "it is too short");
-  std::memcpy(&trailer, bytes.end() - sizeof trailer, sizeof trailer);
-  bytes.remove_suffix(sizeof trailer);
-  require(trailer.magic == kSegmentMagic && trailer.footer_size <= bytes.size(), "no trailer");
-  const std::string_view footer = bytes.substr(bytes.size() - trailer.footer_size);
+  require(size >= sizeof trailer, "it is too short");
+  size -= sizeof trailer;
+  std::memcpy(&trailer, image.read(size, sizeof trailer).data(), sizeof trailer);
+  require(trailer.magic == kSegmentMagic && trailer.footer_size <= size, "no trailer");
+  const std::string_view footer = image.read(size - trailer.footer_size, trailer.footer_size);
   require(checksum(footer, trailer.format) == trailer.footer_checksum, "its footer's checksum");
   if (trailer.format != kSegmentFormat) {
     throw Error(ErrorCode::kInvalidInput,
@@ -113,7 +114,7 @@ bool Block::may_match(std::span<const ColumnBounds> bounds) const {
 
 Segment::Segment(ImagePtr image)
     : image_(std::move(image)),
-      footer_(decode<SegmentFooter>(checked_footer(image_->bytes()))),
+      footer_(decode<SegmentFooter>(checked_footer(*image_))),
       splices_(std::make_unique<SpliceCache>(blocks().size())) {
   for (const Block& block : blocks()) {
     check_layout(block, label().schema, image_->bytes().size());
@@ -131,7 +132,7 @@ size_t Segment::find_block(std::string_view key) const {
 
 std::string_view Segment::column_bytes(size_t block, size_t column) const {
   const ColumnBlock& described = blocks()[block].columns[column];
-  const std::string_view bytes = image_->bytes().substr(described.offset, described.size);
+  const std::string_view bytes = image_->read(described.offset, described.size);
   if (checksum(bytes) != described.checksum) {
     throw Error(ErrorCode::kCorrupt, "a segment of table {} is damaged in column {} of block {}",
                 label().table, column, block);
@@ -157,7 +158,7 @@ std::string_view Segment::next_bytes(size_t block, size_t column) const {
 }
 
 void Segment::verify() const {
-  checked_footer(image_->bytes());
+  checked_footer(*image_);
   const std::vector<Column>& columns = label().schema.columns;
   for (size_t block = 0; block < blocks().size(); ++block) {
     for (size_t column = 0; column < blocks()[block].columns.size(); ++column) {

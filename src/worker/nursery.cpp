@@ -125,6 +125,10 @@ Error Nursery::Child::cause_of(int status) const {
             "memory; submit the job again",
             node};
   }
+  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS) {
+    CW_PROBE("worker.unreadable_file");
+    return {ErrorCode::kCorrupt, "node {} cannot read a part of a file from its disk", node};
+  }
   if (WIFEXITED(status) && WEXITSTATUS(status) == kExitNoSandbox) {
     return {ErrorCode::kRefused, "node {} runs no jobs, because it cannot set up their sandbox: {}",
             node, words};

@@ -95,15 +95,18 @@ class Ledger:
         if ranges > 1:
             assert self.table.presplit(sample, total_bytes=1 << 60) == ranges
 
-    def write(self, keys):
+    def write(self, keys, how="write"):
         version = len(self._writes)
         entries = [Entry(a, n, (a * 7919 + n * 104_729 + version) % 10_007) for a, n in keys]
-        snapshot = self.table.write([entry._asdict() for entry in entries]).snapshot
+        snapshot = getattr(self.table, how)([entry._asdict() for entry in entries]).snapshot
         self._writes.append((snapshot, entries))
         return snapshot
 
     def fill(self, accounts, per_account):
         return self.write((a, n) for a in accounts for n in range(per_account))
+
+    def load(self, accounts, per_account):
+        return self.write(((a, n) for a in accounts for n in range(per_account)), "load")
 
     def entries(self, snapshot):
         latest = {e[:2]: e for epoch, batch in self._writes if epoch <= snapshot for e in batch}

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -21,6 +22,17 @@ class Folder::FileImage : public Image {
       : path_(std::move(path)), mapping_(posix::open(path_, O_RDONLY), path_) {}
 
   std::string_view bytes() const override { return mapping_.bytes(); }
+
+  std::string_view read(size_t offset, size_t size) const override {
+    const std::string_view part = bytes().substr(offset, size);
+    const size_t skew = offset % getpagesize();
+    if (madvise(const_cast<char*>(part.data() - skew), skew + part.size(), MADV_POPULATE_READ) !=
+            0 &&
+        (errno == EFAULT || errno == EHWPOISON)) {
+      throw Error(ErrorCode::kCorrupt, "a part of {} cannot be read", path_.string());
+    }
+    return part;
+  }
 
   Descriptor open_descriptor() const override {
     const std::lock_guard lock(mutex_);
