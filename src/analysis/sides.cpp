@@ -204,8 +204,9 @@ bool use_side(Loop& loop, const Inference& inference, VariableIndex variable, co
         raise_key_error(use.key(), out);
       }
     };
-    out.branch(
-        present, [&] { out.move(old.result, read_packed(loop, *value, box_of(held), out)); }, miss);
+    Box box = box_of(held);
+    box.is_only_read = true;
+    out.branch(present, [&] { out.move(old.result, read_packed(loop, *value, box, out)); }, miss);
   });
   return true;
 }

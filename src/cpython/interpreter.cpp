@@ -418,7 +418,14 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         return record();
       case Op::kUnbox: {
         const auto bytes = py::handle(arguments[0]).cast<std::string_view>();
-        return to_python(program_.boxes[step.index].open(bytes), definitions_);
+        const Box& box = program_.boxes[step.index];
+        if (!box.is_only_read) return to_python(box.open(bytes), definitions_);
+        auto& [last, value] = opened_[step.index];
+        if (!last || !last.equal(py::handle(arguments[0]))) {
+          value = to_python(box.open(bytes), definitions_);
+          last = py::reinterpret_borrow<py::object>(arguments[0]);
+        }
+        return value;
       }
       case Op::kStore:
         variables_[step.index] =
@@ -497,6 +504,8 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
 
   const Program& program_;
   Definitions& definitions_;
+  std::map<uint32_t, std::pair<py::object, py::object>>
+      opened_;  // By box: its last bytes and value.
   std::vector<py::object>& variables_;
   Emit emit_;
   std::vector<std::unique_ptr<Routine>> routines_;

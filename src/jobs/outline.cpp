@@ -43,11 +43,13 @@ std::vector<Sample> sample(const View& view, std::span<const ColumnBounds> bound
     total += layers.emplace_back(blocks_in(layer, view.keys)).size();
   }
   const size_t stride = total / most + 1;
+  const bool is_scratch = total > 0 && !view.layers.front().segment->label().table;
   std::vector<Sample> samples;
   for (const std::span<const Block> blocks : layers) {
     for (size_t i = 0; i < blocks.size(); i += stride) {
       const Block& block = blocks[i];
-      const double each = block.may_match(bounds) ? block.records : kSkipCost;
+      const double whole = is_scratch ? scratch_cost_of(block) : block.records;
+      const double each = block.may_match(bounds) ? whole : kSkipCost;
       const auto count = static_cast<double>(std::min(stride, blocks.size() - i));
       samples.push_back({&std::max(block.first_key, view.keys.begin), each * count});
     }
@@ -64,6 +66,12 @@ double cost_of(std::span<const Sample> samples) {
 }
 
 }  // namespace
+
+double scratch_cost_of(const Block& block) {
+  constexpr uint64_t kBytesPerRecord = 64;
+  return static_cast<double>(
+      std::max<uint64_t>(block.records, block.plain_bytes / kBytesPerRecord));
+}
 
 Outline outline_of(const View& view, std::span<const ColumnBounds> bounds, size_t most_steps) {
   std::vector<Sample> samples = sample(view, bounds, 2 * most_steps);

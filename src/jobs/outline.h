@@ -6,6 +6,9 @@
 
 namespace chunkwise::jobs {
 
+// Costs are in records. A row of a scratch table that holds a long list counts as many.
+double scratch_cost_of(const Block& block);
+
 // Steps of about one block each, or fewer and larger ones if there would be over `most_steps`. A
 // cut inside one value of the leading key costs the job a repair round, so a step begins at a new
 // value unless the current one is a large part of the view.

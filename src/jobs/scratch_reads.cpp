@@ -1,6 +1,7 @@
 #include "jobs/scratch_reads.h"
 
 #include "catalog/intervals.h"
+#include "jobs/outline.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -33,17 +34,17 @@ std::vector<LocalPart> open_scratch(Context& context, const Order& order) {
 
 double mean_record_bytes(std::span<const LocalPart> parts) {
   uint64_t bytes = 0;
-  uint64_t records = 1;
+  double records = 1;
   for (const LocalPart& part : parts) {
     for (const Block& block : part.view.layers.front().segment->blocks()) {
       // A block stores a repeated text once, but each row that is written has its own.
       bytes += std::max(block.plain_bytes, block.records * mean_text_bytes(block));
-      records += block.records;
+      records += scratch_cost_of(block);
     }
   }
   // However narrow a row is, it may well make an entry, with its objects.
   constexpr double kLeastRecordBytes = 64;
-  return std::max(kLeastRecordBytes, static_cast<double>(bytes) / static_cast<double>(records));
+  return std::max(kLeastRecordBytes, static_cast<double>(bytes) / records);
 }
 
 Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys) {

@@ -102,12 +102,13 @@ struct Box {
   Type type;
   // The program's number for each class of the encoded objects. Empty if they are the same.
   std::vector<uint32_t> classes;
-  bool orders_sets = false;  // Its sets list their members in the order that they came.
+  bool orders_sets = false;   // Its sets list their members in the order that they came.
+  bool is_only_read = false;  // So one value may serve for all boxes with the same bytes.
 
   // Throws kCorrupt.
   Value open(std::string_view bytes) const;
 
-  CW_FIELDS(type, classes, orders_sets)
+  CW_FIELDS(type, classes, orders_sets, is_only_read)
 };
 
 struct Program {

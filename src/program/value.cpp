@@ -1,8 +1,10 @@
 #include "program/value.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/codec.h"
+#include "program/value_head.h"
 
 namespace chunkwise {
 namespace {
@@ -44,6 +46,23 @@ bool well_formed(const Value& value) {
     default:
       return true;
   }
+}
+
+template <class Number>
+void append_number(Bytes& out, Number number) {
+  out.append(reinterpret_cast<const char*>(&number), sizeof number);
+}
+
+std::string_view take_bytes(std::string_view& bytes, size_t count) {
+  if (count > bytes.size()) throw Error(ErrorCode::kCorrupt, "a value ends too early");
+  return std::exchange(bytes, bytes.substr(count)).substr(0, count);
+}
+
+template <class Number>
+Number take_number(std::string_view& bytes) {
+  Number number{};
+  std::memcpy(&number, take_bytes(bytes, sizeof number).data(), sizeof number);
+  return number;
 }
 
 std::string join(std::span<const Value> items) {
@@ -134,6 +153,25 @@ bool Value::operator==(const Value& other) const {
   return kind_ == other.kind_ && number() == other.number() &&
          (body_ == other.body_ ||
           (text() == other.text() && std::ranges::equal(items(), other.items())));
+}
+
+void ValueHead::append_to(Bytes& out) const {
+  out += static_cast<char>(kind);
+  if (has_number(kind)) append_number(out, number);
+  if (has_text(kind)) append_number(out, static_cast<uint32_t>(text.size())), out += text;
+  if (has_items(kind)) append_number(out, items);
+}
+
+ValueHead ValueHead::take(std::string_view& bytes) {
+  ValueHead head{take_number<Kind>(bytes)};
+  if (has_number(head.kind)) head.number = take_number<int64_t>(bytes);
+  if (has_text(head.kind)) head.text = take_bytes(bytes, take_number<uint32_t>(bytes));
+  if (has_items(head.kind)) head.items = take_number<uint32_t>(bytes);
+  if (head.kind > Kind::kBuilt || head.items > bytes.size() ||
+      (head.kind == Kind::kBool && (head.number & ~1) != 0)) {
+    throw Error(ErrorCode::kCorrupt, "a value is malformed");
+  }
+  return head;
 }
 
 void Value::save(Encoder& encoder) const {

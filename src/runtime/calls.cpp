@@ -32,6 +32,7 @@ size_t ValueColumn::size() const {
 Value ValueColumn::at(size_t row) const {
   if (const auto* values = integers()) return Value::integer((*values)[row]);
   if (const auto* values = floats()) return Value::real((*values)[row]);
+  if (const auto* values = encoded()) return decode<Value>((*values)[row].bytes);
   if (items_.empty()) return std::get<2>(storage_)[row];
   std::vector<Value> tuple(items_.size());
   std::ranges::transform(items_, tuple.begin(),
@@ -96,6 +97,7 @@ std::vector<Value>& ValueColumn::boxed() {
 ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows) {
   if (const auto* integers = column.integers()) return ValueColumn(pick(*integers, rows));
   if (const auto* floats = column.floats()) return ValueColumn(pick(*floats, rows));
+  if (const auto* encoded = column.encoded()) return ValueColumn(pick(*encoded, rows));
   if (column.items().empty()) {
     ValueColumn picked;
     for (const uint32_t row : rows) {

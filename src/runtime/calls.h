@@ -14,11 +14,21 @@
 
 namespace chunkwise {
 
+// A value as its encoding, which is how a scratch table boxes it.
+struct EncodedValue {
+  Bytes bytes;
+  // It has the same type, and a NaN if the value has, but perhaps few of the items.
+  Value specimen;
+
+  CW_FIELDS(bytes, specimen)
+};
+
 // Values, packed while they are all ints or all floats. Tuples may be kept as columns of their
-// items.
+// items, and containers encoded.
 class ValueColumn {
  public:
-  using Storage = std::variant<std::vector<int64_t>, std::vector<double>, std::vector<Value>>;
+  using Storage = std::variant<std::vector<int64_t>, std::vector<double>, std::vector<Value>,
+                               std::vector<EncodedValue>>;
 
   ValueColumn() = default;
   explicit ValueColumn(Storage storage) : storage_(std::move(storage)) {}
@@ -39,6 +49,14 @@ class ValueColumn {
     return items_.empty() ? std::get_if<2>(&storage_) : nullptr;
   }
   const std::vector<ValueColumn>& items() const { return items_; }
+
+  const std::vector<EncodedValue>* encoded() const {
+    return std::get_if<std::vector<EncodedValue>>(&storage_);
+  }
+  // Of the type of at(row), and with a NaN if that has one.
+  Value specimen(size_t row) const {
+    return encoded() != nullptr ? (*encoded())[row].specimen : at(row);
+  }
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);

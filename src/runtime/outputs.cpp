@@ -15,6 +15,8 @@ namespace {
 
 // The driver adds this many listed addends in the time that it replays one call.
 constexpr uint64_t kAddendsPerRow = 64;
+// And makes the objects for this many bytes of a long list or the like.
+constexpr uint64_t kBytesPerRow = 256;
 
 // A call for each listed addend. Those after a group's first take new ticks from `next_tick`.
 CallTable spread_addends(CallTable table, uint64_t& next_tick) {
@@ -51,7 +53,7 @@ Type type_of(const ValueColumn& column) {
   Type type;
   for (size_t row = 0; row < (is_packed ? std::min<size_t>(column.size(), 1) : column.size());
        ++row) {
-    widen(type, column.at(row));
+    widen(type, column.specimen(row));
   }
   return type;
 }
@@ -89,8 +91,27 @@ CallSighting sighting_of(SinkIndex sink, const CallTable& table) {
   return sighting;
 }
 
+uint64_t rough_bytes(const Value& value) {
+  const std::span<const Value> items = value.items();
+  return sizeof(int64_t) + (items.empty() ? 0 : items.size() * rough_bytes(items.back()));
+}
+
+// What its large operands count for, in rows.
+uint64_t weight_of(const CallTable& table) {
+  uint64_t rows = 0;
+  for (const ValueColumn& column : table.operands) {
+    const auto* const encoded = column.encoded();
+    if (encoded == nullptr && column.values() == nullptr) continue;
+    for (size_t row = 0; row < column.size(); ++row) {
+      rows += (encoded != nullptr ? (*encoded)[row].bytes.size() : rough_bytes(column.at(row))) /
+              kBytesPerRow;
+    }
+  }
+  return rows;
+}
+
 uint64_t rows_of(const CallTable& table) {
-  return table.size() + table.addend_rows.size() / kAddendsPerRow;
+  return table.size() + table.addend_rows.size() / kAddendsPerRow + weight_of(table);
 }
 
 // Returns the first call of each group.

@@ -21,6 +21,9 @@ bool has_nan(const ValueColumn& column) {
     return std::ranges::any_of(
         *values, [](const Value& value) { return value.kind() != Kind::kStr && holds_nan(value); });
   }
+  if (const auto* encoded = column.encoded()) {
+    return std::ranges::any_of(*encoded, holds_nan, &EncodedValue::specimen);
+  }
   return std::ranges::any_of(column.items(), has_nan);
 }
 
@@ -91,12 +94,22 @@ class RowMaker {
       return try_packed(column, values) ||
              (values.values() != nullptr && fill_scalars(column, *values.values()));
     }
+    if (packing.column && values.encoded() != nullptr) {
+      return fill_boxes(*packing.column, *values.encoded()), true;
+    }
     if (packing.column || values.items().empty()) return fill_each(packing, values);
     bool fits = packing.items.size() == values.items().size();
     for (size_t i = 0; fits && i < packing.items.size(); ++i) {
       fits = fill(packing.items[i], values.items()[i]);
     }
     return fits;
+  }
+
+  void fill_boxes(ColumnIndex column, std::span<const EncodedValue> values) {
+    for (const auto& [bytes, specimen] : values) {
+      rows_.columns.at(column).append(std::string_view(bytes));
+      widen(boxes_[column], specimen);
+    }
   }
 
   static bool fill_scalars(ColumnData& column, std::span<const Value> values) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "codegen/machine/boxes.h"
+
 namespace chunkwise::codegen {
 
 bool ColumnBuilder::push_items(const Machine& machine, Cell cell) {
@@ -22,6 +24,12 @@ bool ColumnBuilder::push_items(const Machine& machine, Cell cell) {
 }
 
 void ColumnBuilder::push_other(const Machine& machine, Cell cell) {
+  if (!boxes_.empty() ||
+      (is(cell, kMutables) && words_.empty() && values_.empty() && items_.empty())) {
+    boxes_.push_back(to_box(machine, cell));
+    packed_ = Tag::kFailed;
+    return;
+  }
   if (push_items(machine, cell)) return;
   if (!items_.empty()) {
     const ValueColumn tuples = take();
@@ -55,6 +63,8 @@ ValueColumn ColumnBuilder::take() {
     auto& floats = storage.emplace<std::vector<double>>(words_.size());
     std::ranges::transform(words_, floats.begin(),
                            [](int64_t word) { return std::bit_cast<double>(word); });
+  } else if (!boxes_.empty()) {
+    storage = std::exchange(boxes_, {});
   } else {
     storage = std::exchange(values_, {});
   }

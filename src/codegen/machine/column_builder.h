@@ -30,6 +30,7 @@ class ColumnBuilder {
   std::vector<ColumnBuilder> items_;
   std::vector<int64_t> words_;
   std::vector<Value> values_;
+  std::vector<EncodedValue> boxes_;  // In place of values_, if the first was a container.
 };
 
 }  // namespace chunkwise::codegen

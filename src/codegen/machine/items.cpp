@@ -55,8 +55,7 @@ Cell missing(const Call& call) {
 
 Cell unbox(const Call& call) {
   if (call[0].tag != Tag::kBytes) give_up();
-  const Box& box = call.machine.program().boxes[call.operation.index];
-  return call.machine.to_cell(box.open(atom_of(call[0]).text));
+  return call.machine.open(call.operation.index, call[0]);
 }
 
 Cell get_item(const Call& call) {

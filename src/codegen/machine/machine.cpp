@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "codegen/machine/boxes.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/table.h"
 
@@ -193,11 +194,27 @@ Cell Machine::call_library(Cell function, std::span<const Cell> arguments) {
   return run(found->second.second, arguments);
 }
 
+Cell Machine::open(uint32_t index, Cell bytes) {
+  const Box& box = program_.boxes[index];
+  opened_.resize(program_.boxes.size());
+  if (box.is_only_read && opened_[index].first == bytes) return opened_[index].second;
+  const std::string_view text = atom_of(bytes).text;
+  const Cell value = box.classes.empty() ? from_box(*this, text) : to_cell(box.open(text));
+  if (box.is_only_read) opened_[index] = {bytes, value};
+  return value;
+}
+
 Cell Machine::snapshot(Cell cell, bool must_be_tree) {
   const auto is_flat = [](Cell part) { return !is(part, kCompounds); };
-  const bool immutable = is_flat(cell) || (is(cell, kTuples | Tag::kRecord) &&
-                                           std::ranges::all_of(sequence_of(cell).cells(), is_flat));
-  return immutable ? cell : to_cell(must_be_tree ? to_tree(cell) : to_value(cell));
+  const auto is_immutable = [&](Cell part) {
+    return is_flat(part) || (is(part, kTuples | Tag::kRecord) &&
+                             std::ranges::all_of(sequence_of(part).cells(), is_flat));
+  };
+  if (is_immutable(cell)) return cell;
+  if (cell.tag == Tag::kList && std::ranges::all_of(sequence_of(cell).cells(), is_immutable)) {
+    return heap_.sequence(Tag::kList, sequence_of(cell).cells());
+  }
+  return to_cell(must_be_tree ? to_tree(cell) : to_value(cell));
 }
 
 void Machine::prepare_sweep() {
@@ -211,6 +228,9 @@ void Machine::prepare_sweep() {
     heap_.mark({&memo->result, 1});
     return false;
   });
+  for (const auto& [bytes, value] : opened_) {
+    heap_.mark(std::array{bytes, value});
+  }
   for (const auto& [name, member] : enum_members_)
     heap_.mark({&member, 1});
 }

@@ -66,6 +66,8 @@ class Machine {
   // passed to_value(), which rules out cycles.
   void require_trees(std::span<const Cell> roots) const;
   Value to_tree(Cell cell) const;  // Both of the above.
+  // What a kUnbox of the program's box `index` gives.
+  Cell open(uint32_t index, Cell bytes);
   // A cell that later changes to `cell` leave as it is.
   Cell snapshot(Cell cell, bool must_be_tree = false);
 
@@ -114,6 +116,7 @@ class Machine {
   std::map<std::string, std::pair<Instruction, Operation>, std::less<>> library_calls_;
   std::vector<Memo> memos_;  // Direct-mapped.
   std::vector<Memo*> filled_memos_;
+  std::vector<std::pair<Cell, Cell>> opened_;  // By box: the last bytes, and their value.
   uint64_t library_calls_made_ = 0;
   std::map<std::pair<int64_t, std::string>, Cell> enum_members_;
 };

@@ -1,12 +1,12 @@
 // Sorting, min and max, heapq and bisect. Ties, and a heap's layout, come out as in CPython.
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/numbers.h"
 #include "codegen/machine/order.h"
+#include "codegen/machine/sort_words.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -41,19 +41,20 @@ std::span<const Cell> keys_for(const Call& call, std::span<const Cell> items) {
 
 void sort_in_place(const Call& call, std::span<Cell> items, bool descending) {
   const std::span<const Cell> keys = keys_for(call, items);
-  std::vector<uint32_t> places(items.size());
-  std::iota(places.begin(), places.end(), 0);
-  std::ranges::sort(places, [&](uint32_t a, uint32_t b) {
-    if (a == b) return false;
-    const bool swap = a > b;  // Of two equal items, the earlier goes first.
-    const Cell early = keys[swap ? b : a];
-    const Cell late = keys[swap ? a : b];
+  auto [places, is_whole] = sort_words(keys, descending);
+  std::ranges::sort(places, [&](const SortWords& a, const SortWords& b) {
+    if (a.lead != b.lead) return a.lead < b.lead;
+    if (a.last != b.last) return a.last < b.last;
+    if (is_whole || a.place == b.place) return a.place < b.place;
+    const bool swap = a.place > b.place;  // Of two equal items, the earlier goes first.
+    const Cell early = keys[swap ? b.place : a.place];
+    const Cell late = keys[swap ? a.place : b.place];
     return swap == (descending ? surely_less(call.machine, early, late)
                                : surely_less(call.machine, late, early));
   });
   const std::vector<Cell> unsorted(items.begin(), items.end());
   for (size_t i = 0; i < items.size(); ++i)
-    items[i] = unsorted[places[i]];
+    items[i] = unsorted[places[i].place];
 }
 
 bool has_sort_arguments(const Call& call) {

@@ -1,0 +1,157 @@
+#include "codegen/machine/boxes.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/codec.h"
+#include "codegen/machine/decimals.h"
+#include "codegen/machine/table.h"
+#include "program/value_head.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr Tags kTexts = Tag::kStr | Tag::kBytes | Tag::kDecimal;
+constexpr Tags kScalars = kImmediates | kTexts;
+constexpr Tags kRows = kTuples | Tag::kRecord;
+
+class BoxWriter {
+ public:
+  explicit BoxWriter(const Machine& machine) : machine_(machine) {}
+
+  EncodedValue write_all(Cell cell) {
+    Value specimen = write(cell, 0);
+    if (may_share_) machine_.require_trees({&cell, 1});
+    return {std::move(bytes_), std::move(specimen)};
+  }
+
+ private:
+  // The items of one container's specimen, and the types of those among them that are flat.
+  struct Sample {
+    std::vector<Value> items;
+    std::vector<std::string> signatures;
+  };
+
+  // Returns the specimen.
+  Value write(Cell cell, int depth) {
+    if (depth > kMaxNesting) give_up();
+    const bool is_table = is(cell, kTables);
+    const bool is_container = is_table || is(cell, Tag::kList | Tag::kDeque);
+    may_share_ |= is(cell, kCompounds) && (depth > 0 || !is_container);
+    if (!is_container) return write_whole(cell, depth);
+
+    const Object& object = object_of(cell);
+    const bool has_factory = cell.tag == Tag::kDefaultDict;
+    const uint32_t width = is_table && !is(cell, kSets) ? 2 : 1;
+    const auto kind = static_cast<Kind>(cell.tag);
+    ValueHead{kind, object.number, {}, static_cast<uint32_t>(object.size * width + has_factory)}
+        .append_to(bytes_);
+    Sample sample;
+    const auto add = [&](Cell first, Cell second) {
+      const std::array entry{first, second};
+      write_entry(std::span(entry).first(width), cell.tag != Tag::kObject, sample, depth + 1);
+    };
+    if (is_table) {
+      for_each_entry(table_of(cell), add);
+    } else {
+      std::ranges::for_each(sequence_of(cell).cells(), [&](Cell item) { add(item, {}); });
+    }
+    if (has_factory) sample.items.push_back(write(table_of(cell).factory, depth + 1));
+    return Value::of_items(kind, std::move(sample.items), object.number);
+  }
+
+  void write_entry(std::span<const Cell> entry, bool may_thin, Sample& sample, int depth) {
+    signature_.clear();
+    if (!std::ranges::all_of(entry, [&](Cell part) { return sign(part); })) {
+      for (const Cell part : entry) {
+        sample.items.push_back(write(part, depth));
+      }
+      return;
+    }
+    std::ranges::for_each(entry, [&](Cell part) { write_flat(part); });
+    constexpr size_t kMostSignatures = 32;
+    if (may_thin && std::ranges::count(sample.signatures, signature_) > 0) return;
+    if (sample.signatures.size() < kMostSignatures) sample.signatures.push_back(signature_);
+    for (const Cell part : entry) {
+      sample.items.push_back(machine_.to_value(part));
+    }
+  }
+
+  // Adds its type to the signature. False unless it is a scalar, or a row of them.
+  bool sign(Cell cell) {
+    if (is(cell, kScalars)) return sign_scalar(cell), true;
+    if (!is(cell, kRows) || (cell.tag == Tag::kTuple && object_of(cell).number != 0)) return false;
+    signature_ += static_cast<char>(cell.tag);
+    if (cell.tag == Tag::kNamedTuple) signature_ += fmt::format("({})", object_of(cell).number);
+    for (const Cell item : sequence_of(cell).cells()) {
+      if (!is(item, kScalars)) return false;
+      sign_scalar(item);
+    }
+    signature_ += ';';
+    return true;
+  }
+
+  void sign_scalar(Cell cell) {
+    const bool is_nan = cell.tag == Tag::kFloat && std::isnan(cell.as_float());
+    signature_ += is_nan ? 'N' : static_cast<char>(cell.tag);
+  }
+
+  void write_flat(Cell cell) {
+    const auto kind = static_cast<Kind>(cell.tag);
+    if (is(cell, kImmediates)) return ValueHead{kind, cell.word}.append_to(bytes_);
+    if (is(cell, kTexts)) {
+      if (is_object(cell)) return ValueHead{kind, 0, atom_of(cell).text}.append_to(bytes_);
+      return ValueHead{kind, 0, to_string(*small_decimal(cell))}.append_to(bytes_);
+    }
+    if (cell.tag != Tag::kTuple) return void(write_whole(cell, 0));
+    const std::span<const Cell> items = sequence_of(cell).cells();
+    ValueHead{kind, 0, {}, static_cast<uint32_t>(items.size())}.append_to(bytes_);
+    std::ranges::for_each(items, [&](Cell item) { write_flat(item); });
+  }
+
+  Value write_whole(Cell cell, int depth) {
+    Value value = machine_.to_value(cell, depth);
+    Encoder{bytes_}(value);
+    return value;
+  }
+
+  const Machine& machine_;
+  Bytes bytes_;
+  std::string signature_;
+  bool may_share_ = false;  // Some object might be reached twice.
+};
+
+Cell read(Machine& machine, std::string_view& bytes, int depth) {
+  if (depth > kMaxNesting) give_up();
+  const std::string_view whole = bytes;
+  const ValueHead head = ValueHead::take(bytes);
+  const auto tag = static_cast<Tag>(head.kind);
+  Heap& heap = machine.heap();
+  if (kImmediates.has(tag)) return {tag, head.number};
+  if (kTexts.has(tag)) return heap.text(tag, head.text);
+  if (tag == Tag::kTuple || tag == Tag::kList) {
+    // If reading an item fails, nothing reaches the sequence.
+    const Cell cell = heap.blank_sequence(tag, head.items, 0);
+    for (Cell& item : sequence_of(cell).cells()) {
+      item = read(machine, bytes, depth + 1);
+    }
+    return cell;
+  }
+  Decoder decoder(whole);
+  Value value;
+  decoder(value);
+  bytes = whole.substr(whole.size() - decoder.remaining());
+  return machine.to_cell(value);
+}
+
+}  // namespace
+
+EncodedValue to_box(const Machine& machine, Cell cell) {
+  return BoxWriter(machine).write_all(cell);
+}
+
+Cell from_box(Machine& machine, std::string_view bytes) {
+  return read(machine, bytes, 0);
+}
+
+}  // namespace chunkwise::codegen

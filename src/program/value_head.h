@@ -1,0 +1,22 @@
+// One level of a Value's encoding: its items, if it has any, follow in turn. For code that encodes
+// or decodes large values without making each part a Value. Pure.
+#pragma once
+
+#include <string_view>
+
+#include "program/value.h"
+
+namespace chunkwise {
+
+struct ValueHead {
+  Kind kind = Kind::kUnbound;
+  int64_t number = 0;
+  std::string_view text;
+  uint32_t items = 0;
+
+  void append_to(Bytes& out) const;
+  // Takes it from the front of `bytes`, which `text` then points into. Throws kCorrupt.
+  static ValueHead take(std::string_view& bytes);
+};
+
+}  // namespace chunkwise
