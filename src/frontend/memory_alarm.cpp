@@ -89,13 +89,14 @@ Largest find_largest(PyFrameObject* innermost) {
        next && !next.is_none(); next = next.attr("f_back")) {
     auto* const frame = reinterpret_cast<PyFrameObject*>(next.ptr());
     // The variables of models and libraries would mean nothing to the analyst.
-    if (!current_run().source.owns_file(text_of(next.attr("f_code").attr("co_filename")))) continue;
+    const auto filename = next.attr("f_code").attr("co_filename").cast<std::string>();
+    if (!current_run().source.owns_file(filename)) continue;
     if (largest.line == 0) largest.line = std::max(PyFrame_GetLineNumber(frame), 0);
     for (const auto& [name, place] : Place::all_in(next)) {
       largest.consider(name, place.get());
     }
     for (const auto [name, value] : py::dict(next.attr("f_globals"))) {
-      if (PyUnicode_Check(name.ptr())) largest.consider(text_of(name), value);
+      if (PyUnicode_Check(name.ptr())) largest.consider(name.cast<std::string>(), value);
     }
   }
   return largest;
