@@ -4,6 +4,7 @@ import random
 from types import SimpleNamespace
 
 import pytest
+from ledgers import SHARED_ROUNDS, submit_stalled
 from local_cluster import LocalCluster, wait_until
 from rig.dataset import Dataset
 from rig.ingest import Ingest
@@ -14,7 +15,7 @@ from workload import data
 NODES = 5
 DATASET = Dataset(records=200_000, seed=7)
 # Scaled down with the table, which is otherwise too small to be worth five nodes.
-SETTINGS = {"range_bytes": "8M", "least_piece_time": "10us"}
+SETTINGS = {"range_bytes": "8M", **SHARED_ROUNDS}
 FULL_SCANS = [
     "amount_histogram",
     "spend_by_category",
@@ -41,9 +42,11 @@ def workload(tmp_path_factory):
                 job: run_job(table, job, draw_params(job, rng, DATASET.accounts)) for job in JOBS
             }
         records = [tuple(record.values()) for record in table.scan()]
+        yield SimpleNamespace(
+            cluster=cluster, table=table, runs=runs, log=ingest.log, records=records
+        )
     finally:
         cluster.destroy()
-    return SimpleNamespace(runs=runs, log=ingest.log, records=records)
 
 
 # One test, as the fixture is costly and tests may be spread over several processes.
@@ -59,5 +62,12 @@ def test_every_job_is_exact_and_split(workload):
         for job in [*FULL_SCANS, "reach"]
     }
     assert split == {job: {("parallel", "native")} for job in split}
-    nodes = {job: runs[job].passes[0]["nodes"] for job in FULL_SCANS}
-    assert nodes == dict.fromkeys(FULL_SCANS, NODES)
+
+    # A receipt leaves out a node that was overtaken, so a frozen worker shows who got a share.
+    cluster, table = workload.cluster, workload.table
+    for job in FULL_SCANS:
+        function, params = JOBS[job], runs[job].params
+        wait_until(lambda: run_job(table, job, params).passes[0]["nodes"] == NODES, what=job)
+        stalled = submit_stalled(cluster, table, function, params)
+        cluster.release(*range(NODES))
+        stalled.result()
