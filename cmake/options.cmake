@@ -17,7 +17,7 @@ add_link_options("LINKER:--disable-new-dtags" "LINKER:--as-needed")
 
 if(CHUNKWISE_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -Wno-pass-failed)
-  # These cost a quarter of the build, and AddressSanitizer reports the harm that they foresee.
+  # These cost about a fifth of the build, and AddressSanitizer reports the harm that they foresee.
   add_compile_options(-fno-sanitize=null,object-size,vptr,function)
   add_link_options(-fsanitize=address,undefined)
 else()

@@ -1,0 +1,45 @@
+# Tests that wait for the fault, and CI without idle tails
+
+## A test that lost ten times
+
+`test_intake_chunks_complete_replicas_whose_relay_has_stopped` paused each of five nodes twice, and passed if
+any job read intake chunks. It looked like ten tries, but only the relay's two counted. In the failed run the
+logs show that pausing the leader had made the relay the leader, both times. The next write then waited for an
+election, and meanwhile another node took over as relay.
+
+| option | result |
+|---|---|
+| more tries, or skip the leader | still a race |
+| heartbeats an hour apart from the start | the log never got its five members in 1 of 3 runs on two cores |
+| start normally, then restart with heartbeats an hour apart | no takeover is possible; 24 of 24 runs passed. Chosen |
+
+Whether the receipt counts an intake chunk still depends on which message arrives first, so that check moved to
+the simulator.
+
+The new test then hung, and I first blamed its odd setting. It was a real fault that the heartbeats had been hiding.
+A head avoided every holder that had refused for lag, and stayed for its request to the paused one until that became
+a suspect: 3.2 s in the simulator, and for ever if only the head cannot reach it. It now asks lagging holders again.
+
+## Faults in the middle of a job
+
+Several tests calibrated a job to take a second and hoped to inject the fault in time, which gets harder with every
+gain in speed. I tried an endless record as the gate. It failed 4 times in 40, because a piece hands such a record
+to the driver. Freezing the idle workers with SIGSTOP works: the share of each node waits until the test releases it,
+and the probe `jobs.piece_overran` says that it has arrived.
+
+## Where the time went
+
+A cold run took 1,227 s on 32 cores, of which I estimate that processor work explains 420 s.
+
+| guess | measured | done |
+|---|---|---|
+| a precompiled header | no gain above the noise on four files: most time is in templates and code generation | no |
+| dropping `-g1`, or outlining the address checks | no gain | no |
+| dropping UBSan's pointer checks, which ASan mostly repeats | 11 to 17% of two files' compile time for `vptr`, `function` and `object-size`; 22 to 28% with `null` and `pointer-overflow` | the first four |
+| single slow tests | under the sanitizers one took 254 s and one 153 s, of 1,563 s for all 856 | a coarser cut there; seeds side by side |
+| whole test programs as ctest's units | four took 98 to 145 s under the sanitizers | four shards each |
+| xdist's long runs of neighbouring tests | 721 s of tests took 173 s on 6 processes | one test at a time |
+
+Clang-tidy costs about as much as the build, and now fills the gaps at the lowest priority. The tests that start
+clusters could overlap with compiling too, which would save about a minute. I left them alone on the machine,
+since one starved election costs a whole run.
