@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "analysis/sides.h"
 #include "analysis/simplify.h"
 
 namespace chunkwise::analysis {
@@ -101,7 +102,8 @@ Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
     variable.role = per_key.contains(index)                                      ? Role::kPerKey
                     : carry.contains(index) || inference.written.contains(index) ? Role::kCarried
                                                                                  : Role::kConstant;
-    variable.type = type_of(loop.facts[index].value);
+    const VariableFacts& facts = loop.facts[index];
+    variable.type = facts.sent ? type_of_whole(facts.sent->shape) : type_of(facts.value);
   }
   for (VariableIndex index = 0; index < loop.facts.size(); ++index) {
     loop.program.orders_sets |= loop.facts[index].layout_seen;
@@ -148,6 +150,7 @@ void assemble(Loop loop, std::vector<Bound> bounds, Plan& plan) {
     const bool is_needed = i >= loop.given_variables || is_sent(loop.program) ||
                            (plan.totals && is_sent(*plan.totals));
     plan.values.push_back(is_needed ? loop.facts[i].value : Value());
+    if (loop.facts[i].sent) plan.copies.emplace(i, *loop.facts[i].sent);
   }
   for (const Sink& sink : loop.program.sinks) {
     bool shows = false;

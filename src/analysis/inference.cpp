@@ -53,12 +53,13 @@ Inferrer::Inferrer(const Loop& loop, Inference& result)
 void Inferrer::run() {
   for (const VariableFacts& facts : loop_.facts) {
     result_.variables.push_back(heap_.describe(facts.container()));
-    if (!facts.held) continue;
+    if (!facts.held && !facts.sent) continue;
+    const HeldShape& shape = facts.held ? *facts.held : facts.sent->shape;
     const uint32_t id = *result_.variables.back().objects.begin();
-    const Abstract keys = heap_.describe(facts.held->key, true);
-    const Abstract values = heap_.describe(facts.held->value, true);
+    const Abstract keys = heap_.describe(shape.key, true);
+    const Abstract values = heap_.describe(shape.value, true);
     for (const uint32_t part : heap_.reach(values)) {
-      heap_[part].born_in_order = facts.held->format.orders_sets && heap_[part].kind == Kind::kSet;
+      heap_[part].born_in_order = shape.format.orders_sets && heap_[part].kind == Kind::kSet;
       heap_[part].is_copy = true;
     }
     heap_[id].length = kAnyLength;

@@ -174,6 +174,7 @@ Plan needs_filled(const Loop& loop, const IndexSet& variables) {
 Plan plan_with_prefetch(Loop loop, const IndexSet& held) {
   for (const VariableIndex variable : held) {
     if (variable >= loop.given_variables) continue;
+    if (Loop sent = loop; send_copy(sent, variable, Sending::kOverGathers)) break;
     std::optional<Prefetch> earlier = prefetch(loop, variable);
     if (!earlier) continue;
     Plan plan = plan_normalised(loop, {});
@@ -219,7 +220,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   if (!logs_stop) return plan;
   // The driver cannot replay an exit. It can run the loop, which is quicker on a few records.
   const bool needs_cluster = loop.depth > 0 || !held_among(loop, inference.written).empty() ||
-                             loop.program.job_schema.has_value();
+                             loop.program.job_schema.has_value() || !plan.copies.empty();
   if (needs_cluster) return stranded.empty() ? plan : sequential(reason);
   Plan filter = plan_filter(loop, std::move(bounds), reason);
   if (!stranded.empty()) return filter;
@@ -244,7 +245,13 @@ Plan plan_loop(const LoweredLoop& lowered) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
   normalize(loop);
+  if (send_copies(loop)) normalize(loop);
   Plan plan = plan_normalised(loop, {});
+  const auto send = [&](VariableIndex held) { return send_copy(loop, held, Sending::kIfNeeded); };
+  while (std::ranges::any_of(plan.fill, send)) {
+    normalize(loop);
+    plan = plan_normalised(loop, {});
+  }
   if (plan.mode == Mode::kSequential || plan.filter) return plan;
   if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
     Plan joined = plan_normalised(loop, {});

@@ -1,6 +1,7 @@
 // How one loop over the table is split: the analysis's input and its answer.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,14 @@ struct BestOnly {
   bool operator==(const BestOnly&) const = default;
 };
 
+// When every piece should get a copy of a held collection that the loop does not change.
+enum class Sending : uint8_t {
+  kNever,
+  kIfNeeded,     // No join can serve the loop.
+  kOverGathers,  // Also if a join would need a prefetch, or would move or decode containers.
+  kOverJoins,    // Unless it is looked into at the leading key alone.
+};
+
 // A collection that is held in the cluster, as one program sees it.
 struct HeldShape {
   Value empty;  // A container of its kind, with its factory and no entries.
@@ -30,8 +39,18 @@ struct HeldShape {
   RowFormat format;
   std::vector<uint32_t> classes;  // The program's number for each class of the encoded objects.
   uint64_t size = 0;
+  Sending sending = Sending::kNever;
 
   bool operator==(const HeldShape&) const = default;
+};
+
+// A constant whose value the driver is to read from the rows of a held variable.
+struct HeldCopy {
+  VariableIndex original = 0;
+  HeldShape shape;
+  bool in_order = false;  // The loop may see the order of its entries.
+
+  bool operator==(const HeldCopy&) const = default;
 };
 
 // What is known of a variable at loop entry. The defaults of the uses are the safe ones.
@@ -55,6 +74,7 @@ struct VariableFacts {
 
   // It is held in the cluster. Its `value` is then unbound, and it is not `opaque`.
   std::optional<HeldShape> held;
+  std::optional<HeldCopy> sent;  // Likewise, but it is a constant.
   bool may_hold = false;  // The pass may leave it held, and nothing in it has another holder.
   bool may_hold_values = false;  // It stays in the driver, but the lists in it may be left held.
   bool is_large = false;         // It is held afterwards, whatever its size.
@@ -62,7 +82,7 @@ struct VariableFacts {
   bool keys_seen = true;
 
   // Of a held variable, without its entries.
-  const Value& container() const { return held ? held->empty : value; }
+  const Value& container() const { return held ? held->empty : sent ? sent->shape.empty : value; }
 
   bool operator==(const VariableFacts&) const = default;
 };
@@ -172,7 +192,8 @@ struct Plan {
   std::shared_ptr<const Plan> with_uploads;
   std::vector<Prefetch> prefetches;
   std::vector<SideUse> sides;
-  std::vector<Log> logs;  // Those that may stay in the cluster.
+  std::map<VariableIndex, HeldCopy> copies;  // Their `values` are unbound.
+  std::vector<Log> logs;                     // Those that may stay in the cluster.
   // Not zero if the source is out of the loop's order. Each call with a handler then has one more
   // operand, its position: its row's times this, plus the number of calls that the row has made.
   int64_t stride = 0;

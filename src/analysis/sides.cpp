@@ -7,6 +7,7 @@
 #include "analysis/cell_writer.h"
 #include "analysis/keyed.h"
 #include "base/scratch.h"
+#include "program/sort_key.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -28,10 +29,14 @@ bool is_only_looked_into(const Loop& loop, const Inference& inference, VariableI
   for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
     const Behaviour& behaviour = inference.of(instruction);
     holds &= !behaviour.mutated.intersects(inside) && !behaviour.filled.intersects(inside - outer);
-    // Two reads of one entry give two objects.
-    holds &= instruction.op != Op::kCompare || !instruction.name.starts_with("is") ||
-             !behaviour.arguments[0].objects.intersects(inside & behaviour.arguments[1].objects);
   });
+  // Two reads of one entry give two objects, and so do a read and the source's copy.
+  for (const auto& [instruction, behaviour] : inference.behaviours) {
+    if (instruction->op != Op::kCompare || !instruction->name.starts_with("is")) continue;
+    const IndexSet& left = behaviour.arguments[0].objects;
+    const IndexSet& right = behaviour.arguments[1].objects;
+    holds &= left.empty() || right.empty() || !(left | right).intersects(inside);
+  }
   return holds && std::ranges::none_of(inference.written - IndexSet{variable}, [&](auto other) {
            return inference.reach[other].intersects(inside);
          });
@@ -72,6 +77,19 @@ bool skip_insertions(Loop& loop, const Inference& inference, VariableIndex varia
              out.call_method("get", {dict, use.key(), make_default(factory, holder, out)}));
   });
   return true;
+}
+
+// A lookup that would insert is left to the driver.
+bool stop_at_insertions(Loop& loop, const Inference& inference, VariableIndex variable) {
+  auto uses = uses_of(loop, inference, variable);
+  if (!uses || loop.facts[variable].held->empty.kind() != Kind::kDefaultDict) return false;
+  std::erase_if(*uses, [](const Use& use) { return !use.is(Op::kGetItem); });
+  replace_uses(loop, *uses, [&](const Use& use, Builder& out) {
+    const Register dict = use.instruction->arguments[0];
+    out.branch(out.compare(use.key(), "not in", dict), [&] { out.stop(); });
+    out.move(use.instruction->result, out.call_method("get", {dict, use.key()}));
+  });
+  return !uses->empty();
 }
 
 bool fix_size(Loop& loop, VariableIndex variable, std::vector<Use> uses) {
@@ -209,6 +227,54 @@ bool use_side(Loop& loop, const Inference& inference, VariableIndex variable, co
     out.branch(present, [&] { out.move(old.result, read_packed(loop, *value, box, out)); }, miss);
   });
   return true;
+}
+
+bool send_copy(Loop& loop, VariableIndex variable, Sending least) {
+  const HeldShape held = *loop.facts[variable].held;
+  if (held.sending < least) return false;
+  const Inference inference(loop);
+  if (inference.rebound.contains(variable)) return false;
+  if (!is_constant(loop, inference, variable)) {
+    Loop hopeful = loop;
+    const bool helps = least == Sending::kIfNeeded &&
+                       stop_at_insertions(hopeful, Inference(hopeful), variable) &&
+                       send_copy(hopeful, variable, least);
+    if (helps) loop = std::move(hopeful);
+    return helps;
+  }
+  const auto uses = uses_of(loop, inference, variable);
+  const bool by_key = uses && held.format.key && std::ranges::all_of(*uses, looks_up);
+  const VariableIndex copy = loop.add_variable(loop.name_of(variable), {});
+  loop.facts[copy].sent = {variable, held, !by_key && !is_set(held.empty)};
+  for (Function& function : loop.program.functions) {
+    for_each_instruction(function.body, [&](Instruction& load) {
+      if (load.op == Op::kLoad && load.index == variable) load.index = copy;
+    });
+  }
+  loop.remarks.push_back(
+      {loop.line, fmt::format("each piece gets a copy of `{}`", loop.name_of(variable))});
+  return true;
+}
+
+bool send_copies(Loop& loop) {
+  const auto is_sendable = [](const VariableFacts& facts) {
+    return facts.held && facts.held->sending >= Sending::kOverGathers;
+  };
+  if (std::ranges::none_of(loop.facts, is_sendable)) return false;
+  bool sent = false;
+  for (const VariableIndex variable : held_among(loop, Inference(loop).written)) {
+    const bool has_containers = holds_mutables(loop.facts[variable].held->value);
+    sent |= send_copy(loop, variable, has_containers ? Sending::kOverGathers : Sending::kOverJoins);
+  }
+  return sent;
+}
+
+Type type_of_whole(const HeldShape& held) {
+  Type type = type_of(held.empty);
+  std::vector<Type>& parts = type.shapes.at(0).parts;
+  if (held.format.key) parts.at(0) = held.key;
+  if (held.format.value) parts.at(held.format.key ? 1 : 0) = held.value;
+  return type;
 }
 
 bool is_of_side(const Loop& loop, ColumnIndex column) {

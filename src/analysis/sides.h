@@ -25,6 +25,15 @@ bool read_held(Loop& loop, const Inference& inference);
 bool use_side(Loop& loop, const Inference& inference, VariableIndex variable, const IndexSet& keys,
               bool has_strays);
 
+// Makes the loop read a copy of the held variable, if it does not change it and `sending` is at
+// least `least`. Says whether it did.
+bool send_copy(Loop& loop, VariableIndex variable, Sending least);
+
+// The same for each variable that is better sent than joined.
+bool send_copies(Loop& loop);
+
+Type type_of_whole(const HeldShape& held);
+
 bool is_of_side(const Loop& loop, ColumnIndex column);
 
 IndexSet held_among(const Loop& loop, const IndexSet& variables);

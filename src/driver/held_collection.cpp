@@ -31,6 +31,17 @@ Program copying_program(const HeldCollection& held) {
           .sinks = {{.name = "the entries", .operands = columns}}};
 }
 
+void for_each_page(const HeldCollection& held,
+                   const std::function<void(const ColumnBatch&)>& visit) {
+  const Schema& schema = held.format.schema;
+  for (std::optional<Key> from = Key(); from;) {
+    const Page page =
+        held.table->read_page({KeySet(KeyInterval{*from}), schema.all_columns(), kPageRows});
+    visit(page.records.view(schema));
+    from = page.resume;
+  }
+}
+
 struct Entry {
   int64_t position = 0;
   py::object key;
@@ -42,10 +53,7 @@ std::vector<Entry> read_entries(const HeldCollection& held) {
   Definitions definitions{.records = held.records, .classes = held.classes};
   std::vector<Entry> entries;
   entries.reserve(held.size());
-  for (std::optional<Key> from = Key(); from;) {
-    const Page page =
-        held.table->read_page({KeySet(KeyInterval{*from}), format.schema.all_columns(), kPageRows});
-    const ColumnBatch batch = page.records.view(format.schema);
+  for_each_page(held, [&](const ColumnBatch& batch) {
     for (size_t row = 0; row < batch.size; ++row) {
       const auto read = [&](const std::optional<Packing>& packing) {
         return packing ? to_python(unpack(*packing, format.schema, batch, row), definitions)
@@ -54,8 +62,7 @@ std::vector<Entry> read_entries(const HeldCollection& held) {
       entries.push_back({static_cast<const int64_t*>(batch.columns[format.position].values)[row],
                          read(format.key), read(format.value)});
     }
-    from = page.resume;
-  }
+  });
   if (!held.in_order) std::ranges::sort(entries, {}, &Entry::position);
   return entries;
 }
@@ -132,6 +139,25 @@ HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableL
   }
   return std::make_shared<HeldCollection>(
       HeldCollection{.job = &job, .table = ScratchLink::gather(job, request), .format = format});
+}
+
+Value read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy) {
+  CW_PROBE("a held collection was sent whole");
+  const HeldCollection::Ptr source = copy.in_order ? put_in_order(held) : held;
+  const RowFormat& format = source->format;
+  std::vector<Value> items;
+  items.reserve(source->size() * (format.key && format.value ? 2 : 1) + 1);
+  for_each_page(*source, [&](const ColumnBatch& batch) {
+    for (size_t row = 0; row < batch.size; ++row) {
+      if (format.key) items.push_back(unpack(*format.key, format.schema, batch, row));
+      if (format.value) items.push_back(unpack(*format.value, format.schema, batch, row));
+    }
+  });
+  for (size_t i = 0; !copy.shape.classes.empty() && i < items.size(); ++i) {
+    items[i] = renumber_classes(items[i], copy.shape.classes);
+  }
+  std::ranges::copy(copy.shape.empty.items(), std::back_inserter(items));  // Its factory.
+  return Value::of_items(copy.shape.empty.kind(), std::move(items));
 }
 
 void fill(const HeldCollection& held, py::handle container) {

@@ -47,6 +47,9 @@ HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableL
 // Replaces what is in `container`, which has the specimen's type, with fresh copies of the entries.
 void fill(const HeldCollection& held, py::handle container);
 
+// All of it as one value, without making any object.
+Value read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
+
 // What a pass needs to read and make held collections.
 struct Holding {
   // State with more entries than this stays in the cluster if it can.
@@ -57,6 +60,8 @@ struct Holding {
   // Before the pass, the variables that have VariableFacts::held. Afterwards, also those that the
   // pass has left held; their objects in the driver have not been changed.
   std::map<VariableIndex, HeldCollection::Ptr> variables;
+
+  std::map<VariableIndex, Value> copies;  // Of those variables, once a stage has needed them.
 
   // Afterwards: the lists that were left held in dicts with VariableFacts::may_hold_values. The
   // dict has an empty list at the key.

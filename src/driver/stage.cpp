@@ -1,6 +1,7 @@
 #include "driver/stage.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/codec.h"
 #include "base/probe.h"
@@ -24,6 +25,16 @@ ScratchLink::Ptr join_sides(const Plan& plan, TableLink& table, const Holding& h
     joined = joined->join(*holding.variables.at(variable)->table, columns);
   }
   return joined;
+}
+
+Plan with_copies(Plan plan, Holding& holding) {
+  for (const auto& [variable, copy] : plan.copies) {
+    if (plan.program.variables[variable].role == Role::kDriver) continue;
+    Value& value = holding.copies[copy.original];
+    if (!value.bound()) value = read_copy(holding.variables.at(copy.original), copy);
+    plan.values[variable] = value;
+  }
+  return plan;
 }
 
 Key key_of(const Schema& schema, std::span<const Value> values) {
@@ -52,7 +63,7 @@ void prepare_replay(const Plan& plan, std::span<CallTable> calls) {
 
 PassStage::PassStage(Plan plan, TableLink& table, const GatheredLog* source,
                      std::vector<py::object> variables, PassContext& context)
-    : plan_(context.traces ? trace(plan) : std::move(plan)),
+    : plan_(with_copies(context.traces ? trace(plan) : std::move(plan), context.holding)),
       context_(context),
       joined_(join_sides(plan_, table, context.holding)),
       table_(joined_ ? *joined_ : table),
@@ -70,7 +81,9 @@ PassStage::~PassStage() {
 
 void PassStage::prepare(const KeySet& keys) {
   for (size_t i = variables_.size(); i < plan_.program.variables.size(); ++i) {
-    variables_.push_back(to_python(plan_.values.at(i), context_.definitions));
+    variables_.push_back(plan_.copies.contains(i)
+                             ? py::object()
+                             : to_python(plan_.values.at(i), context_.definitions));
   }
   refuse_given_nans(plan_);
   std::vector<GatheredLog> logs = run_rounds(keys);
@@ -285,6 +298,26 @@ void PassStage::hand_over_list(const Made& made) {
   context_.holding.lists.push_back({variable, key, made.collection});
 }
 
+// Most copies are read by pieces alone, and never become objects.
+void PassStage::make_copies_for_handlers() {
+  const Program& program = plan_.program;
+  for (SinkIndex sink = 0; !plan_.copies.empty() && sink < link_.calls.size(); ++sink) {
+    if (link_.calls[sink].size() == 0) continue;
+    const auto is_made = [](const Instruction& step) { return step.op == Op::kMakeFunction; };
+    bool calls_out = false;
+    std::set<VariableIndex> loaded;
+    for_each_instruction(program.functions[program.sinks[sink].handler].body, [&](auto& step) {
+      if (step.op == Op::kLoad) loaded.insert(step.index);
+      calls_out |= is_made(step) || step.op == Op::kCallFunction || step.op == Op::kCall;
+    });
+    for (const auto& [variable, copy] : plan_.copies) {
+      if (variables_[variable] || !(calls_out || loaded.contains(variable))) continue;
+      variables_[variable] = to_python(
+          read_copy(context_.holding.variables.at(copy.original), copy), context_.definitions);
+    }
+  }
+}
+
 void PassStage::commit() {
   for (; !next_.empty(); next_.pop_back()) {
     const auto& [log, stage] = next_.back();
@@ -295,6 +328,7 @@ void PassStage::commit() {
   }
   if (link_.records == 0) return;
   prepare_replay(plan_, link_.calls);
+  make_copies_for_handlers();
   replay(plan_.program, link_.calls, interpreter_, context_.definitions);
   std::ranges::for_each(made_, [&](const Made& made) { hand_over(made); });
   if (plan_.restore && (plan_.restore_at_end || context_.stopping || link_.end == LinkEnd::kStop)) {

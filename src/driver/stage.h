@@ -65,6 +65,7 @@ class PassStage {
   void hold(const GatheredLog& gathered);
   void hand_over(const Made& made);
   void hand_over_list(const Made& made);
+  void make_copies_for_handlers();
   void judge(uint64_t serial_records);
 
   const Plan plan_;

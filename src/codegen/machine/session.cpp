@@ -35,7 +35,8 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
   }
   for (const Value& constant : manifest.constants)
     constants.push_back(machine.to_cell(constant));
-  std::ranges::for_each(variables, trust_set_order);
+  // Those that such a program goes through come from a held collection, as their members came.
+  if (!program.walks_sets) std::ranges::for_each(variables, trust_set_order);
   for (SinkIndex i = 0; i < program.sinks.size(); ++i) {
     sinks.emplace_back(machine, i, frame.sinks[i], Tags::of_bits(manifest.addend_tags[i]),
                        inputs.sinks.at(i), has_distinct_words(manifest, i), clock);

@@ -52,6 +52,7 @@ bool HeldLoop::prepare() {
   for (const auto& [index, stand_in] : loop_.stand_ins) {
     if (loop_.lowered.facts[index].held) {
       origins_.push_back({stand_in, HeldRemote::of(stand_in), index});
+      loop_.lowered.facts[index].held->sending = origins_.back().remote->sending(source_weight());
       if (source_ == nullptr && origins_.back().remote->is_tiny()) tiny.push_back(index);
     } else {
       unusable.push_back(index);
@@ -69,6 +70,16 @@ bool HeldLoop::prepare() {
   if (source_ == nullptr || source_->write_back) return false;
   return source_->write_back =
              loop_.sets_entries || (origins_.back().changed && is_wanted_afterwards());
+}
+
+// The table's is that of the longest pass over it so far.
+uint64_t HeldLoop::source_weight() const {
+  if (source_ != nullptr) return source_->remote->weight();
+  uint64_t records = 0;
+  for (const PassReceipt& receipt : context_.receipts) {
+    if (receipt.source.empty()) records = std::max(records, receipt.records);
+  }
+  return records;
 }
 
 void HeldLoop::trace_elements() {

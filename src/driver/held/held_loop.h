@@ -47,6 +47,7 @@ class HeldLoop {
     std::vector<VariableIndex> receivers;   // The variables that may get one.
   };
 
+  uint64_t source_weight() const;
   void trace_elements();
   bool settle(const Origin& origin);
   bool is_wanted_afterwards() const;

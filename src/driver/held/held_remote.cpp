@@ -23,6 +23,12 @@ constexpr uint64_t kFewChanges = 64;
 // For each entry of Holding::threshold.
 constexpr uint64_t kTinyBytesPerEntry = 8;
 
+// What may be sent to every piece by choice, for each entry of Holding::threshold.
+constexpr uint64_t kMostSentPerEntry = 256;
+// Every worker takes in all of a copy, but only its share of an exchange.
+constexpr uint64_t kRowsPerSentEntry = 8;
+constexpr uint64_t kBytesPerItem = 9;
+
 // What Python's objects take, roughly.
 constexpr uint64_t kBytesPerEntry = 150;
 constexpr uint64_t kLeastBytesPerEntry = 32;
@@ -100,6 +106,17 @@ bool HeldRemote::order_fits_in_driver() const {
 
 bool HeldRemote::is_tiny() const {
   return bytes() < kTinyBytesPerEntry * Holding::threshold;
+}
+
+uint64_t HeldRemote::weight() const {
+  return size_ + (holds_mutables(value_type()) ? bytes() / kBytesPerItem : 0);
+}
+
+Sending HeldRemote::sending(uint64_t source_weight) const {
+  if (!fits_in_driver()) return Sending::kNever;
+  if (weight() / kMostSentPerEntry >= Holding::threshold) return Sending::kIfNeeded;
+  return weight() * kRowsPerSentEntry <= source_weight ? Sending::kOverJoins
+                                                       : Sending::kOverGathers;
 }
 
 // Its rows do not give the order of a set that they were not added to one by one.

@@ -38,6 +38,10 @@ class HeldRemote final : public HeldEntries {
   bool order_fits_in_driver() const;  // Of a set.
   // Whether it costs less to send it to every piece than to join it.
   bool is_tiny() const;
+  // Roughly its entries, and the items inside them.
+  uint64_t weight() const;
+  // For a loop over a source of this weight.
+  Sending sending(uint64_t source_weight) const;
   // For one that a pass has made from `before`.
   void succeed(const HeldRemote& before, const std::string& name);
 
