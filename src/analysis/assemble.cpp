@@ -6,6 +6,7 @@
 
 #include "analysis/sides.h"
 #include "analysis/simplify.h"
+#include "program/set_order.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -84,6 +85,20 @@ void send_parts_home(Loop& loop, Function& function) {
   });
 }
 
+void note_unseen_orders(Function& body, const Inference& inference) {
+  for_each_instruction(body.body, [&](Instruction& step) {
+    if (step.op != Op::kBinary && step.op != Op::kInPlace && step.op != Op::kCallMethod &&
+        step.op != Op::kCallLibrary) {
+      return;
+    }
+    const IndexSet touched = inference.of(step).result.objects | inference.of(step).mutated;
+    const bool is_unseen = !touched.empty() && std::ranges::all_of(touched, [&](uint32_t id) {
+      return inference.heap[id].is(kSets) && !inference.heap[id].walked;
+    });
+    step.index = is_unseen ? kOrderUnseen : 0;
+  });
+}
+
 }  // namespace
 
 Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
@@ -110,6 +125,7 @@ Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
   }
   loop.program.orders_sets &= makes_sets_in_order(inference.heap);
   loop.program.walks_sets = inference.walks_sets;
+  if (inference.walks_sets) note_unseen_orders(loop.body(), inference);
   Arguments arguments = describe_arguments(loop, inference);
   loop.logs_loose_sets.clear();
   for (const std::vector<Argument>& call : arguments) {

@@ -10,6 +10,7 @@
 #include "analysis/narrow.h"
 #include "analysis/normalize.h"
 #include "analysis/prefetch.h"
+#include "analysis/settled.h"
 #include "analysis/sides.h"
 #include "analysis/stages.h"
 
@@ -245,6 +246,7 @@ Plan plan_loop(const LoweredLoop& lowered) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
   normalize(loop);
+  if (lowered.is_of_drivers_items && read_settled_entries(loop)) normalize(loop);
   if (send_copies(loop)) normalize(loop);
   Plan plan = plan_normalised(loop, {});
   const auto send = [&](VariableIndex held) { return send_copy(loop, held, Sending::kIfNeeded); };

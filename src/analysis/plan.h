@@ -98,6 +98,8 @@ struct LoweredLoop {
   // the job's table, but kField 0 reads an entry's key and kField 1 its value, or a list's item.
   // Each read makes a fresh copy, and there is no kRecord.
   std::optional<HeldShape> source;
+  // The source is a frontier that the driver has sent, and it runs the rest if the pass stops.
+  bool is_of_drivers_items = false;
   // A dict or set with more entries than this is better not sent to every piece.
   uint64_t most_sent = UINT64_MAX;
 };

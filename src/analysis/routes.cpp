@@ -7,6 +7,7 @@
 #include "analysis/leaders.h"
 #include "analysis/stages.h"
 #include "program/compare.h"
+#include "program/sort_key.h"
 
 namespace chunkwise {
 namespace analysis {
@@ -265,6 +266,17 @@ std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Mis
   route.whole_keys = choice->stage->whole_keys || log.is_folded;
   if (!choice->stage->sides.empty()) route.beside = choice->stage->sides[0].variable;
   return std::move(route);
+}
+
+bool logs_containers_to_driver(const Plan& plan) {
+  return std::ranges::any_of(plan.logs, [&](const Log& log) {
+    const bool has_containers = std::ranges::any_of(log.sinks, [&](SinkIndex sink) {
+      return !log.has_entries && plan.program.sinks[sink].fold == Fold::kAll &&
+             std::ranges::any_of(plan.basis->arguments[sink], holds_mutables,
+                                 &analysis::Argument::type);
+    });
+    return has_containers && !choose_route(plan, log, {});
+  });
 }
 
 bool is_plain_data(const RowFormat& format) {

@@ -47,6 +47,9 @@ struct LogRoute {
 // None if the log cannot stay in the cluster. `seen` has all that its calls were seen to hold.
 std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Misfit& seen);
 
+// Whether the driver would be sent a list, set or dict for each call of some sink.
+bool logs_containers_to_driver(const Plan& plan);
+
 // Whether another program could read rows of this format.
 bool is_plain_data(const RowFormat& format);
 

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "driver/guards.h"
 #include "driver/held/held_remote.h"
+#include "driver/held/item_pass.h"
 #include "driver/held_collection.h"
 #include "driver/job_world.h"
 #include "driver/plan_cache.h"
@@ -134,6 +135,7 @@ class Job {
       records.emplace(make_record_class(table_, eager_columns(parameters)));
       context.emplace(table_, source_, *records, setbacks_, outcome_.passes,
                       request_.explain ? &explanation_ : nullptr);
+      current_run().spreader = make_spreader(*context);
       outcome_.value = send_value(function(table.object(), **parameters), table);
     } catch (const py::error_already_set& error) {
       if (job_interrupted()) return;

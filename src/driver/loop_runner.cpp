@@ -14,6 +14,7 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "frontend/table_object.h"
+#include "analysis/routes.h"
 
 namespace chunkwise {
 namespace {
@@ -119,6 +120,10 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
                            ? cached_plan(loop.lowered)
                            : std::make_shared<const Plan>(Plan{.reason = held.obstacle()});
   const Plan& plan = *planned;
+  if (loop.lowered.is_of_drivers_items) {
+    if (plan.mode != Mode::kParallel) throw LeftToDriver{plan.reason};
+    if (logs_containers_to_driver(plan)) throw LeftToDriver{"it merges whole lists, sets or dicts"};
+  }
   if (plan.mode == Mode::kSequential && held.fill_variables("a pass (" + plan.reason + ")")) {
     return std::nullopt;
   }

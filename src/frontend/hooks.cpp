@@ -12,6 +12,7 @@
 #include "frontend/models.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/hooks.h"
+#include "frontend/remote/spread.h"
 #include "frontend/scoped.h"
 #include "frontend/shell.h"
 #include "frontend/table_object.h"
@@ -321,6 +322,7 @@ py::dict hooked_builtins() {
     builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));
   }
   add_stand_in_hooks(builtins);
+  add_spread_hooks(builtins);
   for (const char* collector : {"<list>", "<set>", "<dict>"}) {
     builtins[collector] = collector;
   }

@@ -9,6 +9,7 @@
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
 #include "frontend/table_object.h"
+#include "frontend/queues.h"
 
 namespace chunkwise {
 namespace {
@@ -78,7 +79,8 @@ Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& r
   columns.insert(program_.schema.key.begin(), program_.schema.key.end());
   program_.record_columns.assign(columns.begin(), columns.end());
 
-  bool more_may_follow = false;
+  // A pass over a queue runs only the items that are there so far.
+  bool more_may_follow = is_drain(nest.front().loop->child("iter"));
   for (const auto& [frame, loop, stage] : nest) {
     Activation& activation = activations_.emplace_back();
     activation.function = &loop->enclosing_scope();

@@ -5,6 +5,7 @@
 #include "frontend/liveness.h"
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
+#include "frontend/queues.h"
 #include "frontend/scopes.h"
 #include "frontend/versioned_sum.h"
 
@@ -59,6 +60,7 @@ const Node* Lowerer::definition(const Operand& function) const {
 
 Operand Lowerer::call_expression(const Node& node) {
   const Scoped site(call_site_, &node);
+  if (is_drain(&node)) return call_helper("drained", {expression(node.at("args"))});
   const Node& function = node.at("func");
   if (function.kind != Syntax::kAttribute) {
     const Operand callee = expression(function);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "frontend/liveness.h"
+#include "frontend/queues.h"
 #include "frontend/remote/operators.h"
 #include "frontend/scopes.h"
 #include "frontend/sequence_uses.h"
@@ -195,11 +196,35 @@ class Rewriter {
     return call("<loop>", iterable, make("Constant", iterable, loop.id), iterable);
   }
 
+  // Whether a for statement or a comprehension might look into a stand-in for each of its items.
+  bool may_spread(const Node& loop) const {
+    const Node& items = loop.at("iter");
+    const bool is_range = items.kind == Syntax::kCall && items.at("func").is_name("range");
+    bool looks = false;
+    walk(loop, [&](const Node& node) {
+      const bool calls_own = node.role == "func" && node.kind == Syntax::kName &&
+                             owner_of(node.word("id"), node.enclosing_scope()) != nullptr;
+      looks |= &node != &items && node.kind == Syntax::kName &&
+               (flow_.may_be_stand_in(node) || calls_own);
+      return !looks && &node != &items;
+    });
+    return looks && (is_range || may_be_source(items));
+  }
+
+  py::object spread(const py::object& items, const Node& loop) {
+    const py::object site = make("Constant", items, loop.id);
+    if (!is_drain(loop.child("iter"))) {
+      return may_spread(loop) ? call("<spread>", items, site, items) : items;
+    }
+    items.attr("args").attr("insert")(0, site);
+    return items;
+  }
+
   // A comprehension's clauses are left to hook_comprehension.
   void hook_loop(py::handle object, const Node& loop) {
-    if (!may_be_source(loop.at("iter"))) return;
+    if (!may_be_source(loop.at("iter")) && !may_spread(loop)) return;
     if (py::isinstance(object, ast_.attr("For"))) {
-      object.attr("iter") = linked(object.attr("iter"), loop);
+      object.attr("iter") = linked(spread(object.attr("iter"), loop), loop);
     } else if (py::isinstance(object, ast_.attr("YieldFrom"))) {
       object.attr("value") = linked(object.attr("value"), loop);
     }
@@ -249,7 +274,11 @@ class Rewriter {
       const Node& loop = *origins_.at(clause.ptr());
       const Node& source = loop.parent == &node ? node.at("iter") : loop.at("iter");
       py::object iterable = clause.attr("iter");
-      if (loop.kind == Syntax::kFor && may_be_source(source)) iterable = linked(iterable, loop);
+      const bool spreads = loop.parent == &node && may_spread(node);
+      if (spreads && node.kind == Syntax::kGeneratorExp) iterable = spread(iterable, node);
+      if (loop.kind == Syntax::kFor && (may_be_source(source) || spreads)) {
+        iterable = linked(iterable, loop);
+      }
       clauses.append(ast_.attr("comprehension")(clause.attr("target"), iterable, clause.attr("ifs"),
                                                 clause.attr("is_async")));
     }
@@ -267,10 +296,10 @@ class Rewriter {
       plain = plain && inner.type != "Await" && !async_clause;
       return plain;
     });
-    if (!plain || !may_be_source(node.at("iter"))) return object;
+    if (!plain || (!may_be_source(node.at("iter")) && !may_spread(node))) return object;
 
     const py::object first = object.attr("generators")[py::int_(0)];
-    const py::object offer = call("<offer>", object, py::object(first.attr("iter")));
+    const py::object offer = call("<offer>", object, spread(first.attr("iter"), node));
     first.attr("iter") = call("<take>", object);
     const bool deferrable = node.kind == Syntax::kListComp && !assigns_outside(node) &&
                             node.enclosing_scope().kind != Syntax::kClassDef &&

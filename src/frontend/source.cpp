@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/schema.h"
 #include "frontend/models.h"
+#include "frontend/queues.h"
 #include "frontend/rewrite.h"
 
 namespace chunkwise {
@@ -119,6 +120,10 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& 
   auto unit = std::make_shared<CompiledUnit>();
   std::unordered_map<PyObject*, const Node*> origins;
   unit->tree = convert_syntax(module, origins);
+  if (!modelled.empty() && rewrite_queue_loops(origins)) {
+    origins.clear();
+    unit->tree = convert_syntax(module, origins);
+  }
   const Nodes statements = unit->tree->nodes.front().list("body");
   unit->tree->files[0] = parts.back().filename;
   for (size_t i = 0; i < parts.size(); ++i) {

@@ -11,6 +11,7 @@
 
 namespace chunkwise {
 
+class Spreader;
 class StandIn;
 
 // The call of a model whose result may be left in the cluster.
@@ -40,6 +41,8 @@ struct TableRun {
   std::unordered_set<StandIn*> stand_ins;  // The living ones.
   // Lists that have only their best items (shortlist.h), with what len() is to say.
   std::vector<std::pair<py::object, py::object>> true_lengths;
+  std::shared_ptr<Spreader> spreader;
+  std::unordered_set<const Node*> unspread;  // The loops that it could not split.
   HoldingCall holding;
   bool holds_any_size = false;
   std::vector<CollectionNote> notes;

@@ -11,6 +11,10 @@ namespace chunkwise {
 
 inline constexpr uint64_t kNewSetSlots = 8;
 
+// As the `index` of an operator or a call that makes or changes a set: that set's order never
+// shows.
+inline constexpr uint32_t kOrderUnseen = 1;
+
 // The indexes of `hashes`, which are those of distinct members as they came.
 std::vector<uint32_t> set_order(std::span<const int64_t> hashes,
                                 uint64_t first_slots = kNewSetSlots);

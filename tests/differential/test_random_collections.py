@@ -4,6 +4,7 @@ import random_collections
 import random_sets
 import random_sources
 import random_views
+import random_walks
 from seeds import outcomes_of
 
 
@@ -24,3 +25,7 @@ def test_a_loop_over_a_held_collection_has_every_class_of_state():
 
 def test_pieces_go_through_sets_in_cpythons_order():
     assert outcomes_of(random_sets, 60).count("parallel native") >= 20
+
+
+def test_queues_and_frontiers_become_passes():
+    assert outcomes_of(random_walks, 40).count("as passes") >= 15

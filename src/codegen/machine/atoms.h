@@ -15,6 +15,7 @@ class AtomSet {
   std::pair<Atom&, bool> intern(Tag tag, std::string_view bytes);
   // Drops the atoms that are not marked, and returns the size of the others.
   size_t sweep();
+  const std::vector<Atom*>& live() const { return live_; }
 
  private:
   struct Slot {

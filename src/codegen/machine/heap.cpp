@@ -49,9 +49,9 @@ T& Heap::Pool<T>::take() {
 template <class T>
 template <class Recycle>
 size_t Heap::Pool<T>::sweep(Recycle recycle) {
-  size_t kept = 0;
+  size_t kept = permanent;
   size_t live = 0;
-  for (size_t i = 0; i < used; ++i) {
+  for (size_t i = permanent; i < used; ++i) {
     if (std::exchange(objects[i]->marked, false)) {
       live += footprint(*objects[i]);
       std::swap(objects[kept++], objects[i]);
@@ -61,6 +61,20 @@ size_t Heap::Pool<T>::sweep(Recycle recycle) {
   }
   used = kept;
   return live;
+}
+
+template <class T>
+void Heap::Pool<T>::keep_for_good() {
+  for (; permanent < used; ++permanent) {
+    objects[permanent]->marked = true;
+  }
+}
+
+void Heap::keep_for_good() {
+  sequences_.keep_for_good();
+  tables_.keep_for_good();
+  permanent_atoms_ = atoms_.live();
+  allocated_ = 0;
 }
 
 void Heap::charge(size_t bytes) {
@@ -184,6 +198,9 @@ void Heap::mark(std::span<const Cell> roots) {
 }
 
 void Heap::sweep() {
+  for (Atom* atom : permanent_atoms_) {
+    atom->marked = true;
+  }
   size_t live = std::exchange(root_bytes_, 0) + atoms_.sweep();
   live += sequences_.sweep([](std::unique_ptr<Sequence>& spare) {
     if (spare->capacity() > 2 * int64_t{kLargestSpareBuffer}) spare = std::make_unique<Sequence>();

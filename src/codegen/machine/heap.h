@@ -36,6 +36,9 @@ class Heap {
     sequence.items[sequence.size++] = item;
   }
 
+  // Makes all the objects so far permanent, so that no collection looks at them. None may change.
+  void keep_for_good();
+
   bool collection_due() const { return allocated_ > allowance_; }
   void mark(std::span<const Cell> roots);
   // The words of atoms with one tag, or zeros.
@@ -47,9 +50,11 @@ class Heap {
   template <class T>
   struct Pool {
     std::vector<std::unique_ptr<T>> objects;
-    size_t used = 0;  // The rest are spare, with their buffers.
+    size_t used = 0;       // The rest are spare, with their buffers.
+    size_t permanent = 0;  // These come first, and stay marked.
 
     T& take();
+    void keep_for_good();
     template <class Recycle>
     size_t sweep(Recycle recycle);
   };
@@ -66,6 +71,7 @@ class Heap {
   Pool<Sequence> sequences_;
   Pool<Table> tables_;
   AtomSet atoms_;
+  std::vector<Atom*> permanent_atoms_;
 };
 
 }  // namespace chunkwise::codegen

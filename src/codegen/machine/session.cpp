@@ -33,6 +33,7 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
     if (program.variables[i].role == Role::kConstant)
       variables[i] = machine.to_cell(inputs.values.at(i));
   }
+  machine.heap().keep_for_good();
   for (const Value& constant : manifest.constants)
     constants.push_back(machine.to_cell(constant));
   // Those that such a program goes through come from a held collection, as their members came.

@@ -20,14 +20,19 @@ void add_all(Machine& machine, Cell set, std::span<const Cell> items) {
     insert(machine, table, item) = Cell::none();
 }
 
-Cell set_from(Machine& machine, Tag tag, Cell iterable) {
+bool shows_order(const Call& call) {
+  return call.machine.program().walks_sets && call.operation.index != kOrderUnseen;
+}
+
+Cell set_from(Machine& machine, Tag tag, Cell iterable, bool in_order) {
   const Cell set = machine.heap().table(tag);
+  if (!in_order) table_of(set).first_slots = Table::kUnknownLayout;
   merge_into(machine, set, iterable);
   return set;
 }
 
 Cell as_set(Machine& machine, Cell iterable) {
-  return is(iterable, kSets) ? iterable : set_from(machine, Tag::kSet, iterable);
+  return is(iterable, kSets) ? iterable : set_from(machine, Tag::kSet, iterable, false);
 }
 
 // Those of `members` that `other` has, or lacks.
@@ -55,12 +60,13 @@ struct Selection {
 };
 
 // As CPython selects them if it goes through `source`.
-Selection select_in_order(Machine& machine, Cell source, Cell other, bool shared) {
+Selection select_in_order(const Call& call, Cell source, Cell other, bool shared) {
+  Machine& machine = call.machine;
   if (!is(source, kSets)) {
     return {select(machine, items_of(machine, source), other, shared), kNewSetSlots};
   }
   Selection selection{select(machine, source, other, shared)};
-  if (!has_known_order(machine, source)) return selection;
+  if (!shows_order(call) || !has_known_order(machine, source)) return selection;
   if (selection.members.size() > 1) {
     selection.members = select(machine, members_in_order(machine, source), other, shared);
   }
@@ -68,21 +74,22 @@ Selection select_in_order(Machine& machine, Cell source, Cell other, bool shared
   return selection;
 }
 
-Selection intersection(Machine& machine, Cell set, Cell other) {
-  if (set == other) return {select(machine, set, other, true)};
+Selection intersection(const Call& call, Cell set, Cell other) {
+  if (set == other) return {select(call.machine, set, other, true)};
   const bool swaps = is(other, kSets) && table_of(other).size > table_of(set).size;
-  return select_in_order(machine, swaps ? set : other, swaps ? other : set, true);
+  return select_in_order(call, swaps ? set : other, swaps ? other : set, true);
 }
 
 // CPython takes a few members out of a copy, which leaves gaps.
-Selection difference(Machine& machine, Cell set, Cell other, bool in_place) {
-  if (in_place || !is(other, kSets) || !machine.program().walks_sets) {
+Selection difference(const Call& call, Cell set, Cell other, bool in_place) {
+  Machine& machine = call.machine;
+  if (in_place || !is(other, kSets) || !shows_order(call)) {
     return {select(machine, set, as_set(machine, other), false)};
   }
   if (table_of(set).size / 4 <= table_of(other).size) {
-    return select_in_order(machine, set, other, false);
+    return select_in_order(call, set, other, false);
   }
-  const Cell copy = set_from(machine, Tag::kSet, set);
+  const Cell copy = set_from(machine, Tag::kSet, set, true);
   return {select(machine, members_in_order(machine, copy), other, false),
           has_known_order(machine, copy) ? Table::kOnlyListed : Table::kUnknownLayout};
 }
@@ -104,12 +111,13 @@ Cell combine(const Call& call) {
   const char symbol = symbol_of(call.operation.name);
   Cell result = call[0];
   if (symbol == '|') {
-    if (!in_place) result = set_from(machine, call[0].tag, call[0]);
+    if (!in_place) result = set_from(machine, call[0].tag, call[0], shows_order(call));
+    if (!shows_order(call)) table_of(result).first_slots = Table::kUnknownLayout;
     if (call[1] != call[0]) merge_into(machine, result, call[1]);
   } else {
     Selection kept;
-    if (symbol == '&') kept = intersection(machine, call[0], call[1]);
-    if (symbol == '-') kept = difference(machine, call[0], call[1], in_place);
+    if (symbol == '&') kept = intersection(call, call[0], call[1]);
+    if (symbol == '-') kept = difference(call, call[0], call[1], in_place);
     if (symbol == '^') {
       const Cell other = as_set(machine, call[1]);
       kept.members = select(machine, call[0], other, false);
@@ -142,7 +150,7 @@ template <Tag kTag>
 Cell make(const Call& call) {
   if (!call.takes(0, 1)) return kDeclined;
   if (call.size() == 0) return call.machine.heap().table(kTag);
-  return set_from(call.machine, kTag, call[0]);
+  return set_from(call.machine, kTag, call[0], shows_order(call));
 }
 
 Cell add_member(const Call& call) {
@@ -160,7 +168,7 @@ Cell remove_member(const Call& call) {
 
 Cell copy(const Call& call) {
   if (!call.takes(1) || !is(call[0], kSets)) return kDeclined;
-  return set_from(call.machine, call[0].tag, call[0]);
+  return set_from(call.machine, call[0].tag, call[0], shows_order(call));
 }
 
 constexpr BuiltinEntry kBuiltins[] = {

@@ -1,6 +1,7 @@
 #include "driver/held/arrange.h"
 
 #include "driver/outlets.h"
+#include "frontend/remote/look_ahead.h"
 #include "program/set_order.h"
 #include "program/sort_key.h"
 #include "runtime/outputs.h"
@@ -84,6 +85,28 @@ class Copier {
   Output output_;
   std::map<ColumnIndex, ColumnIndex> copied_;
 };
+
+HeldCollection::Ptr upload_items(const HeldCollection& like, py::handle items, const Type& type) {
+  GatherRequest request;
+  Schema& schema = request.schema;
+  schema.key = {add_column(schema, ColumnType::kInt)};
+  std::vector<ColumnIndex> spare;
+  Packing packing = add_packing(schema, type, spare);
+  Definitions definitions{.records = like.records, .classes = like.classes};
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  const auto send = [&] {
+    request.runs.push_back(like.job->scratch()->write(
+        schema, std::exchange(rows, RecordBatch::with_all_columns(schema))));
+  };
+  int64_t position = 0;
+  for (py::handle item : items) {
+    rows.columns[0].append(position++);
+    CW_CHECK(pack(packing, to_value(item, definitions), rows));
+    if (++rows.size == kRowsPerUpload) send();
+  }
+  if (rows.size > 0) send();
+  return Copier::list_of(like, request, std::move(packing));
+}
 
 int64_t python_hash(const Packing& packing, const Schema& schema, const ColumnBatch& batch,
                     size_t row, Definitions& definitions) {
@@ -173,25 +196,18 @@ HeldCollection::Ptr sorted_list(const HeldCollection& list, const KeySet& keys, 
 }
 
 HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys) {
-  GatherRequest request;
-  Schema& schema = request.schema;
-  schema.key = {add_column(schema, ColumnType::kInt)};
-  std::vector<ColumnIndex> spare;
-  Packing packing = add_packing(schema, type_of(*held.format.key, held.format.schema), spare);
-  Definitions definitions{.records = held.records, .classes = held.classes};
-  RecordBatch rows = RecordBatch::with_all_columns(schema);
-  const auto send = [&] {
-    request.runs.push_back(held.job->scratch()->write(
-        schema, std::exchange(rows, RecordBatch::with_all_columns(schema))));
-  };
-  int64_t position = 0;
-  for (py::handle key : keys) {
-    rows.columns[0].append(position++);
-    CW_CHECK(pack(packing, to_value(key, definitions), rows));
-    if (++rows.size == kRowsPerUpload) send();
+  return upload_items(held, keys, type_of(*held.format.key, held.format.schema));
+}
+
+HeldCollection::Ptr uploaded_list(const py::list& items, TableLink& job,
+                                  const RecordClass& records) {
+  Definitions definitions{.records = &records};
+  Type type;
+  for (const py::handle item : items) {
+    if (!is_plain_key(item)) return nullptr;
+    widen(type, to_value(item, definitions));
   }
-  if (rows.size > 0) send();
-  return Copier::list_of(held, request, std::move(packing));
+  return upload_items({.job = &job, .records = &records}, items, type);
 }
 
 HeldCollection::Ptr retyped(const HeldCollection& held, py::handle empty) {

@@ -22,6 +22,10 @@ HeldCollection::Ptr in_set_order(const HeldCollection::Ptr& set);
 // The list of `keys`, which are those of `held`, in the order given.
 HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys);
 
+// A list of the same items. Null unless they are scalars or tuples of them, without a NaN.
+HeldCollection::Ptr uploaded_list(const py::list& items, TableLink& job,
+                                  const RecordClass& records);
+
 // The same rows as a container like `empty`. A set takes only the keys.
 HeldCollection::Ptr retyped(const HeldCollection& held, py::handle empty);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/inference.h"
+#include "analysis/normalize.h"
 #include "analysis/sides.h"
 #include "base/probe.h"
 #include "driver/held/arrange.h"
@@ -15,8 +16,16 @@ namespace {
 
 constexpr const char* kSharedElements = "a loop that changes or keeps elements which the job has";
 
+constexpr const char* kUsesItsItems = "the loop changes or looks at what it goes through";
+
 py::object object_at(const void* address) {
   return py::reinterpret_borrow<py::object>(static_cast<PyObject*>(const_cast<void*>(address)));
+}
+
+bool holds_mutable_inside(const Value& value) {
+  return std::ranges::any_of(value.items(), [](const Value& item) {
+    return item.kind() > Kind::kTuple || holds_mutable_inside(item);
+  });
 }
 
 // None if it is not plain data.
@@ -59,6 +68,7 @@ bool HeldLoop::prepare() {
     }
   }
   if (fill(unusable, "a pass, after the driver's own use of it")) return true;
+  if (is_optional()) guard_container();
   if (fill(tiny, "a pass, whose pieces can all have a copy")) return true;
   if (source_ != nullptr) origins_.push_back({source_->owner, source_->remote});
   if (origins_.empty()) return false;
@@ -80,6 +90,35 @@ uint64_t HeldLoop::source_weight() const {
     if (receipt.source.empty()) records = std::max(records, receipt.records);
   }
   return records;
+}
+
+// The loop may not change what it goes through, but for appending to a queue.
+void HeldLoop::guard_container() {
+  DriversItems& own = *source_->own;
+  LoweredLoop& lowered = loop_.lowered;
+  lowered.is_of_drivers_items = true;
+  analysis::Loop loop(lowered);
+  analysis::read_source(loop, *lowered.source);
+  const analysis::Inference inference(loop);
+  for (VariableIndex index = 0; index < loop_.places.size(); ++index) {
+    VariableFacts& facts = lowered.facts[index];
+    const py::object object = loop_.places[index].get();
+    if (!own.is_queue && !inference.reach[index].intersects(inference.mutated)) continue;
+    const bool is_it = object.is(own.container);
+    if (!is_it && holds_mutable_inside(facts.value)) {
+      const auto inside = mutables_in(object, loop_.definitions);
+      if (!inside || std::ranges::count(*inside, own.container.ptr()) > 0) throw LeftToDriver{kUsesItsItems};
+    }
+    if (!is_it) continue;
+    const auto uses = uses_of(loop, inference, index);
+    const auto appends = [](const analysis::Use& use) { return use.calls("append"); };
+    if (!own.is_queue || queue_ || !uses || !std::ranges::all_of(*uses, appends)) {
+      throw LeftToDriver{kUsesItsItems};
+    }
+    queue_ = index;
+    loop_.places[index] = Place::fixed(own.appends);
+    facts = {.value = Value::of_items(Kind::kList, {}), .elements_escape = false, .may_hold = true};
+  }
 }
 
 void HeldLoop::trace_elements() {
@@ -131,6 +170,7 @@ bool HeldLoop::settle(const Origin& origin) {
     }
     return false;
   }
+  if (is_optional()) throw LeftToDriver{std::string("it is ") + kSharedElements};
   if (!kin.lends_only_through(origin.remote->outlet())) kin.give_up();
   StandIn::of(origin.stand_in)->fill(kSharedElements);
   return true;
@@ -163,6 +203,10 @@ bool HeldLoop::fill_variables(const std::string& why) {
 }
 
 bool HeldLoop::fill(std::span<const VariableIndex> variables, const std::string& why) {
+  if (is_optional() && !variables.empty()) {
+    throw LeftToDriver{fmt::format("`{}` would have to come there for {}",
+                                   loop_.lowered.program.variables[variables[0]].name, why)};
+  }
   for (const VariableIndex index : variables) {
     real_object(loop_.stand_ins.at(index), why);
   }
@@ -193,6 +237,11 @@ void HeldLoop::commit(const Holding& holding, bool stopped) {
   for (const auto& [index, held] : holding.variables) {
     const auto old = before.variables.find(index);
     if (index == loop_.new_entries || (old != before.variables.end() && old->second == held)) {
+      continue;
+    }
+    if (index == queue_) {
+      const std::string& name = StandIn::of(source_->owner)->name();
+      source_->own->held_appends = HeldRemote::make(context_, held, name, kin[index]);
       continue;
     }
     const std::string& name = old != before.variables.end()

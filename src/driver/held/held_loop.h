@@ -7,6 +7,20 @@
 
 namespace chunkwise {
 
+// A source that is a copy of the driver's items. CPython can always run the loop on those instead.
+struct DriversItems {
+  py::handle container;
+  // The container has been emptied, and the loop may append to it. Those items go here instead.
+  bool is_queue = false;
+  py::object appends = py::list();
+  HeldRemote::Ptr held_appends;
+};
+
+// A pass over DriversItems would need what their loop does not. Nothing has been changed.
+struct LeftToDriver {
+  std::string reason;
+};
+
 // What a loop over a held collection reads.
 struct HeldSource {
   EntrySource for_lowering() const;
@@ -16,6 +30,7 @@ struct HeldSource {
   HeldRemote::Ptr remote;
   HeldRows rows;  // Those that remain.
   bool write_back = false;
+  DriversItems* own = nullptr;
 };
 
 class HeldLoop {
@@ -48,6 +63,8 @@ class HeldLoop {
   };
 
   uint64_t source_weight() const;
+  bool is_optional() const { return source_ != nullptr && source_->own != nullptr; }
+  void guard_container();
   void trace_elements();
   bool settle(const Origin& origin);
   bool is_wanted_afterwards() const;
@@ -63,6 +80,7 @@ class HeldLoop {
   HeldSource* source_;
   std::vector<Origin> origins_;
   std::string obstacle_;
+  std::optional<VariableIndex> queue_;
   std::map<const void*, py::object> old_objects_;  // The receivers' mutable ones, at loop entry.
 };
 

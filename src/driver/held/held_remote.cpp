@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "cpython/set_clone.h"
 #include "driver/held/amend.h"
 #include "driver/held/arrange.h"
 #include "driver/held/entry_stream.h"
@@ -38,6 +39,17 @@ constexpr uint64_t kBytesPerUnitOfCost = 32;
 Key key_of_rank(const HeldCollection& held, int64_t rank) {
   const Field field = rank;
   return make_key(held.table->schema(), std::span(&field, 1));
+}
+
+// Builds the set once, lets go of what that took, and gives each caller a set of its own.
+std::function<py::object()> once(std::function<py::object()> build) {
+  const auto state = std::make_shared<std::pair<std::function<py::object()>, py::object>>();
+  state->first = std::move(build);
+  return [state] {
+    if (!state->second) state->second = state->first();
+    state->first = nullptr;
+    return clone_set(state->second);
+  };
 }
 
 Type type_in(const HeldCollection& held, const std::optional<Packing>& packing) {
@@ -109,12 +121,15 @@ bool HeldRemote::is_tiny() const {
 }
 
 uint64_t HeldRemote::weight() const {
-  return size_ + (holds_mutables(value_type()) ? bytes() / kBytesPerItem : 0);
+  return size_ + (!kin_.empty() ? bytes() / kBytesPerItem : 0);
 }
 
 Sending HeldRemote::sending(uint64_t source_weight) const {
   if (!fits_in_driver()) return Sending::kNever;
-  if (weight() / kMostSentPerEntry >= Holding::threshold) return Sending::kIfNeeded;
+  // A join reads only the entries that are looked up.
+  if (weight() / kMostSentPerEntry >= Holding::threshold || source_weight < size_) {
+    return Sending::kIfNeeded;
+  }
   return weight() * kRowsPerSentEntry <= source_weight ? Sending::kOverJoins
                                                        : Sending::kOverGathers;
 }
@@ -239,11 +254,12 @@ HeldEntries::Ptr HeldRemote::amended(const Overlay& overlay, const std::string& 
   }
   const bool has_gaps = std::ranges::count(overlay.arrivals | std::views::values, false) > 0;
   if (!rows_.held->format.value && (build_ || has_gaps)) {
-    remote->build_ = [before = copy(py::set()), since = Overlay{.arrivals = overlay.arrivals}] {
-      py::object set = before->fill(py::set());
-      replay_arrivals(since, set);
-      return set;
-    };
+    remote->build_ =
+        once([before = copy(py::set()), since = Overlay{.arrivals = overlay.arrivals}] {
+          py::object set = before->fill(py::set());
+          replay_arrivals(since, set);
+          return set;
+        });
   }
   return remote;
 }
@@ -283,7 +299,7 @@ HeldEntries::Ptr HeldRemote::copy_keys(py::handle empty) {
 
 HeldEntries::Ptr HeldRemote::as_set(std::function<py::object()> build) {
   const Ptr set = relative(retyped(*rows_.held, py::set()));
-  set->build_ = std::move(build);
+  set->build_ = once(std::move(build));
   return set;
 }
 

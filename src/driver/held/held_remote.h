@@ -48,6 +48,7 @@ class HeldRemote final : public HeldEntries {
   std::optional<std::vector<py::object>> fetch(std::span<const py::object> keys) override;
   py::object fill(py::handle collection) override;
   uint64_t fill_cost() const override;
+  uint64_t weight_of_entry() const override { return size_ == 0 ? 1 : weight() / size_; }
   std::optional<uint64_t> size() override { return size_; }
   bool can_stream() const override { return true; }
   std::unique_ptr<RecordStream> open(const StandInView& view) override;

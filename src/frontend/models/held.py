@@ -3,6 +3,7 @@
 A result that may stay there is called `items`, as in the other models.
 """
 
+from collections.abc import Iterator
 from typing import Any
 
 from .containers import Function, Items
@@ -13,6 +14,11 @@ def with_sort_keys(iterable: Items, key: Function) -> list[Any]:
     for item in iterable:
         items.append((key(item), item))
     return items
+
+
+def drained(queue: Any) -> Iterator[Any]:
+    while queue:
+        yield queue.popleft()
 
 
 def common_members(iterable: Items, other: Any) -> set[Any]:

@@ -61,6 +61,9 @@ class Remote {
   // In entries. The collection is filled once its fetches have cost as much.
   virtual uint64_t fill_cost() const = 0;
 
+  // One, and roughly the items inside an entry's value. Zero if passes cannot read it.
+  virtual uint64_t weight_of_entry() const { return 0; }
+
   // None if only filling can tell.
   virtual std::optional<uint64_t> size() { return std::nullopt; }
 

@@ -1,6 +1,7 @@
 #include "frontend/remote/set_algebra.h"
 
 #include "base/probe.h"
+#include "cpython/set_clone.h"
 #include "frontend/models.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/held_entries.h"
@@ -80,24 +81,6 @@ py::object combine_held(std::string_view operation, py::handle left, py::handle 
   return is_new ? py::set() : build();
 }
 
-// Makes the real set for `left op= right`. No copy of a set need have its order, so it works on the
-// operands themselves, and can do so only once.
-struct Update {
-  py::object operator()() const {
-    if (!*left || (right_members && !right_members.equal(py::list(right)))) {
-      give_up_holding(name, "its order is needed after it has changed");
-    }
-    return owned(apply(real_object(std::exchange(*left, {}), kItsOrder).ptr(),
-                       real_object(right, kItsOrder).ptr()));
-  }
-
-  binaryfunc apply;
-  std::string name;
-  std::shared_ptr<py::object> left;
-  py::object right;
-  py::object right_members;  // If the job has `right` too: as they were.
-};
-
 // CPython goes through the smaller set, and adds to a new one as these models do.
 py::object combine_with_smaller(std::string_view operation, py::handle left, py::handle right) {
   const bool held_first = is_stand_in(left);
@@ -173,11 +156,14 @@ py::object update_in_cluster(const Operator& operation, py::handle left, py::han
   const HeldEntries::Ptr entries = HeldEntries::of(members);
   if (!entries || !is_plain_type(entries->key_type())) return {};
   CW_PROBE("frontend.held_set_updated");
-  const HeldEntries::Ptr updated = entries->as_set(Update{
-      operation.apply, name,
-      std::make_shared<py::object>(one ? one->whole : py::reinterpret_borrow<py::object>(left)),
-      other ? other->whole : py::reinterpret_borrow<py::object>(right),
-      other ? py::object() : py::list(py::reinterpret_borrow<py::object>(right))});
+  // Nothing else has the left operand, so it can be changed in place.
+  const HeldEntries::Ptr updated =
+      entries->as_set([apply = operation.apply,
+                       changed = one ? one->whole : py::reinterpret_borrow<py::object>(left),
+                       operand = other ? other->whole : clone_set(right)] {
+        return owned(
+            apply(real_object(changed, kItsOrder).ptr(), real_object(operand, kItsOrder).ptr()));
+      });
   if (!one) return StandIn::make(py::set(), updated, name);
   StandIn::of(left)->replace(updated);
   return py::reinterpret_borrow<py::object>(left);

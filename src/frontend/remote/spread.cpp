@@ -1,0 +1,226 @@
+#include "frontend/remote/spread.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "cpython/convert.h"
+#include "cpython/objects.h"
+#include "frontend/models.h"
+#include "frontend/place.h"
+#include "frontend/remote/stand_in.h"
+#include "frontend/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kFewestItems = 16;
+// A pass may read or rewrite all of each collection that it uses, but this many times faster.
+constexpr uint64_t kEntriesPerUnitOfWork = 32;
+
+// That of one lookup in it. Zero unless it is held.
+uint64_t work_in(const StandIn& stand_in) {
+  return stand_in.remote() ? stand_in.remote()->weight_of_entry() : 0;
+}
+
+// A quick test that most loops fail.
+bool may_be_worth(uint64_t items) {
+  const TableRun& run = current_run();
+  const uint64_t least = run.spreader->least_work();
+  return items >= std::clamp<uint64_t>(least, 1, kFewestItems) &&
+         std::ranges::any_of(run.stand_ins, [&](const StandIn* each) {
+           return work_in(*each) > 0 && items * work_in(*each) >= least;
+         });
+}
+
+// One for statement or comprehension of the running frame.
+class Site {
+ public:
+  explicit Site(py::handle number)
+      : frame_(py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()))) {
+    const Node* function = current_run().source.definition_of(frame_.attr("f_code"));
+    if (function != nullptr) loop_ = &function->tree->nodes.at(number.cast<size_t>());
+  }
+
+  bool is_worth(uint64_t items) const {
+    if (loop_ == nullptr || current_run().unspread.contains(loop_) || !may_be_worth(items)) {
+      return false;
+    }
+    uint64_t work = 0;
+    uint64_t entries = 0;
+    for (const py::object& used : values_named()) {
+      if (StandIn* stand_in = StandIn::of(used); stand_in != nullptr && work_in(*stand_in) > 0) {
+        work = std::max(work, items * work_in(*stand_in));
+        entries += *stand_in->size();
+      } else if (PyDict_Check(used.ptr()) || PySet_Check(used.ptr()) || PyList_Check(used.ptr())) {
+        entries += py::len(used);
+      }
+    }
+    const uint64_t least = current_run().spreader->least_work();
+    return work > 0 && work >= least && (least == 0 || work * kEntriesPerUnitOfWork >= entries);
+  }
+
+  void give_up() const { current_run().unspread.insert(loop_); }
+
+  std::string name() const {
+    const Node* items = loop_->child("iter");
+    if (items->kind == Syntax::kCall) {
+      const Node& callee = items->at("func");
+      items =
+          callee.kind == Syntax::kAttribute ? callee.child("value") : items->list("args").back();
+    }
+    return items->kind == Syntax::kName ? items->word("id")
+                                        : fmt::format("the items of line {}", loop_->line);
+  }
+
+ private:
+  // In the loop, and in the local functions that it calls.
+  std::vector<py::object> values_named() const {
+    Names names;
+    walk(*loop_, [&](const Node& node) {
+      if (node.kind == Syntax::kName) names.insert(node.word("id"));
+      return &node != loop_->child("iter");
+    });
+    std::vector<py::object> values;
+    for (const std::string& name : names) {
+      const std::optional<Place> place = Place::in_frame(frame_, name);
+      const py::object value = place ? place->get() : py::object();
+      if (value) values.push_back(value);
+      PyObject* const cells =
+          value && PyFunction_Check(value.ptr()) ? PyFunction_GET_CLOSURE(value.ptr()) : nullptr;
+      for (Py_ssize_t i = 0; cells != nullptr && i < PyTuple_GET_SIZE(cells); ++i) {
+        const py::object captured = Place::in_cell(PyTuple_GET_ITEM(cells, i)).get();
+        if (captured) values.push_back(captured);
+      }
+    }
+    return values;
+  }
+
+  py::object frame_;
+  const Node* loop_ = nullptr;
+};
+
+py::object next_of(py::handle iterator) {
+  auto item = py::reinterpret_steal<py::object>(PyIter_Next(iterator.ptr()));
+  if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+  return item;
+}
+
+// The real iterator stays the truth, so it notices what it would have.
+class ItemStream : public RecordStream {
+ public:
+  ItemStream(const Site& site, py::handle items)
+      : site_(site), items_(py::reinterpret_borrow<py::object>(items)), real_(py::iter(items)) {}
+
+  py::object next(const Asker& asker) override {
+    py::object item = next_of(real_);
+    const py::object items = std::exchange(items_, {});
+    const std::optional<Site> site = std::exchange(site_, {});
+    if (!item || !items || asker.identity() == 0) return item;
+    PyObject* const container =
+        PyDictViewSet_Check(items.ptr()) || PyDictValues_Check(items.ptr())
+            ? reinterpret_cast<PyObject*>(
+                  reinterpret_cast<_PyDictViewObject*>(items.ptr())->dv_dict)
+            : items.ptr();
+    const py::list all = owned(PySequence_List(items.ptr()));
+    const auto done = current_run().spreader->run(asker, all, container, site->name());
+    if (!done) site->give_up();
+    for (uint64_t i = 0; i < done.value_or(0); ++i) {
+      item = next_of(real_);
+    }
+    return item;
+  }
+
+ private:
+  std::optional<Site> site_;
+  py::object items_;  // Until the first is asked for.
+  py::object real_;
+};
+
+// It looks at the queue once for each level: when the items that it last saw there have gone.
+class QueueStream : public RecordStream {
+ public:
+  QueueStream(py::handle site, py::handle queue)
+      : site_(py::reinterpret_borrow<py::object>(site)),
+        queue_(py::reinterpret_borrow<py::object>(queue)),
+        pop_(queue.attr("popleft")) {}
+
+  py::object next(const Asker& asker) override {
+    if (left_in_level_ == 0) {
+      if (may_be_worth(py::len(queue_))) spread(asker);
+      left_in_level_ = py::len(queue_);
+    }
+    if (py::len(queue_) == 0) return {};
+    --left_in_level_;
+    return owned(PyObject_CallNoArgs(pop_.ptr()));
+  }
+
+ private:
+  void spread(const Asker& asker) const {
+    const Site site(site_);
+    const auto is_worth = [&](uint64_t items) { return site.is_worth(items); };
+    if (is_worth(py::len(queue_)) &&
+        !current_run().spreader->drain(asker, queue_, is_worth, site.name())) {
+      site.give_up();
+    }
+  }
+
+  py::object site_;
+  py::object queue_;
+  py::object pop_;
+  size_t left_in_level_ = 0;
+};
+
+bool has_stand_ins() {
+  return running() != nullptr && !running()->stand_ins.empty() && !running()->rare_feature;
+}
+
+bool is_built_in_collection(PyObject* object) {
+  const PyTypeObject* const type = Py_TYPE(object);
+  return type == &PyList_Type || type == &PyTuple_Type || PyAnySet_CheckExact(object) ||
+         type == &PyRange_Type || type == &PyDictKeys_Type || type == &PyDictValues_Type ||
+         type == &PyDictItems_Type ||
+         (PyDict_Check(object) && type->tp_iter == PyDict_Type.tp_iter);
+}
+
+PyObject* hook_spread(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  CW_CHECK(count == 2);
+  PyObject* const items = arguments[1];
+  if (!has_stand_ins() || !is_built_in_collection(items)) return Py_NewRef(items);
+  const Py_ssize_t size = PyDict_Check(items) ? PyDict_GET_SIZE(items) : PyObject_Length(items);
+  // A range may be too long to have a length, or to be listed.
+  if (size < 0) PyErr_Clear();
+  constexpr Py_ssize_t kLongestRange = 1 << 24;
+  if (size < 0 || (PyRange_Check(items) && size > kLongestRange) || !may_be_worth(size)) {
+    return Py_NewRef(items);
+  }
+  return for_python([&] {
+    const Site site(arguments[0]);
+    return site.is_worth(size) ? iterator_over(std::make_unique<ItemStream>(site, items))
+                               : py::reinterpret_borrow<py::object>(items);
+  });
+}
+
+PyObject* hook_drain(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&] {
+    static const py::handle deque = for_ever(library_object("collections.deque"));
+    CW_CHECK(count == 2);
+    const py::handle queue = arguments[1];
+    if (has_stand_ins() && py::type::handle_of(queue).is(deque) && queue.attr("maxlen").is_none()) {
+      return iterator_over(std::make_unique<QueueStream>(arguments[0], queue));
+    }
+    return Models::get().helper("drained")(queue);
+  });
+}
+
+}  // namespace
+
+void add_spread_hooks(const py::dict& builtins) {
+  static std::array hooks = {method("<spread>", hook_spread, METH_FASTCALL),
+                             method("<drain>", hook_drain, METH_FASTCALL)};
+  for (PyMethodDef& hook : hooks) {
+    builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));
+  }
+}
+
+}  // namespace chunkwise
