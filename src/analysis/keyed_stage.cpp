@@ -17,7 +17,9 @@ namespace chunkwise::analysis {
 namespace {
 
 // The calls that one row may make from inside loops. One that makes more is the driver's.
-constexpr int64_t kMaxCallsPerRow = 1 << 16;
+// Each stage multiplies the positions by as much, so only the first has room for a graph's hubs.
+constexpr int64_t kMaxCallsPerRow = 1 << 20;
+constexpr int64_t kMaxCallsPerLaterRow = 1 << 16;
 
 size_t count_emits(const Block& block, SinkIndex first, bool in_loop = false) {
   size_t count = 0;
@@ -35,16 +37,16 @@ size_t count_emits(const Block& block, SinkIndex first, bool in_loop = false) {
 // Gives the calls of the sinks from `first` on their positions, and returns the stride.
 int64_t add_positions(Loop& loop, SinkIndex first, ColumnIndex column) {
   Function& body = loop.body();
+  const int64_t most = loop.depth > 1 ? kMaxCallsPerLaterRow : kMaxCallsPerRow;
   const auto stride =
-      std::clamp<int64_t>(static_cast<int64_t>(count_emits(body.body, first)), 1, kMaxCallsPerRow);
+      std::clamp<int64_t>(static_cast<int64_t>(count_emits(body.body, first)), 1, most);
   const Register made = body.new_register();
   rewrite(body, body.body, [&](Instruction& emit, Builder& out) {
     if (emit.op != Op::kEmit || emit.index < first) return false;
     Register position = out.value({.op = Op::kField, .index = column});
     if (stride > 1) {
       const Register width = out.constant(Value::integer(stride));
-      if (stride == kMaxCallsPerRow)
-        out.branch(out.compare(made, ">=", width), [&] { out.stop(); });
+      if (stride == most) out.branch(out.compare(made, ">=", width), [&] { out.stop(); });
       position = out.binary(out.binary(position, "*", width), "+", made);
       out.move(made, out.binary(made, "+", out.constant(Value::integer(1))));
     }

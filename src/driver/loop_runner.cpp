@@ -4,6 +4,7 @@
 
 #include <chrono>
 
+#include "analysis/routes.h"
 #include "base/probe.h"
 #include "driver/held/held_loop.h"
 #include "driver/plan_cache.h"
@@ -14,7 +15,6 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 #include "frontend/table_object.h"
-#include "analysis/routes.h"
 
 namespace chunkwise {
 namespace {

@@ -8,8 +8,8 @@
 #include "frontend/liveness.h"
 #include "frontend/lowerer.h"
 #include "frontend/models.h"
-#include "frontend/table_object.h"
 #include "frontend/queues.h"
+#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {

@@ -51,7 +51,8 @@ bool rewrite_queue_loops(const std::unordered_map<PyObject*, const Node*>& origi
 }
 
 bool is_drain(const Node* expression) {
-  return expression != nullptr && expression->kind == Syntax::kCall && expression->at("func").is_name(kDrain);
+  return expression != nullptr && expression->kind == Syntax::kCall &&
+         expression->at("func").is_name(kDrain);
 }
 
 }  // namespace chunkwise

@@ -93,7 +93,7 @@ class Rewriter {
     if (node.kind == Syntax::kName || node.kind == Syntax::kConstant) return result;
     visit_children(object);
     if (node.kind == Syntax::kFor) hook_loop(object, node);
-    if (node.kind == Syntax::kCall) hook_call(object, node);
+    if (node.kind == Syntax::kCall && !is_update(*node.parent)) hook_call(object, node);
     if (node.kind != Syntax::kCall && flow_.takes_stand_in(node)) return operation(object, node);
     if (asks_identity(node)) return hook_identity(object, node);
     if (node.kind == Syntax::kLambda && lambdas_[node.line] > 1) set_apart(object, node);
@@ -116,7 +116,21 @@ class Rewriter {
     return object;
   }
 
+  bool is_update(const Node& statement) const {
+    return statement.kind == Syntax::kExpr && flow_.takes_stand_in(statement);
+  }
+
   py::object operation(py::handle object, const Node& node) {
+    if (is_update(node)) {
+      const py::str name(node.at("value").at("func").at("value").word("id"));
+      const auto variable = [&](const char* use) {
+        return make("Name", object, name, ast_.attr(use)());
+      };
+      return make(
+          "Assign", object, py::list(py::make_tuple(variable("Store"))),
+          call("<operate>", object, make("Constant", object, *operator_named(kUpdate, true)),
+               variable("Load"), py::object(object.attr("value").attr("args")[py::int_(0)])));
+    }
     if (node.kind == Syntax::kAugAssign) {
       const py::object target = object.attr("target");
       return make("Assign", object, py::list(py::make_tuple(target)),

@@ -96,10 +96,12 @@ class Writer:
         keys, key_literals = algebra.KEYS[c.key]
         values, value_literals = algebra.VALUES[c.value]
         alike = [d for d in self.collections if (d.kind, d.key) == (c.kind, c.key) and d is not c]
+        # A NaN's place in a set depends on its address.
+        odd_keys = [key for key in algebra.ODD_KEYS if c.kind != "set" or "nan" not in key]
         return template.format(
             c=c.name,
             d=self.pick(alike or [c]).name,
-            k=self.pick(algebra.ODD_KEYS if self.chance(0.04) else key_literals.split()),
+            k=self.pick(odd_keys if self.chance(0.04) else key_literals.split()),
             v=self.pick(value_literals.split()),
             n=self.random.randint(1, 5),
             key="t.k" if self.by_leading_key and self.chance(0.95) else self.pick(keys),

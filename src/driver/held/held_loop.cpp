@@ -107,7 +107,8 @@ void HeldLoop::guard_container() {
     const bool is_it = object.is(own.container);
     if (!is_it && holds_mutable_inside(facts.value)) {
       const auto inside = mutables_in(object, loop_.definitions);
-      if (!inside || std::ranges::count(*inside, own.container.ptr()) > 0) throw LeftToDriver{kUsesItsItems};
+      if (!inside || std::ranges::count(*inside, own.container.ptr()) > 0)
+        throw LeftToDriver{kUsesItsItems};
     }
     if (!is_it) continue;
     const auto uses = uses_of(loop, inference, index);

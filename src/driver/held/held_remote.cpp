@@ -27,7 +27,8 @@ constexpr uint64_t kTinyBytesPerEntry = 8;
 // What may be sent to every piece by choice, for each entry of Holding::threshold.
 constexpr uint64_t kMostSentPerEntry = 256;
 // Every worker takes in all of a copy, but only its share of an exchange.
-constexpr uint64_t kRowsPerSentEntry = 8;
+constexpr uint64_t kRowsPerSentEntry = 16;
+constexpr uint64_t kLookupsWorthACopy = 4;
 constexpr uint64_t kBytesPerItem = 9;
 
 // What Python's objects take, roughly.
@@ -127,7 +128,8 @@ uint64_t HeldRemote::weight() const {
 Sending HeldRemote::sending(uint64_t source_weight) const {
   if (!fits_in_driver()) return Sending::kNever;
   // A join reads only the entries that are looked up.
-  if (weight() / kMostSentPerEntry >= Holding::threshold || source_weight < size_) {
+  if (weight() / kMostSentPerEntry >= Holding::threshold ||
+      source_weight < kLookupsWorthACopy * size_) {
     return Sending::kIfNeeded;
   }
   return weight() * kRowsPerSentEntry <= source_weight ? Sending::kOverJoins

@@ -3,6 +3,7 @@
 A result that may stay there is called `items`, as in the other models.
 """
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
@@ -43,6 +44,53 @@ def all_members(iterable: Items, others: Items) -> set[Any]:
         items.add(item)
     for item in others:
         items.add(item)
+    return items
+
+
+def all_items(iterable: Items, others: Items) -> list[Any]:
+    items = []
+    for item in iterable:
+        items.append(item)
+    for item in others:
+        items.append(item)
+    return items
+
+
+def with_entries(target: Any, entries: Items, copies: bool) -> Any:
+    items = target.copy() if copies else target
+    for key, value in entries:
+        items[key] = value
+    return items
+
+
+def with_counts(target: Any, entries: Items, copies: bool) -> Any:
+    items = target.copy() if copies else target
+    for key, count in entries:
+        items[key] = count + items.get(key, 0)
+    return items
+
+
+def added_counts(left: Any, right: Any, lefts: Items, rights: Items) -> Any:
+    items: Counter[Any] = Counter()
+    for key, count in lefts:
+        total = count + right[key]
+        if total > 0:
+            items[key] = total
+    for key, count in rights:
+        if key not in left and count > 0:
+            items[key] = count
+    return items
+
+
+def subtracted_counts(left: Any, right: Any, lefts: Items, rights: Items) -> Any:
+    items: Counter[Any] = Counter()
+    for key, count in lefts:
+        rest = count - right[key]
+        if rest > 0:
+            items[key] = rest
+    for key, count in rights:
+        if key not in left and count < 0:
+            items[key] = 0 - count
     return items
 
 

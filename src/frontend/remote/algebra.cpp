@@ -72,7 +72,59 @@ py::object set_method(py::handle receiver, std::string_view name, py::handle oth
              : py::object();
 }
 
+bool is_a(py::handle object, std::string_view type) {
+  const StandIn* whole = StandIn::of(object);
+  return library_name(py::type::handle_of(whole != nullptr ? whole->original() : object)) == type;
+}
+
+// Whether a model can take it for what it stands for.
+bool is_usable(py::handle object) {
+  return !is_stand_in(object) || (StandIn::of(object) != nullptr && HeldEntries::of(object));
+}
+
+py::object combine_entries(std::string_view operation, py::handle left, py::handle right) {
+  const auto both = [&](std::string_view type) { return is_a(left, type) && is_a(right, type); };
+  const bool adds = operation == "Add";
+  const bool counts = (adds || operation == "Sub") && both("collections.Counter");
+  if (!(counts || (adds && both("builtins.list"))) || !is_usable(left) || !is_usable(right)) {
+    return {};
+  }
+  const std::string name =
+      "what is made from " + StandIn::of(is_stand_in(left) ? left : right)->name();
+  if (!counts) return gather_held("all_items", name, py::make_tuple(left, right));
+  return gather_held(adds ? "added_counts" : "subtracted_counts", name,
+                     py::make_tuple(left, right, left.attr("items")(), right.attr("items")()));
+}
+
+py::object update_entries(py::handle left, py::handle right) {
+  const auto is_dict = [](py::handle side) {
+    return is_a(side, "builtins.dict") || is_a(side, "collections.defaultdict");
+  };
+  const bool counts = is_a(left, "collections.Counter");
+  if (!(counts || is_dict(left)) || !(is_dict(right) || is_a(right, "collections.Counter")) ||
+      !is_usable(left) || !is_usable(right)) {
+    return {};
+  }
+  // An empty Counter takes the counts as they are.
+  const char* model = counts && py::len(left) > 0 ? "with_counts" : "with_entries";
+  const std::string name = stand_in_behind(is_stand_in(left) ? left : right)->name();
+  return gather_held(model, name, py::make_tuple(left, right.attr("items")(), !is_stand_in(left)));
+}
+
 }  // namespace
+
+py::object operation_in_cluster(std::string_view operation, py::handle left, py::handle right) {
+  const py::object result =
+      operation == "Add" ? py::object() : set_operation(operation, left, right);
+  return result ? result : combine_entries(operation, left, right);
+}
+
+py::object update_in_cluster(const Operator& operation, py::handle left, py::handle right) {
+  // A real object's holders must be the variable and this call, since another takes its place.
+  if (left.is(right) || (!is_stand_in(left) && left.ref_count() != 2)) return {};
+  if (is_any_set(left)) return update_set(operation, left, right);
+  return operation.name == kUpdate ? update_entries(left, right) : py::object();
+}
 
 HeldEntries::Ptr HeldEntries::of(py::handle object) {
   StandIn* const owner = stand_in_behind(object);

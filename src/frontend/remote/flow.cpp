@@ -90,7 +90,10 @@ class CollectionFlow::Tracer {
     if (mentions == unit_.mentions_.end()) return;
     for (const Node* mention : mentions->second) {
       if (mention->word("ctx") == "Load") reach(*mention, marks);
-      uses.whole |= mention->parent->kind == Syntax::kAugAssign && mention->role == "target";
+      if (mention->parent->kind == Syntax::kAugAssign && mention->role == "target") {
+        follow_update(*mention->parent);
+        uses.whole = true;
+      }
     }
   }
 
@@ -167,7 +170,7 @@ class CollectionFlow::Tracer {
         reach(user, kStandIn);
         return uses.whole = true;
       case Syntax::kCall:
-        return value.role == "args" && follow_into_library(user);
+        return value.role == "args" && (follow_update_call(user) || follow_into_library(user));
       default:
         return false;
     }
@@ -191,6 +194,22 @@ class CollectionFlow::Tracer {
     }
     takers.insert(&update);
     mark(target.word("id"), kStandIn);
+    return uses.whole = true;
+  }
+
+  // Likewise for the statement `variable.update(stand_in)`.
+  bool follow_update_call(const Node& call) {
+    const Node* target = receiver_of(call, kUpdate);
+    if (target == nullptr || target->kind != Syntax::kName || call.parent->type != "Expr" ||
+        call.list("args").size() != 1 || call.child("keywords") != nullptr ||
+        call.enclosing_scope().kind != Syntax::kFunctionDef ||
+        owner_of(target->word("id"), call.enclosing_scope()) != &call.enclosing_scope() ||
+        call.enclosing_scope().scope->written_inside.contains(target->word("id")) ||
+        call.at("args").kind != Syntax::kName) {
+      return false;
+    }
+    takers.insert(call.parent);
+    mark(target->word("id"), kStandIn);
     return uses.whole = true;
   }
 

@@ -3,6 +3,7 @@
 #include <structmember.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 #include "cpython/convert.h"
@@ -96,6 +97,10 @@ void for_each_part(py::handle container, int64_t& credit, Visit visit) {
   }
 }
 
+// By a hash of the loop: the set or dict that it last began on. That may be gone, so it is only
+// compared.
+std::array<const PyObject*, 61> looped;
+
 }  // namespace
 
 bool is_plain_key(py::handle object) {
@@ -148,6 +153,10 @@ class LookAhead::Batch {
   std::vector<py::object> keys_;
 };
 
+void LookAhead::note_loop(size_t site, py::handle container) {
+  looped[site % looped.size()] = container.ptr();
+}
+
 void LookAhead::remember_level(const std::vector<py::object>& keys) {
   if (level_of_.size() + keys.size() > kMostKeysKept) {
     levels_.clear();
@@ -186,8 +195,10 @@ void LookAhead::add_from_containers(Batch& batch) {
       }
       continue;
     }
-    if (*rank_of(container) > 1 && first_key_ && holds_what_was_seen(container, first_key_))
+    if (*rank_of(container) > 1 && first_key_ && std::ranges::count(looped, container.ptr()) == 0 &&
+        holds_what_was_seen(container, first_key_)) {
       continue;
+    }
     for (auto item = container.begin(); item != container.end() && has_room(); ++item) {
       batch.consider_entry(*item);
     }

@@ -27,6 +27,9 @@ class LookAhead {
     previous_ = std::exchange(current_, py::reinterpret_borrow<py::object>(key));
   }
 
+  // A loop is starting to go through this set or dict, so its keys are still to come.
+  static void note_loop(size_t site, py::handle container);
+
   // `key`, and then others of its type that are not in `known`.
   std::vector<py::object> keys_like(py::handle key, const py::dict& known);
 

@@ -21,16 +21,27 @@ PyObject* compare_by(PyObject* left, PyObject* right) {
   return PyObject_RichCompare(left, right, kRelation);
 }
 
-inline const std::array<Operator, 9>& operators() {
-  static const std::array<Operator, 9> all = {{{"BitAnd", PyNumber_And},
-                                               {"BitOr", PyNumber_Or},
-                                               {"BitXor", PyNumber_Xor},
-                                               {"Sub", PyNumber_Subtract},
-                                               {"Eq", compare_by<Py_EQ>},
-                                               {"NotEq", compare_by<Py_NE>},
-                                               {"BitAnd", PyNumber_InPlaceAnd, true},
-                                               {"BitOr", PyNumber_InPlaceOr, true},
-                                               {"Sub", PyNumber_InPlaceSubtract, true}}};
+// The statement `a.update(b)`, as if it were an augmented assignment.
+inline constexpr std::string_view kUpdate = "update";
+
+inline PyObject* call_update(PyObject* left, PyObject* right) {
+  PyObject* const result = PyObject_CallMethod(left, "update", "(O)", right);
+  Py_XDECREF(result);
+  return result != nullptr ? Py_NewRef(left) : nullptr;
+}
+
+inline const std::array<Operator, 11>& operators() {
+  static const std::array<Operator, 11> all = {{{"Add", PyNumber_Add},
+                                                {kUpdate, call_update, true},
+                                                {"BitAnd", PyNumber_And},
+                                                {"BitOr", PyNumber_Or},
+                                                {"BitXor", PyNumber_Xor},
+                                                {"Sub", PyNumber_Subtract},
+                                                {"Eq", compare_by<Py_EQ>},
+                                                {"NotEq", compare_by<Py_NE>},
+                                                {"BitAnd", PyNumber_InPlaceAnd, true},
+                                                {"BitOr", PyNumber_InPlaceOr, true},
+                                                {"Sub", PyNumber_InPlaceSubtract, true}}};
   return all;
 }
 

@@ -1,5 +1,7 @@
 #include "frontend/remote/set_algebra.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "cpython/set_clone.h"
 #include "frontend/models.h"
@@ -15,6 +17,12 @@ namespace {
 
 constexpr const char* kItsOrder = "the order of a set that was made from it";
 
+bool is_spelled_one_way(py::handle member) {
+  PyObject* const raw = member.ptr();
+  return PyLong_CheckExact(raw) || PyUnicode_CheckExact(raw) || raw == Py_None ||
+         (PyTuple_CheckExact(raw) && std::all_of(member.begin(), member.end(), is_spelled_one_way));
+}
+
 // A held set, or a held dict's keys, as they are now.
 struct Members {
   static std::optional<Members> of(py::handle object) {
@@ -24,16 +32,26 @@ struct Members {
     const StandIn& owner = *stand_in_behind(object);
     const py::object empty = owner.original().attr("copy")();
     const std::string name = owner.name() + (PyDict_Check(empty.ptr()) ? ".keys()" : "");
-    return Members{StandIn::make(empty, entries->copy_keys(empty), name), *entries->size()};
+    return Members{StandIn::make(empty, entries->copy_keys(empty), name)};
   }
 
+  // Of a real set too, which the job may go on to change.
+  static std::optional<Members> of_any(py::handle object) {
+    if (!PySet_CheckExact(object.ptr())) return of(object);
+    // A member such as 1.0 might stand in the result for one that the held set has.
+    return std::all_of(object.begin(), object.end(), is_spelled_one_way)
+               ? std::optional(Members{clone_set(object)})
+               : std::nullopt;
+  }
+
+  bool is_held() const { return is_stand_in(whole); }
   py::object in_any_order() const {
+    if (!is_held()) return whole;
     return NativeType<StandInView>::make({whole, EntryPart::kKeys, true});
   }
   py::object real() const { return real_object(whole, kItsOrder); }
 
   py::object whole;
-  uint64_t size = 0;
 };
 
 bool is_keys_view(py::handle object) {
@@ -49,6 +67,9 @@ py::object gather_members(const char* model, const std::string& name, py::handle
 
 py::object members_of(std::string_view operation, const Members& left, const Members& right,
                       const std::string& name) {
+  // Only a held set can be a pass's source, and the driver adds its own members first.
+  const bool swaps = operation == "BitOr" ? !right.is_held() : !left.is_held();
+  if (swaps) return members_of(operation, right, left, name);
   if (operation == "BitOr") {
     return gather_members("all_members", name, left.in_any_order(), right.in_any_order());
   }
@@ -59,11 +80,17 @@ py::object members_of(std::string_view operation, const Members& left, const Mem
                         gather_members(model, name, right.in_any_order(), left.whole));
 }
 
+// Whether members_of can do it.
+bool suits(std::string_view operation, py::handle left, py::handle right) {
+  return (is_stand_in(left) && is_stand_in(right)) || operation == "BitOr" ||
+         operation == "BitAnd" || (operation == "Sub" && is_stand_in(left));
+}
+
 py::object combine_held(std::string_view operation, py::handle left, py::handle right) {
   // CPython has short cuts for one object on both sides.
-  if (stand_in_behind(left) == stand_in_behind(right)) return {};
-  const auto one = Members::of(left);
-  const auto other = Members::of(right);
+  if (stand_in_behind(left) == stand_in_behind(right) || !suits(operation, left, right)) return {};
+  const auto one = Members::of_any(left);
+  const auto other = Members::of_any(right);
   if (!one || !other) return {};
   const auto build = [=, apply = operators()[*operator_named(operation)].apply] {
     const auto operand = [](const py::object& real) {
@@ -71,10 +98,12 @@ py::object combine_held(std::string_view operation, py::handle left, py::handle 
     };
     return owned(apply(operand(one->real()).ptr(), operand(other->real()).ptr()));
   };
-  const std::string name = "a set made from " + stand_in_behind(left)->name();
+  const std::string name =
+      "a set made from " + stand_in_behind(one->is_held() ? left : right)->name();
   const py::object members = members_of(operation, *one, *other, name);
   CW_PROBE("frontend.held_set_algebra");
-  if (const HeldEntries::Ptr entries = HeldEntries::of(members)) {
+  if (const HeldEntries::Ptr entries = HeldEntries::of(members);
+      entries && is_plain_type(entries->key_type())) {
     return StandIn::make(py::set(), entries->as_set(build), name);
   }
   const bool is_new = py::len(members) == 0 && operation != "BitXor" && is_any_set(left);
@@ -136,40 +165,30 @@ py::object set_of_keys(py::handle stand_in, const std::string& name) {
   return StandIn::make(py::set(), HeldEntries::of(stand_in)->as_set(build), name);
 }
 
-py::object update_in_cluster(const Operator& operation, py::handle left, py::handle right) {
-  // A real set's holders must be the variable and this call, since a stand-in takes its place.
-  if (!is_any_set(left) || !is_any_set(right) || left.is(right) ||
-      (!is_stand_in(left) && left.ref_count() != 2)) {
-    return {};
+py::object update_set(const Operator& operation, py::handle left, py::handle right) {
+  const std::string_view name = operation.name == kUpdate ? "BitOr" : operation.name;
+  if (!is_any_set(right) || !suits(name, left, right)) return {};
+  if (is_stand_in(left) && name == "BitOr" && py::len(right) == 0) {
+    return py::reinterpret_borrow<py::object>(left);
   }
-  const auto one = Members::of(left);
-  const auto other = Members::of(right);
-  const py::handle real = one ? right : left;
-  if (!(one && other) && (is_stand_in(real) || (!one && !other) || operation.name != "BitOr"))
-    return {};
-  if (one && !other && py::len(right) == 0) return py::reinterpret_borrow<py::object>(left);
-  const std::string name =
-      one ? StandIn::of(left)->name() : "a set made from " + StandIn::of(right)->name();
-  const py::object members =
-      one && other ? members_of(operation.name, *one, *other, name)
-                   : gather_members("all_members", name, real, (one ? one : other)->in_any_order());
+  const auto one = Members::of_any(left);
+  const auto other = Members::of_any(right);
+  if (!one || !other) return {};
+  const std::string title =
+      one->is_held() ? StandIn::of(left)->name() : "a set made from " + StandIn::of(right)->name();
+  const py::object members = members_of(name, *one, *other, title);
   const HeldEntries::Ptr entries = HeldEntries::of(members);
   if (!entries || !is_plain_type(entries->key_type())) return {};
   CW_PROBE("frontend.held_set_updated");
-  // Nothing else has the left operand, so it can be changed in place.
-  const HeldEntries::Ptr updated =
-      entries->as_set([apply = operation.apply,
-                       changed = one ? one->whole : py::reinterpret_borrow<py::object>(left),
-                       operand = other ? other->whole : clone_set(right)] {
-        return owned(
-            apply(real_object(changed, kItsOrder).ptr(), real_object(operand, kItsOrder).ptr()));
-      });
-  if (!one) return StandIn::make(py::set(), updated, name);
+  const HeldEntries::Ptr updated = entries->as_set([one, other, apply = operation.apply] {
+    return owned(apply(one->real().ptr(), other->real().ptr()));
+  });
+  if (!one->is_held()) return StandIn::make(py::set(), updated, title);
   StandIn::of(left)->replace(updated);
   return py::reinterpret_borrow<py::object>(left);
 }
 
-py::object operation_in_cluster(std::string_view operation, py::handle left, py::handle right) {
+py::object set_operation(std::string_view operation, py::handle left, py::handle right) {
   if (operation == "Eq" || operation == "NotEq") {
     const std::optional<bool> equal = are_equal(left, right);
     return equal ? py::bool_(*equal == (operation == "Eq")) : py::object();
@@ -177,8 +196,8 @@ py::object operation_in_cluster(std::string_view operation, py::handle left, py:
   const auto has_members = [](py::handle side) { return is_any_set(side) || is_keys_view(side); };
   if (!has_members(left) || !has_members(right)) return {};
   const bool both_held = is_stand_in(left) && is_stand_in(right);
-  return both_held ? combine_held(operation, left, right)
-                   : combine_with_smaller(operation, left, right);
+  const py::object few = both_held ? py::object() : combine_with_smaller(operation, left, right);
+  return few ? few : combine_held(operation, left, right);
 }
 
 }  // namespace chunkwise

@@ -15,6 +15,7 @@ namespace chunkwise {
 namespace {
 
 constexpr uint64_t kFewestItems = 16;
+constexpr Py_ssize_t kLongestRange = 1 << 24;
 // A pass may read or rewrite all of each collection that it uses, but this many times faster.
 constexpr uint64_t kEntriesPerUnitOfWork = 32;
 
@@ -106,6 +107,13 @@ py::object next_of(py::handle iterator) {
   return item;
 }
 
+// The dict, if the items are a view of one.
+py::handle container_of(py::handle items) {
+  PyObject* const raw = items.ptr();
+  if (!PyDictViewSet_Check(raw) && !PyDictValues_Check(raw)) return items;
+  return reinterpret_cast<PyObject*>(reinterpret_cast<_PyDictViewObject*>(raw)->dv_dict);
+}
+
 // The real iterator stays the truth, so it notices what it would have.
 class ItemStream : public RecordStream {
  public:
@@ -117,13 +125,8 @@ class ItemStream : public RecordStream {
     const py::object items = std::exchange(items_, {});
     const std::optional<Site> site = std::exchange(site_, {});
     if (!item || !items || asker.identity() == 0) return item;
-    PyObject* const container =
-        PyDictViewSet_Check(items.ptr()) || PyDictValues_Check(items.ptr())
-            ? reinterpret_cast<PyObject*>(
-                  reinterpret_cast<_PyDictViewObject*>(items.ptr())->dv_dict)
-            : items.ptr();
     const py::list all = owned(PySequence_List(items.ptr()));
-    const auto done = current_run().spreader->run(asker, all, container, site->name());
+    const auto done = current_run().spreader->run(asker, all, container_of(items), site->name());
     if (!done) site->give_up();
     for (uint64_t i = 0; i < done.value_or(0); ++i) {
       item = next_of(real_);
@@ -188,12 +191,15 @@ PyObject* hook_spread(PyObject* /*module*/, PyObject* const* arguments, Py_ssize
   PyObject* const items = arguments[1];
   if (!has_stand_ins() || !is_built_in_collection(items)) return Py_NewRef(items);
   const Py_ssize_t size = PyDict_Check(items) ? PyDict_GET_SIZE(items) : PyObject_Length(items);
-  // A range may be too long to have a length, or to be listed.
+  // A range may be too long to have a length or to be listed, and a short one counts rounds.
   if (size < 0) PyErr_Clear();
-  constexpr Py_ssize_t kLongestRange = 1 << 24;
-  if (size < 0 || (PyRange_Check(items) && size > kLongestRange) || !may_be_worth(size)) {
-    return Py_NewRef(items);
+  const bool is_many = std::cmp_greater_equal(size, kFewestItems);
+  if (PyRange_Check(items) && (!is_many || size > kLongestRange)) return Py_NewRef(items);
+  const py::handle container = container_of(items);
+  if (is_many && (PyDict_Check(container.ptr()) || PyAnySet_Check(container.ptr()))) {
+    LookAhead::note_loop(PyLong_AsSize_t(arguments[0]), container);
   }
+  if (!may_be_worth(size)) return Py_NewRef(items);
   return for_python([&] {
     const Site site(arguments[0]);
     return site.is_worth(size) ? iterator_over(std::make_unique<ItemStream>(site, items))
