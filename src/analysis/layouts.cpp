@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/cell_writer.h"
+#include "program/sort_key.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -241,6 +242,30 @@ LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined) const {
   add_group(route.format, grouping, key.name);
   add_position(route.format);
   add_calls(route, calls);
+  return route;
+}
+
+std::optional<LogRoute> Layouts::as_own_entries() const {
+  const Call& call = calls_[0];
+  const Schema& source = loop_.program.schema;
+  const Grouping grouping = Grouping::for_keys(call.arguments[0].type);
+  if (!basis_.in_order || source.key.size() != 1 || !call.arguments[0].is_leading_key ||
+      grouping != Grouping{source.columns[source.key[0]].type, false} ||
+      holds_mutables(call.arguments[1].type) || loop_.cell_sinks.contains(call.sink)) {
+    return std::nullopt;
+  }
+  LogRoute route{.way = LogRoute::Way::kHeld,
+                 .is_at_leading_key = true,
+                 .empty = emptied(loop_.facts[log_.variables[0]].container())};
+  RowFormat& format = route.format;
+  add_group(format, grouping, call.arguments[0].name);
+  add_position(format);
+  format.schema.key.pop_back();
+  std::vector<ColumnIndex> spare;
+  format.key = Packing{0};
+  format.value = add_packing(format.schema, call.arguments[1].type, spare);
+  add_output(route, call, {.arguments = {format.key, format.value}});
+  share_schema(route);
   return route;
 }
 

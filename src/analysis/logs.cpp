@@ -269,6 +269,21 @@ std::optional<Appending> appending_of(const Function& handler, VariableIndex dic
   return fits ? std::optional(appending) : std::nullopt;
 }
 
+bool only_assigns(const Function& handler, VariableIndex dict) {
+  const Origins origins(handler);
+  size_t assignments = 0;
+  for (const Instruction& step : handler.body) {
+    if (step.op == Op::kReturn) break;
+    if (step.op == Op::kMove || step.op == Op::kLoad || step.op == Op::kConstant) continue;
+    if (step.op != Op::kSetItem || !origins.is_variable(step.arguments[0], dict) ||
+        origins.parameter(step.arguments[1]) != 0 || origins.parameter(step.arguments[2]) != 1) {
+      return false;
+    }
+    ++assignments;
+  }
+  return assignments == 1;
+}
+
 std::optional<uint32_t> only_appends(const Function& handler, VariableIndex list) {
   const Access access = access_of(handler, list);
   const auto works = [](const Instruction& step) {

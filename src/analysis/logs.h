@@ -67,6 +67,9 @@ struct Appending {
 // Its parameters. None if it does anything else.
 std::optional<Appending> appending_of(const Function& handler, VariableIndex dict);
 
+// Whether all that the handler does is `dict[first parameter] = second parameter`.
+bool only_assigns(const Function& handler, VariableIndex dict);
+
 // The parameter that the handler appends to `list`, if it does nothing else.
 std::optional<uint32_t> only_appends(const Function& handler, VariableIndex list);
 

@@ -56,6 +56,7 @@ class Router {
  private:
   std::optional<Choice> for_folds() const {
     if (auto lists = as_few_lists()) return lists;
+    if (auto entries = as_own_entries()) return entries;
     const auto may_hold = [&](VariableIndex variable) {
       return loop_.facts[variable].may_hold || !loop_.facts[variable].used_after;
     };
@@ -63,6 +64,20 @@ class Router {
     if (!log_.must_stay && !std::ranges::all_of(log_.variables, may_hold)) return std::nullopt;
     if (auto keyed = by_key()) return keyed;
     return through();
+  }
+
+  // As in `{key: f(value) for key, value in held.items()}`, where no two calls have one key.
+  std::optional<Choice> as_own_entries() const {
+    const VariableFacts& facts = loop_.facts[log_.variables[0]];
+    const Sink& sink = loop_.program.sinks[log_.sinks[0]];
+    if (log_.sinks.size() > 1 || log_.variables.size() > 1 || sink.fold != Fold::kLast ||
+        sink.keys != 1 || sink.operands != 1 || !facts.may_hold || facts.held ||
+        facts.value.kind() != Kind::kDict || !entries_of(facts.value).empty() ||
+        !only_assigns(handler_of(log_.sinks[0]), log_.variables[0])) {
+      return std::nullopt;
+    }
+    std::optional<LogRoute> route = layouts_.as_own_entries();
+    return route ? std::optional(Choice{std::move(*route)}) : std::nullopt;
   }
 
   // One row for each would be too large, and all the work on it would be in one place.

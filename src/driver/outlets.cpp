@@ -27,6 +27,9 @@ constexpr uint64_t kGroupsWorthAGuess = 1024;
 // times.
 constexpr uint64_t kTrialsInLimit = 32;
 constexpr uint64_t kSafetyOfForecast = 2;
+// A sieve's few records are cheap to regroup, so a fold that hardly shrinks them is given up soon.
+constexpr uint64_t kSiftedTrialsInLimit = 8;
+constexpr double kMostGroupsPerSifted = 0.25;
 
 bool has_sink(const Log& log, SinkIndex sink) {
   return std::ranges::count(log.sinks, sink) != 0;
@@ -130,7 +133,7 @@ bool Outlets::writes_rows() const {
   return std::ranges::any_of(outlets_, [](const Outlet& each) { return each.route.has_value(); });
 }
 
-void Outlets::configure(RoundArguments& arguments, uint64_t records) const {
+void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sifted) const {
   std::vector<SinkOptions>& options = arguments.inputs.sinks;
   for (const SinkIndex sink : plan_.limited) {
     if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = !plan_.filter});
@@ -139,10 +142,14 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records) const {
     for (const SinkIndex sink : outlet.log->sinks) {
       if (!outlet.is_limited) break;
       const uint64_t most = options[sink].most_rows = most_rows_of(*outlet.log);
-      if (!outlet.log->grows_steadily || outlet.route || outlet.leaders.count > 0 || records == 0)
-        continue;
-      options[sink].trial_rows = most / kTrialsInLimit;
-      options[sink].most_per_record = double(kSafetyOfForecast * most) / double(records);
+      if (outlet.route || outlet.leaders.count > 0) continue;
+      if (outlet.log->grows_steadily && records > 0) {
+        options[sink].trial_rows = most / kTrialsInLimit;
+        options[sink].most_per_record = double(kSafetyOfForecast * most) / double(records);
+      } else if (is_sifted && records > most) {
+        options[sink].trial_rows = most / kSiftedTrialsInLimit;
+        options[sink].most_per_record = kMostGroupsPerSifted;
+      }
     }
     if (outlet.leaders.count > 0) {
       SinkOptions& own = options[outlet.log->sinks[0]];

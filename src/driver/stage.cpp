@@ -105,7 +105,8 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     TableLink& table = sifted ? *sifted : table_;
     Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table, interpreter_,
                   context_.definitions, context_.receipt);
-    outlets.configure(rounds.arguments(), narrowing.keys == KeySet::all() ? table.rough_size() : 0);
+    outlets.configure(rounds.arguments(), narrowing.keys == KeySet::all() ? table.rough_size() : 0,
+                      sifted != nullptr);
     try {
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();

@@ -204,9 +204,9 @@ Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Ke
     const uint64_t bytes = bytes_of(waves[index]);
     co_await take(index, co_await compute(bytes, [plan, wave = std::move(waves[index])]() mutable {
                     const auto& [schema, cuts] = *plan;
-                    std::vector hands(cuts.size() + 1, RecordBatch::with_all_columns(schema));
-                    rows::deal(schema, open_all(schema, wave), cuts, hands);
-                    return hands;
+                    std::vector<RecordBatch> batches;
+                    std::ranges::transform(wave, std::back_inserter(batches), open);
+                    return rows::deal(schema, batches, cuts);
                   }));
   });
 }

@@ -1,1 +1,1 @@
-chunkwise_library(rows cw_base)
+chunkwise_library(rows cw_base absl::flat_hash_map)

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <utility>
 
-#include "base/error.h"
+#include "rows/scatter.h"
 
 namespace chunkwise::rows {
 namespace {
@@ -46,8 +46,7 @@ std::optional<Bytes> leading_text(std::string_view key) {
 
 class Router {
  public:
-  Router(const Schema& schema, const ColumnBatch& rows, std::span<const Key> cuts)
-      : schema_(schema), rows_(rows), cuts_(cuts) {
+  Router(const Schema& schema, std::span<const Key> cuts) : schema_(schema), cuts_(cuts) {
     const ColumnType type = schema.columns[schema.key.front()].type;
     if (type == ColumnType::kStr || type == ColumnType::kBytes) take_heads_from_texts();
     for (size_t i = 0; !stem_ && i < cuts.size(); ++i) {
@@ -57,8 +56,9 @@ class Router {
     heads_.resize(size_t{1} << std::bit_width(cuts.size()), UINT64_MAX);
   }
 
-  std::vector<uint32_t> route_all() {
-    std::vector<uint32_t> hands(rows_.size);
+  // `hands` has a zero for each row.
+  void route_all(ColumnBatch rows, std::span<uint32_t> hands) {
+    rows_ = std::move(rows);
     std::array<uint64_t, kRowsAtOnce> buffer{};
     for (size_t first = 0; first < hands.size(); first += kRowsAtOnce) {
       const auto heads = std::span(buffer).first(std::min(kRowsAtOnce, hands.size() - first));
@@ -69,7 +69,6 @@ class Router {
         if (hand < cuts_.size() && heads_[hand] == heads[i]) hand = route_tie(first + i, hand);
       }
     }
-    return hands;
   }
 
  private:
@@ -171,7 +170,7 @@ class Router {
   }
 
   const Schema& schema_;
-  const ColumnBatch& rows_;
+  ColumnBatch rows_;
   std::span<const Key> cuts_;
   std::vector<uint64_t> heads_;
   std::vector<uint64_t> seconds_;  // By cut, as are these:
@@ -251,36 +250,30 @@ std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, 
   return cuts;
 }
 
-void deal(const Schema& schema, const RecordBatch& rows, std::span<const Key> cuts,
-          std::span<RecordBatch> hands) {
-  CW_CHECK(hands.size() == cuts.size() + 1);
-  const ColumnBatch view = rows.view(schema);
-  if (cuts.empty()) return hands.front().append(view, 0, rows.size);
-  const std::vector<uint32_t> routes = Router(schema, view, cuts).route_all();
-  if (std::ranges::is_sorted(routes)) {
-    for (auto begin = routes.begin(), end = begin; begin != routes.end(); begin = end) {
-      end = std::upper_bound(begin, routes.end(), *begin);
-      hands[*begin].append(view, begin - routes.begin(), end - routes.begin());
+std::vector<RecordBatch> deal(const Schema& schema, std::span<const RecordBatch> batches,
+                              std::span<const Key> cuts) {
+  size_t rows = 0;
+  for (const RecordBatch& batch : batches) {
+    rows += batch.size;
+  }
+  std::vector<uint32_t> routes(rows);
+  if (!cuts.empty()) {
+    Router router(schema, cuts);
+    for (uint32_t* next = routes.data(); const RecordBatch& batch : batches) {
+      router.route_all(batch.view(schema), {std::exchange(next, next + batch.size), batch.size});
     }
-    return;
   }
-  std::vector<uint32_t> ends(hands.size());
-  for (const uint32_t hand : routes) {
-    ++ends[hand];
-  }
-  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), uint32_t{0});
-  std::vector<uint32_t> order(rows.size);
-  for (uint32_t row = 0; row < order.size(); ++row) {
-    order[ends[routes[row]]++] = row;
-  }
-  for (size_t hand = 0, begin = 0; hand < hands.size(); begin = ends[hand++]) {
-    const auto dealt = std::span(order).subspan(begin, ends[hand] - begin);
-    if (dealt.empty()) continue;
-    for (ColumnData& column : hands[hand].columns) {
-      column.append(view.columns[column.index], dealt);
+  if (!std::ranges::is_sorted(routes)) return scatter(schema, batches, routes, cuts.size() + 1);
+  std::vector hands(cuts.size() + 1, RecordBatch::with_all_columns(schema));
+  for (auto first = routes.begin(); const RecordBatch& batch : batches) {
+    const auto last = first + static_cast<ptrdiff_t>(batch.size);
+    for (auto begin = first, end = first; begin != last; begin = end) {
+      end = std::upper_bound(begin, last, *begin);
+      hands[*begin].append(batch.view(schema), begin - first, end - first);
     }
-    hands[hand].size += dealt.size();
+    first = last;
   }
+  return hands;
 }
 
 }  // namespace chunkwise::rows

@@ -30,8 +30,8 @@ Sample thin(Sample sample, size_t most);
 // leading key only if that value is over half a part, and never if `whole_keys`.
 std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, bool whole_keys);
 
-// Appends each row to `hands[i]`, where i cuts are at or below its key.
-void deal(const Schema& schema, const RecordBatch& rows, std::span<const Key> cuts,
-          std::span<RecordBatch> hands);
+// Hand i has the rows with i cuts at or below their keys, in their order. Batches have all columns.
+std::vector<RecordBatch> deal(const Schema& schema, std::span<const RecordBatch> batches,
+                              std::span<const Key> cuts);
 
 }  // namespace chunkwise::rows

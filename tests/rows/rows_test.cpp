@@ -86,8 +86,10 @@ TEST(Rows, AreDealtBetweenTheirCuts) {
     add_keys(sample, made.schema, made.rows, made.rows.byte_size());
     const bool whole_keys = seed % 2 == 0;
     const auto cuts = choose_cuts(made.schema, thin(sample, 200), 1 + seed % 20, whole_keys);
-    std::vector hands(cuts.size() + 1, RecordBatch::with_all_columns(made.schema));
-    deal(made.schema, made.rows, cuts, hands);
+    std::vector halves(2, RecordBatch::with_all_columns(made.schema));
+    halves[0].append(made.rows.view(made.schema), 0, made.rows.size / 2);
+    halves[1].append(made.rows.view(made.schema), made.rows.size / 2, made.rows.size);
+    const std::vector<RecordBatch> hands = deal(made.schema, halves, cuts);
     for (size_t i = 0; i < hands.size(); ++i) {
       ASSERT_FALSE(whole_keys && i > 0 && may_straddle(made.schema, cuts[i - 1]));
       Sample dealt;
@@ -98,6 +100,39 @@ TEST(Rows, AreDealtBetweenTheirCuts) {
       }
     }
     ASSERT_TRUE(made.by_key.empty());
+  }
+}
+
+TEST(Rows, KeepTheirFieldsWhenTheyAreDealt) {
+  const Schema schema{.columns = {{"key"}, {"text", ColumnType::kStr, true}}, .key = {0}};
+  for (const int64_t texts : {3, 5000}) {
+    const auto text_of = [&](int64_t key) { return std::to_string(key % texts); };
+    std::vector batches(3, RecordBatch::with_all_columns(schema));
+    for (int64_t i = 0; i < 3000; ++i) {
+      RecordBatch& batch = batches[i % 3];
+      const int64_t key = i * 7 % 3000;
+      batch.columns[0].append(key);
+      // Entries are shared, as they are in a piece's rows.
+      if (batch.size >= 2 && texts == 3) {
+        batch.columns[1].values += batch.columns[1].values.substr(4, 4);
+        batch.columns[1].nulls += '\0';
+      } else {
+        batch.columns[1].append(i < 3 ? Field() : Field(std::string_view(text_of(key))));
+      }
+      ++batch.size;
+    }
+    const std::vector cuts{make_key(schema, std::vector<Field>{int64_t{1000}})};
+    size_t rows = 0;
+    for (const RecordBatch& hand : deal(schema, batches, cuts)) {
+      hand.validate(schema);
+      for (size_t row = 0; row < hand.size; ++row, ++rows) {
+        const int64_t key = std::get<int64_t>(hand.columns[0].view().field(ColumnType::kInt, row));
+        const Field text = hand.columns[1].view().field(ColumnType::kStr, row);
+        const std::string expected = text_of(key);
+        ASSERT_EQ(text, key < 21 && key % 7 == 0 ? Field() : Field(std::string_view(expected)));
+      }
+    }
+    EXPECT_EQ(rows, 3000);
   }
 }
 
