@@ -5,6 +5,8 @@
 #include <cstring>
 #include <utility>
 
+#include "io/paging.h"
+
 namespace chunkwise {
 
 void BlockIndex::open(const Segment& segment, size_t block) {
@@ -23,8 +25,10 @@ void BlockIndex::open(const Segment& segment, size_t block) {
 void BlockIndex::load(size_t slot) {
   const size_t column =
       slot < kFirstKey ? schema().columns.size() + slot : schema().key[slot - kFirstKey];
+  const ColumnBlock& described = block().columns[column];
+  will_read(segment_->image()->bytes().substr(described.offset, described.size));
   parts_.resize(kFirstKey + schema().key.size());
-  parts_[slot] = {segment_->column_bytes(number_, column).data(), block().columns[column], size()};
+  parts_[slot] = {segment_->column_bytes(number_, column).data(), described, size()};
   loaded_ |= 1U << slot;
 }
 

@@ -4,10 +4,12 @@
 
 #include <array>
 #include <numeric>
+#include <utility>
 
 #include "base/decimal_word.h"
 #include "base/error.h"
 #include "base/vector_clones.h"
+#include "io/paging.h"
 
 namespace chunkwise {
 namespace {
@@ -49,6 +51,7 @@ void ColumnReader::open(const Segment& segment, size_t block, ColumnIndex index,
 
   block_ = nullptr;
   segment.prefetch_next_column(block, index);
+  if (!absent) read_ahead(segment, block, index);
   const char* bytes = absent ? reinterpret_cast<const char*>(kEmptyEntry.data())
                              : segment.column_bytes(block, index).data();
   records_ = segment.blocks()[block].records;
@@ -59,6 +62,24 @@ void ColumnReader::open(const Segment& segment, size_t block, ColumnIndex index,
   nullable_ = column.nullable;
   if (wanted->compressed_bytes != 0) decompress(*wanted);
   block_ = wanted;
+}
+
+// Asks the disk for one block, or from the second in a row, for a stretch of the column.
+void ColumnReader::read_ahead(const Segment& segment, size_t block, ColumnIndex index) {
+  constexpr ptrdiff_t kStretchBytes = 1 << 20;
+  const char* const image = segment.image()->bytes().data();
+  const ColumnBlock& wanted = segment.blocks()[block].columns[index];
+  const char* const begin = image + wanted.offset;
+  const char* end = begin + wanted.size;
+  if (std::exchange(last_end_, end) != begin) {
+    asked_end_ = begin;
+  } else {
+    const ColumnBlock& last = segment.blocks().back().columns[index];
+    const ptrdiff_t left = image + last.offset + last.size - end;
+    if (asked_end_ - end >= std::min(left, kStretchBytes / 2)) return;
+    end += std::min(left, kStretchBytes);
+  }
+  will_read({std::exchange(asked_end_, end), end});
 }
 
 void ColumnReader::decompress(const ColumnBlock& block) {

@@ -38,11 +38,14 @@ class ColumnReader {
   bool sorted_dictionary() const { return block_->sorted_dictionary; }
 
  private:
+  void read_ahead(const Segment& segment, size_t block, ColumnIndex index);
   void decompress(const ColumnBlock& block);
 
   void write_decimals();
 
   const ColumnBlock* block_ = nullptr;
+  const char* last_end_ = nullptr;   // Of the last block's bytes.
+  const char* asked_end_ = nullptr;  // Of those that the disk has been asked for.
   size_t value_width_ = 0;
   size_t records_ = 0;
   bool nullable_ = false;
