@@ -16,11 +16,11 @@ using Clock = std::chrono::steady_clock;
 
 // A new thread is taken to have done so, since its files may well be cold.
 bool has_used_disk_lately() {
-  constexpr auto kLately = 10s;
+  constexpr auto kLately = 500ms;
   constexpr auto kCheckInterval = 1ms;
   const Clock::time_point now = Clock::now();
   thread_local Clock::time_point checked;
-  thread_local Clock::time_point used = now - kLately + 1s;
+  thread_local Clock::time_point used = now;
   thread_local long blocks = 0;
   if (rusage usage{}; now - checked > kCheckInterval && getrusage(RUSAGE_THREAD, &usage) == 0) {
     checked = now;

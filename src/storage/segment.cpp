@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/decimal_word.h"
+#include "io/paging.h"
 #include "storage/column_reader.h"
 #include "storage/splice.h"
 
@@ -33,8 +34,10 @@ std::string_view checked_footer(const Image& image) {
   SegmentTrailer trailer;
   require(size >= sizeof trailer, "it is too short");
   size -= sizeof trailer;
+  will_read(image.bytes().substr(size));
   std::memcpy(&trailer, image.read(size, sizeof trailer).data(), sizeof trailer);
   require(trailer.magic == kSegmentMagic && trailer.footer_size <= size, "no trailer");
+  will_read(image.bytes().substr(size - trailer.footer_size));
   const std::string_view footer = image.read(size - trailer.footer_size, trailer.footer_size);
   require(checksum(footer, trailer.format) == trailer.footer_checksum, "its footer's checksum");
   if (trailer.format != kSegmentFormat) {
