@@ -40,7 +40,8 @@ def until_a_guessed_fifth(rows, work):
 
 
 def rows_cut_at(start_cluster, *cuts):
-    db = start_cluster(1, cut_ranges="false", job_memory_bytes=200 << 20).connect()
+    # With fewer workers than ranges, one piece would take two and stop at the break by itself.
+    db = start_cluster(1, workers=4, cut_ranges="false", job_memory_bytes=200 << 20).connect()
     table = db.create_table("rows", {"id": "int", "n": "int"}, "id")
     sample = [{"id": cut} for cut in (0, *cuts)]
     assert table.presplit(sample, total_bytes=1 << 60) == len(sample)
