@@ -91,7 +91,9 @@ struct JobService::Parts {
     }
     CW_PROBE("jobs.started_again");
     spdlog::info("starting job {} again: {}", point.progress->job, what);
-    // Meanwhile the heartbeats may name the node, so that the next attempt does without it.
+    // The next attempt does without the node, even if it is in another cell and the heartbeats have
+    // yet to name it.
+    if (const NodeId node = exchange::node_lost_in(what)) context.peers.lost(node);
     co_await context.env.sleep(earlier_losses * context.settings.silence_limit);
   }
 

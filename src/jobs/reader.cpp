@@ -227,6 +227,8 @@ Assignments Reader::plan(const Order& order, const std::vector<KeyInterval>& gap
   const KeySet& keys = order.share.keys;
   if (const auto& table = order.round->source.table) {
     return assign(*table, gaps, keys, [&](NodeId holder) {
+      // Its head has come back without its keys, so it is worth asking whether it is there.
+      if (!avoid.empty()) context_.peers.check(holder, Time{});
       const NodeInfo* info = layout_with_table().node(holder);
       return info == nullptr ? NodeId{} : choose_head(info->cell, avoid);
     });
