@@ -1,6 +1,7 @@
 // A load reads its files twice, each time on several threads: to survey them, and to send them.
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
@@ -23,6 +24,9 @@ constexpr size_t kMostWriteBytes = 16 << 20;
 constexpr size_t kMostWriteRecords = 400'000;
 constexpr size_t kMostWriteFields = 4'000'000;
 constexpr uint32_t kMostThreads = 12;
+// Small blocks keep all threads busy, and large pages make few segments.
+constexpr size_t kSmallBlockBytes = 4 << 20;
+constexpr size_t kLargestPageBytes = 16 << 20;
 constexpr size_t kMostKeysCompared = 2'000'000;
 
 std::string describe(const std::vector<Column>& columns) {
@@ -36,7 +40,8 @@ std::string describe(const std::vector<Column>& columns) {
 
 // Runs `work` on each block of each file, on several threads, and `take` on the results in order.
 template <class Work, class Take>
-void map_blocks(std::vector<SurveyedFile>& files, const Work& work, const Take& take) {
+void map_blocks(std::vector<SurveyedFile>& files, size_t block_bytes, const Work& work,
+                const Take& take) {
   using Value = std::invoke_result_t<Work, size_t, const TextBlock&, uint64_t>;
   std::deque<std::pair<size_t, std::future<Value>>> running;
   const auto take_oldest = [&] {
@@ -46,7 +51,7 @@ void map_blocks(std::vector<SurveyedFile>& files, const Work& work, const Take& 
   uint64_t number = 0;
   for (size_t index = 0; index < files.size(); ++index) {
     const RowFile& file = files[index].rows;
-    file.for_each_block([&](TextBlock block) {
+    file.for_each_block(block_bytes, [&](TextBlock block) {
       if (running.size() >= std::min(usable_cores() + 1, kMostThreads)) take_oldest();
       running.emplace_back(index, std::async(std::launch::async,
                                              [&, index, at = number++, block = std::move(block)] {
@@ -140,7 +145,7 @@ class Loader {
       files_.push_back({RowFile(path, options_, in_header, names_)});
     }
     map_blocks(
-        files_,
+        files_, kSmallBlockBytes,
         [&](size_t file, const TextBlock& block, uint64_t /*number*/) {
           Survey survey{.lines = block.lines, .bytes = block.text.size(), .key = key_};
           survey.left_out = files_[file].rows.read(
@@ -242,8 +247,9 @@ class Loader {
     for (size_t file = 0; file < files_.size(); ++file) {
       const RowFile& rows = files_[file].rows;
       try {
-        rows.for_each_block(
-            [&](const TextBlock& block) { rows.read(block, adder(file, records)); });
+        rows.for_each_block(kSmallBlockBytes, [&](const TextBlock& block) {
+          rows.read(block, adder(file, records));
+        });
       } catch (const Error& error) {
         throw rows.blame(error);
       }
@@ -263,12 +269,15 @@ class Loader {
       capture([&] { client_->post(load_path("abandon"), Json::object()); });
     };
     uint64_t pages = 0;
-    map_blocks(files_, std::bind_front(&Loader::stage, this), [&](SurveyedFile&, SentPage page) {
-      ++pages;
-      count(std::move(page));
-      bar_.show(fmt::format("loading: {} records", sent_),
-                static_cast<double>(sent_) / static_cast<double>(rows_));
-    });
+    const size_t page_bytes =
+        std::clamp<size_t>(bytes_ / (2 * kMostThreads), kSmallBlockBytes, kLargestPageBytes);
+    map_blocks(files_, page_bytes, std::bind_front(&Loader::stage, this),
+               [&](SurveyedFile&, SentPage page) {
+                 ++pages;
+                 count(std::move(page));
+                 bar_.show(fmt::format("loading: {} records", sent_),
+                           static_cast<double>(sent_) / static_cast<double>(rows_));
+               });
     std::move(abandon).Cancel();
     return client_->commit(load_path("commit", fmt::format("&pages={}", pages)));
   }
@@ -304,17 +313,18 @@ class Loader {
 
   void count(SentPage page) {
     sent_ += page.records;
-    key_hashes_.insert(key_hashes_.end(), page.key_hashes.begin(), page.key_hashes.end());
-    comparing_keys_ = key_hashes_.size() < kMostKeysCompared;
+    const size_t count = std::min(page.key_hashes.size(), kMostKeysCompared - keys_compared_);
+    key_hashes_.reserve(std::min(rows_, kMostKeysCompared));
+    key_hashes_.insert(page.key_hashes.data(), page.key_hashes.data() + count);
+    keys_compared_ += count;
+    comparing_keys_ = keys_compared_ < kMostKeysCompared;
   }
 
   void note_repeated_keys() {
-    key_hashes_.resize(std::min(key_hashes_.size(), kMostKeysCompared));
-    std::ranges::sort(key_hashes_);
-    const size_t repeats = std::ranges::unique(key_hashes_).size();
+    const size_t repeats = keys_compared_ - key_hashes_.size();
     if (repeats == 0) return;
     note(fmt::format("{} of {}{} records have the key ({}) of an earlier one, and replace it",
-                     repeats, key_hashes_.size() < sent_ ? "the first " : "", key_hashes_.size(),
+                     repeats, keys_compared_ < sent_ ? "the first " : "", keys_compared_,
                      fmt::join(key_, ", ")));
   }
 
@@ -334,7 +344,8 @@ class Loader {
   uint64_t rows_ = 0;
   uint64_t bytes_ = 0;
   uint64_t sent_ = 0;
-  std::vector<uint64_t> key_hashes_;
+  absl::flat_hash_set<uint64_t> key_hashes_;
+  size_t keys_compared_ = 0;
   std::atomic<bool> comparing_keys_ = true;
   uint64_t load_id_ = secure_random_number() | 1;
   ProgressLine bar_;

@@ -14,7 +14,6 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kStartBytes = 256 << 10;
-constexpr size_t kBlockBytes = 16 << 20;
 constexpr size_t kBlockLines = 400'000;
 constexpr size_t kMostRowBytes = 48 << 20;
 
@@ -29,6 +28,15 @@ bool is_totals_label(std::string_view text) {
 
 bool is_blank(std::string_view field) {
   return trim(field).empty();
+}
+
+// One thread reads the file for all the others. std::count does not use vector instructions well.
+size_t count_of(char wanted, std::string_view text) {
+  size_t count = 0;
+  for (size_t at = text.find(wanted); at != text.npos; at = text.find(wanted, at + 1)) {
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace
@@ -91,7 +99,7 @@ std::vector<std::string> RowFile::renamed() const {
   return changes;
 }
 
-void RowFile::for_each_block(const std::function<void(TextBlock)>& take) const {
+void RowFile::for_each_block(size_t block_bytes, const std::function<void(TextBlock)>& take) const {
   TextFile file(path_, options_.encoding);
   const char newline = header_.dialect.newline;
   Bytes text;
@@ -99,18 +107,19 @@ void RowFile::for_each_block(const std::function<void(TextBlock)>& take) const {
   size_t lines = 0;
   for (bool more = true; more;) {
     const size_t before = text.size();
+    text.reserve(block_bytes + block_bytes / 4);
     try {
       more = file.read(text);
     } catch (const Error& error) {
       throw blame(error);
     }
-    lines += std::count(text.begin() + static_cast<ptrdiff_t>(before), text.end(), newline);
-    if (more && text.size() < kBlockBytes && lines < kBlockLines) continue;
+    lines += count_of(newline, std::string_view(text).substr(before));
+    if (more && text.size() < block_bytes && lines < kBlockLines) continue;
     const size_t end = more ? end_of_block(text) : text.size();
     if (end == 0) continue;
     Bytes rest = text.substr(end);
     text.resize(end);
-    const size_t taken = lines - std::ranges::count(rest, newline);
+    const size_t taken = lines - count_of(newline, rest);
     take({std::exchange(text, std::move(rest)), line, taken + (more ? 0 : 1)});
     line += taken;
     lines -= taken;
@@ -121,7 +130,7 @@ void RowFile::for_each_block(const std::function<void(TextBlock)>& take) const {
 size_t RowFile::end_of_block(std::string_view text) const {
   if (format_ == Format::kJsonArray) return 0;
   const bool quoting = format_ == Format::kDelimited;
-  bool quoted = quoting && std::ranges::count(text, '"') % 2 != 0;
+  bool quoted = quoting && count_of('"', text) % 2 != 0;
   for (size_t end = text.size(); end > 0; --end) {
     if (text[end - 1] == header_.dialect.newline && !quoted) return end;
     if (quoting && text[end - 1] == '"') quoted = !quoted;

@@ -28,7 +28,7 @@ class RowFile {
   // The headers that have other names in the table.
   std::vector<std::string> renamed() const;
 
-  void for_each_block(const std::function<void(TextBlock)>& take) const;
+  void for_each_block(size_t block_bytes, const std::function<void(TextBlock)>& take) const;
   // Cells have their names in the table. Returns how many rows it left out: totals, and headers
   // that come again.
   uint64_t read(const TextBlock& block, const LineSink& sink) const;
