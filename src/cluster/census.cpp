@@ -38,6 +38,12 @@ bool Census::holds(const NodeInfo& node, RangeId range) const {
   return find(node, range) != nullptr;
 }
 
+bool Census::is_presumed_to_hold(const NodeInfo& node, const Range& range) const {
+  const NodeReport* latest = report(node);
+  return holds(node, range.id) ||
+         (latest != nullptr && latest->epoch < range.version && latest->has_all);
+}
+
 std::optional<uint64_t> Census::bytes(const Layout& layout, const Range& range) const {
   std::optional<uint64_t> bytes;
   for (const Holder& holder : range.holders) {

@@ -38,8 +38,9 @@ struct NodeReport {
   // Ranges that `synced` leaves out, because they are missing or parked, with their own epochs.
   std::map<RangeId, Epoch> behind;
   Vouched chunks;
+  bool has_all = false;  // Every range that the view gives it is in `replicas`.
 
-  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind, chunks)
+  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind, chunks, has_all)
 };
 
 class Census {
@@ -58,6 +59,9 @@ class Census {
   const ReplicaReport* find(const NodeInfo& node, RangeId range) const;
   // Whether the node has reported a whole copy of the range.
   bool holds(const NodeInfo& node, RangeId range) const;
+  // The same, but a report that is older than the range counts if the node then lacked nothing:
+  // splits and merges keep copies whole, and a move follows its copying.
+  bool is_presumed_to_hold(const NodeInfo& node, const Range& range) const;
   // The largest size that a holder has reported since the table's last load. None if none has.
   std::optional<uint64_t> bytes(const Layout& layout, const Range& range) const;
 

@@ -262,7 +262,8 @@ void ReplicaHost::note_read(TableId table, const KeyInterval& keys, Duration tim
 
 NodeReport ReplicaHost::report() const {
   NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), disk_failing_};
-  for (const Range* range : view_.layout().ranges_on(view_.self())) {
+  const std::vector<const Range*> given = view_.layout().ranges_on(view_.self());
+  for (const Range* range : given) {
     const bool whole = missing(range->table, range->keys).empty();
     if (whole && !range->parked_after) {
       report.synced = std::min(report.synced, synced(*range, {}));
@@ -281,6 +282,7 @@ NodeReport ReplicaHost::report() const {
       report.replicas.push_back({range->id, bytes, read == read_seconds_.end() ? 0 : read->second});
     }
   }
+  report.has_all = report.replicas.size() == given.size();
   for (const auto& [id, reservation] : reservations_) {
     const Range* range = view_.layout().range(id);
     if (range == nullptr || range->parked_after || env_.now() > reservation.holds_until) continue;

@@ -60,6 +60,9 @@ Task<> Snapshots::renew(Time deadline) {
       CW_PROBE("cluster.lease_renewed");
       co_return;
     }
+    if (result.error().code() == ErrorCode::kOutcomeUnknown) {
+      throw Error(ErrorCode::kUnavailable, "the commit log is not available: {}", log_.trouble());
+    }
     if (result.error().code() != ErrorCode::kSnapshotExpired) {
       throw Error(ErrorCode::kUnavailable, "{}", result.error().what());
     }

@@ -31,9 +31,13 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
     auto staged = co_await attempt(client_.submit(std::move(command), deadline));
     if (staged) co_return;
     const ErrorCode code = staged.error().code();
-    if (code == ErrorCode::kOutcomeUnknown ||
-        (code == ErrorCode::kStale && env_.now() >= deadline)) {
-      // Staging writes nothing that anybody can see.
+    if (code == ErrorCode::kOutcomeUnknown) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the commit log did not take page {} in time. The load has written nothing so "
+                  "far, and the page may be sent again",
+                  page);
+    }
+    if (code == ErrorCode::kStale && env_.now() >= deadline) {
       throw Error(ErrorCode::kUnavailable, "{}", staged.error().what());
     }
     if (code != ErrorCode::kStale) staged.take();

@@ -16,7 +16,7 @@ const Layout& CopyCounter::layout_of_leader() const {
 size_t CopyCounter::whole_copies(const Range& range, NodeId except) const {
   return std::ranges::count_if(range.holders, [&](const Holder& holder) {
     return holder.node != except && !store_.view().is_suspect(holder.node) &&
-           store_.census().holds(*store_.leader_layout().node(holder.node), range.id);
+           store_.census().is_presumed_to_hold(*store_.leader_layout().node(holder.node), range);
   });
 }
 

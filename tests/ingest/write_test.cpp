@@ -52,6 +52,28 @@ TEST_F(Writes, ALargeCellIsOfferedThemAndItsHoldersVouchForThem) {
   EXPECT_EQ(sent(KeepChunks::kMethod), 0);
 }
 
+TEST_F(Writes, ASplitLeavesNoRangeShortOfCopiesButALostDiskDoes) {
+  start(3);
+  create_table();
+  write(0, {{1, 1}, {9, 9}});
+  simulator.run_for(2s);
+  const auto split_and_count = [&](int64_t cut) {
+    const Range range = layout().range_at(table, key(cut));
+    on(0, [&](StoreNode& store, Time deadline) {
+      return store.client().submit(SplitRange{range.id, range.version, {key(cut)}}, deadline);
+    });
+    return std::ranges::count_if(layout().nodes(), [&](const auto& each) {
+      return node(0).census().is_presumed_to_hold(each.second, layout().range_at(table, key(cut)));
+    });
+  };
+  EXPECT_EQ(split_and_count(5), 3);
+  machine(2).crash();
+  machine(2).restore_disk({});
+  machine(2).start();
+  simulator.run_on(machine(2), node(2).ready());
+  EXPECT_EQ(split_and_count(7), 2);
+}
+
 TEST_F(Writes, ARetryOnAnotherNodeAppliesOnce) {
   start(3);
   create_table();
