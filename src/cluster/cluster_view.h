@@ -17,7 +17,7 @@ inline constexpr size_t kSmallCell = 8;
 struct Health {
   std::set<NodeId> suspects;
   std::optional<CellId> late_cell;  // One whose delivery is falling behind the log.
-  std::set<NodeId> relieved;        // They were too slow as relays.
+  std::set<NodeId> relieved;        // They were slow or silent as relays.
 
   CW_FIELDS(suspects, late_cell, relieved)
 };

@@ -42,6 +42,9 @@ void RelayWatch::judge(const Layout& layout, const Census& census, const std::se
   std::erase_if(relieved_, [&](NodeId node) { return layout.node(node) == nullptr; });
   std::erase_if(last_relief_,
                 [&](const auto& last) { return now - last.second > kBetweenReliefs; });
+  for (const NodeId suspect : suspects) {
+    keep_out(*layout.node(suspect), layout);
+  }
   const std::vector<CellId> slow = slow_.late_cells(layout, suspects, now);
   const bool are_few = slow.size() <= 1 + layout.cells().size() / kFewCells;
   if (are_few && now - started_ > kSettling) {
@@ -56,6 +59,20 @@ void RelayWatch::judge(const Layout& layout, const Census& census, const std::se
   }
 }
 
+// A relay that comes back has its own catching up to do, and would take over from one that works.
+void RelayWatch::keep_out(const NodeInfo& node, const Layout& layout) {
+  const std::vector<NodeId>& nodes = layout.cells().at(node.cell);
+  if (nodes.size() > kSmallCell && !has_relieved_many(nodes) &&
+      view_.layout().cells().contains(node.cell) && node.id >= view_.monitor_of(node.cell)) {
+    relieved_.insert(node.id);
+  }
+}
+
+bool RelayWatch::has_relieved_many(const std::vector<NodeId>& nodes) const {
+  const auto is_relieved = [&](NodeId node) { return relieved_.contains(node); };
+  return std::ranges::count_if(nodes, is_relieved) >= std::ssize(nodes) / 4;
+}
+
 void RelayWatch::relieve(CellId cell, const std::vector<NodeId>& nodes, const Census& census,
                          Time now) {
   if (nodes.size() <= kSmallCell || last_relief_.contains(cell) ||
@@ -65,8 +82,7 @@ void RelayWatch::relieve(CellId cell, const std::vector<NodeId>& nodes, const Ce
   // The nodes leave a silent one by themselves.
   const NodeId relay = view_.monitor_of(cell);
   if (!relay || census.silence(relay, now) > 3 * settings_.heartbeat_interval) return;
-  const auto is_relieved = [&](NodeId node) { return relieved_.contains(node); };
-  if (std::ranges::count_if(nodes, is_relieved) >= std::ssize(nodes) / 4) {
+  if (has_relieved_many(nodes)) {
     std::erase_if(relieved_, [&](NodeId node) { return std::ranges::binary_search(nodes, node); });
   }
   CW_PROBE("cluster.relay_relieved");

@@ -24,6 +24,8 @@ class RelayWatch {
   const std::set<NodeId>& relieved() const { return relieved_; }
 
  private:
+  void keep_out(const NodeInfo& node, const Layout& layout);
+  bool has_relieved_many(const std::vector<NodeId>& nodes) const;
   void relieve(CellId cell, const std::vector<NodeId>& nodes, const Census& census, Time now);
 
   const ClusterView& view_;

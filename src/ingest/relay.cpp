@@ -9,6 +9,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxRounds = 1024;
+constexpr uint64_t kFarBehind = 50;  // Epochs.
 constexpr size_t kFewCells = 2;
 constexpr Duration kFeedWait = 500ms;
 constexpr Duration kLinger = 1s;
@@ -42,6 +43,7 @@ Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, Offers& offers,
 
 Task<Pull::Reply> Relay::on_pull(Pull pull) {
   if (!position_) restart();
+  furthest_puller_ = std::max(furthest_puller_, pull.after);
   ++open_pulls_;
   const absl::Cleanup close = [this] {
     --open_pulls_;
@@ -103,6 +105,12 @@ Task<> Relay::follow_forever() {
       failing_ = false;
       co_await wanted_.wait();
       continue;
+    }
+    // It has been away, and its cell has gone on without it.
+    if (furthest_puller_.value > position_.value + kFarBehind) {
+      CW_PROBE("ingest.relay_skipped_ahead");
+      restart();
+      position_ = furthest_puller_;
     }
     std::optional<Feed> spared;
     if (busy && view_.layout().cells().size() > kFewCells) {

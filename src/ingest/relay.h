@@ -69,6 +69,7 @@ class Relay {
   std::deque<Round> rounds_;
   uint64_t cached_bytes_ = 0;
   Epoch position_;
+  Epoch furthest_puller_;
   bool failing_ = false;
   WaitList progressed_;
 

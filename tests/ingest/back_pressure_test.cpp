@@ -125,6 +125,32 @@ TEST_F(BackPressure, ASlowRelayOfALargeCellIsRelieved) {
   expect_writes_unhindered();
 }
 
+TEST_F(BackPressure, ALargeCellKeepsTheRelayThatTookOver) {
+  start(10);
+  machine(9).pause();
+  simulator.run_for(5s);
+  machine(9).resume();
+  simulator.run_for(10s);
+  EXPECT_TRUE(node(1).view().suspects().empty());
+  EXPECT_EQ(node(1).view().monitor_of(node(1).view().cell()), id_of(8));
+}
+
+TEST_F(BackPressure, ARelayThatComesBackFarBehindKeepsNoReaderWaiting) {
+  keys_written = 5;
+  start_with_slow_delivery(5);
+  const Range range = layout().as_change().ranges.front();
+  const size_t reader = index_of(std::ranges::min(range.nodes()));
+  machine(4).pause();
+  offer(30, 20s, {0, 1, 2, 3});
+  machine(4).resume();
+  for (int turn = 0; turn < 40; ++turn) {
+    offer(30, 300ms, {0, 1, 2, 3});
+    simulator.spawn_on(machine(reader), read_newest(reader, range.keys));
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return read_waits.size() == 40; }, 1min));
+  EXPECT_LT(std::ranges::max(read_waits) / 1ms, 500);
+}
+
 TEST_F(BackPressure, ADeadRelaySlowsNoWrite) {
   start_with_slow_delivery(5);
   offer(20, 2s, {0, 1, 2, 3});
