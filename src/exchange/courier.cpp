@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/probe.h"
+#include "cluster/seats.h"
 
 namespace chunkwise::exchange {
 
@@ -28,8 +29,8 @@ NodeId Courier::counterpart(NodeId node, CellId cell) const {
   const size_t seat = std::ranges::lower_bound(own, node) - own.begin();
   const std::vector<NodeId>& nodes = layout.cells().at(cell);
   NodeId last_resort;
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    const NodeId other = nodes[(seat + i) % nodes.size()];
+  for (size_t i = 0; i <= nodes.size(); ++i) {
+    const NodeId other = nodes[seat_to_try(seat, i, nodes.size())];
     if (seems_down(other)) continue;
     if (!view_.is_spared(*layout.node(other))) return other;
     last_resort = other;

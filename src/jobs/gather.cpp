@@ -13,7 +13,7 @@ constexpr Duration kLongestBackoff = 200ms;
 constexpr int kSlowFactor = 3;
 constexpr Duration kSlowMargin = 100ms;
 // And it is late when it has taken this much longer, which is about what moving its share costs.
-constexpr double kLateFactor = 1.2;
+constexpr double kLateFactor = 1.35;
 constexpr Duration kLateMargin = 15ms;
 // Among fewer nodes, the middle one says too little of the others.
 constexpr size_t kCrowd = 6;

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kShunTime = 3s;
 // By then the cluster's own heartbeats have taken over.
 constexpr Duration kPingTime = 10s;
+// Other heads keep a queue full, so a report fades more slowly than its work is done.
+constexpr double kBacklogFading = 0.1;
 constexpr double kHedgesPerRequest = 0.02;
 constexpr double kMostSavedHedges = 4;
 
@@ -66,7 +68,8 @@ std::vector<NodeId> Peers::silent() const {
 std::map<NodeId, double> Peers::backlogs() const {
   std::map<NodeId, double> backlogs;
   for (const auto& [node, peer] : peers_) {
-    const double left = peer.backlog_seconds - to_seconds(env_.now() - peer.reported);
+    const double left =
+        peer.backlog_seconds - kBacklogFading * to_seconds(env_.now() - peer.reported);
     if (left > 0) backlogs[node] = left;
   }
   return backlogs;

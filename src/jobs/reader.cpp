@@ -1,6 +1,7 @@
 #include "jobs/reader.h"
 
 #include "base/probe.h"
+#include "cluster/seats.h"
 #include "jobs/pages.h"
 #include "storage/scanner.h"
 
@@ -259,8 +260,8 @@ NodeId Reader::choose_head(CellId cell, const std::set<NodeId>& avoid) const {
   };
   if (std::ranges::count(nodes, view.self()) > 0 && is_fit(view.self())) return view.self();
   NodeId last_resort;
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    const NodeId node = nodes[(lot_ + i) % nodes.size()];
+  for (size_t i = 0; i <= nodes.size(); ++i) {
+    const NodeId node = nodes[seat_to_try(lot_, i, nodes.size())];
     if (avoid.contains(node) || context_.peers.is_down(node)) continue;
     if (is_fit(node)) return node;
     last_resort = node;
