@@ -142,6 +142,21 @@ def rings(txns, floor, k):
 # Regrouping
 
 
+def triangles(txns, floor, k):
+    """How many sets of three accounts all pay or are paid by each other, and the first k found."""
+    near = defaultdict(set)
+    for t in txns:
+        if t.amount_usd >= floor and t.account != t.counterparty:
+            near[t.account].add(t.counterparty)
+            near[t.counterparty].add(t.account)
+    found = []
+    for a, others in near.items():
+        for b in others:
+            if a < b:
+                found.extend((a, b, c) for c in others & near[b] if b < c)
+    return len(found), found[:k]
+
+
 def merchant_bursts(txns, window, limit, k):
     """A rule for each merchant, on its declined payments in time order."""
     declined = defaultdict(list)
@@ -262,6 +277,7 @@ LARGE = [
     (communities, lambda n: dict(floor=150.0, rounds=3, k=10)),
     (spread_lowest_label, lambda n: dict(floor=150.0, rounds=3, k=10)),
     (rings, lambda n: dict(floor=600.0, k=10)),
+    (triangles, lambda n: dict(floor=60.0, k=10)),
     (merchant_bursts, lambda n: dict(window=14 * 86_400, limit=2, k=20)),
     (merchant_jumps, lambda n: dict(floor=40.0, factor=3.0)),
     (shared_devices, lambda n: dict(least=2, k=20)),

@@ -89,7 +89,9 @@ try:
 except Exception as error:
     see(repr(error))
 {chr(10).join(r.sample(AFTER, 3))}
-return out""".replace("see(", "out.append(")
+return out""".replace(
+        "see(", "out.append("
+    )
     return f"from collections import Counter, defaultdict, deque\ndef job(txns):\n{indent(job)}\n"
 
 

@@ -68,7 +68,9 @@ def test_graph_and_regrouping_jobs_are_exact_across_cells(start_cluster):
         parameters = draw(dataset.accounts)
         run = table.submit(job, parameters)
         assert identical(run.result(), job(records, **parameters)), job.__name__
-        assert "sequential" not in {each["mode"] for each in run.receipt["passes"]}, job.__name__
+        ways = [(each["mode"], each["engine"]) for each in run.receipt["passes"]]
+        first = "partly" if job is large_jobs.rings else "parallel"
+        assert ways == [(first, "native")] + [("parallel", "native")] * len(ways[1:]), job.__name__
     assert probe(cluster, "exchange.two_hops") > 0
     assert probe(cluster, "jobs.started_again") == 0
 
