@@ -175,9 +175,10 @@ std::vector<py::object> LookAhead::keys_like(py::handle key, const py::dict& kno
   Batch batch(
       key, known,
       std::clamp<uint64_t>(earned - std::min(earned, guesses_), kLeastGuesses, kLargestBatch));
-  credit_ += kCreditPerTrip;
+  const int64_t allowed = credit_ += kCreditPerTrip;
   add_from_containers(batch);
   if (batch.size() < kLeastGuesses) add_from_values(batch, known);
+  effort_ += allowed - credit_;
   guesses_ += batch.size();
   if (!first_key_) first_key_ = py::reinterpret_borrow<py::object>(key);
   std::vector<py::object> keys = batch.take();

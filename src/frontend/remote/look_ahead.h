@@ -33,6 +33,9 @@ class LookAhead {
   // `key`, and then others of its type that are not in `known`.
   std::vector<py::object> keys_like(py::handle key, const py::dict& known);
 
+  // How many items it has looked at since this was last asked.
+  uint64_t take_effort() { return std::exchange(effort_, 0); }
+
   // `index`, and then others below `size` that are not in `known`: more of them each time that a
   // miss comes soon after the last batch.
   std::vector<py::object> indexes_near(py::handle index, uint64_t size, const py::dict& known);
@@ -48,6 +51,7 @@ class LookAhead {
 
   // It keeps keys and no values, whose reference counts must show who else holds them.
   int64_t credit_ = 0;
+  uint64_t effort_ = 0;
   uint64_t lookups_ = 0;
   uint64_t guesses_ = 0;
   py::object first_key_;

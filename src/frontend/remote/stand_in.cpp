@@ -17,6 +17,9 @@ namespace {
 // So that a few lookups never bring a whole collection over.
 constexpr uint64_t kFreeTrips = 8;
 
+// Looking at this many items for a guess takes as long as filling one entry.
+constexpr uint64_t kSearchedPerEntry = 2;
+
 py::handle absent() {
   static const py::handle mark = for_ever(py::list());
   return mark;
@@ -157,7 +160,8 @@ void StandIn::prefetch(py::handle keys) {
 
 // Fetches are paid for until they have cost what filling would have: at most twice the best.
 bool StandIn::fetch(std::span<const py::object> keys) {
-  spent_ += Remote::kTripCost + 2 * keys.size();
+  spent_ += Remote::kTripCost + (2 + remote_->weight_of_entry()) * keys.size() +
+            ahead_.take_effort() / kSearchedPerEntry;
   const bool worthwhile = ++trips_ <= kFreeTrips || spent_ < remote_->fill_cost();
   const auto values = worthwhile ? std::shared_ptr(remote_)->fetch(keys) : std::nullopt;
   if (!values) {
