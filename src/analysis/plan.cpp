@@ -10,6 +10,7 @@
 #include "analysis/narrow.h"
 #include "analysis/normalize.h"
 #include "analysis/prefetch.h"
+#include "analysis/resets.h"
 #include "analysis/settled.h"
 #include "analysis/sides.h"
 #include "analysis/stages.h"
@@ -255,6 +256,7 @@ Plan plan_loop(const LoweredLoop& lowered) {
     plan = plan_normalised(loop, {});
   }
   if (plan.mode == Mode::kSequential || plan.filter) return plan;
+  mark_reset_carry(plan);
   if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
     Plan joined = plan_normalised(loop, {});
     std::ranges::move(uploads, std::inserter(joined.prefetches, joined.prefetches.begin()));

@@ -102,3 +102,37 @@ def test_state_that_does_neither_is_reported_as_partly_parallel():
         state[t.k] = (state.get(t.k, 0) * 31 + t.cents) % 1_000_003
         n += state[t.k] % 2"""
     assert run_body(body).modes == {"partly"}
+
+
+STREAK = """
+    def job(txns):
+        run, longest, previous = 0, 0, {start}
+        for t in txns:
+            {first}
+            if {test}:
+                {reset}
+            previous = t.account
+            run = run + 1 if t.amount_usd > 5 else 0
+            longest = max(longest, run)
+        return longest, run, previous
+"""
+
+
+@pytest.mark.parametrize(
+    "change, is_per_key",
+    [
+        ({}, True),
+        ({"test": "previous == t.account", "reset": "pass\n            else: run = t.mcc"}, True),
+        ({"start": "3"}, False),
+        ({"first": "if t.declined: continue"}, False),
+        ({"first": "if t.declined: previous = t.account"}, False),
+        ({"test": "t.account != previous and t.declined"}, False),
+        ({"test": "t.counterparty != previous"}, False),
+        ({"reset": "run //= 2"}, False),
+        ({"reset": "run = previous or 0"}, False),
+    ],
+)
+def test_a_carry_that_the_loop_resets_for_each_key_is_not_guessed(change, is_per_key):
+    parts = dict(start="None", first="pass", test="t.account != previous", reset="run = 0")
+    run = check(STREAK.format(**parts | change))
+    assert ("per-key previous" in run.programs[0]) == is_per_key
