@@ -6,6 +6,7 @@
 #include "jobs/kept_results.h"
 #include "jobs/piece_queue.h"
 #include "jobs/pieces.h"
+#include "jobs/slow_spots.h"
 
 namespace chunkwise::jobs {
 
@@ -39,6 +40,7 @@ class HolderRole {
   Context& context_;
   PieceQueue queue_;
   KeptResults kept_;
+  SlowSpots slow_spots_;
   uint64_t rounds_ = 0;
   std::multimap<uint64_t, bool> recalled_;  // By the ticket of each order that is here.
   Service service_;
