@@ -118,7 +118,6 @@ struct HolderRole::Work {
   uint64_t joins = 0;
   bool is_merging = false;
   std::shared_ptr<ShareTrace> trace;
-  std::vector<SlowSpots::Timing> timings;
   std::map<Key, KeyInterval> unanswered;  // Pieces, by where they begin.
   std::optional<Key> stop;                // Where the first piece begins that ends the round.
 
@@ -268,7 +267,6 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
   });
   join_uncuttable(round, order.share, work.pieces);
   put_in_turn(work.pieces);
-  slow_spots_.put_first(round, work.pieces);
   for (const PlannedPiece& planned : work.pieces) {
     work.unanswered.emplace(planned.piece.interval.begin, planned.piece.interval);
     work.demand.records = work.trace->cost += planned.cost;
@@ -277,7 +275,6 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
   answer.plan_seconds = to_seconds(context_.env.now() - planning);
 
   co_await run_lanes(work);
-  slow_spots_.observe(round, std::move(work.timings));
   for (const auto& [begin, keys] : work.unanswered) {
     CW_PROBE("jobs.piece_past_a_stop");
     answer.tiles.push_back({{keys, 0, context_.executor.unread_body(keys)}});
@@ -458,7 +455,6 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
                               context_.ends_round(work.round, result.partial);
     const auto read = static_cast<double>(result.partial.records);
     context_.programs.observe(work.round, is_cut_short ? read : planned.cost, took);
-    work.timings.push_back({keys, to_seconds(took) / std::max(planned.cost, 1.0)});
   }
   work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
                   planned.cost);

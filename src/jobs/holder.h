@@ -6,7 +6,6 @@
 #include "jobs/kept_results.h"
 #include "jobs/piece_queue.h"
 #include "jobs/pieces.h"
-#include "jobs/slow_spots.h"
 
 namespace chunkwise::jobs {
 
@@ -40,7 +39,6 @@ class HolderRole {
   Context& context_;
   PieceQueue queue_;
   KeptResults kept_;
-  SlowSpots slow_spots_;
   uint64_t rounds_ = 0;
   std::multimap<uint64_t, bool> recalled_;  // By the ticket of each order that is here.
   Service service_;
