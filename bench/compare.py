@@ -27,6 +27,7 @@ from run import RECORDS_PER_SECOND_PER_NODE, choose_checked, positive
 PEERS = {"duck": "DuckDB", "native": "C++", "spark": "PySpark"}
 PARTS = ["small", "cold", "alone", "mix", "ingest"]
 NOT_IN_SQL = "unusual_amounts"
+NOT_INTERACTIVE = "account_rank"
 
 
 def parse_options() -> argparse.Namespace:
@@ -126,6 +127,10 @@ class Comparison:
         scorecard.print_mix(
             {name: [turn.jobs_per_second for turn in turns] for name, turns in results.items()},
             {name: [_p99(turn.waits) for turn in turns] for name, turns in results.items()},
+            {
+                name: [_p99(turn.waits, NOT_INTERACTIVE) for turn in turns]
+                for name, turns in results.items()
+            },
             options.clients,
         )
 
@@ -135,7 +140,9 @@ class Comparison:
         runs, start = mix.run()
         self.runs += runs
         answered = sum(run.error is None and run.finished <= start + seconds for run in runs)
-        return MixResult(answered / seconds, [math.inf if r.error else r.seconds for r in runs])
+        return MixResult(
+            answered / seconds, [(r.job, math.inf if r.error else r.seconds) for r in runs]
+        )
 
     def check(self) -> bool:
         report.print_failures(self.runs)
@@ -147,8 +154,9 @@ class Comparison:
         return not (faults or self.disagreements or any(run.error for run in self.runs))
 
 
-def _p99(waits: list[float]) -> float:
-    return sorted(waits)[math.ceil(0.99 * len(waits)) - 1]
+def _p99(waits: list[tuple[str, float]], without: str = "") -> float:
+    kept = sorted(seconds for job, seconds in waits if job != without)
+    return kept[math.ceil(0.99 * len(kept)) - 1] if kept else math.nan
 
 
 def main() -> int:

@@ -24,7 +24,7 @@ def install(environment: Path) -> None:
 @dataclass
 class MixResult:
     jobs_per_second: float  # Of those that ended in time.
-    waits: list[float]  # Of all that started in time.
+    waits: list[tuple[str, float]]  # Of all that started in time, each after its job's name.
 
 
 class Peer:

@@ -53,7 +53,7 @@ class Server:
         with ThreadPoolExecutor(clients) as pool:
             runs = [run for part in pool.map(run_client, range(clients)) for run in part]
         answered = sum(run.finished <= end for run in runs)
-        return MixResult(answered / seconds, [run.seconds for run in runs])
+        return MixResult(answered / seconds, [(run.job, run.seconds) for run in runs])
 
 
 def main() -> None:

@@ -74,10 +74,16 @@ def print_alone(
 
 
 def print_mix(
-    rates: Mapping[str, list[float]], p99s: Mapping[str, list[float]], clients: int
+    rates: Mapping[str, list[float]],
+    p99s: Mapping[str, list[float]],
+    interactive_p99s: Mapping[str, list[float]],
+    clients: int,
 ) -> None:
-    """Both are by system, and then by round."""
-    rows = [[name, spread(rates[name]), spread(p99s[name], 1000)] for name in rates]
+    """All are by system, and then by round."""
+    rows = [
+        [name, spread(rates[name]), spread(p99s[name], 1000), spread(interactive_p99s[name], 1000)]
+        for name in rates
+    ]
     if "DuckDB" in rates:
         rate, p99 = 4 * statistics.median(rates["DuckDB"]), statistics.median(p99s["DuckDB"]) / 5
         rows.append(
@@ -85,6 +91,9 @@ def print_mix(
                 "target",
                 f"{rate:.1f} {verdict(statistics.median(rates[US]) >= rate)}",
                 f"{p99 * 1000:,.0f} {verdict(statistics.median(p99s[US]) <= p99)}",
+                "-",
             ]
         )
-    print_table([f"the mix, {clients} clients", "jobs a second", "p99 ms"], rows)
+    print_table(
+        [f"the mix, {clients} clients", "jobs a second", "p99 ms", "interactive p99 ms"], rows
+    )
