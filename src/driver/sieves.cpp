@@ -88,6 +88,9 @@ std::optional<Sieve> sift(const Narrowing& narrowing, std::span<const ColumnInde
     return std::nullopt;
   } catch (const PassFailed&) {
     return std::nullopt;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kLimitExceeded) throw;
+    return std::nullopt;
   }
 }
 

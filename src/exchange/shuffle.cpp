@@ -30,7 +30,8 @@ RecordBatch open(Bundle& bundle) {
 // Most keys end in a position. If rows come in its order, those that tie before it need no sorting.
 void order_by_last_key(const Schema& schema, std::vector<Bundle>& bundles) {
   const ColumnIndex last = schema.key.back();
-  if (schema.columns[last].type != ColumnType::kInt) return;
+  // A longer key is that of the job's table, whose runs come in order.
+  if (schema.columns[last].type != ColumnType::kInt || schema.key.size() > 2) return;
   const auto start_of = [&](const Bundle& bundle) -> __int128 {
     if (bundle.sample.size == 0) return 0;
     const auto column = std::ranges::find(bundle.sample.columns, last, &ColumnData::index);
@@ -140,9 +141,10 @@ Task<> Shuffler::for_each(size_t count, uint64_t bytes_each,
 }
 
 uint64_t Shuffler::step_bytes(uint64_t total, uint64_t wanted) const {
+  // Dividing costs another copy of the rows, and waking other threads.
+  if (total < 2 * kUsualStepBytes) wanted = total;
   const uint64_t most = std::min(kMostStepBytes, working_bytes_ / kMemoryPerStepByte);
-  return std::max(kLeastStepBytes,
-                  std::min({std::max(wanted, kUsualStepBytes), total / threads_ + 1, most}));
+  return std::max(kLeastStepBytes, std::min(std::max(wanted, kUsualStepBytes), most));
 }
 
 Task<std::vector<Bundle>> Shuffler::bundle(Account job, Schema schema,

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/vector_clones.h"
 #include "rows/scatter.h"
 
 namespace chunkwise::rows {
@@ -44,6 +45,15 @@ std::optional<Bytes> leading_text(std::string_view key) {
   return std::nullopt;
 }
 
+CW_VECTOR_CLONES void count_each(const uint64_t* cuts, size_t cut_count, const uint64_t* heads,
+                                 size_t count, uint32_t* __restrict below) {
+  for (size_t cut = 0; cut < cut_count; ++cut) {
+    for (size_t i = 0; i < count; ++i) {
+      below[i] += static_cast<uint32_t>(cuts[cut] < heads[i]);
+    }
+  }
+}
+
 class Router {
  public:
   Router(const Schema& schema, std::span<const Key> cuts) : schema_(schema), cuts_(cuts) {
@@ -66,13 +76,15 @@ class Router {
       count_below(heads, &hands[first]);
       for (size_t i = 0; i < heads.size(); ++i) {
         uint32_t& hand = hands[first + i];
-        if (hand < cuts_.size() && heads_[hand] == heads[i]) hand = route_tie(first + i, hand);
+        if (heads_[hand] == heads[i] && hand < cuts_.size()) [[unlikely]]
+          hand = route_tie(first + i, hand);
       }
     }
   }
 
  private:
   static constexpr size_t kRowsAtOnce = 256;
+  static constexpr size_t kFewCuts = 16;
 
   // Encoding a text is slow, and texts often start alike. So their heads are the eight bytes after
   // what all the cuts share.
@@ -118,6 +130,9 @@ class Router {
 
   // Binary searches that go in step and without branches, which these rows would all mispredict.
   void count_below(std::span<const uint64_t> heads, uint32_t* __restrict below) const {
+    if (cuts_.size() <= kFewCuts) {
+      return count_each(heads_.data(), cuts_.size(), heads.data(), heads.size(), below);
+    }
     for (int level = std::bit_width(cuts_.size()) - 1; level >= 0; --level) {
       const uint64_t* probes = &heads_[(size_t{1} << level) - 1];
       for (size_t i = 0; i < heads.size(); ++i) {

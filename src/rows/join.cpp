@@ -50,7 +50,11 @@ void make_distinct(std::vector<ColumnIndex>& columns) {
 template <class Before>
 uint32_t skip_while(uint32_t row, uint32_t end, const Before& before) {
   constexpr uint32_t kGrowth = 16;
-  uint64_t step = 1;
+  constexpr uint32_t kNear = 4;
+  if (end - row >= kNear && !before(row + kNear - 1)) {
+    return row + before(row) + before(row + 1) + before(row + 2);
+  }
+  uint64_t step = kGrowth;
   for (; step <= end - row && before(row + step - 1); step *= kGrowth) {
     row += step;
   }

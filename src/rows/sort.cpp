@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "base/key.h"
+#include "base/vector_clones.h"
 
 namespace chunkwise::rows {
 namespace {
@@ -39,15 +40,40 @@ uint64_t word_of_text(std::string_view text) {
   return __builtin_bswap64(word) | text.size();
 }
 
+bool is_word(ColumnType type) {
+  return type == ColumnType::kInt || type == ColumnType::kTimestamp;
+}
+
+// Lets a more significant column overrule what is known of each pair of neighbours.
+CW_VECTOR_CLONES void note_rises(const int64_t* words, size_t pairs, uint8_t* __restrict rises) {
+  for (size_t i = 0; i < pairs; ++i) {
+    rises[i] = (words[i] < words[i + 1]) | ((words[i] == words[i + 1]) & rises[i]);
+  }
+}
+
+bool words_rise(const Schema& schema, const ColumnBatch& rows) {
+  constexpr size_t kPairsAtOnce = 512;
+  for (size_t first = 0; first + 1 < rows.size; first += kPairsAtOnce) {
+    const size_t pairs = std::min(kPairsAtOnce, rows.size - 1 - first);
+    std::array<uint8_t, kPairsAtOnce> rises{};
+    for (size_t i = schema.key.size(); i-- > 0;) {
+      const auto* const words = static_cast<const int64_t*>(rows.columns[schema.key[i]].values);
+      note_rises(words + first, pairs, rises.data());
+    }
+    if (std::memchr(rises.data(), 0, pairs) != nullptr) return false;
+  }
+  return true;
+}
+
 // It may say false of rows whose keys hold decimals.
 bool keys_rise(const Schema& schema, const ColumnBatch& rows) {
+  if (std::ranges::all_of(schema.key,
+                          [&](ColumnIndex i) { return is_word(schema.columns[i].type); })) {
+    return words_rise(schema, rows);
+  }
   const auto compare = [&](ColumnIndex index, size_t row) -> std::partial_ordering {
     const ColumnType type = schema.columns[index].type;
     const ColumnView& view = rows.columns[index];
-    if (type == ColumnType::kInt || type == ColumnType::kTimestamp) {
-      const auto* const values = static_cast<const int64_t*>(view.values);
-      return values[row - 1] <=> values[row];
-    }
     if (type == ColumnType::kDecimal) return std::partial_ordering::unordered;
     return view.field(type, row - 1) <=> view.field(type, row);
   };
