@@ -38,13 +38,13 @@ def cluster_processes(folder: Path) -> dict[int, int]:
     """The nodes and their descendants, each with its clock ticks and those that it waited for."""
     children = defaultdict(list)
     ticks = {}
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
         try:
-            fields = stat.read_text().rpartition(")")[2].split()
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
         except OSError:
             continue  # It has ended.
-        children[int(fields[1])].append(int(stat.parent.name))
-        ticks[int(stat.parent.name)] = sum(map(int, fields[11:15]))
+        children[int(fields[1])].append(pid)
+        ticks[pid] = sum(map(int, fields[11:15]))
     family = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
     for process in family:
         family += children[process]
