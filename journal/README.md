@@ -25,12 +25,14 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Whose piece runs next](piece-queue.md)
 - [Processes for job code](sandbox.md)
 - [A driver for more than one job](reusing-drivers.md)
+- [The fixed costs of a job](fixed-costs.md)
 - [Sending a function to the cluster](sending-a-function.md)
 - [Scratch tables: moving rows, losing nodes and bounding memory](scratch-tables.md)
 
 ## The splitter
 
 - [Sinks and handlers: what a pass sends back](effect-logs.md)
+- [Sums of which only the top is wanted](leaders.md)
 - [Carried state: guess, check, repair](carried-state.md)
 - [Catching a loop at the table, not at the `for`](loop-entry.md)
 - [Standing in for a collection that is not in the driver](held-collections.md)
@@ -39,6 +41,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Views: not building the adjacency dict](views.md)
 - [Native code: values, types and memory](native-types.md)
 - [Native code: the filter and the sums](native-filter.md)
+- [A flat interpreter for the Python engine](python-engine.md)
 - [What a record costs](cost-per-record.md)
 
 ## The service

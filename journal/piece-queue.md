@@ -36,3 +36,34 @@ shared and overloaded, so compare within a column. Median waits in ms:
 
 Single scans pay for it. The p99 of all interactive jobs did not improve (1,457 ms before, 1,729 after):
 the job with the highest p99 was follow_the_money, whose time is spent in its driver and not in this queue.
+
+## A line for long jobs
+
+With 40 clients the p99 of all jobs was 11 s, against a mean wait of 1.2 s. It was `account_rank`: after its fourth round, each
+went to the back of the queue.
+
+| option | |
+|---|---|
+| Seniority for all rounds | only reasoned about. It is first come, first served by job, so a few iterations together would stop everything else |
+| Due later by a multiple of the job's work so far | only reasoned about. Each long job then takes a fixed share, and a burst of seven takes nearly the whole node |
+| **A second line, which gets a third of the time while both wait** | built. The third is a floor for long jobs, and a ceiling on what they cost short ones |
+
+64 million records, 3 nodes on 8 threads, 40 clients, one 15 s run each, with the machine's other threads busy. Waits in ms:
+
+| | jobs a second | p99 | interactive p50 / p99 | `account_rank`, median / worst | `reach`, median |
+|---|--:|--:|--:|--:|--:|
+| before | 22.6 | 10,363 | 1,422 / 3,791 | 9,377 / 18,231 | 443 |
+| after | 23.7 | 5,469 | 1,466 / 3,130 | 4,891 / 5,985 | 833 |
+
+Lookups pay. Seniority now reaches 3 s, so in a queue that is over a second deep, a scan's second round passes them. Giving
+lookups a lead of 3 s as well failed two scheduling tests, whose scans are small enough to have part of a lead, and was dropped.
+
+The lead used to shrink to nothing at 4 ms of work. Once scans took about that long on a one-core node, a cheap one passed a dear one
+by most of a second, and on some nodes only. It now counts records too.
+
+## Stopping at a `break`
+
+A result says whether it ends in a stop that owes nothing to a guess. Holders and heads then cancel what lies past it, and cover
+those keys with links that say "unread". Empty results would have been simpler, but a retried piece with other cuts need not stop at the same
+record, and the keys would then have been lost without a sign. A stop under a guess cancels nothing: if the guess were wrong, the unread
+pieces would be repaired one after another.

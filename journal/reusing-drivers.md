@@ -28,7 +28,7 @@ now emptied; those of abstract classes, which are left out in favour of `abc.get
 **A wrong guess.** I expected the garbage collection between jobs to be free, as the library's objects are frozen. Each
 job leaves its record class behind, so after 1,000 jobs a collection took 2 ms. Survivors are now frozen too.
 
-**Left.** Loop analysis is half of what a warm driver does before its first round, 0.8 ms a loop. It is not cached,
-because it reads live values in many places, and a key that missed one would give a wrong answer.
+Loop analysis was then half of what a warm driver did before its first round, 0.8 ms a loop. It reads live values in many
+places, and a key that missed one would give a wrong answer; [a later cache](fixed-costs.md#plans) found a way round that.
 
 Figures are medians of 40 runs on 3 nodes and 20,000 records, on 12 otherwise idle threads.
