@@ -89,6 +89,8 @@ bool sort_in_place(py::handle list, const SortOptions& options) {
   if (!entries) return false;
   // To the key function the list is empty, as in CPython.
   const py::object items = StandIn::make(py::list(), std::move(entries), self.name());
+  // Or the items that the job has fetched, and may still change, would be taken for unused.
+  StandIn::of(items)->known().attr("update")(self.known());
   self.replace(nullptr);
   py::object sorted;
   try {
