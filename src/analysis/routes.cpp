@@ -246,8 +246,12 @@ void remark_on(const Choice& choice, const Log& log, Split& split) {
 
 IndexSet add_logs(Split& split, Basis basis, Plan& plan) {
   const Loop& loop = split.loop;
-  const IndexSet restored =
+  IndexSet restored =
       plan.restore ? variables_in(loop.program.functions[*plan.restore]) : IndexSet{};
+  // Such a list only gets one more item, which its stand-in can take.
+  for (const Deferral& deferral : loop.deferrals) {
+    if (loop.depth == 0) restored = restored - IndexSet{deferral.list};
+  }
   std::vector<Log> logs = find_logs(split, basis.state, restored);
   if (logs.empty() && plan.logs.empty()) return {};
   mark_leaders(loop, basis.arguments, logs);

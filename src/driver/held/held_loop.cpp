@@ -256,13 +256,27 @@ void HeldLoop::commit(const Holding& holding, bool stopped) {
       remote->succeed(static_cast<const HeldRemote&>(*changed.remote()), name);
       changed.replace(remote);
     } else {
-      loop_.spots.at(index).install(remote);
+      install(index, remote);
     }
   }
   commit_lists(holding, kin);
   if (const auto index = loop_.new_entries) {
     write_back(holding.variables.contains(*index) ? holding.variables.at(*index) : nullptr,
                kin[*index]);
+  }
+}
+
+void HeldLoop::install(VariableIndex index, const HeldRemote::Ptr& remote) {
+  // An item that was still changing when the pass ended has gone to the driver's list.
+  py::list newest;
+  if (const py::object list = loop_.places[index].get(); PyList_CheckExact(list.ptr())) {
+    const auto known = std::ssize(loop_.lowered.facts[index].value.items());
+    newest = owned(PyList_GetSlice(list.ptr(), known, PY_SSIZE_T_MAX));
+  }
+  const py::object stand_in = loop_.spots.at(index).install(remote);
+  for (const py::handle item : newest) {
+    CW_PROBE("driver.held_with_open_item");
+    StandIn::of(stand_in)->append(item);
   }
 }
 
