@@ -68,13 +68,14 @@ struct GatherRequest {
   std::optional<ColumnIndex> position;  // An int column.
   // The new table's key starts like this one's, and its rows should lie where that one's do.
   std::optional<ScratchId> beside;
-  bool whole_keys = false;  // No piece begins inside a value of the leading key, however hot.
-  bool one_part = false;    // It lies on one node, and a round reads it as one piece.
+  bool whole_keys = false;    // No piece begins inside a value of the leading key, however hot.
+  bool one_part = false;      // It lies on one node, and a round reads it as one piece.
+  uint64_t joined_bytes = 0;  // What a side will add to each row, which may dwarf the row itself.
 
   // Throws kInvalidInput unless the schema can be a table's, apart from its names.
   void validate() const;
 
-  CW_FIELDS(schema, runs, position, beside, whole_keys, one_part)
+  CW_FIELDS(schema, runs, position, beside, whole_keys, one_part, joined_bytes)
 };
 
 // Adds `distance` to the int column `position` of `rows`.

@@ -300,6 +300,14 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
                         .whole_keys = route.whole_keys,
                         .one_part = route.way == LogRoute::Way::kOneOwner};
   std::ranges::transform(all, std::back_inserter(request.runs), &WrittenRun::run);
+  if (route.beside) {
+    const ScratchTable& side = context_.holding.variables.at(*route.beside)->table->table();
+    uint64_t rows = 1;
+    for (const RowRun& run : request.runs) {
+      rows += run.rows;
+    }
+    request.joined_bytes = side.bytes / std::max(rows, side.rows);
+  }
   gathered.table = ScratchLink::gather(*context_.holding.job, request);
   gathered.in_key_order = route.format.schema.key[0] == route.format.position ||
                           (route.is_at_leading_key && route.bases.empty());

@@ -108,8 +108,9 @@ struct Sort {
   Step step;
   Input input;
   std::vector<KeyInterval> keys;  // Rising.
+  uint64_t joined_bytes = 0;
 
-  CW_FIELDS(step, input, keys)
+  CW_FIELDS(step, input, keys, joined_bytes)
 };
 
 // The segment of the part that has `key`. A node other than its owner fetches and keeps a copy.

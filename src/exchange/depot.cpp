@@ -229,9 +229,9 @@ Task<std::vector<Bundle>> Depot::take_input(Stock& stock, const Step& step, cons
 Task<uint64_t> Depot::sort(Sort call) {
   return once(call.step, [this, call](Stock& stock, Stock::Table& table) -> Task<uint64_t> {
     uint64_t rows = 0;
-    for (const SegmentPtr& part :
-         co_await shuffler_.sort(stock.account(), call.step.schema,
-                                 co_await take_input(stock, call.step, call.input), call.keys)) {
+    for (const SegmentPtr& part : co_await shuffler_.sort(
+             stock.account(), call.step.schema, co_await take_input(stock, call.step, call.input),
+             call.keys, call.joined_bytes)) {
       table.parts[part->label().keys.begin] = part;
       rows += part->records();
     }

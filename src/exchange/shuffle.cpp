@@ -72,7 +72,8 @@ RecordBatch open_all(const Schema& schema, std::span<Bundle> bundles) {
   return all;
 }
 
-Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInterval keys) {
+Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInterval keys,
+                        uint64_t joined_bytes) {
   const RecordBatch rows = open_all(schema, bundles);
   const ColumnBatch view = rows.view(schema);
   const std::vector<uint32_t> order = rows::key_order(schema, view);
@@ -84,7 +85,10 @@ Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInte
   if (!order.empty() && !(belongs(order.front()) && belongs(order.back()))) {
     throw Error(ErrorCode::kInvalidInput, "a run has rows outside its ends");
   }
-  SegmentWriter writer({.schema = schema, .keys = std::move(keys)}, {.compress = false});
+  SegmentOptions options{.compress = false, .joined_bytes = joined_bytes};
+  options.block_records =
+      std::min<uint64_t>(options.block_records, kUsualStepBytes / (joined_bytes + 1) + 1);
+  SegmentWriter writer({.schema = schema, .keys = std::move(keys)}, options);
   writer.add_distinct(view, order);
   return writer.finish();
 }
@@ -215,7 +219,7 @@ Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Ke
 
 Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
                                              std::vector<Bundle> bundles,
-                                             std::vector<KeyInterval> keys) {
+                                             std::vector<KeyInterval> keys, uint64_t joined_bytes) {
   const uint64_t bytes = bytes_of(bundles);
   const uint64_t part_bytes = step_bytes(bytes, bytes / kManyParts);
   std::vector<Key> cuts;
@@ -256,8 +260,8 @@ Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
   co_await for_each(piles.size(), part_bytes, [&](size_t i) -> Task<> {
     const uint64_t pile_bytes = bytes_of(piles[i]);
     Bytes segment = co_await compute(
-        pile_bytes, [schema, part = parts[i], pile = std::move(piles[i])]() mutable {
-          return sort_into_segment(schema, pile, part);
+        pile_bytes, [schema, joined_bytes, part = parts[i], pile = std::move(piles[i])]() mutable {
+          return sort_into_segment(schema, pile, part, joined_bytes);
         });
     segments[i] = open_part(co_await shelf_.keep(job, std::move(segment)));
   });

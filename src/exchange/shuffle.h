@@ -43,7 +43,7 @@ class Shuffler {
 
   // Segments whose labels tile `keys`, in key order. Throws kInvalidInput for a row outside them.
   Task<std::vector<SegmentPtr>> sort(Account job, Schema schema, std::vector<Bundle> bundles,
-                                     std::vector<KeyInterval> keys);
+                                     std::vector<KeyInterval> keys, uint64_t joined_bytes);
 
  private:
   template <class Function>

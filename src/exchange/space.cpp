@@ -286,7 +286,9 @@ Task<> Space::sort_rows(Gathering& gathering, const Placement& placement) {
   for (auto& [node, keys] : intervals) {
     Input& input = gathering.staying[node];
     input.inbox = kOwnInbox;
-    letters.push_back({node, {gathering.step, std::move(input), std::move(keys)}});
+    letters.push_back(
+        {node,
+         {gathering.step, std::move(input), std::move(keys), gathering.request.joined_bytes}});
   }
   uint64_t rows = 0;
   for (const uint64_t sorted : co_await ask(std::move(letters))) {

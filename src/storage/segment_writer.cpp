@@ -89,6 +89,7 @@ void SegmentWriter::finish_block() {
   if (epochs_.empty()) return;
   const Schema& schema = footer_.label.schema;
   block_.records = static_cast<uint32_t>(epochs_.size());
+  block_.plain_bytes = block_.records * options_.joined_bytes;
   const auto encode = [&](const Column& column, const ColumnView& view, size_t records,
                           bool in_key) {
     Bytes& out = columns_[block_.columns.size()];

@@ -11,7 +11,8 @@ struct SegmentOptions {
   uint32_t block_records = 4096;
   bool compress = true;  // Wide text. Off for segments that stay in memory and are soon replaced.
   ColumnSet columns =
-      ColumnSet().set();  // Any other but the key's is left blank, and takes no space.
+      ColumnSet().set();      // Any other but the key's is left blank, and takes no space.
+  uint64_t joined_bytes = 0;  // Counted in Block::plain_bytes for each record, but not stored.
 
   ColumnSet stored_columns(const Schema& schema) const;
 };
