@@ -92,14 +92,14 @@ class Peaks(threading.Thread):
 
 
 @contextmanager
-def cluster(options: argparse.Namespace) -> Iterator[Path]:
-    with tempfile.TemporaryDirectory() as temporary:
-        folder = options.dir or Path(temporary)
-        start(folder, options)
-        try:
-            yield folder
-        finally:
-            subprocess.run([find_program(), "down", "--dir", folder], check=True)
+def cluster(folder: Path, options: argparse.Namespace) -> Iterator[chunkwise.Database]:
+    start(folder, options)
+    try:
+        with chunkwise.connect(folder) as db:
+            yield db
+    finally:
+        down = [find_program(), "down", "--dir", str(folder)]
+        subprocess.run(down, check=True, stdout=subprocess.DEVNULL)
 
 
 def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Namespace) -> None:
@@ -152,12 +152,16 @@ def main() -> None:
     parser.add_argument("--check", action="store_true", help="compare with CPython, which is slow")
     parser.add_argument("--passes", action="store_true", help="show each receipt's passes")
     options = parser.parse_args()
-    with cluster(options) as folder, chunkwise.connect(folder) as db:
-        name = f"txns_{options.records}_{options.seed}"
-        if name not in [table.name for table in db.tables()]:
-            narrow.load(Dataset(options.records, options.seed), db, name)
+    name = f"txns_{options.records}_{options.seed}"
+    with tempfile.TemporaryDirectory() as temporary:
+        folder = options.dir or Path(temporary)
         for job in JOBS:
-            if job[0].__name__ in options.jobs or not options.jobs:
+            if options.jobs and job[0].__name__ not in options.jobs:
+                continue
+            # Started afresh, or memory that an earlier job has freed would hide this one's.
+            with cluster(folder, options) as db:
+                if name not in [table.name for table in db.tables()]:
+                    narrow.load(Dataset(options.records, options.seed), db, name)
                 measure(folder, db.table(name), job, options)
 
 

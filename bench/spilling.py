@@ -11,6 +11,7 @@ import os
 import pickle
 import random
 import signal
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
@@ -122,7 +123,9 @@ def main() -> None:
     wanted = set(options.jobs) or {job.__name__ for job, _ in JOBS} - LEFT_OUT
     jobs = [job for job, _ in JOBS if job.__name__ in wanted]
     missed = []
-    with cluster(options) as folder, chunkwise.connect(folder) as db:
+    temporary = tempfile.TemporaryDirectory()
+    folder = options.dir or Path(temporary.name)
+    with temporary, cluster(folder, options) as db:
         if name not in [table.name for table in db.tables()]:
             narrow.load(dataset, db, name)
         with ProcessPoolExecutor(4, max_tasks_per_child=1) as pool:

@@ -2,7 +2,10 @@
 nodes, within their memory, and leaving nothing behind."""
 
 import importlib
+import inspect
 import json
+import subprocess
+import textwrap
 from collections import defaultdict, namedtuple
 from pathlib import Path
 
@@ -15,6 +18,7 @@ from rig.reference import identical
 from workload import jobs, large_jobs
 
 import chunkwise
+from chunkwise.command import find_program
 
 SIXTEEN_NODES = dict(nodes=16, cell_size=4, workers=1, **FIXED_RANGES)
 MEMORY = 64 << 20
@@ -110,7 +114,7 @@ def test_a_retried_shuffle_routes_records_differently_from_the_first_attempt(sta
     assert identical(job.result(), expected)
 
 
-def test_a_cancelled_job_frees_what_it_spilled(start_cluster):
+def test_a_cancelled_or_abandoned_job_frees_what_it_spilled(start_cluster, tmp_path):
     def never_ends(txns):
         lines = defaultdict(list)
         for t in txns:
@@ -123,6 +127,17 @@ def test_a_cancelled_job_frees_what_it_spilled(start_cluster):
     job = table.submit(never_ends)
     wait_until(lambda: all(spilled(cluster, node) for node in range(3)))
     job.cancel()
+    wait_until(lambda: not any(spilled(cluster, node) for node in range(3)))
+
+    (tmp_path / "endless.py").write_text(
+        "from collections import defaultdict\n" + textwrap.dedent(inspect.getsource(never_ends))
+    )
+    line = ["run", f"{tmp_path}/endless.py:never_ends", "--table=payments", "--dir", cluster.folder]
+    with subprocess.Popen([find_program(), *line]) as client:
+        try:
+            wait_until(lambda: all(spilled(cluster, node) for node in range(3)))
+        finally:
+            client.kill()
     wait_until(lambda: not any(spilled(cluster, node) for node in range(3)))
 
 

@@ -1,6 +1,11 @@
-"""A job that cannot fit in job_memory_bytes is told which variable is to blame."""
+"""A job spills what it can, and is otherwise told which variable is too large."""
 
 import pytest
+from ledgers import probe
+from rig import narrow
+from rig.dataset import Dataset
+from rig.reference import identical
+from workload import large_jobs
 
 import chunkwise
 
@@ -41,7 +46,7 @@ def test_the_error_names_what_is_too_large_and_cannot_be_caught(start_cluster):
     table = db.create_table("numbers", {"n": "int"}, "n")
     table.load({"n": n} for n in range(20_000))
     for job, words in [
-        (grows_in_the_driver, r"\(64 MiB\) on one node: at line 1[01], `labels` takes about"),
+        (grows_in_the_driver, r"\(64 MiB\) on one node: at line 1[56], `labels` takes about"),
         (carries_on_regardless, "job_memory_bytes"),
         (returns_regardless, "job_memory_bytes"),
         (grows_in_a_pass, "`report"),
@@ -49,3 +54,19 @@ def test_the_error_names_what_is_too_large_and_cannot_be_caught(start_cluster):
         with pytest.raises(chunkwise.LimitExceeded, match=words):
             table.run(job)
     assert table.run(lambda rows: sum(r.n for r in rows)) == sum(range(20_000))
+
+
+def test_sets_of_five_times_the_limit_stay_parallel(start_cluster):
+    """bench/spilling.py has every kind of job, on 16 nodes. CPython needs 170 MiB for these."""
+    cluster = start_cluster(3, workers=1, job_memory_bytes="32M")
+    dataset = Dataset(records=1_000_000, seed=2, thinning=50)
+    table = narrow.load(dataset, cluster.connect())
+    records = list(narrow.Records(dataset))
+    for job, parameters in [
+        (large_jobs.distinct_counts, dict(since=1_780_000_000)),
+        (large_jobs.shared_devices, dict(least=2, k=20)),
+    ]:
+        run = table.submit(job, parameters)
+        assert identical(run.result(), job(records, **parameters))
+        assert {each["mode"] for each in run.receipt["passes"]} == {"parallel"}
+    assert probe(cluster, "exchange.spilled") > 0
