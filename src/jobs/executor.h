@@ -55,6 +55,7 @@ struct RoundCode {
   Bytes object;
   std::vector<ColumnBounds> bounds;
   ColumnPlaces places;
+  mutable Bytes message;  // The executor's, so that large arguments are encoded once.
 
   CW_FIELDS(code, object, bounds, places)
 };

@@ -9,6 +9,8 @@ namespace chunkwise::jobs {
 namespace {
 
 constexpr size_t kMostShelves = 256;
+// They are part of a round's name, which is written out for each piece.
+constexpr size_t kMostArgumentBytes = 1 << 20;
 constexpr std::string_view kReusedChunk = "reused";
 
 // A worker's word is good only for its own user. A pass's later rounds are kept apart from its
@@ -80,7 +82,8 @@ std::vector<LocalPart> without(std::vector<LocalPart> parts, std::span<const cat
 }  // namespace
 
 bool KeptResults::applies_to(const Round& round) const {
-  return most_bytes_ > 0 && !round.source.table && round.source.sides.empty();
+  return most_bytes_ > 0 && !round.source.table && round.source.sides.empty() &&
+         round.code.arguments.size() <= kMostArgumentBytes;
 }
 
 KeptResults::Shelf* KeptResults::find(const Bytes& round) {

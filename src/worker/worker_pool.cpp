@@ -57,7 +57,9 @@ class WorkerPool::Worker {
     if (round == 0 && shelf) co_await send_shelf();
     co_await send_images(unsent);
     if (std::exchange(round, task.round->id) != task.round->id) {
-      co_await child->send(encode(ToWorker(SetRound{encode(*task.round)})));
+      Bytes& shared = task.round->message;
+      if (shared.empty()) shared = encode(ToWorker(SetRound{encode(*task.round)}));
+      co_await child->send_shared(shared);
     }
     co_await child->send(std::move(encoded));
   }

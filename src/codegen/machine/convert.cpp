@@ -20,8 +20,10 @@ Cell fill_table(Machine& machine, Tag tag, int64_t number, std::span<const Value
     items = items.first(items.size() - 1);
   }
   const size_t stride = kSets.has(tag) ? 1 : 2;
-  table.entries.reserve(items.size() / stride);
+  constexpr size_t kAhead = 32;
+  reserve(table, items.size() / stride);
   for (size_t i = 0; i + stride <= items.size(); i += stride) {
+    if (i + kAhead < items.size()) prefetch_int(table, items[i + kAhead].number());
     const Cell value = stride == 1 ? Cell::none() : machine.to_cell(items[i + 1]);
     insert(machine, table, machine.to_cell(items[i])) = value;
   }

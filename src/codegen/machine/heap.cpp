@@ -75,6 +75,7 @@ void Heap::keep_for_good() {
   tables_.keep_for_good();
   permanent_atoms_ = atoms_.live();
   allocated_ = 0;
+  allowance_ = kLeastAllowance;
 }
 
 void Heap::charge(size_t bytes) {

@@ -65,9 +65,9 @@ class Heap {
   static constexpr size_t kLeastAllowance = size_t{256} << 10;
 
   int64_t& alarm_;
-  size_t allocated_ = 0;   // Bytes since the last sweep.
-  size_t root_bytes_ = 0;  // Likewise. Marking them takes time too.
-  size_t allowance_ = kLeastAllowance;
+  size_t allocated_ = 0;             // Bytes since the last sweep.
+  size_t root_bytes_ = 0;            // Likewise. Marking them takes time too.
+  size_t allowance_ = SIZE_MAX / 2;  // There is no limit on what is kept for good.
   Pool<Sequence> sequences_;
   Pool<Table> tables_;
   AtomSet atoms_;

@@ -146,6 +146,15 @@ Cell& insert(Machine& machine, Table& table, Cell key) {
   return table.entries.back().value;
 }
 
+void reserve(Table& table, size_t entries) {
+  table.entries.reserve(entries);
+  if (entries > kSmallTable) table.slots.assign(std::bit_ceil(entries * 2 + 2), 0);
+}
+
+void prefetch_int(const Table& table, int64_t key) {
+  if (!table.slots.empty()) __builtin_prefetch(&table.slots[first_slot(table, mix(key))]);
+}
+
 std::optional<Cell> erase(const Machine& machine, Table& table, Cell key) {
   Table::Entry* entry = find_entry(machine, table, key);
   if (entry == nullptr) return std::nullopt;

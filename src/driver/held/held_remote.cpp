@@ -29,6 +29,7 @@ constexpr uint64_t kMostSentPerEntry = 256;
 // Every worker takes in all of a copy, but only its share of an exchange.
 constexpr uint64_t kRowsPerSentEntry = 16;
 constexpr uint64_t kLookupsWorthACopy = 4;
+constexpr uint64_t kBytesInAllWorkers = 1000;  // For one entry or item of a copy, on eight.
 constexpr uint64_t kBytesPerItem = 9;
 
 // What Python's objects take, roughly.
@@ -129,7 +130,7 @@ Sending HeldRemote::sending(uint64_t source_weight) const {
   if (!fits_in_driver()) return Sending::kNever;
   // A join reads only the entries that are looked up.
   if (weight() / kMostSentPerEntry >= Holding::threshold ||
-      source_weight < kLookupsWorthACopy * size_) {
+      weight() > driver_memory / kBytesInAllWorkers || source_weight < kLookupsWorthACopy * size_) {
     return Sending::kIfNeeded;
   }
   return weight() * kRowsPerSentEntry <= source_weight ? Sending::kOverJoins
