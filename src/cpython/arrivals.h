@@ -18,7 +18,10 @@ class Arrivals {
   // Its members: those that were never noted, and then the others as they came.
   py::list members_of(py::handle set) const;
 
-  void clear() { sets_.clear(); }
+  // Forgets the sets that nothing else holds. Constants and opened boxes outlive a piece.
+  void forget_unused() {
+    std::erase_if(sets_, [](const auto& entry) { return entry.second.set.ref_count() == 1; });
+  }
 
  private:
   struct Noted {

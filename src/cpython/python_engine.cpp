@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "cpython/classes.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
+#include "program/value_head.h"
 
 namespace chunkwise {
 namespace {
@@ -80,11 +82,14 @@ bool PythonEngine::start(std::span<const Value> carry) {
   }
   forget_groups();
   tick_ = 0;
-  arrivals_.clear();
+  arrivals_.forget_unused();
   return attempt([&] {
     for (VariableIndex i = 0; !constants_set_ && i < variables_.size(); ++i) {
       if (program_.variables[i].role != Role::kConstant) continue;
-      variables_[i] = to_python(inputs_->values.at(i), definitions_);
+      const Value& value = inputs_->values.at(i);
+      variables_[i] =
+          to_python(is_encoded(program_.variables[i], value) ? decode<Value>(value.text()) : value,
+                    definitions_);
     }
     constants_set_ = true;
     for (size_t i = 0; i < carried_.size(); ++i) {

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "base/probe.h"
 #include "cpython/objects.h"
 #include "driver/outlets.h"
+#include "program/value_head.h"
 
 namespace chunkwise {
 namespace {
@@ -41,6 +43,26 @@ void for_each_page(const HeldCollection& held,
         held.table->read_page({KeySet(KeyInterval{*from}), schema.all_columns(), kPageRows});
     visit(page.records.view(schema));
     from = page.resume;
+  }
+}
+
+void append_encoding(Bytes& out, const Packing& packing, const HeldShape& shape,
+                     const ColumnBatch& batch, size_t row) {
+  const Schema& schema = shape.format.schema;
+  if (!packing.column) {
+    ValueHead{.kind = Kind::kTuple, .items = static_cast<uint32_t>(packing.items.size())}.append_to(
+        out);
+    for (const Packing& item : packing.items) {
+      append_encoding(out, item, shape, batch, row);
+    }
+  } else if (!packing.boxed) {
+    const Value scalar = unpack(packing, schema, batch, row);
+    ValueHead{scalar.kind(), scalar.number(), scalar.text()}.append_to(out);
+  } else if (shape.classes.empty()) {
+    out +=
+        std::get<std::string_view>(batch.columns[*packing.column].field(ColumnType::kBytes, row));
+  } else {
+    out += encode(renumber_classes(unpack(packing, schema, batch, row), shape.classes));
   }
 }
 
@@ -143,23 +165,23 @@ HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableL
       HeldCollection{.job = &job, .table = ScratchLink::gather(job, request), .format = format});
 }
 
-Value read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy) {
+Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy) {
   CW_PROBE("a held collection was sent whole");
   const HeldCollection::Ptr source = copy.in_order ? put_in_order(held) : held;
   const RowFormat& format = source->format;
-  std::vector<Value> items;
-  items.reserve(source->size() * (format.key && format.value ? 2 : 1) + 1);
+  const std::span<const Value> factory = copy.shape.empty.items();
+  const uint64_t items = source->size() * (format.key && format.value ? 2 : 1) + factory.size();
+  Bytes bytes;
+  bytes.reserve(source->table->table().bytes + items * (1 + sizeof(int64_t)));
+  ValueHead{.kind = copy.shape.empty.kind(), .items = static_cast<uint32_t>(items)}.append_to(
+      bytes);
   for_each_page(*source, [&](const ColumnBatch& batch) {
     for (size_t row = 0; row < batch.size; ++row) {
-      if (format.key) items.push_back(unpack(*format.key, format.schema, batch, row));
-      if (format.value) items.push_back(unpack(*format.value, format.schema, batch, row));
+      if (format.key) append_encoding(bytes, *format.key, copy.shape, batch, row);
+      if (format.value) append_encoding(bytes, *format.value, copy.shape, batch, row);
     }
   });
-  for (size_t i = 0; !copy.shape.classes.empty() && i < items.size(); ++i) {
-    items[i] = renumber_classes(items[i], copy.shape.classes);
-  }
-  std::ranges::copy(copy.shape.empty.items(), std::back_inserter(items));  // Its factory.
-  return Value::of_items(copy.shape.empty.kind(), std::move(items));
+  return factory.empty() ? std::move(bytes) : std::move(bytes += encode(factory[0]));
 }
 
 void fill(const HeldCollection& held, py::handle container) {

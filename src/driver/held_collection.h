@@ -47,8 +47,8 @@ HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableL
 // Replaces what is in `container`, which has the specimen's type, with fresh copies of the entries.
 void fill(const HeldCollection& held, py::handle container);
 
-// All of it as one value, without making any object.
-Value read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
+// The encoding of all of it as one Value.
+Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
 
 // What a pass needs to read and make held collections.
 struct Holding {
@@ -61,7 +61,7 @@ struct Holding {
   // pass has left held; their objects in the driver have not been changed.
   std::map<VariableIndex, HeldCollection::Ptr> variables;
 
-  std::map<VariableIndex, Value> copies;  // Of those variables, once a stage has needed them.
+  std::map<VariableIndex, Value> copies;  // Their encodings, once a stage has needed them.
 
   // Afterwards: the lists that were left held in dicts with VariableFacts::may_hold_values. The
   // dict has an empty list at the key.

@@ -31,7 +31,9 @@ Plan with_copies(Plan plan, Holding& holding) {
   for (const auto& [variable, copy] : plan.copies) {
     if (plan.program.variables[variable].role == Role::kDriver) continue;
     Value& value = holding.copies[copy.original];
-    if (!value.bound()) value = read_copy(holding.variables.at(copy.original), copy);
+    if (!value.bound()) {
+      value = Value::of_text(Kind::kBytes, read_copy(holding.variables.at(copy.original), copy));
+    }
     plan.values[variable] = value;
   }
   return plan;
@@ -313,8 +315,9 @@ void PassStage::make_copies_for_handlers() {
     });
     for (const auto& [variable, copy] : plan_.copies) {
       if (variables_[variable] || !(calls_out || loaded.contains(variable))) continue;
-      variables_[variable] = to_python(
-          read_copy(context_.holding.variables.at(copy.original), copy), context_.definitions);
+      variables_[variable] =
+          to_python(decode<Value>(read_copy(context_.holding.variables.at(copy.original), copy)),
+                    context_.definitions);
     }
   }
 }

@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "program/value.h"
+#include "program/program.h"
 
 namespace chunkwise {
 
@@ -18,5 +18,11 @@ struct ValueHead {
   // Takes it from the front of `bytes`, which `text` then points into. Throws kCorrupt.
   static ValueHead take(std::string_view& bytes);
 };
+
+// A large constant may come as the bytes that encode it, in place of the container of its type.
+inline bool is_encoded(const Variable& constant, const Value& value) {
+  const std::vector<Shape>& shapes = constant.type.shapes;
+  return value.kind() == Kind::kBytes && shapes.size() == 1 && shapes[0].kind > Kind::kTuple;
+}
 
 }  // namespace chunkwise

@@ -1,5 +1,7 @@
 #include "codegen/machine/boxes.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -136,6 +138,13 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
       item = read(machine, bytes, depth + 1);
     }
     return cell;
+  }
+  if ((kSets | kDicts).has(tag)) {
+    absl::InlinedVector<Cell, 16> items(head.items);
+    for (Cell& item : items) {
+      item = read(machine, bytes, depth + 1);
+    }
+    return make_table(machine, tag, 0, items);
   }
   Decoder decoder(whole);
   Value value;

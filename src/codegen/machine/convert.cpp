@@ -1,4 +1,6 @@
 // Machine's conversions between Values and cells.
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -13,21 +15,12 @@ constexpr std::string_view kRangeName = "builtins.range";
 constexpr std::string_view kSliceName = "builtins.slice";
 
 Cell fill_table(Machine& machine, Tag tag, int64_t number, std::span<const Value> items) {
-  const Cell cell = machine.heap().table(tag, number);
-  Table& table = table_of(cell);
-  if (tag == Tag::kDefaultDict && !items.empty()) {
-    table.factory = machine.to_cell(items.back());
-    items = items.first(items.size() - 1);
+  absl::InlinedVector<Cell, 16> cells;
+  cells.reserve(items.size());
+  for (const Value& item : items) {
+    cells.push_back(machine.to_cell(item));
   }
-  const size_t stride = kSets.has(tag) ? 1 : 2;
-  constexpr size_t kAhead = 32;
-  reserve(table, items.size() / stride);
-  for (size_t i = 0; i + stride <= items.size(); i += stride) {
-    if (i + kAhead < items.size()) prefetch_int(table, items[i + kAhead].number());
-    const Cell value = stride == 1 ? Cell::none() : machine.to_cell(items[i + 1]);
-    insert(machine, table, machine.to_cell(items[i])) = value;
-  }
-  return cell;
+  return make_table(machine, tag, number, cells);
 }
 
 Cell fill_sequence(Machine& machine, Tag tag, int64_t number, std::span<const Value> items) {

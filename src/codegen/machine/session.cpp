@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "codegen/machine/boxes.h"
 #include "codegen/machine/table.h"
+#include "program/value_head.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -30,8 +32,10 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
       dictionaries(machine, manifest, frame),
       variables(program.variables.size()) {
   for (VariableIndex i = 0; i < variables.size(); ++i) {
-    if (program.variables[i].role == Role::kConstant)
-      variables[i] = machine.to_cell(inputs.values.at(i));
+    if (program.variables[i].role != Role::kConstant) continue;
+    const Value& value = inputs.values.at(i);
+    variables[i] = is_encoded(program.variables[i], value) ? from_box(machine, value.text())
+                                                           : machine.to_cell(value);
   }
   machine.heap().keep_for_good();
   for (const Value& constant : manifest.constants)

@@ -146,13 +146,25 @@ Cell& insert(Machine& machine, Table& table, Cell key) {
   return table.entries.back().value;
 }
 
-void reserve(Table& table, size_t entries) {
+Cell make_table(Machine& machine, Tag tag, int64_t number, std::span<const Cell> items) {
+  constexpr size_t kPrefetchDistance = 32;
+  const Cell cell = machine.heap().table(tag, number);
+  Table& table = table_of(cell);
+  if (tag == Tag::kDefaultDict && !items.empty()) {
+    table.factory = items.back();
+    items = items.first(items.size() - 1);
+  }
+  const size_t stride = kSets.has(tag) ? 1 : 2;
+  const size_t entries = items.size() / stride;
   table.entries.reserve(entries);
   if (entries > kSmallTable) table.slots.assign(std::bit_ceil(entries * 2 + 2), 0);
-}
-
-void prefetch_int(const Table& table, int64_t key) {
-  if (!table.slots.empty()) __builtin_prefetch(&table.slots[first_slot(table, mix(key))]);
+  for (size_t i = 0; i + stride <= items.size(); i += stride) {
+    if (i + kPrefetchDistance < items.size()) {
+      __builtin_prefetch(&table.slots[first_slot(table, mix(items[i + kPrefetchDistance].word))]);
+    }
+    insert(machine, table, items[i]) = stride == 1 ? Cell::none() : items[i + 1];
+  }
+  return cell;
 }
 
 std::optional<Cell> erase(const Machine& machine, Table& table, Cell key) {

@@ -16,10 +16,8 @@ Cell* find_exact(Table& table, Cell key) noexcept;
 // The value's cell, which is unbound if the key is new. Valid until the table next changes.
 Cell& insert(Machine& machine, Table& table, Cell key);
 
-// Makes room in an empty table.
-void reserve(Table& table, size_t entries);
-// Starts to load what a search for this int will need.
-void prefetch_int(const Table& table, int64_t key);
+// A new one with these items, which are as a Value's.
+Cell make_table(Machine& machine, Tag tag, int64_t number, std::span<const Cell> items);
 
 // The value that was removed.
 std::optional<Cell> erase(const Machine& machine, Table& table, Cell key);
