@@ -149,8 +149,10 @@ struct TallyPlan {
   std::vector<uint32_t> key_arrays;
   std::optional<int64_t> literal_addend;
   std::optional<uint32_t> addend_array;
+  // Key words that are written as codes, not atoms, each with its text column.
+  std::vector<std::pair<uint32_t, ColumnIndex>> coded_words;
 
-  CW_FIELDS(sink, key_index, key_arrays, literal_addend, addend_array)
+  CW_FIELDS(sink, key_index, key_arrays, literal_addend, addend_array, coded_words)
 };
 
 // A sliding window whose rows a scout can pick (rewrite/scout.cpp).

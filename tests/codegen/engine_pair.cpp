@@ -182,8 +182,11 @@ bool EnginePair::start(Engine& engine) const {
   return engine.start(carry);
 }
 
-std::optional<Stretch> EnginePair::run(Engine& engine, size_t begin, size_t end) {
+std::optional<Stretch> EnginePair::run(Engine& engine, size_t begin, size_t end,
+                                       const TestTable* more) {
   if (!start(engine) || engine.run(batch_, begin, end) != end) return std::nullopt;
+  const ColumnBatch next = more == nullptr ? ColumnBatch() : more->records.view(more->schema);
+  if (next.size > 0 && engine.run(next, 0, next.size) != next.size) return std::nullopt;
   return engine.take();
 }
 
@@ -228,9 +231,9 @@ size_t EnginePair::compare_prefix() {
   return rows;
 }
 
-void EnginePair::compare_stretch() {
-  const std::optional<Stretch> python = run(python_, 0, batch_.size);
-  const std::optional<Stretch> native = run(*native_, 0, batch_.size);
+void EnginePair::compare_stretch(const TestTable* more) {
+  const std::optional<Stretch> python = run(python_, 0, batch_.size, more);
+  const std::optional<Stretch> native = run(*native_, 0, batch_.size, more);
   ASSERT_TRUE(python) << to_string(loop_.program);
   ASSERT_TRUE(native) << to_string(loop_.program);
   expect_same_carry(*native, *python, "after all rows");

@@ -44,14 +44,16 @@ class EnginePair {
   // Each row alone. Expects equal answers, and returns how many rows only CPython could finish.
   // Results that hold a big int do not count.
   size_t compare_rows();
-  // All rows as one stretch, which native code must finish.
-  void compare_stretch();
+  // All rows as one stretch, which native code must finish. Those of `more` follow as another
+  // batch.
+  void compare_stretch(const TestTable* more = nullptr);
   // As many rows as native code can finish, and returns how many that is.
   size_t compare_prefix();
 
  private:
   bool start(Engine& engine) const;
-  std::optional<Stretch> run(Engine& engine, size_t begin, size_t end);
+  std::optional<Stretch> run(Engine& engine, size_t begin, size_t end,
+                             const TestTable* more = nullptr);
   std::string describe(size_t row) const;
 
   const TestLoop loop_;

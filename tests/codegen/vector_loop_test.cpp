@@ -144,6 +144,25 @@ TEST(NativeVectorLoops, EveryPickerTakesTheRowsThatAreSet) {
   }
 }
 
+TEST(NativeVectorLoops, CodesOfAnotherDictionaryAreOtherKeys) {
+  const auto make = [](std::vector<std::string_view> words, int64_t first_number) {
+    TestTable made({"s str", "k int"});
+    for (int64_t row = 0; row < 7000; ++row)
+      made.add({words[row * row % 7 % words.size()], first_number + row % 5 + row / 5000 * 40});
+    made.merge_repeated_texts();
+    return made;
+  };
+  const TestTable first = make({"a", "b", "c"}, 0);
+  for (const int64_t first_number : {int64_t{0}, int64_t{-30}, INT64_MAX - 99}) {
+    const TestTable second = make({"c", "d", "a"}, first_number);
+    for (const char* key : {"t.s", "(t.k, t.s)", "(t.s, t.row)"}) {
+      TestLoop loop(fmt::format("    for t in txns: math.ulp({}, t.row)", key), first.schema);
+      loop.add_sink({.fold = Fold::kSum, .keys = 1});
+      EnginePair(std::move(loop), first, host_cpu_level()).compare_stretch(&second);
+    }
+  }
+}
+
 // In how many blocks the filter passes few rows.
 uint64_t sparse_blocks(const std::string& statements) {
   const uint64_t before = probe_counts()["codegen.sparse_block"];

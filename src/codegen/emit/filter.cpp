@@ -197,15 +197,24 @@ class TallyWriter {
         words_(f.hoist([&] { return f.load_pointer(f.frame(), offsetof(Frame, tally_words)); })) {}
 
   bool write(const TallySite& site, Reach reach, Lanes& lanes) {
-    const auto widens = [&](Wire word) { return word == nullptr || lanes.widen(word) != nullptr; };
-    if (!reach.exact || !std::ranges::all_of(site.key_words, widens) || !widens(site.addend) ||
+    if (!reach.exact) return false;
+    std::vector<Wire> keys;
+    for (const Wire word : site.key_words) {
+      const std::optional<TextRead> read = as_text_read(word);
+      keys.push_back(read ? lanes.widen_codes(*read) : lanes.widen(word));
+      if (keys.back() == nullptr) return false;
+    }
+    if ((site.addend != nullptr && lanes.widen(site.addend) == nullptr) ||
         arrays_.size() + site.key_words.size() >= kMaxTallyArrays) {
       return false;
     }
     store_bits(f_, reach.rows, f_.at(bits_, plans.size() * sizeof(RowBits)), group_);
     TallyPlan& plan = plans.emplace_back(site.sink, site.key_index);
-    for (const Wire word : site.key_words)
-      plan.key_arrays.push_back(array_of(lanes.widen(word)));
+    for (uint32_t word = 0; word < keys.size(); ++word) {
+      plan.key_arrays.push_back(array_of(keys[word]));
+      if (const auto read = as_text_read(site.key_words[word]))
+        plan.coded_words.emplace_back(word, column_of(*read));
+    }
     if (const auto* literal = llvm::dyn_cast_or_null<llvm::ConstantInt>(site.addend)) {
       plan.literal_addend = literal->getSExtValue();
     } else if (site.addend != nullptr) {

@@ -96,13 +96,22 @@ Wire Lanes::widen_division(llvm::Instruction& division, Wire dividend, Wire divi
                       splat_word((int64_t{1} << 52) - 1));
 }
 
+Wire Lanes::intern_entries(const TextRead& read) {
+  return before_loop(
+      [&] { return f_.at(f_.call("intern_entries", {f_.frame(), read.column}), 0); });
+}
+
+Wire Lanes::widen_codes(const TextRead& read) {
+  intern_entries(read);
+  return widen(read.code);
+}
+
 // Rows whose entries have no atom yet are in doubt.
 Wire Lanes::widen_text_read(llvm::CallInst& placeholder) {
   const TextRead read = *as_text_read(&placeholder);
   const Wire codes = sources_.texts ? widen(read.code) : nullptr;
   if (codes == nullptr) return nullptr;
-  const Wire table =
-      before_loop([&] { return f_.at(f_.call("intern_entries", {f_.frame(), read.column}), 0); });
+  const Wire table = intern_entries(read);
   llvm::Type* word = f_.getInt64Ty();
   const Wire atoms =
       f_.CreateMaskedGather(lanes_of(word), f_.CreateGEP(word, table, codes), llvm::Align(8));

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "codegen/emit/paths.h"
+#include "codegen/emit/texts.h"
 
 namespace chunkwise::codegen {
 
@@ -39,6 +40,8 @@ class Lanes {
 
   // Null if the value depends on the carry or the heap, or is too dear to compute for every row.
   Wire widen(Wire value);
+  // The codes of a text field, whose entries are given atoms unless they are many.
+  Wire widen_codes(const TextRead& read);
 
   // Rows in which the condition is sure to have this outcome; perhaps none. It may be much cheaper
   // than widening, which must also be sure of the other outcome. In preimages.cpp.
@@ -73,6 +76,7 @@ class Lanes {
   Wire widen_load(llvm::LoadInst& load);
   Wire widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands);
   Wire widen_division(llvm::Instruction& division, Wire dividend, Wire divisor);
+  Wire intern_entries(const TextRead& read);
   Wire widen_text_read(llvm::CallInst& placeholder);
   Wire widen_text_equality(llvm::CmpInst& compare);
   // `lanes_for` gives an incoming value's vector, or null.

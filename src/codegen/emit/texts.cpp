@@ -16,10 +16,6 @@ bool is_field(Ref value) {
   return value->is(kAtoms) && as_text_read(value->payload);
 }
 
-size_t column_of(const TextRead& read) {
-  return llvm::cast<llvm::ConstantInt>(read.column)->getZExtValue();
-}
-
 // Moves it to the last point that all of its uses come after, which is often a rare branch.
 void delay(llvm::CallInst& placeholder, const llvm::DominatorTree& dominators) {
   llvm::Instruction* latest = nullptr;
@@ -71,6 +67,10 @@ std::optional<TextRead> as_text_read(Wire word) {
   const auto* call = llvm::dyn_cast<llvm::CallInst>(word);
   if (call == nullptr || call->getCalledFunction()->getName() != kPlaceholder) return std::nullopt;
   return TextRead{call->getArgOperand(0), call->getArgOperand(1)};
+}
+
+size_t column_of(const TextRead& read) {
+  return llvm::cast<llvm::ConstantInt>(read.column)->getZExtValue();
 }
 
 void expand_text_reads(Flow& f) {

@@ -16,6 +16,7 @@ struct TextRead {
 // The field's atom. Until expand_text_reads() it is a placeholder, which costs nothing if unused.
 Wire emit_text_read(Flow& f, ColumnIndex column, Wire code);
 std::optional<TextRead> as_text_read(Wire word);
+size_t column_of(const TextRead& read);
 void expand_text_reads(Flow& f);
 
 // Whether they are one text field that is not None, and otherwise invariants.

@@ -43,6 +43,7 @@ Tag Dictionaries::tag_of_column(ColumnIndex column) const {
 
 void Dictionaries::reset(ColumnIndex column, size_t entries) {
   Dictionary& dictionary = dictionaries_[column];
+  ++dictionary.changes;
   dictionary.words.assign(entries, 0);
   dictionary.searches.clear();
   word_arrays_[column] = dictionary.words.data();

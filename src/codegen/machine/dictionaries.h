@@ -27,6 +27,9 @@ class Dictionaries {
   void begin_batch(const ColumnBatch& batch, size_t begin, size_t end);
   void prepare_sweep();
 
+  // Rises whenever the column's codes come to mean other text.
+  uint64_t changes(ColumnIndex column) const { return dictionaries_[column].changes; }
+
   Cell read(ColumnIndex column, uint32_t code);
   // Reads every entry, unless that would cost much beside a batch.
   void intern_if_few(ColumnIndex column);
@@ -37,6 +40,7 @@ class Dictionaries {
  private:
   struct Dictionary {
     uint64_t id = 0;
+    uint64_t changes = 0;
     std::vector<int64_t> words;
     std::vector<int64_t> row_words;  // Of Decimals that come as text.
     std::vector<std::pair<Cell, Codes>> searches;

@@ -9,13 +9,9 @@
 namespace chunkwise::codegen {
 namespace {
 
-constexpr uint32_t kMissing = UINT32_MAX;
 constexpr size_t kLeastSlots = 256;
 constexpr size_t kMostToSort = 10'000;
 constexpr size_t kLeastForgotten = 1024;
-constexpr size_t kLongestArray = 1 << 16;
-// Keys that keep leaving the array, such as the leading key, are better off without one.
-constexpr int kMostRefits = 6;
 
 // A second probe is a mispredicted branch, so tables are sparse until the cache matters more.
 size_t slots_for(size_t keys) {
@@ -70,36 +66,6 @@ CW_VECTOR_CLONES void find_all_in(const KeyIndexState& index, size_t words, cons
   }
 }
 
-CW_VECTOR_CLONES bool all_found(const uint32_t* groups, size_t count) {
-  uint32_t greatest = 0;
-  for (size_t i = 0; i < count; ++i)
-    greatest = std::max(greatest, groups[i]);
-  return greatest != kMissing;
-}
-
-// They are usually few, so it halves its way to them.
-template <class Visit>
-void for_each_missing(std::span<const uint32_t> groups, Visit visit, size_t first = 0) {
-  constexpr size_t kFew = 32;
-  if (all_found(groups.data(), groups.size())) return;
-  if (groups.size() > kFew) {
-    const size_t half = std::bit_floor(groups.size() - 1);
-    for_each_missing(groups.first(half), visit, first);
-    return for_each_missing(groups.subspan(half), visit, first + half);
-  }
-  for (size_t i = 0; i < groups.size(); ++i) {
-    if (groups[i] == kMissing) visit(first + i);
-  }
-}
-
-// The bits that are set in any key's distance from `base`.
-CW_VECTOR_CLONES uint64_t distance_bits(const int64_t* keys, size_t count, uint64_t base) {
-  uint64_t bits = 0;
-  for (size_t i = 0; i < count; ++i)
-    bits |= keys[i] - base;
-  return bits;
-}
-
 }  // namespace
 
 KeyIndex::KeyIndex(KeyIndexState& state, uint32_t words) : state_(state), stride_(1 + words) {
@@ -147,41 +113,15 @@ void KeyIndex::rebuild(size_t slots, uint32_t first_group) {
   }
 }
 
-// Moves or widens the array, if that lets it hold `keys`. It is then empty.
-bool KeyIndex::fit_array(std::span<const int64_t> keys) {
-  if (distance_bits(keys.data(), keys.size(), array_base_) < array_.size()) return true;
-  if (++refits_ > kMostRefits) return false;
-  const auto [least, greatest] = std::ranges::minmax(keys);
-  const uint64_t spread = static_cast<uint64_t>(greatest) - least;
-  if (spread >= kLongestArray / 2) return false;
-  array_.assign(std::bit_ceil(std::max<size_t>(2 * spread + 1, kLeastSlots)), kMissing);
-  array_base_ = least - (array_.size() - spread) / 2;
-  return true;
+void KeyIndex::find_all(const PickedWords* keys, std::span<uint32_t> groups) const {
+  find_all_in(state_, stride_ - 1, keys, groups.size(), groups.data());
 }
 
-void KeyIndex::find_all(const PickedWords* keys, std::span<uint32_t> groups,
-                        std::vector<uint16_t>& missing) {
-  missing.clear();
-  const size_t count = groups.size();
-  if (stride_ != 2 || refits_ > kMostRefits || !fit_array({keys->data(), count})) {
-    find_all_in(state_, stride_ - 1, keys, count, groups.data());
-    return for_each_missing(groups, [&](size_t i) { missing.push_back(i); });
-  }
-  CW_PROBE("codegen.keys_in_array");
-  uint32_t* const array = array_.data();
-  const uint64_t base = array_base_;
-#pragma unroll 8
-  for (size_t i = 0; i < count; ++i)
-    groups[i] = array[(*keys)[i] - base];
-  for_each_missing(groups, [&](size_t i) {
-    groups[i] = array[(*keys)[i] - base] = probe(state_, kWords<1>, keys, i);
-    if (groups[i] == kMissing) missing.push_back(i);
-  });
+uint32_t KeyIndex::find(const PickedWords* keys, size_t call) const {
+  return probe(state_, stride_ - 1, keys, call);
 }
 
 void KeyIndex::clear() {
-  array_.clear();
-  refits_ = 0;
   first_group_ = 0;
   // The next stretch is likely to have as many keys as this one.
   if (used_ > 0)

@@ -60,6 +60,7 @@ void Session::clear_calls() {
     sink.clear();
   for (KeyIndex& index : indexes)
     index.clear();
+  tallies->clear();
   clock = 0;
   fold_failure = nullptr;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "base/vector_clones.h"
 #include "codegen/machine/session.h"
 
 namespace chunkwise::codegen {
@@ -14,13 +15,35 @@ constexpr size_t kLeastShareOfRows = 12;
 constexpr size_t kCallsPerBreak = 12;
 constexpr int kMostFailures = 6;
 
+CW_VECTOR_CLONES bool all_found(const uint32_t* groups, size_t count) {
+  uint32_t greatest = 0;
+  for (size_t i = 0; i < count; ++i)
+    greatest = std::max(greatest, groups[i]);
+  return greatest != KeyIndex::kMissing;
+}
+
+// They are usually few, so it halves its way to them.
+template <class Visit>
+void for_each_missing(std::span<const uint32_t> groups, Visit visit, size_t first = 0) {
+  constexpr size_t kFew = 32;
+  if (all_found(groups.data(), groups.size())) return;
+  if (groups.size() > kFew) {
+    const size_t half = std::bit_floor(groups.size() - 1);
+    for_each_missing(groups.first(half), visit, first);
+    return for_each_missing(groups.subspan(half), visit, first + half);
+  }
+  for (size_t i = 0; i < groups.size(); ++i) {
+    if (groups[i] == KeyIndex::kMissing) visit(first + i);
+  }
+}
+
 }  // namespace
 
 Tallies::Tallies(Session& session) : session_(session), bits_(session.manifest.tallies.size()) {
   const std::vector<TallyPlan>& plans = session.manifest.tallies;
   uint32_t last_array = 0;
   for (const TallyPlan& plan : plans) {
-    tallies_.emplace_back(plan, bits_[tallies_.size()]);
+    tallies_.emplace_back(plan, bits_[tallies_.size()], KeyArray(plan.key_arrays.size()));
     keys_.resize(std::max(keys_.size(), plan.key_arrays.size()));
     for (const uint32_t array : plan.key_arrays)
       last_array = std::max(last_array, array);
@@ -41,6 +64,45 @@ bool Tallies::wanted(size_t passed, size_t rows) {
   return false;
 }
 
+void Tallies::clear() {
+  for (Tally& tally : tallies_)
+    tally.array.clear();
+}
+
+// An entry that has no atom gives zero, which the index does not hold.
+void Tallies::codes_to_atoms(const TallyPlan& plan, size_t begin, size_t end) {
+  for (const auto& [word, column] : plan.coded_words) {
+    const int64_t* const atoms = session_.frame.texts[column];
+    int64_t* const keys = keys_[word].data();
+    for (size_t call = begin; call < end; ++call)
+      keys[call] = atoms[keys[call]];
+  }
+}
+
+// Lists the calls with new keys in `missing_`.
+void Tallies::look_up(Tally& tally, std::span<uint32_t> groups) {
+  const KeyIndex& index = session_.indexes[tally.plan.key_index];
+  uint64_t dictionaries = 0;
+  for (const auto& [word, column] : tally.plan.coded_words)
+    dictionaries += session_.dictionaries.changes(column);
+  if (std::exchange(tally.dictionaries, dictionaries) != dictionaries) tally.array.forget();
+  missing_.clear();
+  if (!tally.array.find_all(keys_.data(), groups)) {
+    codes_to_atoms(tally.plan, 0, groups.size());
+    index.find_all(keys_.data(), groups);
+    return for_each_missing(groups, [&](size_t call) { missing_.push_back(call); });
+  }
+  for_each_missing(groups, [&](size_t call) {
+    uint32_t& group = tally.array.group_of(call);
+    if (group == KeyIndex::kMissing) {
+      codes_to_atoms(tally.plan, call, call + 1);
+      group = index.find(keys_.data(), call);
+    }
+    groups[call] = group;
+    if (group == KeyIndex::kMissing) missing_.push_back(call);
+  });
+}
+
 void Tallies::find_groups(Tally& tally, size_t count) {
   const TallyPlan& plan = tally.plan;
   RowBits& for_body = session_.frame.filter_bits;
@@ -50,7 +112,7 @@ void Tallies::find_groups(Tally& tally, size_t count) {
   }
   for (size_t i = 0; i < plan.key_arrays.size(); ++i)
     picker_.pick(tally.bits, words_[plan.key_arrays[i]], keys_[i]);
-  session_.indexes[plan.key_index].find_all(keys_.data(), {tally.groups.data(), count}, missing_);
+  look_up(tally, {tally.groups.data(), count});
   if (missing_.empty()) return;
   RowList rows;
   picker_.list(tally.bits, rows);

@@ -6,12 +6,16 @@
 #include <vector>
 
 #include "codegen/abi.h"
+#include "codegen/machine/key_array.h"
 
 namespace chunkwise::codegen {
 
 class Tallies {
  public:
   explicit Tallies(Session& session);
+
+  // Forgets all groups.
+  void clear();
 
   // Whether to ask for the tally loop, given how many of the last block's rows the filter passed.
   bool wanted(size_t passed, size_t rows);
@@ -25,15 +29,19 @@ class Tallies {
   size_t calls() const { return calls_; }
 
  private:
-  // The arrays have an element for each call.
+  // Its groups and addends are by call.
   struct Tally {
     const TallyPlan& plan;
     const RowBits& bits;
+    KeyArray array;
+    uint64_t dictionaries = 0;  // How often those of its coded words had changed.
     std::array<uint32_t, kBlockRows> groups;
     PickedWords addends;
     size_t done = 0;
   };
 
+  void codes_to_atoms(const TallyPlan& plan, size_t begin, size_t end);
+  void look_up(Tally& tally, std::span<uint32_t> groups);
   void find_groups(Tally& tally, size_t count);
   void make_calls(Tally& tally, size_t end);
   void leave_all_to_body();
