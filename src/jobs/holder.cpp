@@ -334,17 +334,16 @@ size_t HolderRole::least_piece_count(const Round& round, double bytes) const {
 // Turns a piece's want of memory into a refusal, so that its keys are planned again.
 Error HolderRole::cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned,
                                           Error error) {
-  constexpr double kLeastCostToCut = 10'000;  // Over two blocks.
   const Round& round = work.round;
   const uint64_t overflow = context_.settings.job_memory_bytes / 2;
   const std::optional<exchange::Placement>& table = round.source.table;
   if (!is_out_of_memory(error.code(), error.what())) return error;
   spdlog::info("job {} ran out of memory on a piece of {:.0f} records in round {}", round.job,
                planned.cost, round.number);
-  // One that is still there after it has been planned again is a single key.
-  const bool was_cut = planned.cost * work.record_bytes >= static_cast<double>(overflow) / 2;
-  if (round.keep_cuts || !context_.settings.cut_ranges || planned.cost < kLeastCostToCut ||
-      (table && (table->one_part || (table->whole_keys && was_cut)))) {
+  // One that was known to be too large when it was planned is a single block or key.
+  const bool is_uncuttable = planned.cost * work.record_bytes >= static_cast<double>(overflow) / 2;
+  if (round.keep_cuts || !context_.settings.cut_ranges || is_uncuttable ||
+      (table && table->one_part)) {
     return error;
   }
   CW_PROBE("jobs.piece_too_large");

@@ -93,7 +93,8 @@ CallSighting sighting_of(SinkIndex sink, const CallTable& table) {
 
 uint64_t rough_bytes(const Value& value) {
   const std::span<const Value> items = value.items();
-  return sizeof(int64_t) + (items.empty() ? 0 : items.size() * rough_bytes(items.back()));
+  return sizeof(int64_t) + value.text().size() +
+         (items.empty() ? 0 : items.size() * rough_bytes(items.back()));
 }
 
 // What its large operands count for, in rows.
