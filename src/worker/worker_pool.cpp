@@ -111,7 +111,7 @@ class WorkerPool::Worker {
       const size_t count = std::min(images.size(), kMaxDescriptorsPerMessage);
       for (const ImagePtr& image : images.first(count)) {
         if (image->bytes().size() <= kMaxCopiedBytes) {
-          change.copied.emplace(image->id(), image->bytes());
+          change.copied.emplace(image->id(), image->read(0, kMaxCopiedBytes));
         } else {
           change.added.push_back(image->id());
           descriptors.push_back(image->open_descriptor());

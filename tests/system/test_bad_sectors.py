@@ -1,8 +1,9 @@
 """Files that a disk can no longer read. One that is cut short under its mapping acts the same."""
 
+import contextlib
 import os
 
-from ledgers import FIXED_RANGES, SHARED_ROUNDS, Ledger, probe
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, Ledger
 from local_cluster import wait_until
 
 
@@ -19,32 +20,31 @@ def load_ledger(cluster):
 
 
 def segment_files(cluster, node):
-    files = (cluster.folder / f"node{node + 1}" / "segments").iterdir()
-    return {file for file in files if file.stat().st_size > 100_000}
+    return list((cluster.folder / f"node{node + 1}").glob("segments/" + "?" * 16))
 
 
-def spoil(cluster, node):
-    for file in segment_files(cluster, node):
-        os.truncate(file, 0)
+def spoil_until_found(cluster, meanwhile=lambda: None):
+    """Again and again, since a compaction may put a new file in the place of a spoiled one."""
 
+    def is_found():
+        for file in segment_files(cluster, 1):
+            with contextlib.suppress(FileNotFoundError):
+                os.truncate(file, 0)
+        meanwhile()
+        return "the copy of range 1 is lost" in (cluster.folder / "node2.log").read_text()
 
-def wait_until_found(cluster, meanwhile=lambda: True):
-    wait_until(
-        lambda: meanwhile() and probe(cluster, "ingest.corrupt_load_part"), what="the damage"
-    )
+    wait_until(is_found, what="the damage")
 
 
 def test_a_job_goes_to_another_replica_and_the_bad_one_is_rebuilt(start_cluster):
     cluster = start_cluster(3, **SETTINGS)
     ledger = load_ledger(cluster)
-    spoil(cluster, 1)
-    wait_until_found(cluster, meanwhile=ledger.run)
+    spoil_until_found(cluster, meanwhile=ledger.run)
     wait_until(lambda: ledger.run()["nodes"] == 3, what="a job on all three")
 
 
 def test_the_scrub_survives_and_has_it_rebuilt(start_cluster):
     cluster = start_cluster(3, scrub_interval="1s", **SETTINGS)
     ledger = load_ledger(cluster)
-    spoil(cluster, 1)
-    wait_until_found(cluster)
+    spoil_until_found(cluster)
     wait_until(lambda: ledger.run()["nodes"] == 3, what="a job on all three")
