@@ -84,11 +84,8 @@ bool stop_at_insertions(Loop& loop, const Inference& inference, VariableIndex va
   auto uses = uses_of(loop, inference, variable);
   if (!uses || loop.facts[variable].held->empty.kind() != Kind::kDefaultDict) return false;
   std::erase_if(*uses, [](const Use& use) { return !use.is(Op::kGetItem); });
-  replace_uses(loop, *uses, [&](const Use& use, Builder& out) {
-    const Register dict = use.instruction->arguments[0];
-    out.branch(out.compare(use.key(), "not in", dict), [&] { out.stop(); });
-    out.move(use.instruction->result, out.call_method("get", {dict, use.key()}));
-  });
+  replace_uses(loop, *uses,
+               [](const Use& use, Builder& out) { look_up_or_stop(*use.instruction, out); });
   return !uses->empty();
 }
 
@@ -227,6 +224,12 @@ bool use_side(Loop& loop, const Inference& inference, VariableIndex variable, co
     out.branch(present, [&] { out.move(old.result, read_packed(loop, *value, box, out)); }, miss);
   });
   return true;
+}
+
+void look_up_or_stop(const Instruction& subscript, Builder& out) {
+  const std::vector<Register>& dict_and_key = subscript.arguments;
+  out.branch(out.compare(dict_and_key[1], "not in", dict_and_key[0]), [&] { out.stop(); });
+  out.move(subscript.result, out.call_method("get", dict_and_key));
 }
 
 bool send_copy(Loop& loop, VariableIndex variable, Sending least) {

@@ -25,6 +25,10 @@ bool read_held(Loop& loop, const Inference& inference);
 bool use_side(Loop& loop, const Inference& inference, VariableIndex variable, const IndexSet& keys,
               bool has_strays);
 
+// Writes a subscript of a defaultdict so that it leaves the record to the driver if it would
+// insert.
+void look_up_or_stop(const Instruction& subscript, Builder& out);
+
 // Makes the loop read a copy of the held variable, if it does not change it and `sending` is at
 // least `least`. Says whether it did.
 bool send_copy(Loop& loop, VariableIndex variable, Sending least);

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
+#include "analysis/sides.h"
 #include "frontend/lowerer.h"
 #include "frontend/remote/stand_in.h"
 
@@ -48,34 +49,6 @@ class OwnEntry {
   VariableIndex dict_;
   Register key_;
 };
-
-// A lookup that would insert is left to the driver, where the loop's iterator notices it.
-void stop_at_missing_keys(Function& function, Block& block,
-                          const std::set<const Instruction*>& lookups) {
-  Block result;
-  for (Instruction& instruction : block) {
-    for (Block& inner : instruction.blocks) {
-      stop_at_missing_keys(function, inner, lookups);
-    }
-    if (lookups.contains(&instruction)) {
-      const Register present = function.new_register();
-      const SourceLine line = instruction.line;
-      result.push_back({.op = Op::kCompare,
-                        .result = present,
-                        .arguments = {instruction.arguments[1], instruction.arguments[0]},
-                        .name = "in",
-                        .line = line});
-      result.push_back({.op = Op::kIf,
-                        .arguments = {present},
-                        .blocks = {{}, {{.op = Op::kStop, .line = line}}},
-                        .line = line});
-      instruction.op = Op::kCallMethod;
-      instruction.name = "get";
-    }
-    result.push_back(std::move(instruction));
-  }
-  block = std::move(result);
-}
 
 }  // namespace
 
@@ -143,7 +116,11 @@ void Lowerer::use_own_entry() {
   }
   if (used_otherwise) {
     const bool inserts = result_.lowered.source->empty.kind() == Kind::kDefaultDict;
-    if (inserts) stop_at_missing_keys(body, body.body, other_lookups);
+    // A lookup that would insert is left to the driver, where the loop's iterator notices it.
+    analysis::rewrite(body, body.body, [&](const Instruction& lookup, analysis::Builder& out) {
+      if (!inserts || other_lookups.erase(&lookup) == 0) return false;
+      return analysis::look_up_or_stop(lookup, out), true;
+    });
     return;
   }
   unused_dict_ = dict;

@@ -73,6 +73,7 @@ bool HeldLoop::prepare() {
   if (source_ != nullptr) origins_.push_back({source_->owner, source_->remote});
   if (origins_.empty()) return false;
   trace_elements();
+  if (!obstacle_.empty() && expect_no_insertions()) trace_elements();
   if (!obstacle_.empty()) return false;
   if (std::ranges::any_of(origins_, [&](const Origin& origin) { return settle(origin); })) {
     return true;
@@ -122,12 +123,48 @@ void HeldLoop::guard_container() {
   }
 }
 
+// A loop that compares a dict's entries with one another has usually tested for the keys that it
+// looks up in their own defaultdicts, as in `a in flow[b] and flow[b][a]`.
+bool HeldLoop::expect_no_insertions() {
+  if (loop_.entry_value == kNoRegister) return false;
+  analysis::Loop loop(loop_.lowered);
+  analysis::read_source(loop, *loop_.lowered.source);
+  const analysis::Inference inference(loop);
+  analysis::IndexSet held = inference.heap.reach(inference.registers[loop_.entry_value]);
+  for (const Origin& origin : origins_) {
+    if (origin.variable && origin.stand_in.is(source_->owner)) {
+      held.merge(inference.reach[*origin.variable]);
+    }
+  }
+  analysis::IndexSet results;
+  for_each_instruction(loop.body().body, [&](const Instruction& lookup) {
+    const analysis::Behaviour& behaviour = inference.of(lookup);
+    if (lookup.op == Op::kGetItem && lookup.result != kNoRegister &&
+        behaviour.filled.intersects(held) &&
+        (behaviour.arguments[0].kinds & ~analysis::kNone) == 0 &&
+        (inference.heap.object_kinds(behaviour.arguments[0].objects) & ~analysis::kDicts) == 0 &&
+        analysis::sole_definitions(loop.body())[lookup.result] == &lookup) {
+      results.insert(lookup.result);
+    }
+  });
+  Function& body = loop_.lowered.program.functions[loop_.lowered.program.body];
+  analysis::rewrite(body, body.body, [&](const Instruction& lookup, analysis::Builder& out) {
+    if (lookup.op != Op::kGetItem || lookup.result == kNoRegister ||
+        !results.contains(lookup.result))
+      return false;
+    return analysis::look_up_or_stop(lookup, out), true;
+  });
+  return !results.empty();
+}
+
 void HeldLoop::trace_elements() {
+  obstacle_.clear();
   analysis::Loop lowered(loop_.lowered);
   if (source_ != nullptr) analysis::read_source(lowered, *loop_.lowered.source);
   const analysis::Inference inference(lowered);
   const analysis::Heap& heap = inference.heap;
   for (Origin& origin : origins_) {
+    origin.receivers.clear();
     analysis::Abstract values;
     if (origin.variable) {
       values = heap.item(inference.variables[*origin.variable], nullptr);

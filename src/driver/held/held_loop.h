@@ -65,6 +65,7 @@ class HeldLoop {
   uint64_t source_weight() const;
   bool is_optional() const { return source_ != nullptr && source_->own != nullptr; }
   void guard_container();
+  bool expect_no_insertions();
   void trace_elements();
   bool settle(const Origin& origin);
   bool is_wanted_afterwards() const;
