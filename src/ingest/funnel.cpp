@@ -2,10 +2,10 @@
 
 namespace chunkwise {
 
-NodeId Funnel::choose(uint64_t bytes) {
+NodeId Funnel::choose(uint64_t bytes, bool at_any_rate) {
   constexpr uint64_t kSmallBytes = 256 << 10;
   if (bytes > kSmallBytes || !view_.self()) return {};
-  if (!is_busy() && view_.layout().nodes().size() <= settings_.funnel_nodes) return {};
+  if (!is_busy() && !at_any_rate) return {};
   // The ends of a cell tend to be its log member and its relay.
   const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
   const NodeId middle = cell[cell.size() / 2];

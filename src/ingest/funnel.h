@@ -29,7 +29,7 @@ class Funnel {
       : env_(env), view_(view), slow_(slow), settings_(settings) {}
 
   // Who should pack a batch of this size; none if this node should.
-  NodeId choose(uint64_t bytes);
+  NodeId choose(uint64_t bytes, bool at_any_rate);
 
  private:
   bool is_busy();

@@ -41,7 +41,7 @@ Intake::Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& clien
 Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
   co_await throttle_.pass(batch.batch->byte_size(), deadline);
   if (!id.first_tried_after) id.first_tried_after = known_epoch();
-  const NodeId packer = funnel_.choose(batch.batch->byte_size());
+  const NodeId packer = funnel_.choose(batch.batch->byte_size(), client_.is_funnelled());
   const bool forward = packer && !log_in_doubt_ && !obstacle(batch);
   if (forward) {
     CW_PROBE("ingest.write_forwarded");

@@ -10,8 +10,6 @@ void IngestSettings::declare(Settings& settings) {
   settings.add("funnel_above", funnel_above,
                "Above this many batches a second in the cluster, small ones are packed by one node "
                "in each cell.");
-  settings.add("funnel_nodes", funnel_nodes,
-               "In a cluster of more nodes than this, they are at any rate.");
   settings.add("chunk_bytes", chunk_bytes, "An intake chunk is full at this size.", 1);
   settings.add("intake_bytes", intake_bytes,
                "The most that a node takes in writes and load pages at once; others wait.", 1);

@@ -72,7 +72,7 @@ struct StoreNode::Parts {
   LogMember member;
   ClusterView view{env};
   MemberLink members{env, log};
-  ClusterClient client{env, log, view};
+  ClusterClient client{env, log, view, settings.cluster};
   Snapshots snapshots{env, log, client, view, settings.cluster};
   Membership membership{env, log, members, client, view, settings.cluster};
   Overseer overseer{env, member, state, view, client, settings.cluster};

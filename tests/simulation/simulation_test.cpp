@@ -38,6 +38,7 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "cluster.load_timed_out",
                             "cluster.move_below_trim",
                             "cluster.no_majority",
+                            "cluster.read_funnelled",
                             "cluster.replica_replaced",
                             "cluster.staged_part_rehomed",
                             "cluster.stale_incarnation",

@@ -36,6 +36,7 @@ StoreSettings draw_store(Dice& dice) {
   store.ingest.chunk_file_bytes = dice.one_of({1, 4096, 1 << 20});
   store.ingest.chunk_cache_bytes = dice.one_of({0, 4096, 1 << 20});
   store.ingest.delivery_bytes = dice.one_of({2048, 1 << 20});
+  store.cluster.funnel_nodes = store.ingest.funnel_above;
   store.ingest.relayed_bytes = dice.one_of({64, 1 << 20});
   store.ingest.relay_cache_bytes = dice.one_of({0, 8192, 1 << 20});
   store.ingest.chunk_expiry_epochs = dice.one_of({12, 40});
