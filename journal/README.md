@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Recovering the commit log from disks that go back](commit-log-recovery.md)
 - [Fast failover without false elections](commit-log-timing.md)
 - [Getting writes from intake chunks to replicas](delivery.md)
+- [The write path at 1,000 one-core nodes](writes-at-scale.md)
 - [When intake chunks may go](trimming.md)
 - [What a segment holds, and how](segment-format.md)
 - [Scanning while writes stream in](scanning-under-ingest.md)

@@ -64,6 +64,11 @@ Commit `cd0270f` then ran once, for 18 minutes on 34 machines with `hold_above=3
 - One `load` ended in `Unavailable` with the words "may or may not have been made". The code was right, since the batch
   is in no snapshot, but the words are those of `OutcomeUnknown`.
 
+Both were faults of reporting. A new range has a new id, which no heartbeat can name for up to a second, so it counted as having no
+copies. A holder whose last report is older than the range now counts if it then had everything. My first rule, "if it reported
+nothing missing", also counted a node that had just come back with an empty disk, and the new test caught that. In a local run with
+faults, 23 of 28 samples then counted none. The `load` had passed on the log's words for a page's staging, and now has its own.
+
 ## What it would miss
 
 The local faults come one at a time, and none of them cuts the network or loses unsynced data. An
