@@ -9,7 +9,7 @@ from harness import check
 
 # Whole programs, which tests/system/test_docs.py runs.
 CLIENTS_PAGES = ("python-client", "loading", "security")
-OPENING = "import statistics\nfrom collections import Counter, defaultdict\n"
+OPENING = "import statistics\nfrom collections import Counter, defaultdict, deque\n"
 # What a fragment of a job takes for granted.
 FRAGMENT = """
 def job(txns, source):

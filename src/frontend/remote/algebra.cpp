@@ -82,6 +82,12 @@ bool is_usable(py::handle object) {
   return !is_stand_in(object) || (StandIn::of(object) != nullptr && HeldEntries::of(object));
 }
 
+// The driver itself goes through a real dict, and looks its keys up in the held one.
+void fetch_keys_of_real(py::handle left, py::handle right) {
+  if (!is_stand_in(left)) StandIn::of(right)->prefetch(left);
+  if (!is_stand_in(right)) StandIn::of(left)->prefetch(right);
+}
+
 py::object combine_entries(std::string_view operation, py::handle left, py::handle right) {
   const auto both = [&](std::string_view type) { return is_a(left, type) && is_a(right, type); };
   const bool adds = operation == "Add";
@@ -92,6 +98,7 @@ py::object combine_entries(std::string_view operation, py::handle left, py::hand
   const std::string name =
       "what is made from " + StandIn::of(is_stand_in(left) ? left : right)->name();
   if (!counts) return gather_held("all_items", name, py::make_tuple(left, right));
+  fetch_keys_of_real(left, right);
   return gather_held(adds ? "added_counts" : "subtracted_counts", name,
                      py::make_tuple(left, right, left.attr("items")(), right.attr("items")()));
 }
@@ -108,6 +115,7 @@ py::object update_entries(py::handle left, py::handle right) {
   // An empty Counter takes the counts as they are.
   const char* model = counts && py::len(left) > 0 ? "with_counts" : "with_entries";
   const std::string name = stand_in_behind(is_stand_in(left) ? left : right)->name();
+  if (is_stand_in(left)) fetch_keys_of_real(left, right);
   return gather_held(model, name, py::make_tuple(left, right.attr("items")(), !is_stand_in(left)));
 }
 

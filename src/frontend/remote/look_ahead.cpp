@@ -28,11 +28,15 @@ constexpr size_t kMostKeysKept = 1 << 16;
 // Lower is likelier to hold what comes next. None for what is no container.
 std::optional<int> rank_of(py::handle object) {
   static const py::handle deque = for_ever(library_object("collections.deque"));
+  static const py::handle counter = for_ever(library_object("collections.Counter"));
+  static const py::handle default_dict = for_ever(library_object("collections.defaultdict"));
   PyObject* const raw = object.ptr();
-  if (py::type::handle_of(object).is(deque)) return 0;
+  const py::handle type = py::type::handle_of(object);
+  if (type.is(deque)) return 0;
   if (PyList_CheckExact(raw) || PyTuple_CheckExact(raw)) return 1;
   if (PyAnySet_CheckExact(raw)) return 2;
-  return PyDict_CheckExact(raw) ? std::optional(3) : std::nullopt;
+  const bool is_dict = PyDict_CheckExact(raw) || type.is(counter) || type.is(default_dict);
+  return is_dict ? std::optional(3) : std::nullopt;
 }
 
 // The running functions' containers: by rank, and the smaller first, as a frontier is smaller than
