@@ -13,6 +13,10 @@
 namespace chunkwise {
 namespace {
 
+// As objects they take several times as much, so a worker keeps few programs that have them.
+constexpr size_t kLargeArguments = 1 << 20;
+constexpr int kMostLargePrograms = 2;
+
 // A program with its engines, set up for the round that last used it.
 class LoadedProgram {
  public:
@@ -39,6 +43,8 @@ class LoadedProgram {
     argument_bytes_ = arguments;
     name_ = checksum(arguments, checksum(bytes_));
   }
+
+  bool has_large_arguments() const { return argument_bytes_.size() > kLargeArguments; }
 
   const Value& decimal_context() const { return arguments_.decimal_context; }
 
@@ -73,6 +79,12 @@ class PieceWorker::Cache {
       programs_.splice(programs_.begin(), programs_, found);
     }
     LoadedProgram& loaded = programs_.front();
+    if (code.arguments.size() > kLargeArguments) {
+      int large = 1;
+      programs_.remove_if([&](const LoadedProgram& other) {
+        return &other != &loaded && other.has_large_arguments() && ++large > kMostLargePrograms;
+      });
+    }
     loaded.prepare(code.arguments);
     if (loaded.decimal_context() != decimal_context_) {
       decimal_context_ = loaded.decimal_context();
