@@ -139,12 +139,9 @@ class Launch {
 
   std::vector<std::string> arguments_for(size_t index) const {
     const size_t cores_each = (usable_cores() + wanted_nodes_ - 1) / wanted_nodes_;
-    // The node that finishes a round last can then use cores that the others have left.
-    const size_t workers =
-        std::clamp<size_t>(3 * usable_cores() / (2 * wanted_nodes_), cores_each, usable_cores());
     std::vector<std::string> arguments = {
         "--address=" + file_.nodes[index].address, "--credentials=" + file_.folder.string(),
-        fmt::format("--socket={}", kInheritedSocket), fmt::format("--set=workers={}", workers),
+        fmt::format("--socket={}", kInheritedSocket), fmt::format("--set=workers={}", cores_each),
         fmt::format("--set=cpu_threads={}", cores_each + 1)};
     for (size_t seed = 0; seed < std::min(kSeeds, file_.nodes.size()); ++seed) {
       arguments.push_back("--seed=" + file_.nodes[seed].address);
