@@ -45,14 +45,15 @@ The wait less the workers' processor time over 8, in ms. Two runs of each, in tu
 
 | | most_declined | histogram | velocity | longest_decline_run |
 |---|--:|--:|--:|--:|
-| 3 workers a node, pieces of 3 ms | 10.4, 13.9 | 10.1, 13.4 | 20.1, 22.2 | 8.3, 11.4 |
+| **3 workers a node, pieces of 3 ms** | 10.4, 13.9 | 10.1, 13.4 | 20.1, 22.2 | 8.3, 11.4 |
 | pieces first where the program was slow before (cf0b034) | 11.1, 14.7 | 11.6, 14.9 | 24.0, 28.8 | 12.5, 9.9 |
 | pieces of 1.5 ms | 10.6, 11.3 | 11.5, 9.5 | 18.1, 20.7 | 9.9, 9.8 |
-| **4 workers a node** | 9.8, 9.6 | 9.1, 10.1 | 18.4, 17.1 | 11.2, 11.3 |
+| 4 workers a node (dd3d1ad) | 9.8, 9.6 | 9.1, 10.1 | 18.4, 17.1 | 11.2, 11.3 |
 
 I had expected the hot account's piece to be the tail of `velocity`, as it often started last. Starting it first gained nothing: its node
-has more work in all. Smaller pieces cost the nodes a third more processor time. Spare workers let the last node use the others' cores, so
-a local cluster has them; 8 a node, in an earlier run, made `most_declined_merchants` slower by a fifth.
+has more work in all. Smaller pieces cost the nodes a third more processor time. Spare workers let the last node use the others' cores,
+and won here, but lost on the mix: 30.9 and 32.2 jobs a second against 34.4 and 33.4, in turn. The mix matters more, so they went. Using
+them only while a node has one round should get both, and was not built.
 
 ## The nodes
 
