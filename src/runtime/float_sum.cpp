@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <cstring>
 
-#include "base/vector_clones.h"
+#include "runtime/addend_slices.h"
 
 namespace chunkwise {
 namespace {
@@ -67,57 +66,18 @@ struct alignas(64) Track {
   }
 };
 
-using Lanes = double __attribute__((vector_size(64)));
-using LaneBits = int64_t __attribute__((vector_size(64)));
-constexpr size_t kLanes = sizeof(Lanes) / sizeof(double);
-constexpr size_t kAddendsAtOnce = 256;
-
-struct Leap {
-  double move = 0;
-  double size = 0;  // NaN if an addend lies halfway between two whole numbers of ulps.
-};
-
-// Of kAddendsAtOnce addends, each rounded to whole ulps of the numbers just above `power`.
-CW_VECTOR_CLONES Leap add_rounded(const double* addends, double power, double half_ulp) {
-  const double middle = 1.5 * power;
-  Lanes moves{};
-  Lanes sizes{};
-  LaneBits ties{};
-  for (size_t i = 0; i < kAddendsAtOnce; i += kLanes) {
-    Lanes exact;
-    std::memcpy(&exact, addends + i, sizeof exact);
-    const Lanes rounded = (middle + exact) - middle;
-    ties |= __builtin_elementwise_abs(exact - rounded) == half_ulp;
-    moves += rounded;
-    sizes += __builtin_elementwise_abs(rounded);
-  }
-  Leap leap{.size = __builtin_reduce_or(ties) != 0 ? NAN : 0.0};
-  for (size_t lane = 0; lane < kLanes; ++lane)
-    leap = {leap.move + moves[lane], leap.size + sizes[lane]};
-  return leap;
-}
-
-// Takes a run through kAddendsAtOnce addends without adding them in order. Each moves the sum by
-// itself rounded to whole ulps, unless it lies halfway between two. False, with nothing changed, if
-// one does, or if the sum might leave the run in any order of them.
-bool leap(Track& track, const double* addends) {
+// Takes a run through a group's addends in a slice, without adding them in order. Each moves the
+// sum by itself rounded to whole ulps, unless it lies halfway between two. False, with nothing
+// changed, if one does, or if the sum might leave the run in any order of them.
+bool leap(Track& track, const double* slice, const SliceBits& chosen) {
   const double sum = track.sums[0];
   const double power = std::bit_cast<double>(bits_of(std::abs(sum)) & ~(kBinadeSize - 1));
-  const double half_ulp = power * 0x1p-53;
-  if (!std::isnormal(half_ulp) || !track.allows(both_ways(sum))) return false;
-  const auto [move, size] = add_rounded(addends, power, half_ulp);
+  if (!std::isnormal(power * 0x1p-53) || !track.allows(both_ways(sum))) return false;
+  const auto [move, size] = add_rounded(slice, chosen, power);
   const Pair reach = {sum + (move - size) / 2, -(sum + (move + size) / 2)};
   if (!(size < power / 4) || !track.allows(reach)) return false;
   track.move_to(track.sums + move, reach);
   return true;
-}
-
-CW_VECTOR_CLONES double rough_sum(const double* addends, size_t count) {
-#pragma clang fp reassociate(on)
-  double sum = 0;
-  for (size_t i = 0; i < count; ++i)
-    sum += addends[i];
-  return sum;
 }
 
 bool worth_summarising(size_t addends, size_t groups, size_t min_addends) {
@@ -153,14 +113,14 @@ class RoughSums final : public AddendStream {
  public:
   void add(const FloatAddends& addends) override {
     sums_.resize(addends.groups);
-    if (addends.groups == 1) {
-      sums_[0] += rough_sum(addends.values.data(), addends.values.size());
-      return;
-    }
     double* const sums = sums_.data();
-    for (size_t i = 0; i < addends.values.size(); ++i) {
-      sums[addends.rows[i]] += addends.values[i];
-    }
+    visit_by_group(
+        addends,
+        [=](uint32_t row, const double* slice, const SliceBits& chosen) {
+          sums[row] += add_in_any_order(slice, chosen);
+          return true;
+        },
+        [=](uint32_t row, double addend) { sums[row] += addend; });
   }
 
   void finish(CallTable& table) override {
@@ -186,22 +146,17 @@ class Summariser final : public AddendStream {
 
   void add(const FloatAddends& addends) override {
     tracks_.resize(std::max(tracks_.size(), addends.groups));
-    const size_t count = addends.values.size();
-    for (size_t begin = 0; begin < count; begin += kAddendsAtOnce) {
-      const size_t end = std::min(begin + kAddendsAtOnce, count);
-      if (addends.groups == 1 && end - begin == kAddendsAtOnce &&
-          leap(tracks_[0], &addends.values[begin])) {
-        continue;
-      }
-      Track* const tracks = tracks_.data();
-      const uint32_t* const rows = addends.rows.data();
-      const double* const values = addends.values.data();
-      for (size_t i = begin; i < end; ++i) {
-        if (!step(tracks[rows[i]], values[i])) [[unlikely]] {
-          list(rows[i], values[i], Value::real(values[i]));
-        }
-      }
-    }
+    Track* const tracks = tracks_.data();
+    visit_by_group(
+        addends,
+        [=](uint32_t row, const double* slice, const SliceBits& chosen) {
+          return leap(tracks[row], slice, chosen);
+        },
+        [=, this](uint32_t row, double addend) {
+          if (!step(tracks[row], addend)) [[unlikely]] {
+            list(row, addend, Value::real(addend));
+          }
+        });
   }
 
   void finish(CallTable& table) override {

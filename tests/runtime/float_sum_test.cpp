@@ -109,6 +109,40 @@ TEST(FloatSum, NansCollapse) {
   expect_exact_and_small([](auto& random) { return random() % 1000 == 0 ? NAN : 1.5; });
 }
 
+// Rows come in runs, with others strewn among them. One has ties, and one goes through zero.
+TEST(FloatSum, GroupsThatShareSlicesKeepTheirOwnOrder) {
+  constexpr uint32_t kGroups = 12;
+  std::mt19937_64 random(11);
+  for (const uint64_t strays : {1, 2, 30}) {
+    std::vector<double> starts(kGroups, 5000.25);
+    std::vector<double> expected = starts;
+    CallTable table{.ticks = std::vector<uint64_t>(kGroups)};
+    for (size_t i = 0; i < 200'000; ++i) {
+      const uint32_t row =
+          random() % strays == 0 ? random() % (i % 3 == 0 ? kGroups : 3) : i / 700 % kGroups;
+      double addend = std::lognormal_distribution(3.0, 1.3)(random) * (row == 2 ? -1 : 1);
+      if (row == 1 && random() % 50 == 0)
+        addend = std::ldexp(1.0, -30 - static_cast<int>(random() % 12));
+      table.addend_rows.push_back(row);
+      table.addends.push_back(Value::real(addend));
+      expected[row] += addend;
+    }
+    CallTable rough = table;
+    make_rough_sums()->finish(rough);
+    make_summariser(starts)->finish(table);
+    std::vector<double> sums = starts;
+    auto run = table.runs.begin();
+    for (size_t i = 0; i < table.addends.size(); ++i) {
+      double& sum = sums[table.addend_rows[i]];
+      const bool is_run = run != table.runs.end() && run->position == i;
+      sum = is_run ? advance(sum, *run++).value() : sum + table.addends.at(i).as_float();
+    }
+    EXPECT_EQ(sums, expected);
+    for (uint32_t row = 0; row < kGroups; ++row)
+      EXPECT_NEAR(starts[row] + rough.rough[row], expected[row], 1e-4);
+  }
+}
+
 TEST(FloatSum, RefusesAStartInAnotherPowerOfTwo) {
   CallTable table{.ticks = {0}, .addend_rows = {0, 0}};
   table.addends = ValueColumn(std::vector{0.1, 0.2});
