@@ -69,3 +69,10 @@ Other changes made meanwhile are included.
 A regrouped row of numbers still costs about 270 ns on one node and 550 on three, both by division of a whole job. It is
 copied about 15 times between one stage's code and the next's, mostly out of the cache, and no copy has more than a few percent.
 Rows written once into memory that the node shares are the next thing to try, and then typed columns for records.
+
+## A loss on small tables
+
+Giving up a fold early on any sieve made `account_rank` half as slow again on 4 million records (249 ms against 169): one dict was held
+while the others stayed in the driver. It is now done only in a pass that joins a held collection, which gives 181 ms. That is still
+more than the 120 ms of 10 million records on one node, where all three dicts are held, so `hold_above` is probably too high for jobs
+that iterate.

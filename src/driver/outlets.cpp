@@ -27,7 +27,8 @@ constexpr uint64_t kGroupsWorthAGuess = 1024;
 // times.
 constexpr uint64_t kTrialsInLimit = 32;
 constexpr uint64_t kSafetyOfForecast = 2;
-// A sieve's few records are cheap to regroup, so a fold that hardly shrinks them is given up soon.
+// A sieve's few records are cheap to regroup. If they are joined, the job holds its state already,
+// so a fold that hardly shrinks them is given up soon.
 constexpr uint64_t kSiftedTrialsInLimit = 8;
 constexpr double kMostGroupsPerSifted = 0.25;
 
@@ -133,7 +134,7 @@ bool Outlets::writes_rows() const {
   return std::ranges::any_of(outlets_, [](const Outlet& each) { return each.route.has_value(); });
 }
 
-void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sifted) const {
+void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const {
   std::vector<SinkOptions>& options = arguments.inputs.sinks;
   for (const SinkIndex sink : plan_.limited) {
     if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = !plan_.filter});
@@ -146,7 +147,7 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sif
       if (outlet.log->grows_steadily && records > 0) {
         options[sink].trial_rows = most / kTrialsInLimit;
         options[sink].most_per_record = double(kSafetyOfForecast * most) / double(records);
-      } else if (is_sifted && records > most) {
+      } else if (is_sifted_join && records > most) {
         options[sink].trial_rows = most / kSiftedTrialsInLimit;
         options[sink].most_per_record = kMostGroupsPerSifted;
       }

@@ -48,7 +48,7 @@ class Outlets {
   Program program() const;
   bool writes_rows() const;
   // The rounds will read about this many `records`, or else that is zero.
-  void configure(RoundArguments& arguments, uint64_t records, bool is_sifted) const;
+  void configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const;
   // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
 

@@ -108,7 +108,7 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table, interpreter_,
                   context_.definitions, context_.receipt);
     outlets.configure(rounds.arguments(), narrowing.keys == KeySet::all() ? table.rough_size() : 0,
-                      sifted != nullptr);
+                      sifted && joined_);
     try {
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
