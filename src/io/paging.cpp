@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <utility>
@@ -14,25 +15,32 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-// A new thread is taken to have done so, since its files may well be cold.
-bool has_used_disk_lately() {
-  constexpr auto kLately = 500ms;
+// A hint for bytes that are in memory is a waste, so a thread earns its hints: each byte that it
+// has read from the disk pays for several. A new one has some in hand, as its files may be cold.
+bool can_afford(size_t bytes) {
+  constexpr int64_t kHintedPerBlockRead = int64_t{8} * 512;
+  constexpr int64_t kMostCredit = 64 << 20;
+  constexpr int64_t kCostOfCall = 4096;
   constexpr auto kCheckInterval = 1ms;
-  const Clock::time_point now = Clock::now();
+  thread_local int64_t credit = kMostCredit;
+  thread_local int64_t blocks = 0;
   thread_local Clock::time_point checked;
-  thread_local Clock::time_point used = now;
-  thread_local long blocks = 0;
+  const Clock::time_point now = Clock::now();
   if (rusage usage{}; now - checked > kCheckInterval && getrusage(RUSAGE_THREAD, &usage) == 0) {
     checked = now;
-    if (std::exchange(blocks, usage.ru_inblock) != usage.ru_inblock) used = now;
+    const int64_t read =
+        std::max<int64_t>(usage.ru_inblock - std::exchange(blocks, usage.ru_inblock), 0);
+    credit = std::min(credit + read * kHintedPerBlockRead, kMostCredit);
   }
-  return now - used < kLately;
+  if (credit <= 0) return false;
+  credit -= static_cast<int64_t>(bytes) + kCostOfCall;
+  return true;
 }
 
 }  // namespace
 
 void will_read(std::string_view bytes) {
-  if (bytes.empty() || !has_used_disk_lately()) return;
+  if (bytes.empty() || !can_afford(bytes.size())) return;
   // The kernel cuts a longer request down to a size that depends on the device.
   constexpr size_t kMostAtOnce = 128 << 10;
   const size_t skew = reinterpret_cast<uintptr_t>(bytes.data()) % getpagesize();
