@@ -29,6 +29,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The fixed costs of a job](fixed-costs.md)
 - [Sending a function to the cluster](sending-a-function.md)
 - [Scratch tables: moving rows, losing nodes and bounding memory](scratch-tables.md)
+- [State far beyond the memory limit](small-memory.md)
+- [Long lists by key](long-lists.md)
 
 ## The splitter
 

@@ -96,6 +96,5 @@ up on at once, which should save 1.2 s of that wait.
 
 In that run `merchant_outliers` had a sequential loop: its results passed the limit, and the driver
 took that as a reason to run the loop itself (7.2 s). Such a job now starts again and holds more
-(3.4 s, all parallel). `distinct_counts` still fails at 48 and 64 MiB on 6 million records, with its
-first loop's results over the limit on one node. The likely cause, not confirmed, is that holders
-count results before they merge them.
+(3.4 s, all parallel). `distinct_counts` still failed at 48 and 64 MiB;
+[a wider trial](small-memory.md) found why.
