@@ -81,9 +81,10 @@ def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster):
     stalled = [pid for pid in cluster.processes(2) if name_and_state(pid)[1] == "T"]
     for worker in stalled:
         os.kill(worker, signal.SIGKILL)
-    assert wait_until(lambda: probe(cluster, "worker.killed")) <= len(stalled)
+    wait_until(lambda: probe(cluster, "worker.killed"))
     cluster.release(0, 1)
     ledger.check(job, slow_audit)
+    assert probe(cluster, "worker.killed") <= len(stalled)
 
 
 def test_a_killed_driver_costs_time_until_it_keeps_happening(start_cluster):
@@ -131,10 +132,21 @@ def test_an_endless_loop_lets_other_jobs_run_and_ends_when_cancelled_or_timed_ou
 
 
 def test_workers_die_with_their_node(start_cluster):
-    cluster, _, job = start_stalled_job(start_cluster)
-    workers = cluster.processes(2)
+    """The worker is in an endless loop, where it cannot notice that its pipe has closed."""
+    cluster, ledger = start_ledger(start_cluster)
+    job = submit_stalled(cluster, ledger.table, params=ENDLESS)
+    cluster.release(0, 1, 2)
+
+    def busy_workers():
+        return [pid for pid in cluster.processes(2) if name_and_state(pid)[1] == "R"]
+
+    def is_alive(pid):
+        name, state = name_and_state(pid)
+        return name == "cw-worker" and state != "Z"
+
+    workers = wait_until(busy_workers)
     cluster.kill(2)
-    wait_until(lambda: ("cw-worker", "T") not in map(name_and_state, workers), what="their end")
+    wait_until(lambda: not any(map(is_alive, workers)), what="the workers' end")
     job.cancel()
 
 
