@@ -46,15 +46,26 @@ two synced copies 8 / 50, the commit 10 / 49, of which one sync of the disk is 3
 ran 0.6 / 10 ms late. A write is a dozen wake-ups and two syncs, on a disk that also takes every flush.
 The client saw 38 / 561 ms where the node saw 24 / 109: one Python process, with 25 generators beside it.
 
-Each local node is a session of its own, so with the kernel's autogroups the workers' niceness counts only
-against their own node's threads. Not tried: a pool of low priority for flushes, intake files that are
-written in place so that a sync needs no journal commit, and a client that generates its batches beforehand.
+One cause was simpler than I had thought. Packing a write shared its threads with up to four flushes, two compactions and the jobs' merges, first come first served.
+Each kind now has its own. On 8 threads, with 3 nodes, 80,000 records a second and 40 jobs in flight, three alternating runs gave a p99 of 150-162 ms before and 44-70 ms after.
+
+I also tried making workers nicer than 6, on a disk in memory:
+
+| workers | write p99 in each run, ms |
+|---|---|
+| nice 6 | 89, 67, 41, 54 |
+| nice 14 | 50, 47 |
+| nice 19 | 40, 45 |
+| the idle policy | 37 |
+
+That suggests a gain, but within the spread, and jobs would then starve beside any other busy program. They stay at 6. While other programs kept the same disk busy,
+each of the two syncs took 70 to 90 ms, and the cluster took under half of the writes. Not tried: intake files that are written in place, so that a sync needs no journal commit.
 
 ## Scans under heavy writes
 
 Each worker keeps its own splices, so every new or merged layer is searched into the blocks below it by
 every worker that reads the range. In the runs above that was about a quarter of the workers' time.
-Computing a file's splice once, when it is written, is the next thing to try.
+Computing a file's splice once, when it is written, has not been tried; [scanning under ingest](scanning-under-ingest.md) has what was.
 
 ## Bulk load and DataFrames
 
@@ -69,3 +80,7 @@ Packing a DataFrame of 50,000 records took 132-143 ms. Joining a text column bef
 values, and checking whole numbers with NumPy, brought it to 93 ms, of which 41 are `raw`. One `write` is
 packed, sent, sorted, compressed and synced in turn, so it reaches half of the target. `load` overlaps its
 pages, and passes it.
+
+`chunkwise load` of a million rows of CSV was short of threads, not of speed: 16 MB blocks made six pieces of work. With blocks of 4 MB, and with the reading thread no longer
+counting lines a byte at a time or sorting all key hashes at the end, three alternating runs on 8 threads gave 1.49-1.55 million records a second, from 1.02-1.12. Gzipped CSV went from 0.75-0.80 to 1.07-1.28, and
+JSON Lines from 0.86-0.96 to 1.20-1.46.

@@ -75,6 +75,33 @@ Three guesses changed nothing that I could measure in the total: ranges eight ti
 15.4 ns), a larger glibc thread cache, and mimalloc in the nodes. Sending a range's pieces to the same
 worker each time is the next thing to try.
 
+## A third of the throughput, for a trickle
+
+On one-core machines, 250 records a second for each node cost a third of the jobs. `bench/write_toll.py` reproduces that with six pinned nodes.
+No one function was at fault. Each stripe paid about 0.65 µs for each of six layers, mostly in cache misses, though the top three had no record
+in most stripes. And the cache kept one top for each stack, which jobs at different snapshots took from each other.
+
+| option | outcome |
+|---|---|
+| scan the bottom in place, and newer records afterwards | reasoned only: dict order, ties and float sums all depend on the order of records |
+| keep merged columns, in the worker or the node | reasoned only: a block is read 100 times between writes, but it doubles the memory, and in workers does so for each user |
+| keep each newer row's rank in every lower layer, and splice by integers on each scan | reasoned only: better while few records are new, and worse than a cached splice at 5% |
+| fewer layers, by merging sooner | reasoned only: about 2% of a job for each layer saved, less the merging |
+| **leave a layer out of the stripes where it has no record; find a stack's splice by one digest; keep two tops** | built |
+| **decode the main block straight to its places** | built. With two columns and 1% new records, 2.07-2.25 ns became 1.67. At 5% and 10% it gained little or nothing |
+| **fill in the other rows from one flat list** | built. At 5% a scan of five columns took 1.9 times a clean one, from 2.1 (one run each) |
+
+Three alternating runs on a shared machine, each with three spells of 5 s under writes. Other work made clean scans faster between the two builds,
+so the share that is lost understates the gain.
+
+| | jobs a second, no writes | with writes | share lost, by run | worker's ms added to a job, on each node |
+|---|--:|--:|--:|--:|
+| before | 108-127 | 73-95 | 29%, 27%, 29% | 1.7-2.1 |
+| after | 140-220 | 117-192 | 26%, 11%, 18% | 0.6-1.3 |
+
+So the toll is smaller and not gone. What is left in the worker is mostly that a batch with one new record must be copied, where a clean one's floats are read in
+place. The node's own share, 0.3 to 0.8 ms a job, is spread over messages, wake-ups and the encoding of the newest layer.
+
 ## Checks
 
 A model test runs random schemas, writes, loads, splits, merges, copies, crashes and failed writes in
