@@ -43,6 +43,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Regrouping: a log's replay is one more loop](regrouping.md)
 - [What a row of large state costs](cost-per-row.md)
 - [Views: not building the adjacency dict](views.md)
+- [Graph work that the driver was still doing](graph-work.md)
 - [Native code: values, types and memory](native-types.md)
 - [Native code: the filter and the sums](native-filter.md)
 - [A flat interpreter for the Python engine](python-engine.md)

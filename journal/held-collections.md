@@ -36,7 +36,7 @@ again if one changes, needs none. Its cost is a second run with nothing held. Se
 hit that at first, because finding the result's order fetched the values too.
 
 **Set order.** It depends on the table's history, so a derived set keeps a recipe and CPython builds it if the order
-can show. Pieces could not have computed it.
+can show. Pieces could not have computed it at that time; see [graph work](graph-work.md).
 
 ## What is held
 
@@ -73,6 +73,4 @@ would be faster.
 
 ## Not done
 
-- `for i in range(len(xs))` runs in the driver, on batches of items.
 - A returned collection is pickled by the driver and unpickled by the client. That was 0.35 of 0.72 s for one job.
-- The driver's writes are not merged back, so a pass after them fills the collection.
