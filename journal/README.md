@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The write path at 1,000 one-core nodes](writes-at-scale.md)
 - [When intake chunks may go](trimming.md)
 - [What a segment holds, and how](segment-format.md)
+- [Reading only what a cold scan needs](cold-reads.md)
 - [Scanning while writes stream in](scanning-under-ingest.md)
 - [Retention without writing deletes](retention.md)
 - [Entries that a build cannot read](mixed-builds.md)
@@ -48,6 +49,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Native code: the filter and the sums](native-filter.md)
 - [A flat interpreter for the Python engine](python-engine.md)
 - [What a record costs](cost-per-record.md)
+- [Fewer instructions for each record](vector-scans.md)
+- [Float sums with one scan](kept-addends.md)
 
 ## The service
 

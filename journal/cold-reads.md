@@ -1,0 +1,34 @@
+# Reading only what a cold scan needs
+
+**Problem.** A cold histogram read 55 bytes a record and needed 12. Segments are mapped, and the disk's `read_ahead_kb` was 8,192, which is
+a whole segment. Measuring showed worse: reading the footers at a restart read 222 bytes a record, or 60% of all files.
+
+`MADV_RANDOM` would stop that, but makes every reader that gives no hint, such as the copying of a replica, wait for each page. A hint *before* the
+first touch leaves no fault to read around, so that was built, and the mappings are as they were.
+
+## When to hint
+
+A hint for bytes in memory cost about 8% of a warm scan, and the sandbox cannot ask which pages are there.
+
+| rule | result |
+|---|---|
+| for 10 s after the thread last read from the disk; then for 0.5 s | a few stray pages kept hints on through warm runs |
+| each byte read from the disk pays for eight bytes of hints | kept |
+
+## Figures
+
+Three nodes and 24 million records on a busy machine; one or two runs of the old code.
+
+| | before | after |
+|---|--:|--:|
+| bytes a record at a restart | 222 | 1.5 |
+| the histogram; riskiest; reach | 54; 54; 18 | 12.4; 19; 0.5 |
+| with a quarter of the data's size in memory: the fifth histogram, ms | 1,117-3,002 | 53-172 |
+| the same: jobs answered each second, with eight clients | none within 6 s | 4.2-7.2 |
+| the same: MB read for each job | 2,000-2,600 | 38-106 |
+
+## What is left
+
+- Scans move between a range's three copies, so the second and third job after a restart still read 8 bytes a record, and the hot columns
+  take three times the memory. Preferring one copy while memory is short would help most.
+- Pages that were read this way are small, where a file that has just been written is mapped in 2 MiB pages. What that costs was not measured.
