@@ -50,3 +50,7 @@ moved the rows to a new stand-in without the items fetched so far, and the refer
 | a large returned dict (`account_statements`) | one pickler and one unpickler: 1.1 of 1.4 s |
 | `for i in range(len(xs))`, `reversed(xs)` | the driver runs the loop |
 | `for k in sorted(d): ... d[k]`, on a defaultdict of lists of whole records | native code hands the rows to the Python engine: 21 s |
+
+A last single run, on a much busier machine, gave these gains on 8 cores: `agent_customer_overlap` 3.4, `review_swaps` 4.5,
+`bought_together` 4.2, `pass_through_mules` 2.2, `stuffing_addresses` 1.3 (batch 4) and 2.8 (batch 8), `device_farms` 1.2 and
+`sellers_sharing_reviewers` 1.1. The last four take under a second on one core, and were not timed on a larger table.
