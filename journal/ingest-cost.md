@@ -47,7 +47,7 @@ ran 0.6 / 10 ms late. A write is a dozen wake-ups and two syncs, on a disk that 
 The client saw 38 / 561 ms where the node saw 24 / 109: one Python process, with 25 generators beside it.
 
 One cause was simpler than I had thought. Packing a write shared its threads with up to four flushes, two compactions and the jobs' merges, first come first served.
-Each kind now has its own. On 8 threads, with 3 nodes, 80,000 records a second and 40 jobs in flight, three alternating runs gave a p99 of 150-162 ms before and 44-70 ms after.
+Each kind now has its own. On 8 threads, with 3 nodes, 80,000 records a second and 40 jobs in flight, three alternating runs gave a p99 of 150-162 ms before and 44-70 ms after. Other work went into the second build too.
 
 I also tried making workers nicer than 6, on a disk in memory:
 
