@@ -71,3 +71,6 @@ None of these had shown at 107 nodes, and I fixed them without seeing them happe
 `MuchReadKeysEndUpOnMoreNodes` failed after these changes, which only altered the simulator's random draws. It wanted four hot ranges on seven of eight nodes, which
 held for 15 of 24 seeds before and 8 after. Six nodes with two ranges each are as fast, and it passed a seed in which one node had three. It now bounds the
 busiest node's share, which holds for 22 of those seeds.
+
+15 against 8 could have been a loss, so both builds then ran seeds 1 to 150. Seven or more nodes had a range for 73 seeds before and 72 after, and never fewer than six.
+No node had over half for 143 and 137. So the old test was a coin toss, and the new one still fails for about one seed in eleven, where the balancer leaves three ranges on one node.
