@@ -7,6 +7,7 @@ Thread-safe.
 
 import contextlib
 import http.client
+import ipaddress
 import json
 import os
 import random
@@ -78,6 +79,10 @@ class Exchange:
 def check_timeout(timeout: float) -> None:
     if not isinstance(timeout, int | float) or not 0 < timeout < 1e9:
         raise InvalidInput(f"timeout must be a positive number of seconds, not {timeout!r}")
+
+
+def _is_loopback(host: str) -> bool:
+    return ipaddress.ip_address(host).is_loopback
 
 
 def _is_closed(connection: http.client.HTTPConnection) -> bool:
@@ -293,12 +298,16 @@ class Transport:
             else:
                 connection = http.client.HTTPConnection(address, timeout=patience)
             connection.connect()
+            peer = connection.sock.getpeername()[0]
         except http.client.InvalidURL as error:
             raise InvalidInput(f"{address!r} is not an address of the form host:port") from error
         except ssl.SSLCertVerificationError as error:
             raise Denied(f"{address} has no certificate of this cluster: {error}") from error
         except OSError as error:
             raise NodeFailure(address, error, sent=False) from error
+        if not self._tls and not _is_loopback(peer):
+            connection.close()
+            raise Denied(f"{address} is not on loopback, so it needs TLS: give ca_file")
         return connection
 
     def _release(self, address: str, connection: http.client.HTTPConnection, clean: bool) -> None:

@@ -16,7 +16,13 @@ std::string from_environment(const char* name) {
 ClientCredentials credentials_of(const Target& target) {
   const std::filesystem::path& folder =
       target.credentials.empty() ? target.folder : target.credentials;
-  if (!folder.empty() && target.token.empty()) return ClientCredentials::read(folder);
+  if (!folder.empty() && target.token.empty()) {
+    ClientCredentials stored = ClientCredentials::read(folder);
+    if (!stored.tls && !target.authority.empty() && !target.addresses.empty()) {
+      stored.tls.emplace(target.authority);
+    }
+    return stored;
+  }
   ClientCredentials credentials{target.token.empty() ? from_environment("CHUNKWISE_TOKEN")
                                                      : target.token};
   absl::StripAsciiWhitespace(&credentials.token);
@@ -29,7 +35,7 @@ ClientCredentials credentials_of(const Target& target) {
   }
   if (!folder.empty() && exists(folder / "ca.pem")) {
     credentials.tls.emplace(folder / "ca.pem");
-  } else if (folder.empty() && !target.authority.empty()) {
+  } else if (!target.authority.empty() && (folder.empty() || !target.addresses.empty())) {
     credentials.tls.emplace(target.authority);
   }
   return credentials;

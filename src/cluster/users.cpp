@@ -49,11 +49,12 @@ void Users::apply(const UsersChange& change) {
   }
   for (const std::string& name : change.removed) {
     remove(name);
+    retired_.insert(name);
   }
 }
 
 UsersChange Users::as_change() const {
-  UsersChange change{version_};
+  UsersChange change{version_, {}, {retired_.begin(), retired_.end()}};
   for (const auto& [name, user] : users_) {
     change.users.push_back(user);
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,8 @@ class Users {
  public:
   // The epoch of the last change.
   Epoch version() const { return version_; }
+  // Whether a user of this name has been removed. Jobs and audit events are owned by name.
+  bool is_retired(const std::string& name) const { return retired_.contains(name); }
   const std::map<std::string, UserInfo>& all() const { return users_; }
   const UserInfo* named(const std::string& name) const;
   const UserInfo* with_token(const std::string& digest) const;
@@ -60,6 +63,7 @@ class Users {
 
   Epoch version_;
   std::map<std::string, UserInfo> users_;
+  std::set<std::string> retired_;
   std::map<std::string, std::string> names_by_token_;
 };
 

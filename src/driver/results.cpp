@@ -97,6 +97,11 @@ py::object for_json(py::handle value, int depth) {
     for (py::handle key : value) {
       entries[is_json_scalar(key) ? key : py::str(key)] = for_json(value[key], depth + 1);
     }
+    if (entries.size() < py::len(value)) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "a dict in the job's result has two keys that are the same as text, which JSON "
+                  "cannot show; return its items as a list");
+    }
     return entries;
   }
   if (PyBytes_Check(value.ptr())) return value.attr("hex")();

@@ -116,6 +116,15 @@ bool shows_locals_unexpectedly(const py::args& arguments) {
          !function->scope->introspects;
 }
 
+bool lowers_recursion_limit(const py::args& arguments) {
+  return arguments.size() == 1 && PyLong_Check(arguments[0].ptr()) &&
+         py::object(arguments[0]) < py::int_(Py_GetRecursionLimit());
+}
+
+bool may_raise_warnings(const py::args& arguments) {
+  return arguments.empty() || py::str("error").equal(arguments[0]);
+}
+
 // Stands in a built-in class in place of one of its descriptors.
 struct WiredAttribute {
   static constexpr const char* kName = "chunkwise.attribute";
@@ -179,10 +188,12 @@ bool is_job_namespace(PyObject* module) {
 void wire_module_assignment() {
   static const setattrofunc real = PyModule_Type.tp_setattro;
   static const py::handle builtins = py::module_::import("builtins");
+  static const py::handle sys = py::module_::import("sys");
   PyModule_Type.tp_setattro = [](PyObject* module, PyObject* name, PyObject* value) {
     const bool allowed = succeeds([&] {
       if (module == builtins.ptr()) refuse_for_job(kChangeBuiltins);
-      if (is_job_namespace(module)) trip("an assignment to a module", Sees::kState);
+      // The lowering looks at sys.stdout for itself.
+      if (module != sys.ptr()) trip("an assignment to a module", Sees::kState);
     });
     return allowed ? real(module, name, value) : -1;
   };
@@ -222,6 +233,9 @@ void install_tripwires() {
     wire_functions(module, {"is_", "is_not"}, Sees::kIdentity);
   }
   wire_functions("sys", {"getrefcount", "getsizeof"}, Sees::kIdentity);
+  wire_functions("sys", {"set_int_max_str_digits"}, Sees::kState);
+  wire_functions("sys", {"setrecursionlimit"}, Sees::kState, lowers_recursion_limit);
+  wire_functions("warnings", {"simplefilter", "filterwarnings"}, Sees::kState, may_raise_warnings);
   wire_functions("builtins", {"globals"}, Sees::kState);
   wire_functions("builtins", {"locals", "vars", "dir"}, Sees::kState, shows_locals_unexpectedly);
   wire_attributes("types.FunctionType", {"__globals__", "__builtins__", "__closure__"},
@@ -235,6 +249,7 @@ void install_tripwires() {
   wire_decimal_flags();
   wire_module_assignment();
   wire_weak_references();
+  CW_CHECK(!library_is_patched());
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);
 }
 

@@ -244,6 +244,10 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
                                               const RecordClass& records,
                                               const std::optional<EntrySource>& entries) {
   if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
+  if (library_is_patched()) {
+    return NotLowered{
+        "the job has changed a class of the standard library; make a subclass instead"};
+  }
   if (nest.empty() || yields_in(*nest.back().loop)) {
     return NotLowered{
         "the records are taken one at a time, by next() or by a library function that cannot be "

@@ -1,5 +1,7 @@
 #include "frontend/rare_features.h"
 
+#include <absl/hash/hash.h>
+
 #include <unordered_set>
 
 #include "base/error.h"
@@ -42,7 +44,43 @@ bool has_finaliser(PyObject* object) {
          py::len(generator.attr("gi_code").attr("co_exceptiontable")) > 0;
 }
 
+std::vector<py::dict> members_of_library_classes() {
+  std::vector<py::dict> all;
+  for (const char* module : {"collections", "fractions", "json", "numbers", "statistics"}) {
+    for (auto [name, object] : py::dict(py::module_::import(module).attr("__dict__"))) {
+      if (!PyType_Check(object.ptr())) continue;
+      auto* const type = reinterpret_cast<PyTypeObject*>(object.ptr());
+      if (PyType_HasFeature(type, Py_TPFLAGS_IMMUTABLETYPE)) continue;
+      all.push_back(py::reinterpret_borrow<py::dict>(type->tp_dict));
+    }
+  }
+  return all;
+}
+
+// CPython adds these two to a class by itself.
+size_t digest_of(const std::vector<py::dict>& classes) {
+  size_t digest = 0;
+  for (const py::dict& members : classes) {
+    for (auto [name, member] : members) {
+      const auto is = [&](const char* own) {
+        return PyUnicode_CompareWithASCIIString(name.ptr(), own) == 0;
+      };
+      const bool is_cache = PyList_CheckExact(member.ptr())
+                                ? is("__slotnames__")
+                                : PyDict_CheckExact(member.ptr()) && is("__annotations__");
+      if (!is_cache) digest += absl::HashOf(name.ptr(), member.ptr());
+    }
+  }
+  return digest;
+}
+
 }  // namespace
+
+bool library_is_patched() {
+  static const auto& classes = *new std::vector<py::dict>(members_of_library_classes());
+  static const size_t unpatched = digest_of(classes);
+  return digest_of(classes) != unpatched;
+}
 
 std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned) {
   std::optional<RareFeature> found;

@@ -23,6 +23,10 @@ std::optional<RareFeature> find_rare_feature(const JobSource& source, const Name
 // ModelUnfaithful.
 void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity);
 
+// Workers have a standard library of their own, so a job that has patched one of the classes that
+// they use may run no pass. The first call, before any job, notes what those hold.
+bool library_is_patched();
+
 // Set while the splitter itself looks into the job's objects.
 inline bool splitter_is_looking = false;
 

@@ -130,7 +130,7 @@ HolderRole::HolderRole(Context& context)
     : context_(context),
       queue_(context.env, context.crowding, context.executor.slots(),
              context.settings.waiting_pieces),
-      kept_(context.settings.kept_result_bytes),
+      kept_(context.settings.reused_result_bytes),
       service_(context.env.rpc()) {
   service_.serve<RunOnHolder>([this](RunOnHolder call) {
     const Duration left(call.sent.nanoseconds_left);

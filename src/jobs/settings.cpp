@@ -17,7 +17,7 @@ void JobSettings::declare(Settings& settings) {
   settings.add("job_memory_bytes", job_memory_bytes,
                "The most memory that one job may use on one node.", 1 << 20);
   settings.add(
-      "kept_result_bytes", kept_result_bytes,
+      "reused_result_bytes", reused_result_bytes,
       "Memory for pieces' results, which a repeated pass reuses if their records are unchanged.");
   settings.add("cut_ranges", cut_ranges,
                "Off gives every range exactly one piece, to measure what the planner gains.");

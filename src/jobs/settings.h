@@ -18,7 +18,7 @@ struct JobSettings {
   Duration least_piece_time = 500us;
   Duration longest_piece_time = 50ms;
   Duration silence_limit = 400ms;
-  uint64_t kept_result_bytes = 0;
+  uint64_t reused_result_bytes = 0;
   bool cut_ranges = true;
   uint64_t job_memory_bytes = kDefaultJobMemoryBytes;
 

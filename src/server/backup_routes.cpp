@@ -137,7 +137,9 @@ Task<HttpResponse> import_users(ApiCall& call) {
   UsersChange change{.version = layout.users().version()};
   for (const Json& json : body.require("users", Json::value_t::array)) {
     UserInfo user = parse_user(layout, json);
-    if (layout.users().named(user.name) == nullptr) change.users.push_back(std::move(user));
+    if (layout.users().named(user.name) != nullptr || layout.users().is_retired(user.name))
+      continue;
+    change.users.push_back(std::move(user));
   }
   if (layout.users().all().size() + change.users.size() > kMaxUsers) {
     throw Error(ErrorCode::kLimitExceeded, "a cluster can have {} users", kMaxUsers);

@@ -33,6 +33,12 @@ std::optional<UsersChange> plan_change(const Layout& layout, const std::string& 
   edit(after);
   if (after == before) return std::nullopt;
   if (!after) return UsersChange{.version = layout.users().version(), .removed = {name}};
+  if (!before && layout.users().is_retired(name)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "a removed user was called '{}', and a new one would see that user's jobs; choose "
+                "another name",
+                name);
+  }
   if (!before && layout.users().all().size() >= kMaxUsers) {
     throw Error(ErrorCode::kLimitExceeded, "a cluster can have {} users; remove some", kMaxUsers);
   }

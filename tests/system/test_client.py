@@ -4,14 +4,18 @@ import collections
 import dataclasses
 import datetime
 import decimal
+import itertools
 import json
 import math
 import os
 import random
+import re
+import socket
 import subprocess
 import sys
 import time
 import traceback
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -329,3 +333,47 @@ def test_a_local_cluster_leaves_nothing_behind():
         t.write(numbers(3))
         assert t.run(len) == 3
     assert not db.folder.exists()
+
+
+def settings_of_the_interpreter(records):
+    digits = spaces = warned = 0
+    usual = json.JSONEncoder.item_separator
+    json.JSONEncoder.item_separator = ","
+    for r in records:
+        spaces += json.dumps([r.id, 1]).count(" ")
+    json.JSONEncoder.item_separator = usual
+    yield spaces
+    sys.set_int_max_str_digits(0)
+    for r in records:
+        try:
+            digits += int("1" * (4400 + r.id)) % 2
+        except ValueError:
+            pass
+    yield digits
+    warnings.simplefilter("error")
+    for r in records:
+        try:
+            re.findall("[[a]" + str(r.id), "")
+        except FutureWarning:
+            warned += 1
+    yield warned
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_workers_never_miss_a_change_to_the_interpreter(table, count):
+    def job(records, count):
+        return list(itertools.islice(settings_of_the_interpreter(records), count))
+
+    numbers = table({"id": "int"}, ["id"])
+    numbers.write([{"id": i} for i in range(20)])
+    assert numbers.run(job, count=count) == [0, 20, 20][:count]
+
+
+def test_no_token_leaves_the_machine_without_tls(monkeypatch):
+    monkeypatch.setattr(chunkwise.transport, "_is_loopback", lambda host: False)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        with pytest.raises(chunkwise.Denied, match="needs TLS"):
+            chunkwise.connect(address, token="secret").status()
+        with listener.accept()[0] as connection:
+            assert connection.recv(100) == b""

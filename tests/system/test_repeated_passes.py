@@ -15,7 +15,7 @@ def job(rows, floor):
 
 
 def test_only_changed_pieces_run_again(start_cluster):
-    settings = dict(kept_result_bytes="16M", range_bytes="64K", longest_piece_time="50us")
+    settings = dict(reused_result_bytes="16M", range_bytes="64K", longest_piece_time="50us")
     cluster = start_cluster(1, least_piece_time="10us", **settings)
     table = cluster.connect().create_table("t", {"id": "int", "x": "float"}, ("id",))
     rng = random.Random(1)

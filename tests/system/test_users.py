@@ -176,6 +176,7 @@ def test_users_and_the_record_survive_a_restart(start_cluster):
     cluster.command("user", "remove", "ann")
     with pytest.raises(chunkwise.Denied):
         theirs.get(5)
+    assert "choose another name" in cluster.command("user", "add", "ann", check=False).stderr
 
 
 def test_the_record_has_each_event_once_and_outlives_the_node_that_served_it(start_cluster):

@@ -176,6 +176,10 @@ struct Stream::Impl : std::enable_shared_from_this<Impl> {
 
 Task<Stream> Stream::connect(Reactor& reactor, Address address, std::optional<Tls> tls) {
   const tcp::endpoint endpoint = co_await resolve(reactor, HostAndPort::parse(address));
+  if (!tls && !endpoint.address().is_loopback()) {
+    throw Error(ErrorCode::kUnreachable,
+                "{} is not on loopback, so it needs TLS: give the cluster's ca.pem", address);
+  }
   const auto impl = std::make_shared<Impl>(reactor.impl().context, endpoint.protocol(),
                                            open_socket(endpoint.protocol()));
   Stream stream(impl);
