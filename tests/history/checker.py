@@ -68,6 +68,7 @@ def _count_read(figures, op, verdict):
     if op["kind"] == "job":
         ways = sorted({f"{one['mode']} {one['engine']}" for one in op["passes"]})
         figures["jobs"][f"{op['job']} ({', '.join(ways)})"] += 1
+        figures["reads"]["jobs read back from a saved table"] += bool(op.get("save"))
         for note in {re.sub(r"\d[\d,]*", "N", note) for note in op.get("collections", ())}:
             figures["large collections"][f"{op['job']}: {note}"] += 1
         figures["passes"]["pieces"] += sum(one["pieces"] or 0 for one in op["passes"])
@@ -96,6 +97,15 @@ def _count_setting(figures, ops):
     figures["seconds"]["longest without an acknowledgement"] = round(max(gaps, default=0))
 
 
+def _count_paths(figures, ops):
+    """A node counts from nothing when it starts, so these are lower bounds."""
+    most = defaultdict(Counter)
+    for op in ops:
+        if op["kind"] == "paths":
+            most[op["node"]] |= Counter(op["counts"])
+    figures["rare paths, at least"] = sum(most.values(), Counter())
+
+
 def messages(ops):
     """Counts the error messages, with their numbers left out."""
     failed = (op for op in ops if "error" in op)
@@ -120,4 +130,5 @@ def check(ops, processes=4):
         if verdict == answers.WRONG:
             report.violations.append(Violation(f"{op['kind']}_answer", op, why))
     _count_setting(report.figures, ops)
+    _count_paths(report.figures, ops)
     return report

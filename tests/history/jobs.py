@@ -3,6 +3,7 @@
 Each returns built-in types only, so that its repr shows every type, float bit and dict order.
 """
 
+import collections
 import hashlib
 import time
 
@@ -147,6 +148,99 @@ def above_own_batch(txns, share):
     return above, batches
 
 
+def sums_by_status(txns, least):
+    paid = 0.0
+    squares = 1e9
+    by_status = {}
+    for t in txns:
+        if t.amount > least:
+            paid += t.amount
+            by_status[t.status] = by_status.get(t.status, 0.0) + t.amount / 3
+        if t.device == 5:
+            squares -= t.amount * t.amount
+    return paid, squares, by_status
+
+
+def commonest(txns, k):
+    batches = collections.Counter()
+    for t in txns:
+        batches[t.batch if t.amount > 1000 else t.ts % 3] += 1
+    return batches.most_common(k)
+
+
+def busiest_accounts(txns, k):
+    return collections.Counter(t.account for t in txns if t.status == "ok").most_common(k)
+
+
+def amended(txns, slot):
+    sizes = {}
+    for t in txns:
+        sizes[t.ts % 3000] = sizes.get(t.ts % 3000, 0) + t.batch % 7
+    sizes.pop(slot, None)
+    sizes[slot] = 11
+    sizes[slot + 1] = sizes.get(slot + 1, 0) + 5
+    sizes[-1] = 3
+    ordered = sum(i * key * size for i, (key, size) in enumerate(sizes.items()))
+    return ordered, sum(sizes.get(t.id % 3000, 1) for t in txns), len(sizes)
+
+
+def iterate_on_few(txns, least, turns):
+    weights = {}
+    for t in txns:
+        if t.amount > least:
+            weights[t.ts % 500] = 1.0
+    for _ in range(turns):
+        shares = {}
+        for t in txns:
+            if t.amount > least:
+                slot = t.id % 500
+                shares[slot] = shares.get(slot, 0.0) + weights.get(t.ts % 500, 0.5) * t.amount
+        weights = {slot: 0.15 + share / 1e6 for slot, share in shares.items()}
+    return len(weights), sum(weights.values())
+
+
+def until_first(txns, account):
+    total = 0.0
+    counts = {}
+    found = None
+    for t in txns:
+        if t.account >= account and t.amount > 5e5:
+            found = t.id, t.batch
+            break
+        total += t.amount
+        counts[t.status] = counts.get(t.status, 0) + 1
+    return found, total, counts
+
+
+def breadth_first(txns, start):
+    onward = collections.defaultdict(set)
+    for t in txns:
+        onward[t.ts % 2000].add((t.id + t.batch) % 2000)
+    depth = {start: 0}
+    queue = collections.deque([start])
+    while queue:
+        node = queue.popleft()
+        if depth[node] < 5:
+            for other in onward.get(node, ()):
+                if other not in depth:
+                    depth[other] = depth[node] + 1
+                    queue.append(other)
+    return len(depth), sum(i * node * steps for i, (node, steps) in enumerate(depth.items()))
+
+
+def bursts(txns, span, least):
+    windows = collections.defaultdict(collections.deque)
+    flagged = {}
+    for t in txns:
+        window = windows[t.account]
+        window.append(t.ts)
+        while t.ts - window[0] > span:
+            window.popleft()
+        if len(window) >= least:
+            flagged[t.account] = flagged.get(t.account, 0) + 1
+    return flagged
+
+
 def chained(txns, state):
     for t in txns:
         if state % 3 == 0:
@@ -193,9 +287,21 @@ PARAMETERS = {
     "walk": lambda rng, account: {"account": account, "steps": rng.randrange(1, 6)},
     "rises_by_slot": lambda rng, account: {"slots": rng.randrange(500, 5000)},
     "above_own_batch": lambda rng, account: {"share": rng.uniform(0, 0.5)},
+    "sums_by_status": lambda rng, account: {"least": rng.uniform(-1000, 1000)},
+    "commonest": lambda rng, account: {"k": rng.randrange(1, 9)},
+    "busiest_accounts": lambda rng, account: {"k": rng.randrange(1, 9)},
+    "amended": lambda rng, account: {"slot": rng.randrange(3000)},
+    "iterate_on_few": lambda rng, account: {
+        "least": rng.uniform(5e5, 9e5),
+        "turns": rng.randrange(2, 5),
+    },
+    "until_first": lambda rng, account: {"account": account},
+    "breadth_first": lambda rng, account: {"start": rng.randrange(2000)},
+    "bursts": lambda rng, account: {"span": rng.randrange(50, 500), "least": rng.randrange(3, 9)},
     "chained": lambda rng, account: {"state": rng.randrange(1000)},
     "digest": lambda rng, account: {"device": rng.randrange(12)},
     "raise_at_first": lambda rng, account: {"least": rng.uniform(1e5, 1e6)},
     "reads_clock": lambda rng, account: {},
 }
+SAVED = "hash_by_account"  # Its dict is in the order of its keys, as a table is.
 MUST_BE_REFUSED = "reads_clock"

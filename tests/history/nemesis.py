@@ -13,7 +13,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from .transports import Cluster
+from .record import Failure
+from .transports import Cluster, Http
 
 PROGRAM = os.environ.get("CHUNKWISE_BIN") or Path(__file__).parents[2] / "build/bin/chunkwise"
 RETENTION_SECONDS = 15
@@ -32,11 +33,13 @@ SETTINGS = (
 PROCESS_FAULTS = (
     "kill",
     "kill_leader",
+    "kill_relay",
     "kill_two",
     "kill_all",
     "pause",
     "pause_leader",
     "pause_two",
+    "slow_relay",
     "reboot",
     "reboot_all",
 )
@@ -82,6 +85,12 @@ class LocalCluster:
 
     def status(self):
         return json.loads(self.command("status", "--json").stdout or "{}")
+
+    def is_relay(self, node):
+        try:
+            return Http(self.for_clients()).fetch(node["address"], "/v1/node")["is_relay"]
+        except Failure:
+            return False
 
     def send(self, number, nodes):
         for node in filter(_is_running, nodes):
@@ -129,6 +138,8 @@ class Nemesis:
         if fault.endswith("_leader"):
             leader = self._cluster.status().get("log", {}).get("leader")
             nodes = [node for node in nodes if node["address"] == leader] or nodes
+        if fault.endswith("_relay"):
+            nodes = list(filter(self._cluster.is_relay, nodes)) or nodes
         return self._rng.sample(nodes, 2 if fault.endswith("_two") else 1)
 
     def _inflict(self, fault):
@@ -140,6 +151,8 @@ class Nemesis:
         self._log.note("fault", fault=fault, nodes=[node["dir"] for node in victims])
         if fault.startswith("pause"):
             cluster.send(signal.SIGSTOP, victims)
+        elif fault.startswith("slow"):
+            self._slow_down(victims)
         elif fault.startswith("old_disk"):
             self._roll_back(victims[0])
         else:
@@ -157,6 +170,15 @@ class Nemesis:
         self._log.note("restored", status=started.returncode)
         if fault in DISK_FAULTS:
             self._disks_sound_at = time.monotonic() + REPAIR_SECONDS
+
+    def _slow_down(self, nodes):
+        """They run often enough to answer pings, but too little to keep up."""
+        end = time.monotonic() + self._longest
+        while time.monotonic() < end:
+            self._cluster.send(signal.SIGSTOP, nodes)
+            time.sleep(0.15)
+            self._cluster.send(signal.SIGCONT, nodes)
+            time.sleep(0.002)
 
     def _roll_back(self, node):
         """Copies the folder of a node that is standing still, and later puts the copy back."""

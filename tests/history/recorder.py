@@ -1,5 +1,6 @@
 """Runs the client processes for a while, and then the closing round on the healed cluster."""
 
+import contextlib
 import multiprocessing
 import random
 import threading
@@ -20,6 +21,7 @@ class Options:
     records: int = 20000  # The table's size at high tide.
     tide_seconds: float = 60.0
     pause: float = 0.05  # A reader's mean pause. Writers take twice that, and analysts 4 times.
+    save_share: float = 0.0  # Of jobs, whose result is saved as a table and read from there.
     timeout: float = 9.0
     recovery_seconds: float = 90.0
     # The cluster's snapshot_retention, or 0 if clocks jump, which may expire snapshots early.
@@ -81,9 +83,16 @@ def _note_layout(client, **fields):
     return status["ranges_short_of_copies"]
 
 
+def _note_paths(client, node):
+    """How often the node has taken each rare path, which shows what the faults reached."""
+    with contextlib.suppress(Failure):
+        client.log.note("paths", node=node, counts=client.http.fetch(node, "/v1/node")["probes"])
+
+
 def _watch_layout(client, stop):
     while not stop.wait(1):
         _note_layout(client)
+        _note_paths(client, client.node(random))
 
 
 def _survivors(cluster, folder):
@@ -109,6 +118,7 @@ def _closing_round(client):
         insist(client.http, kind="job", job="count", parameters={}, at=None, node=node)
         while time.monotonic() < deadline and "error" in _write_through(client, node):
             time.sleep(0.5)
+        _note_paths(client, node)
     insist(client.library, kind="job", job="hash_by_account", parameters={"factor": 31}, at=None)
     whole = {"from": None, "before": None}
     insist(client.http, kind="scan", at=None, node=client.addresses[0], **whole)

@@ -67,6 +67,8 @@ def _permitted_errors(op):
     permitted |= {"SnapshotExpired"} if op["kind"] in READ_KINDS else {"OutcomeUnknown"}
     if op["kind"] == "job":
         permitted.add("LimitExceeded")
+    if op.get("save"):
+        permitted.add("OutcomeUnknown")
     if op.get("job") == jobs.MUST_BE_REFUSED:
         permitted.add("Refused")
     if op.get("invalid"):

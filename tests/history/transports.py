@@ -20,6 +20,7 @@ from . import jobs
 from .record import COLUMNS, NO_REPLY, TABLE, UNKNOWN_OUTCOMES, UNREACHABLE, Failure
 
 GRACE_SECONDS = 1
+IMPORTS = "import collections, hashlib, time\n"
 
 
 @dataclass
@@ -49,7 +50,7 @@ def _as_lists(records):
 
 
 def _from_receipt(receipt):
-    wanted = ("mode", "engine", "pieces", "nodes", "dropped")
+    wanted = ("mode", "engine", "pieces", "nodes", "dropped", "source", "records", "rounds")
     passes = [{name: one.get(name) for name in wanted} for one in receipt["passes"]]
     collections = [f"{note['name']} {note['text']}" for note in receipt["collections"]]
     return {"snapshot": receipt["snapshot"], "passes": passes, "collections": collections}
@@ -149,19 +150,28 @@ class Http:
 
     def job(self, request):
         body = {
-            "source": "import hashlib, time\n" + inspect.getsource(getattr(jobs, request["job"])),
+            "source": IMPORTS + inspect.getsource(getattr(jobs, request["job"])),
             "function": request["job"],
             "parameters": request["parameters"],
             "result_format": "repr",
         }
+        if save := request.get("save"):
+            body["save_as"] = {"table": save["table"]}
         reply = self._read(request["node"], "jobs", body, request, request["at"])
         if raised := reply.get("exception"):
             answer = f"raises {raised['type'].removeprefix('builtins.')}: {raised['message']}"
         else:
-            answer = reply["value"]
+            answer = self._take_saved(**save) if save else reply["value"]
         return {"answer": answer, **_from_receipt(reply["receipt"])}
 
-    def fetch(self, node, path, body=None, patience=2, hang_up_after=None):
+    def _take_saved(self, table, reader):
+        """Reads the table through another node than the job's, and drops it."""
+        rows = self.fetch(reader, f"/v1/tables/{table}/scan?timeout=2", {"limit": 5000}, 3)["rows"]
+        with contextlib.suppress(Failure):
+            self.fetch(reader, f"/v1/tables/{table}?timeout=1", method="DELETE")
+        return repr({row["key"]: row["value"] for row in rows})
+
+    def fetch(self, node, path, body=None, patience=2, hang_up_after=None, method=None):
         """One request on a connection of its own; `patience` limits each silence."""
         if self._tls:
             connection = http.client.HTTPSConnection(node, timeout=1, context=self._tls)
@@ -175,7 +185,8 @@ class Http:
             try:
                 connection.sock.settimeout(patience)
                 payload = None if body is None else json.dumps(body).encode()
-                connection.request("POST" if payload else "GET", path, payload, self._headers)
+                method = method or ("POST" if payload else "GET")
+                connection.request(method, path, payload, self._headers)
                 connection.sock.settimeout(hang_up_after or patience)
                 text = connection.getresponse().read()
             except (OSError, http.client.HTTPException) as error:

@@ -251,6 +251,8 @@ class Analyst:
 
     def step(self):
         rng, client = self._rng, self._client
+        if client.options.save_share and rng.random() < client.options.save_share:
+            return self._save()
         name = rng.choice(list(jobs.PARAMETERS))
         client.read(
             rng,
@@ -261,3 +263,17 @@ class Analyst:
             at=client.some_snapshot(rng),
             timeout=client.options.timeout,
         )
+
+    def _save(self):
+        rng, client = self._rng, self._client
+        if len(client.snapshots) > 100:  # An empty result would give the columns no types.
+            client.read(
+                rng,
+                client.http,
+                kind="job",
+                job=jobs.SAVED,
+                parameters=jobs.PARAMETERS[jobs.SAVED](rng, None),
+                at=None,
+                timeout=client.options.timeout,
+                save={"table": f"saved{client.log.new_id()}", "reader": client.node(rng)},
+            )
