@@ -161,6 +161,17 @@ def sums_by_status(txns, least):
     return paid, squares, by_status
 
 
+def instalments(txns, parts):
+    """Even a tiny piece has so many addends that the sums take two rounds."""
+    total = 0.0
+    by_parity = {}
+    for t in txns:
+        for part in range(1, parts):
+            total += t.amount / part
+            by_parity[part % 2] = by_parity.get(part % 2, 0.0) - t.amount * part
+    return total, by_parity
+
+
 def commonest(txns, k):
     batches = collections.Counter()
     for t in txns:
@@ -288,6 +299,7 @@ PARAMETERS = {
     "rises_by_slot": lambda rng, account: {"slots": rng.randrange(500, 5000)},
     "above_own_batch": lambda rng, account: {"share": rng.uniform(0, 0.5)},
     "sums_by_status": lambda rng, account: {"least": rng.uniform(-1000, 1000)},
+    "instalments": lambda rng, account: {"parts": rng.randrange(40, 80)},
     "commonest": lambda rng, account: {"k": rng.randrange(1, 9)},
     "busiest_accounts": lambda rng, account: {"k": rng.randrange(1, 9)},
     "amended": lambda rng, account: {"slot": rng.randrange(3000)},
