@@ -40,6 +40,11 @@ void DriverPool::give_back(Driver driver, std::string user) {
   tasks_.spawn(keep_if_ready(std::move(driver), std::move(user)));
 }
 
+void DriverPool::drop_spares() {
+  idle_.clear();
+  fresh_.clear();
+}
+
 void DriverPool::restock() {
   while (fresh_.size() < fresh_wanted_) {
     auto driver = capture([this] { return nursery_.fork(Role::kDriver); });

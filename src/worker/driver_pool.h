@@ -19,6 +19,9 @@ class DriverPool {
   // The driver has sent its job's outcome.
   void give_back(Driver driver, std::string user);
 
+  // Whatever killed one driver may have killed the spare ones, unnoticed as yet.
+  void drop_spares();
+
   // Replaces the fresh drivers that have been taken.
   void restock();
 

@@ -109,6 +109,7 @@ class ProcessExecutor final : public Executor {
       }
       co_return outcome.take();  // It has said what is too large, or has finished in time.
     }
+    if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) drivers_.drop_spares();
     if (outcome.ok()) drivers_.give_back(std::move(driver), std::move(user));
     co_return outcome.take();
   }
