@@ -15,6 +15,7 @@ _table_numbers = itertools.count()
 @pytest.fixture
 def start_cluster(tmp_path_factory):
     clusters = []
+    tmp_path_factory.getbasetemp()  # Making it is not safe from several threads.
 
     def start(nodes=3, **settings):
         cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), nodes, settings)

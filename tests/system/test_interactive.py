@@ -1,6 +1,7 @@
 """Jobs from Python's plain prompt, on a real terminal, and from a real notebook kernel."""
 
 import os
+import signal
 import sys
 from pathlib import Path
 
@@ -36,7 +37,14 @@ def opening(cluster, table):
 def test_the_plain_prompt(shared_cluster, db, table, tmp_path):
     numbers = table({"n": "int"}, "n", [{"n": 1}, {"n": 2}])
     environment = {**os.environ, "PYTHONPATH": PYTHONPATH, "HOME": str(tmp_path), "TERM": "dumb"}
-    with pexpect.spawn(sys.executable, ["-q"], env=environment, encoding="utf-8") as python:
+    with pexpect.spawn(
+        sys.executable,
+        ["-q"],
+        env=environment,
+        encoding="utf-8",
+        # A shell's background commands ignore Ctrl-C.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as python:
 
         def enter(statement, until=">>> "):
             for line in statement.split("\n") + [""] * ("\n" in statement):
