@@ -283,7 +283,9 @@ TEST(NativeExpressions, Times) {
              "f'{at:%H:%M}'",
              "at.replace(minute=k, second=0)",
              "at.isocalendar()[:2], at.date().isocalendar().weekday",
-             "at.isoformat()",
+             "at.isoformat(), at.date().isoformat(), at.isoformat(' ')",
+             "at.replace(microsecond=abs(k)).isoformat(), at.replace(microsecond=0).isoformat()",
+             "datetime.utcfromtimestamp(k * 9999999999).isoformat()",
              "datetime.fromtimestamp(k * 9999, tz=timezone.utc).hour",
              "datetime.utcfromtimestamp(k * 99999).date()"});
 }

@@ -1,4 +1,6 @@
 // Datetimes, dates and timedeltas. The compiler does their arithmetic and their fields.
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <chrono>
 
@@ -48,6 +50,27 @@ Cell iso_calendar_field(const Call& call) {
   return name == kNames.end() ? kDeclined : sequence_of(call[0]).items[name - kNames.begin()];
 }
 
+Cell iso_format(const Call& call) {
+  namespace chrono = std::chrono;
+  if (!call.takes(1) || !is(call[0], kInstants | Tag::kDate)) return kDeclined;
+  const int64_t word = call[0].word;
+  const bool is_date = call[0].tag == Tag::kDate;
+  const chrono::year_month_day date(
+      chrono::sys_days(chrono::days(is_date ? word : floor_divide(word, kMicrosPerDay))));
+  fmt::memory_buffer text;
+  const auto out = fmt::appender(text);
+  fmt::format_to(out, FMT_COMPILE("{:04}-{:02}-{:02}"), static_cast<int>(date.year()),
+                 static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()));
+  if (!is_date) {
+    const auto [hour, minute, second, micros] = kClockFields;
+    fmt::format_to(out, FMT_COMPILE("T{:02}:{:02}:{:02}"), read(hour, word), read(minute, word),
+                   read(second, word));
+    if (read(micros, word) != 0) fmt::format_to(out, FMT_COMPILE(".{:06}"), read(micros, word));
+    if (call[0].tag == Tag::kTimestamp) text.append(std::string_view("+00:00"));
+  }
+  return call.machine.heap().str({text.data(), text.size()});
+}
+
 Cell replace(const Call& call) {
   if (call.size() != 1 || !is(call[0], kInstants)) return kDeclined;
   if (!call.only_keywords({"hour", "minute", "second", "microsecond"})) return kDeclined;
@@ -83,6 +106,7 @@ Cell make_timedelta(const Call& call) {
 
 constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallMethod, "replace", replace},
+    {Op::kCallMethod, "isoformat", iso_format},
     {Op::kCallMethod, "isocalendar", iso_calendar},
     {Op::kGetAttribute, "", iso_calendar_field},
     {Op::kCallLibrary, "datetime.timedelta", make_timedelta},
