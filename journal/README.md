@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options and their numbers, what
 
 - [Choosing a cover](cover-planner.md)
 - [When to give a node's work to another](retries.md)
+- [From 107 machines to 1,000](thousand-machines.md)
 - [Whose piece runs next](piece-queue.md)
 - [Processes for job code](sandbox.md)
 - [A driver for more than one job](reusing-drivers.md)

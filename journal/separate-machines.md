@@ -85,4 +85,4 @@ version of every record marked by the snapshots that hold it. All checked jobs s
 ## Getting machines
 
 A start of 33 machines was refused. Starting three and adding the rest worked, though a tenth to a fifth of each
-addition failed to start, as did most replacements. That is why the sizes run from 30 to 107, and why there was no run of 1,000.
+addition failed to start, as did most replacements. That is why the sizes run from 30 to 107, and why the run of 1,000 came [later](thousand-machines.md).

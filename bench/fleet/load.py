@@ -7,7 +7,7 @@ from chunkwise.transport import Request
 from rig.dataset import Dataset
 from rig.target import Target
 
-PAGE_RECORDS = 65_536
+PAGE_RECORDS = 196_608  # Large, since each page is a command in the log.
 TIMEOUT = 600.0
 FIRST_SHARE = 60.0  # Every node is as busy as this one, so trying another would not help.
 
