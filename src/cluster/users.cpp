@@ -42,6 +42,7 @@ void Users::apply(const UsersChange& change) {
   version_ = std::max(version_, change.version);
   for (const UserInfo& user : change.users) {
     remove(user.name);
+    retired_.erase(user.name);
     users_.emplace(user.name, user);
     for (const auto& [digest, label] : user.tokens) {
       names_by_token_[digest] = user.name;

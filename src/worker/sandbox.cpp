@@ -134,7 +134,8 @@ void Sandbox::enter(MemoryLimit limit) const {
   limit_memory(limit);
   set_limit(RLIMIT_CORE, 0);
   set_limit(RLIMIT_FSIZE, 0);
-  set_limit(RLIMIT_NOFILE, 2 * kMaxDescriptorsPerMessage);
+  // The read that ends one message may bring the next one's descriptors too.
+  set_limit(RLIMIT_NOFILE, 3 * kMaxDescriptorsPerMessage);
   check_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up privileges");
   check_call(syscall(SYS_landlock_restrict_self, file_rules_.get(), 0), "enter Landlock");
   const sock_fprog program{static_cast<uint16_t>(call_filter_.size()),

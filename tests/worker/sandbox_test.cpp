@@ -16,6 +16,7 @@
 #include <fstream>
 
 #include "io/posix.h"
+#include "worker/pipe.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -106,6 +107,15 @@ TEST_F(SandboxTest, CannotLoosenItsOwnLimits) {
   }));
   EXPECT_FALSE(succeeds([] { return prctl(PR_SET_PDEATHSIG, 0) == 0; }));
   EXPECT_FALSE(succeeds([] { return setpriority(PRIO_PROCESS, 0, 0) == 0; }));
+}
+
+TEST_F(SandboxTest, HasRoomForTheDescriptorsOfTwoMessages) {
+  EXPECT_TRUE(succeeds([] {
+    for (size_t i = 0; i < kMaxDescriptorsPerMessage; ++i) {
+      if (int ends[2]; pipe2(ends, 0) != 0) return false;
+    }
+    return true;
+  }));
 }
 
 TEST_F(SandboxTest, CountsWritableMemoryButNotMappedSegments) {
