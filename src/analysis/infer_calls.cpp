@@ -225,7 +225,8 @@ Abstract Inferrer::library_result(char code, const Call& call) {
       return holding(Kind::kTuple, {kScalars});
     case 'g':
     case 'G': {
-      Abstract group{kNone | kStr | (call.all().kinds & kBytes)};
+      // For a group that took no part, findall gives empty text.
+      Abstract group{(code == 'g' ? kNone : 0) | kStr | (call.all().kinds & kBytes)};
       group.merge(holding(Kind::kTuple, group));
       return code == 'g' ? group : holding(Kind::kList, group);
     }

@@ -24,11 +24,19 @@ const Term* bound_of(const Term* slice, size_t position) {
   return slice->parts[position];
 }
 
-const Term* entry_added(const Term* value, const Term* list) {
+const Term* entry_added(Terms& terms, const Term* value, const Term* list) {
   if (!value->is(Op::kBinary, "+") || value->parts[0] != list) return pushed(value, list, "append");
   const Term* more = value->parts[1];
-  return more->is(Op::kMakeList) && more->parts.size() == 1 && !more->stateful ? more->parts[0]
-                                                                               : nullptr;
+  if (more->stateful) return nullptr;
+  if (more->is(Op::kMakeList)) return more->parts.size() == 1 ? more->parts[0] : nullptr;
+  // The piece has made the list.
+  const auto has_one_item = [&](uint32_t id) {
+    const Object& object = terms.heap()[id];
+    return object.kind == Kind::kList && object.length == 1 && !object.changes && !object.at_entry;
+  };
+  if (more->type.kinds != 0 || !std::ranges::all_of(more->type.objects, has_one_item))
+    return nullptr;
+  return terms.operation({.op = Op::kGetItem}, {more, terms.integer(0)});
 }
 
 // `call` sorts its argument at `position`. Sorts are stable, so of two equal entries the earlier
@@ -37,7 +45,7 @@ std::optional<Ranking> sorted_by(Terms& terms, const Term* call, size_t position
                                  const Term* list) {
   const std::vector<std::string>& keywords = call->code.keywords;
   if (call->parts.size() != position + 1 + keywords.size()) return std::nullopt;
-  Ranking ranking{.score = entry_added(call->parts[position], list),
+  Ranking ranking{.score = entry_added(terms, call->parts[position], list),
                   .greatest = call->code.name == "heapq.nlargest"};
   for (size_t i = 0; ranking.score != nullptr && i < keywords.size(); ++i) {
     const Term* option = call->parts[position + 1 + i];

@@ -55,9 +55,11 @@ bool spell_out_updates(Loop& loop, const Inference& inference) {
                             [&](Register r) { return definitions[r] != nullptr; })) {
       literals[&call] = source->arguments;
     }
+    // A set that is given another makes room for all of it first.
+    const Kinds one_by_one = receiver == kinds_of(Kind::kCounter) ? kSequences | kSets : kSequences;
     if (types[0].kinds == 0 &&
         (receiver == kinds_of(Kind::kSet) || receiver == kinds_of(Kind::kCounter)) &&
-        (types[1].kinds & ~kStr) == 0 && (heap.object_kinds(types[1].objects) & ~kSequences) == 0) {
+        (types[1].kinds & ~kStr) == 0 && (heap.object_kinds(types[1].objects) & ~one_by_one) == 0) {
       counts[&call] = receiver == kinds_of(Kind::kCounter);
     }
   });
