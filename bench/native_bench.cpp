@@ -15,7 +15,7 @@
 #include "codegen/native_engine.h"
 #include "cpython/embed.h"
 #include "cpython/python_engine.h"
-#include "frontend/lower_source.h"
+#include "frontend/lower/lower_source.h"
 #include "generator/stored_pieces.h"
 #include "generator/txns.h"
 

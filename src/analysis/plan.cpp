@@ -4,16 +4,16 @@
 
 #include <algorithm>
 
-#include "analysis/assemble.h"
-#include "analysis/carry.h"
-#include "analysis/classify.h"
-#include "analysis/narrow.h"
-#include "analysis/normalize.h"
-#include "analysis/prefetch.h"
-#include "analysis/resets.h"
-#include "analysis/settled.h"
-#include "analysis/sides.h"
-#include "analysis/stages.h"
+#include "analysis/classify/carry.h"
+#include "analysis/classify/classify.h"
+#include "analysis/classify/resets.h"
+#include "analysis/normalize/normalize.h"
+#include "analysis/normalize/settled.h"
+#include "analysis/route/prefetch.h"
+#include "analysis/route/sides.h"
+#include "analysis/route/stages.h"
+#include "analysis/write/assemble.h"
+#include "analysis/write/narrow.h"
 
 namespace chunkwise {
 namespace analysis {

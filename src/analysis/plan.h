@@ -121,7 +121,7 @@ struct Remark {
 };
 
 // Sinks whose handlers share their variables with no others. Their calls can be replayed by
-// themselves, and so in the cluster (analysis/routes.h).
+// themselves, and so in the cluster (analysis/route/routes.h).
 struct Log {
   std::vector<SinkIndex> sinks;
   std::vector<VariableIndex> variables;
@@ -145,8 +145,8 @@ struct SideUse {
 
 struct Plan;
 
-// A variable that is held for this pass alone (analysis/prefetch.h). A `plan` makes it, or else the
-// driver uploads its `entries`.
+// A variable that is held for this pass alone (analysis/route/prefetch.h). A `plan` makes it, or
+// else the driver uploads its `entries`.
 struct Prefetch {
   VariableIndex variable = 0;
   RowFormat format;

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "analysis/edit.h"
-#include "analysis/inferrer.h"
+#include "analysis/infer/inferrer.h"
 #include "analysis/taint.h"
 
 namespace chunkwise::analysis {

@@ -1,7 +1,7 @@
 // Proves that a loop runs to its end, whatever the records are.
 #pragma once
 
-#include "analysis/inference.h"
+#include "analysis/infer/inference.h"
 
 namespace chunkwise::analysis {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "analysis/keyed.h"
-#include "analysis/normalize.h"
+#include "analysis/classify/keyed.h"
+#include "analysis/normalize/normalize.h"
 #include "analysis/safety.h"
 
 namespace chunkwise {

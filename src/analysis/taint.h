@@ -4,7 +4,7 @@
 
 #include <unordered_set>
 
-#include "analysis/inference.h"
+#include "analysis/infer/inference.h"
 #include "analysis/liveness.h"
 
 namespace chunkwise::analysis {

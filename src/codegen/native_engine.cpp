@@ -6,9 +6,9 @@
 #include "base/decimal_word.h"
 #include "codegen/loader.h"
 #include "codegen/machine/builtins.h"
-#include "codegen/machine/passing_keys.h"
 #include "codegen/machine/scouting.h"
 #include "codegen/machine/session.h"
+#include "codegen/machine/sinks/passing_keys.h"
 #include "runtime/progress.h"
 
 namespace chunkwise {

@@ -4,21 +4,21 @@
 #include <set>
 
 #include "base/probe.h"
-#include "driver/guards.h"
+#include "driver/guard/guards.h"
+#include "driver/held/held_collection.h"
 #include "driver/held/held_remote.h"
 #include "driver/held/item_pass.h"
-#include "driver/held_collection.h"
 #include "driver/job_world.h"
 #include "driver/plan_cache.h"
-#include "driver/results.h"
-#include "driver/send_result.h"
+#include "driver/result/results.h"
+#include "driver/result/send_result.h"
+#include "driver/result/versions.h"
 #include "driver/table_stream.h"
-#include "driver/versions.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/memory_alarm.h"
-#include "frontend/models.h"
 #include "frontend/remote/stand_in.h"
-#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {

@@ -5,15 +5,15 @@
 #include <algorithm>
 
 #include "cpython/convert.h"
-#include "driver/guards.h"
-#include "driver/results.h"
-#include "driver/traces.h"
+#include "driver/guard/guards.h"
+#include "driver/guard/traces.h"
+#include "driver/result/results.h"
 #include "driver/word_parameters.h"
-#include "frontend/hooks.h"
+#include "frontend/hooks/hooks.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/hooks/versioned_sum.h"
 #include "frontend/interrupt.h"
-#include "frontend/scopes.h"
-#include "frontend/table_object.h"
-#include "frontend/versioned_sum.h"
+#include "frontend/source/scopes.h"
 
 namespace chunkwise {
 namespace {

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/job.h"
-#include "frontend/source.h"
+#include "frontend/source/source.h"
 
 namespace chunkwise {
 

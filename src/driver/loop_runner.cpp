@@ -4,17 +4,17 @@
 
 #include <chrono>
 
-#include "analysis/routes.h"
+#include "analysis/route/routes.h"
 #include "base/probe.h"
 #include "driver/held/held_loop.h"
 #include "driver/plan_cache.h"
 #include "driver/view.h"
-#include "frontend/deferred.h"
+#include "frontend/hooks/deferred.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/memory_alarm.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
-#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {

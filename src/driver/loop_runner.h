@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "driver/table_stream.h"
-#include "frontend/lower.h"
+#include "frontend/lower/lower.h"
 
 namespace chunkwise {
 

@@ -5,10 +5,10 @@
 #include <map>
 #include <memory>
 
-#include "driver/explain.h"
-#include "driver/pass.h"
+#include "driver/pass/pass.h"
+#include "driver/result/explain.h"
 #include "driver/table_reader.h"
-#include "frontend/hooks.h"
+#include "frontend/hooks/hooks.h"
 
 namespace chunkwise {
 

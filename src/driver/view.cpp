@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <chrono>
 
-#include "analysis/heap.h"
+#include "analysis/infer/heap.h"
 #include "analysis/separable.h"
 #include "base/probe.h"
 #include "cpython/scalars.h"
-#include "frontend/inputs.h"
-#include "frontend/liveness.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/lower/inputs.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
-#include "frontend/table_object.h"
+#include "frontend/uses/liveness.h"
 
 namespace chunkwise {
 namespace {

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "driver/table_stream.h"
-#include "frontend/lower.h"
+#include "frontend/lower/lower.h"
 
 namespace chunkwise {
 

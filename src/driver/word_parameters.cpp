@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "cpython/convert.h"
-#include "driver/results.h"
+#include "driver/result/results.h"
 
 namespace chunkwise {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/schema.h"
-#include "frontend/source.h"
+#include "frontend/source/source.h"
 
 namespace chunkwise {
 

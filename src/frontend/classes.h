@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "frontend/source.h"
+#include "frontend/source/source.h"
 #include "program/program.h"
 
 namespace chunkwise {

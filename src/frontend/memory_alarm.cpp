@@ -10,10 +10,10 @@
 
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/place.h"
 #include "frontend/remote/stand_in.h"
-#include "frontend/table_object.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {

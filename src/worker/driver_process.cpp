@@ -2,7 +2,7 @@
 #include <unistd.h>
 
 #include "driver/driver.h"
-#include "driver/traces.h"
+#include "driver/guard/traces.h"
 #include "worker/children.h"
 #include "worker/messages.h"
 #include "worker/rehearsal.h"

@@ -14,7 +14,7 @@
 
 #include "cpython/embed.h"
 #include "driver/driver.h"
-#include "driver/traces.h"
+#include "driver/guard/traces.h"
 #include "frontend/memory_alarm.h"
 #include "worker/children.h"
 #include "worker/heap.h"

@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "frontend/lower_source.h"
+#include "frontend/lower/lower_source.h"
 
 namespace chunkwise {
 namespace {

@@ -11,7 +11,7 @@
 #include "base/codec.h"
 #include "codegen/compile.h"
 #include "cpython/embed.h"
-#include "frontend/lower_source.h"
+#include "frontend/lower/lower_source.h"
 #include "program/decimal.h"
 
 namespace chunkwise {

@@ -9,8 +9,8 @@
 #include "cpython/embed.h"
 #include "cpython/scalars.h"
 #include "driver/driver.h"
-#include "driver/held_collection.h"
-#include "frontend/hooks.h"
+#include "driver/held/held_collection.h"
+#include "frontend/hooks/hooks.h"
 #include "random_link.h"
 
 namespace chunkwise {

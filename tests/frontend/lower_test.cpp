@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "frontend/lower_source.h"
+#include "frontend/lower/lower_source.h"
 
 namespace chunkwise {
 namespace {

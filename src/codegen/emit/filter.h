@@ -6,7 +6,7 @@
 // filter is free to pass too many.
 //
 // The tally loop does the same with calls of sums and sets counted as no effect. It writes down
-// their words, for machine/tallies.h to apply.
+// their words, for machine/sinks/tallies.h to apply.
 #pragma once
 
 #include "codegen/emit/flow.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "codegen/machine/iterate.h"
-#include "codegen/machine/numbers.h"
+#include "codegen/machine/operations/numbers.h"
 #include "codegen/machine/order.h"
 #include "codegen/machine/session.h"
 #include "codegen/machine/table.h"

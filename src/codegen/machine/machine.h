@@ -9,7 +9,7 @@
 
 #include "codegen/abi.h"
 #include "codegen/machine/heap.h"
-#include "codegen/machine/patterns.h"
+#include "codegen/machine/operations/patterns.h"
 #include "runtime/engine.h"
 
 namespace chunkwise::codegen {

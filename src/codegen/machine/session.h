@@ -6,12 +6,12 @@
 #include <vector>
 
 #include "codegen/machine/dictionaries.h"
-#include "codegen/machine/key_index.h"
 #include "codegen/machine/lookahead.h"
 #include "codegen/machine/machine.h"
 #include "codegen/machine/selection.h"
-#include "codegen/machine/sink.h"
-#include "codegen/machine/tallies.h"
+#include "codegen/machine/sinks/key_index.h"
+#include "codegen/machine/sinks/sink.h"
+#include "codegen/machine/sinks/tallies.h"
 
 namespace chunkwise::codegen {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "analysis/routes.h"
+#include "analysis/route/routes.h"
 #include "driver/held/entry_reader.h"
 #include "program/compare.h"
 

@@ -1,7 +1,7 @@
 // Writes the driver's changes to a held collection, as a new table. For the driver's thread only.
 #pragma once
 
-#include "driver/held_collection.h"
+#include "driver/held/held_collection.h"
 #include "frontend/remote/remote.h"
 
 namespace chunkwise {

@@ -1,6 +1,6 @@
 #include "driver/held/arrange.h"
 
-#include "driver/outlets.h"
+#include "driver/pass/outlets.h"
 #include "frontend/remote/look_ahead.h"
 #include "program/set_order.h"
 #include "program/sort_key.h"

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "driver/held_collection.h"
+#include "driver/held/held_collection.h"
 
 namespace chunkwise {
 

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "analysis/inference.h"
-#include "analysis/normalize.h"
-#include "analysis/sides.h"
+#include "analysis/infer/inference.h"
+#include "analysis/normalize/normalize.h"
+#include "analysis/route/sides.h"
 #include "base/probe.h"
 #include "driver/held/arrange.h"
-#include "driver/results.h"
-#include "frontend/liveness.h"
+#include "driver/result/results.h"
 #include "frontend/remote/stand_in.h"
+#include "frontend/uses/liveness.h"
 
 namespace chunkwise {
 namespace {

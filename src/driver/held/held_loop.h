@@ -3,7 +3,7 @@
 #pragma once
 
 #include "driver/held/held_remote.h"
-#include "frontend/lower.h"
+#include "frontend/lower/lower.h"
 
 namespace chunkwise {
 

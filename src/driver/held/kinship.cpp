@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "frontend/lower/sharing.h"
 #include "frontend/remote/stand_in.h"
-#include "frontend/sharing.h"
 
 namespace chunkwise {
 

@@ -2,14 +2,14 @@
 #include "frontend/remote/algebra.h"
 
 #include "base/probe.h"
-#include "frontend/models.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/operators.h"
 #include "frontend/remote/set_algebra.h"
 #include "frontend/remote/sorting.h"
 #include "frontend/scoped.h"
-#include "frontend/sequence_uses.h"
-#include "frontend/table_object.h"
+#include "frontend/uses/sequence_uses.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {

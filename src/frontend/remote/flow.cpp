@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "frontend/remote/operators.h"
-#include "frontend/scopes.h"
-#include "frontend/sequence_uses.h"
+#include "frontend/source/scopes.h"
+#include "frontend/uses/sequence_uses.h"
 
 namespace chunkwise {
 namespace {

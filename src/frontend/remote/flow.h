@@ -9,7 +9,7 @@
 #include <set>
 #include <string>
 
-#include "frontend/syntax.h"
+#include "frontend/source/syntax.h"
 
 namespace chunkwise {
 

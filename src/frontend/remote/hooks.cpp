@@ -5,9 +5,9 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/operators.h"
-#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "frontend/hooks.h"
+#include "frontend/hooks/hooks.h"
 
 namespace chunkwise {
 

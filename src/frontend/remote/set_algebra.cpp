@@ -4,12 +4,12 @@
 
 #include "base/probe.h"
 #include "cpython/set_clone.h"
-#include "frontend/models.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/operators.h"
 #include "frontend/scoped.h"
-#include "frontend/table_object.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {

@@ -2,10 +2,10 @@
 
 #include "base/probe.h"
 #include "cpython/objects.h"
-#include "frontend/models.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/held_entries.h"
-#include "frontend/table_object.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {

@@ -5,9 +5,9 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "frontend/classes.h"
-#include "frontend/models.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/remote/stand_in.h"
-#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {

@@ -6,10 +6,10 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
-#include "frontend/models.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
 #include "frontend/remote/stand_in.h"
-#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {

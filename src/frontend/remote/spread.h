@@ -9,7 +9,7 @@
 
 #include <functional>
 
-#include "frontend/hooks.h"
+#include "frontend/hooks/hooks.h"
 
 namespace chunkwise {
 

@@ -7,9 +7,9 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "cpython/objects.h"
-#include "frontend/lower.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/lower/lower.h"
 #include "frontend/memory_alarm.h"
-#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/stand_in.h"
-#include "frontend/table_object.h"
 
 namespace chunkwise {
 namespace {

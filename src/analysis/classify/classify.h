@@ -1,0 +1,35 @@
+// Decides which variables pieces must hold themselves. All begin as the driver's. While some code
+// is left with no fold, the variables that it reads first are moved to the pieces, if they can be.
+#pragma once
+
+#include <map>
+
+#include "analysis/classify/keyed.h"
+#include "analysis/write/sinks.h"
+
+namespace chunkwise::analysis {
+
+struct Classification {
+  Split split;
+
+  std::vector<Cell> cells;
+  IndexSet carried;  // The prefix variables too.
+  IndexSet prefix;
+  IndexSet serial;  // Carried, but a wrong guess of it stays wrong.
+  IndexSet rebound;
+  std::optional<Loop> totals;  // With the first of the split's variables.
+
+  IndexSet state;  // The variables that the handlers may change, or that are held.
+  IndexSet changed;
+  std::map<VariableIndex, std::string> refusals;  // Why each could not be moved.
+};
+
+struct Preferences {
+  bool one_piece = false;  // So that the carry may be of any size, and needs no guess.
+  bool may_prefetch = true;
+};
+
+// `loop` is normalised.
+Classification classify(Loop loop, const Preferences& preferences = {});
+
+}  // namespace chunkwise::analysis

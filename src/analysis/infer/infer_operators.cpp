@@ -1,0 +1,347 @@
+// The types and effects of Python's operators, subscripts and attributes.
+#include <fmt/format.h>
+
+#include "analysis/infer/inferrer.h"
+#include "analysis/infer/library.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+Kinds arithmetic_result(const std::string& symbol, Kinds left, Kinds right) {
+  Kinds result = 0;
+  if ((left & kWhole) != 0 && (right & kWhole) != 0) {
+    result |= symbol == "/" ? kFloat : kInt;
+    if (symbol == "**") result |= kFloat;
+    if (is_among(symbol, "* ** <<") || (symbol != "/" && ((left | right) & kHuge) != 0)) {
+      result |= kHuge;
+    }
+    if (is_among(symbol, "& | ^") && (left & right & kBool) != 0) {
+      result = ((left | right) & kInts) != 0 ? result | kBool : kBool;
+    }
+  }
+  if ((left & kNumbers) != 0 && (right & kNumbers) != 0) result |= (left | right) & kFloat;
+  return result;
+}
+
+Kinds scalar_result(const std::string& symbol, Kinds left, Kinds right) {
+  const Kinds either = left | right;
+  if (left == 0 || right == 0) return 0;
+  if ((either & (kBuilt | kForeign)) != 0) return kScalars & ~kNone;
+  Kinds result = arithmetic_result(symbol, left, right) | (either & (kStr | kBytes | kDecimal));
+  if ((either & kTimedelta) != 0) {
+    result |= kTimedelta | (either & kMoments);
+    if ((left & right & kTimedelta) != 0 && is_among(symbol, "/ //")) result |= kInt | kFloat;
+  }
+  if ((left & kMoments) != 0 && (right & kMoments) != 0) result |= kTimedelta;
+  return result;
+}
+
+bool is_nonzero(const Value* value) {
+  return value != nullptr && ((value->kind() == Kind::kInt && value->number() != 0) ||
+                              (value->kind() == Kind::kFloat && value->as_float() != 0));
+}
+
+bool are_ordered(const Abstract& left, const Abstract& right) {
+  for (const Kinds family : {kNumbers, kStr, kBytes, kTimedelta, kinds_of(Kind::kTimestamp),
+                             kinds_of(Kind::kDatetime), kinds_of(Kind::kDate)}) {
+    if (left.only(family) && right.only(family)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+bool Inferrer::is_hashable(const Abstract& key) const {
+  const Kinds kinds = heap_.object_kinds(heap_.reach(key));
+  return (kinds & ~kinds_of(Kind::kTuple, Kind::kFrozenSet)) == 0;
+}
+
+bool Inferrer::is_slice(const Abstract& key) const {
+  return (key.kinds & kBuilt) != 0 || (heap_.object_kinds(key.objects) & kBuilt) != 0;
+}
+
+Abstract Inferrer::unary(const std::string& symbol, const Abstract& operand) {
+  if (symbol == "not" || symbol == "bool") {
+    for (const uint32_t id : operand.objects) {
+      if (heap_[id].kind == Kind::kObject) run_special_methods({0, {id}});
+    }
+    return cannot_raise(!now_->runs_job_code), Abstract{kBool};
+  }
+  Abstract result = run_special_methods(operand);
+  cannot_raise(operand.only(symbol == "~" ? kWhole : kNumbers));
+  result.kinds |= operand.kinds & ~(kBool | kNone);
+  if ((operand.kinds & kBool) != 0) result.kinds |= kInt;
+  for (const uint32_t id : operand.objects) {
+    if (heap_[id].kind == Kind::kCounter) result.merge(copy_of(id));
+  }
+  return result;
+}
+
+Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_place) {
+  const Abstract& left = call.positional[0];
+  const Abstract& right = call.positional[1];
+  Abstract result = run_special_methods(call.all());
+  result.kinds |= scalar_result(symbol, left.kinds, right.kinds);
+  if (const Value* power = call.constant(1); symbol == "**" && left.only(kWhole | kNone) &&
+                                             power != nullptr && power->kind() == Kind::kInt &&
+                                             power->number() >= 0) {
+    result.kinds &= ~kFloat;
+  }
+  if (symbol == "%" && (left.kinds & (kStr | kBytes)) != 0) {
+    render(right);
+    result.kinds |= left.kinds & (kStr | kBytes);
+  }
+  for (const uint32_t id : left.objects) {
+    result.merge(combine(symbol, call, id, in_place));
+  }
+  for (const uint32_t id : right.objects) {
+    if (symbol == "*") result.merge(combine(symbol, call, id, false));
+  }
+  const Kinds exact = is_among(symbol, "+ - *") && left.only(kWhole) && right.only(kWhole)
+                          ? kWhole
+                          : kNumbers & ~kHuge;
+  const bool total =
+      is_among(symbol, "+ - *") || (is_among(symbol, "/ // %") && is_nonzero(call.constant(1)));
+  cannot_raise((total && left.only(exact) && right.only(exact)) ||
+               (is_among(symbol, "& | ^") && left.only(kWhole) && right.only(kWhole)));
+  return result;
+}
+
+// An operator whose operand is the container `id`.
+Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t id,
+                           bool in_place) {
+  const Object& object = heap_[id];
+  const bool named_tuple = object.kind == Kind::kObject &&
+                           loop_.program.classes[object.index].kind == ClassKind::kNamedTuple;
+  if (object.kind == Kind::kObject && !named_tuple) return {};
+  if (!object.is(kSequences | kSets | kDicts | kinds_of(kIterator)) && !named_tuple) {
+    return refuse(fmt::format("it applies `{}` to a class or function", symbol)), Abstract{};
+  }
+  const Kind kind = named_tuple                ? Kind::kTuple
+                    : object.kind == kIterator ? Kind::kSet
+                                               : object.kind;
+  const bool changes = in_place && object.is_mutable;
+  const uint32_t target = changes ? id : *holding(kind, {}).objects.begin();
+  if (changes) mutate(id, true, symbol != "+" && symbol != "|");
+  if (!changes) heap_.put(target, nullptr, heap_.item(object, nullptr));
+
+  const Abstract& other = call.positional[1];
+  if (object.is(kDicts)) {
+    heap_.add_key(target, object.keys);
+    heap_.grow(heap_[target].factory, object.factory);
+    update_dict(target, {.positional = {other}});
+  } else if (symbol == "*") {
+    if (!heap_.mutable_reach(heap_[target].rest).empty()) {
+      refuse("it repeats a list or dict with `*`, so that several places share one object");
+    }
+    const Value* count = call.constant(1);
+    if (!changes && call.at(0).objects == IndexSet{id} && count != nullptr && !object.shifts &&
+        count->kind() == Kind::kInt && count->number() > 0 && object.length == 1) {
+      heap_[target].length = count->number();
+    } else if (heap_[target].length != kAnyLength) {
+      mutate(target, true, true);
+    }
+  } else {
+    heap_.put(target, nullptr, heap_[target].is(kSets) ? heap_.iterated(other) : in_order(other));
+  }
+  if (heap_[target].is(kSets)) {
+    heap_[target].derived |= !changes;
+    take_layout(target, {0, {id}});
+    if (symbol != "-") take_layout(target, other);
+    // A view of a dict has operators of its own.
+    if (!object.is(kSets) || (heap_.object_kinds(other.objects) & ~kSets) != 0) {
+      heap_.mark(heap_[target].layout_lost);
+    }
+  }
+  return {0, {target}};
+}
+
+Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
+                           const Abstract& right) {
+  Abstract both = left;
+  both.merge(right);
+  if (relation == "is" || relation == "is not") {
+    const auto is_singleton = [&](const Abstract& value) {
+      bool holds = (value.kinds & ~(kNone | kBool)) == 0;
+      for (const uint32_t id : value.objects) {
+        const Object& object = heap_[id];
+        holds &= object.kind == Kind::kLibrary || object.name == "class" ||
+                 (object.kind == Kind::kObject &&
+                  loop_.program.classes[object.index].kind == ClassKind::kEnum);
+      }
+      return holds;
+    };
+    if (!is_singleton(left) && !is_singleton(right)) {
+      refuse("it asks whether two values are one object; compare them with == instead");
+    }
+    return cannot_raise(), Abstract{kBool};
+  }
+
+  Abstract result{kBool};
+  if (relation == "in" || relation == "not in") {
+    const Kinds containers = heap_.object_kinds(right.objects);
+    Abstract compared = heap_.iterated(right);
+    compared.merge(left);
+    for (const uint32_t id : right.objects) {
+      if (heap_[id].kind == kIterator) now_->mutated.insert(id);
+      if (heap_[id].kind == Kind::kObject) compared.objects.insert(id);
+    }
+    result.merge(run_special_methods(compared));
+    cannot_raise((left.only(kStr) && right.only(kStr)) ||
+                 (right.kinds == 0 && (containers & ~(kSequences | kSets | kDicts)) == 0 &&
+                  is_hashable(left) && !now_->runs_job_code));
+  } else {
+    result.merge(run_special_methods(both));
+    cannot_raise(relation == "==" || relation == "!=" ? !now_->runs_job_code
+                                                      : are_ordered(left, right));
+  }
+  return result;
+}
+
+Abstract Inferrer::get_item(const Call& call) {
+  const Abstract& container = call.positional[0];
+  const Abstract& key = call.positional[1];
+  const Value* constant = call.constant(1);
+  run_special_methods(key);
+  Abstract result = heap_.item(Abstract{container.kinds}, constant);
+  bool safe = container.kinds == 0;
+  for (const uint32_t id : container.objects) {
+    const Object& object = heap_[id];
+    const bool present = constant != nullptr && heap_.always_has(object, *constant);
+    if (object.kind == Kind::kDefaultDict && !present) {
+      now_->filled.insert(id);
+      heap_.mark(heap_[id].changes);
+      heap_.add_key(id, key);
+      heap_.put(id, constant, call_value(Abstract(object.factory), {}));
+    }
+    if (object.kind == Kind::kObject) result.merge(run_special_methods({0, {id}}));
+    if (is_slice(key) && !object.is(kDicts)) {
+      result.merge(holding(object.kind != Kind::kObject ? object.kind : Kind::kTuple,
+                           heap_.item(object, nullptr)));
+    }
+    if (key.kinds != 0 || !is_slice(key) || object.is(kDicts)) {
+      result.merge(heap_.item(Abstract{0, {id}}, constant));
+    }
+    safe &= (present && object.kind != Kind::kObject) ||
+            (object.kind == Kind::kCounter && is_hashable(key));
+  }
+  cannot_raise(safe && !now_->runs_job_code);
+  return result;
+}
+
+// Deletes, if there is no third argument.
+void Inferrer::set_item(const Call& call) {
+  const Abstract& key = call.positional[1];
+  const bool deletes = call.positional.size() == 2;
+  run_special_methods(key);
+  for (const uint32_t id : call.positional[0].objects) {
+    const Object& object = heap_[id];
+    if (object.kind == Kind::kObject) refuse("it sets an item of one of the job's own objects");
+    if (!object.is_mutable) continue;
+    const bool splices = object.is(kSequences) && is_slice(key);
+    mutate(id, object.is(kSequences) && (deletes || splices), deletes || splices);
+    if (deletes) continue;
+    if (object.is(kDicts)) heap_.add_key(id, key);
+    if (splices) heap_.put(id, nullptr, in_order(call.at(2)));
+    if (!splices || key.kinds != 0) heap_.put(id, call.constant(1), call.at(2));
+  }
+  cannot_raise(!deletes && call.at(0).kinds == 0 && is_hashable(key) &&
+               (heap_.object_kinds(call.at(0).objects) & ~kDicts) == 0);
+}
+
+Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name) {
+  const Program& program = loop_.program;
+  const auto unknown = [&] {
+    refuse(fmt::format("it uses `.{}` in a way not known to be pure", name));
+  };
+  Abstract result;
+  bool safe = (owner.kinds & ~kRecord) == 0;
+  if ((owner.kinds & kRecord) != 0) {
+    const auto column = program.record_schema().find(name);
+    if (column) result.kinds |= kinds_of_column(program.record_schema().columns[*column]);
+    if (!column) unknown();
+  }
+  if ((owner.kinds & ~(kRecord | kNone)) != 0) {
+    const auto code = scalar_attribute(name);
+    if (code) result.merge(library_result(*code, {}));
+    if (!code && (scalar_method(name) || name.starts_with("_") || (owner.kinds & kForeign) != 0 ||
+                  (owner.kinds & (kBuilt | kMoments)) != 0)) {
+      unknown();
+    }
+  }
+  for (const uint32_t id : owner.objects) {
+    const Object& object = heap_[id];
+    if (object.kind == Kind::kDeque && name == "maxlen") {
+      result.kinds |= kInt | kNone;
+    } else if (object.is(kDicts | kSequences) && is_among(name, "get count index")) {
+      const uint32_t method = fresh(Kind::kBuilt, 3);
+      heap_[method].name = "." + name;
+      heap_.grow(heap_[method].factory, {0, {id}});
+      result.objects.insert(method);
+    } else if (object.kind == Kind::kTuple && is_among(name, "year week weekday")) {
+      result.kinds |= kInt;  // Of what isocalendar() returns.
+    } else if (name == "__name__" && object.is(kinds_of(Kind::kBuilt, Kind::kLibrary))) {
+      result.kinds |= kStr;
+    } else if (object.kind != Kind::kObject) {
+      unknown();
+    } else if (const Class& type = program.classes[object.index]; type.properties.contains(name)) {
+      result.merge(call_function(type.properties.at(name), {{Abstract{0, {id}}}}));
+    } else {
+      if (type.methods.contains(name) || type.methods.contains("__getattr__") ||
+          name.starts_with("__")) {
+        unknown();
+      }
+      result.merge(heap_.attribute(object, name));
+      if (const auto shared = type.constants.find(name); shared != type.constants.end()) {
+        const auto [known, is_new] =
+            sites_.try_emplace({instruction_, Kind::kNone, 0, object.index});
+        if (is_new) constants_[instruction_].merge(heap_.describe(shared->second));
+        result.merge(constants_[instruction_]);
+        // No variable holds it, so a change to it would go unnoticed.
+        if (!heap_.mutable_reach(result).empty() && !heap_.always_has(object, Value::str(name))) {
+          refuse(
+              fmt::format("`{}.{}` is a list or dict that all instances share", type.name, name));
+        }
+      }
+    }
+    safe &= heap_.always_has(object, Value::str(name));
+  }
+  cannot_raise(safe);
+  return result;
+}
+
+void Inferrer::set_attribute(const Abstract& owner, const std::string& name,
+                             const Abstract& value) {
+  const Value key = Value::str(name);
+  bool safe = owner.kinds == 0;
+  for (const uint32_t id : owner.objects) {
+    const Object& object = heap_[id];
+    const Class* type =
+        object.kind == Kind::kObject ? &loop_.program.classes[object.index] : nullptr;
+    if (type == nullptr || !object.is_mutable || type->frozen || type->properties.contains(name) ||
+        type->methods.contains("__setattr__")) {
+      return refuse(fmt::format("it sets `.{}` on something other than a plain object", name));
+    }
+    mutate(id, false, false);
+    heap_.put(id, &key, value);
+    safe &= heap_.always_has(object, key);
+  }
+  cannot_raise(safe);
+}
+
+Abstract Inferrer::unpack(const Abstract& iterable, uint32_t count) {
+  std::vector<Abstract> items(count, heap_.iterated({iterable.kinds}));
+  bool safe = iterable.kinds == 0;
+  for (const uint32_t id : iterable.objects) {
+    const Object& object = heap_[id];
+    for (uint32_t i = 0; i < count; ++i) {
+      const Value key = Value::integer(i);
+      items[i].merge(object.is(kSequences) ? heap_.item(object, &key) : in_order({0, {id}}));
+    }
+    safe &= object.is(kSequences) && !object.shifts && object.length == count;
+  }
+  cannot_raise(safe);
+  return tuple_of(items);
+}
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,59 @@
+// What each instruction of a loop may yield, change and raise: types and aliases in one abstract
+// interpretation. Registers are followed along the control flow; variables and objects are not.
+//
+// The result holds the instructions' addresses, so it describes the program only until that
+// changes.
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "analysis/infer/heap.h"
+#include "analysis/loop.h"
+
+namespace chunkwise::analysis {
+
+// Of one instruction and the functions that it calls, leaving out its blocks.
+struct Behaviour {
+  std::vector<Abstract> arguments;
+  Abstract result;
+  IndexSet mutated;  // Objects.
+  IndexSet filled;   // The defaultdicts in which a lookup may insert.
+  IndexSet loads;    // Variables.
+  IndexSet stores;
+  bool reached = false;
+  bool may_raise = true;
+  bool runs_job_code = false;
+  std::string unsafe;  // Why a piece cannot run it; empty if it can.
+
+  bool has_effect() const { return !mutated.empty() || !filled.empty() || !stores.empty(); }
+};
+
+struct Inference {
+  explicit Inference(const Loop& loop);
+
+  const Behaviour& of(const Instruction& instruction) const;
+  // Whether nothing in the value changes while the loop runs.
+  bool is_frozen(const Abstract& value) const;
+  // The variables that the instruction rebinds, or that reach an object which it changes.
+  IndexSet writes_of(const Instruction& instruction) const;
+
+  Heap heap;
+  std::unordered_map<const Instruction*, Behaviour> behaviours;
+  std::vector<Abstract> registers;  // Of the body: all that each may hold.
+
+  // By variable.
+  std::vector<Abstract> variables;
+  std::vector<IndexSet> reach;  // Objects.
+
+  IndexSet mutated;  // Objects, the filled ones too.
+  IndexSet rebound;  // Variables.
+  // Those rebound, or that reach a mutated object; and the held ones, which no piece has a copy of.
+  IndexSet written;
+  IndexSet captured;                 // Those that a function other than the body uses.
+  bool walks_sets = false;           // The order of some set shows.
+  bool reads_whole_records = false;  // Other than by a named attribute.
+};
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,132 @@
+// The abstract interpreter behind an Inference. Its instructions are in inference.cpp, its
+// operators in infer_operators.cpp and its calls in infer_calls.cpp and infer_methods.cpp.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <tuple>
+
+#include "analysis/infer/inference.h"
+
+namespace chunkwise::analysis {
+
+inline constexpr const char* kUnknownSetOrder =
+    "it goes through a set, whose order only one process knows; use sorted() on the set";
+
+class Inferrer {
+ public:
+  Inferrer(const Loop& loop, Inference& result);
+
+  void run();
+
+ private:
+  struct Call {
+    std::vector<Abstract> positional;
+    std::vector<const Value*> constants;  // By position; null where it is not one.
+    std::map<std::string, Abstract> keywords;
+
+    Abstract at(size_t position, const std::string& keyword = "") const;
+    const Value* constant(size_t position) const;
+    Abstract all() const;
+    Call without_first() const;
+  };
+
+  // What the registers hold; empty where control does not reach.
+  using State = std::optional<std::vector<Abstract>>;
+
+  struct Frame {
+    bool called = false;
+    std::vector<const Instruction*> definitions;
+    std::vector<Abstract> parameters;
+    Abstract result;
+    Behaviour summary;
+  };
+
+  struct Target {
+    State leave;
+    State next_turn;
+  };
+
+  // inference.cpp
+  void run_function(FunctionIndex index);
+  void run_block(const Block& block, State& state);
+  void run_instruction(const Instruction& instruction, const Instruction* previous, State& state);
+  void run_if(const Instruction& branch, const Instruction* previous, State& state);
+  void run_loop(const Instruction& loop, const Abstract& item, State& state);
+  void run_try(const Instruction& attempt, State& state);
+  void assign(Register result, const Abstract& value, State& state);
+  Abstract evaluate(const Instruction& instruction, const Call& call);
+  Abstract load(VariableIndex variable);
+  Abstract unbox(const Box& box);
+  Abstract make(const Instruction& instruction, const Call& call);
+  void summarise();
+
+  // infer_operators.cpp
+  Abstract unary(const std::string& symbol, const Abstract& operand);
+  Abstract binary(const std::string& symbol, const Call& call, bool in_place);
+  Abstract combine(const std::string& symbol, const Call& call, uint32_t id, bool in_place);
+  Abstract compare(const std::string& relation, const Abstract& left, const Abstract& right);
+  Abstract get_item(const Call& call);
+  void set_item(const Call& call);
+  Abstract get_attribute(const Abstract& owner, const std::string& name);
+  void set_attribute(const Abstract& owner, const std::string& name, const Abstract& value);
+  Abstract unpack(const Abstract& iterable, uint32_t count);
+  bool is_hashable(const Abstract& key) const;
+  bool is_slice(const Abstract& key) const;
+
+  // infer_calls.cpp
+  Abstract call_value(const Abstract& callee, const Call& call);
+  Abstract instantiate(uint32_t class_index, const Call& call);
+  Abstract call_function(FunctionIndex index, std::span<const Abstract> arguments);
+  Abstract call_library(const std::string& name, const Call& call);
+  std::optional<Abstract> construct(const std::string& name, const Call& call);
+  std::optional<Abstract> reduce(const std::string& name, const Call& call);
+  std::optional<Abstract> transform(const std::string& name, const Call& call);
+  std::optional<Abstract> use_sorted_list(const std::string& name, const Call& call);
+  Abstract library_result(char code, const Call& call);
+  Abstract apply_key(const Abstract& function, const Abstract& item);
+  Abstract run_special_methods(const Abstract& operands);
+  void render(const Abstract& value);
+
+  // infer_methods.cpp
+  Abstract call_method(const std::string& name, const Call& call);
+  std::optional<Abstract> sequence_method(uint32_t id, const std::string& name, const Call& call);
+  std::optional<Abstract> dict_method(uint32_t id, const std::string& name, const Call& call);
+  std::optional<Abstract> set_method(uint32_t id, const std::string& name, const Call& call);
+  void update_dict(uint32_t id, const Call& call);
+
+  // The object that the current instruction makes; `tag` tells several of one kind apart.
+  uint32_t fresh(Kind kind, uint32_t tag = 0, uint32_t index = 0);
+  Abstract holding(Kind kind, const Abstract& items, uint32_t tag = 0);
+  Abstract tuple_of(std::span<const Abstract> items, uint32_t tag = 0);
+  Abstract copy_of(uint32_t id);
+  Abstract in_order(const Abstract& iterable);
+  bool has_known_layout(uint32_t set) const;
+  // The set takes the members of `sources`, in their order.
+  void take_layout(uint32_t set, const Abstract& sources);
+  void walk_sets_that_are_seen();
+  void lose_layouts_of_kept_sets();
+  void mutate(uint32_t id, bool shifts, bool loses_items);
+  void refuse(std::string reason);
+  void cannot_raise(bool holds = true) { now_->may_raise = !holds; }
+
+  const Loop& loop_;
+  Inference& result_;
+  Heap& heap_;
+  std::vector<Frame> frames_;
+  std::map<std::tuple<const Instruction*, Kind, uint32_t, uint32_t>, uint32_t> sites_;
+  std::unordered_map<const Instruction*, Abstract> constants_;
+  std::unordered_map<uint32_t, Target> targets_;
+
+  bool combines_copies_ = false;
+  FunctionIndex function_ = 0;
+  const Instruction* instruction_ = nullptr;
+  Behaviour* now_ = nullptr;
+  State* on_exception_ = nullptr;
+};
+
+// Whether `word` is one of the `words`, which spaces separate.
+bool is_among(std::string_view word, std::string_view words);
+
+}  // namespace chunkwise::analysis

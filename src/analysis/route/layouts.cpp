@@ -1,0 +1,298 @@
+#include "analysis/route/layouts.h"
+
+#include <algorithm>
+
+#include "analysis/classify/cell_writer.h"
+#include "program/sort_key.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+// The arguments of a LogRoute::Base.
+constexpr uint32_t kBaseKey = 0;
+constexpr uint32_t kBaseValue = 1;
+constexpr uint32_t kBasePosition = 2;
+
+bool has_kind(const Type& type, Kind kind) {
+  return std::ranges::count(type.shapes, kind, &Shape::kind) != 0;
+}
+
+// What is likely, out of all that is possible. A wrong guess costs a round.
+Type likely(Type type) {
+  const bool has_float = has_kind(type, Kind::kFloat) || has_kind(type, Kind::kDecimal);
+  const bool has_int = has_kind(type, Kind::kInt);
+  std::erase_if(type.shapes, [&](const Shape& shape) {
+    return shape.kind == Kind::kBigInt || (shape.kind == Kind::kInt && has_float) ||
+           (shape.kind == Kind::kBool && has_int);
+  });
+  for (Shape& shape : type.shapes) {
+    for (size_t i = 0; shape.kind == Kind::kTuple && i < shape.parts.size(); ++i) {
+      shape.parts[i] = likely(shape.parts[i]);
+    }
+  }
+  return type;
+}
+
+void add_position(RowFormat& format) {
+  format.position = add_column(format.schema, ColumnType::kInt);
+  format.schema.columns.back().name = "position";
+  format.schema.key.push_back(format.position);
+}
+
+void add_group(RowFormat& format, Grouping grouping, std::string name) {
+  format.grouping = grouping;
+  format.schema.key = {add_column(format.schema, grouping.type)};
+  format.schema.columns.back().name = name == "..." ? "key" : std::move(name);
+}
+
+// The outputs share one schema, which grew as they were made.
+void share_schema(LogRoute& route) {
+  for (Column& column : route.format.schema.columns) {
+    // A blank is no decimal.
+    column.nullable |= column.type == ColumnType::kDecimal &&
+                       route.outputs.size() + route.bases.size() > 1 && !route.format.value;
+  }
+  for (Output& output : route.outputs) {
+    output.schema = route.format.schema;
+  }
+  for (LogRoute::Base& base : route.bases) {
+    base.output.schema = route.format.schema;
+  }
+}
+
+}  // namespace
+
+Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
+    : basis_(basis), loop_(*basis.split), log_(log) {
+  shows_sets_ = std::ranges::any_of(
+      log.variables, [&](VariableIndex variable) { return loop_.facts[variable].layout_seen; });
+  for (const SinkIndex sink : log.sinks) {
+    Call& call = calls_.emplace_back(Call{sink, basis.arguments[sink]});
+    const auto sighting = std::ranges::find(seen.sightings, sink, &CallSighting::sink);
+    const bool is_seen = sighting != seen.sightings.end();
+    if (is_seen) call.is_varied = sighting->is_varied;
+    for (size_t i = 0; i < call.arguments.size(); ++i) {
+      Type& type = call.arguments[i].type;
+      type = is_seen ? sighting->arguments.at(i) : likely(type);
+    }
+    if (!basis.in_order) {
+      call.position = loop_.program.functions[loop_.program.sinks[sink].handler].parameters;
+    }
+  }
+}
+
+bool Layouts::is_possible() const {
+  return !calls_.empty() && std::ranges::none_of(calls_, [&](const Call& call) {
+    const Sink& sink = loop_.program.sinks[call.sink];
+    return sink.fold == Fold::kExactSum ||
+           (sink.fold == Fold::kSum && has_kind(call.arguments[sink.keys].type, Kind::kList)) ||
+           std::ranges::any_of(call.arguments, [&](const Argument& argument) {
+             return holds_code(argument.type) || (shows_sets_ && argument.holds_loose_set);
+           });
+  });
+}
+
+bool Layouts::has_few(SinkIndex sink, uint32_t argument) const {
+  const Call& call = *std::ranges::find(calls_, sink, &Call::sink);
+  return !call.arguments[argument].is_leading_key &&
+         (call.is_varied.empty() || !call.is_varied.at(argument));
+}
+
+std::optional<Layouts::Call> Layouts::base_of(VariableIndex variable) const {
+  const VariableFacts& facts = loop_.facts[variable];
+  const Value& container = facts.container();
+  const auto entries = entries_of(container);
+  if (!facts.held && entries.empty()) return std::nullopt;
+  Call call{.arguments = {{}, {}, {type_of(Value::integer(0))}},
+            .position = kBasePosition,
+            .base = variable};
+  const bool is_list = container.kind() == Kind::kList;
+  if (is_list || is_set(container)) call.unused = {is_list ? kBaseKey : kBaseValue};
+  if (!is_list) call.key = kBaseKey;
+  if (facts.held) {
+    call.arguments[kBaseKey].type = facts.held->key;
+    call.arguments[kBaseValue].type = facts.held->value;
+  }
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const bool is_value = is_list || (!is_set(container) && i % 2 == 1);
+    widen(call.arguments[is_value ? kBaseValue : kBaseKey].type, entries[i]);
+  }
+  return call;
+}
+
+void Layouts::add_output(LogRoute& route, const Call& call, Output output) const {
+  route.format.orders_sets = shows_sets_;
+  output.sink = call.sink;
+  output.arguments.resize(call.arguments.size());
+  if (call.position) {
+    output.arguments[*call.position] = Packing{route.format.position};
+  } else {
+    output.ticks = route.format.position;
+  }
+  if (call.base) {
+    return route.bases.push_back({*call.base, loop_.facts[*call.base].value, std::move(output)});
+  }
+  // Only the last of a cell's calls may be replayed: an earlier one may have entries since deleted.
+  output.keeps_ends = loop_.cell_sinks.contains(call.sink);
+  route.outputs.push_back(std::move(output));
+  const Sink& sink = loop_.program.sinks[call.sink];
+  if (needs_each_addend(sink, loop_.program.functions[sink.handler])) {
+    route.ordered_sums.push_back(call.sink);
+  }
+}
+
+void Layouts::add_calls(LogRoute& route, const std::vector<Call>& calls) const {
+  Schema& schema = route.format.schema;
+  const Grouping grouping = route.format.grouping;
+  std::optional<ColumnIndex> tag_column;
+  if (calls.size() > 1) tag_column = add_column(schema, ColumnType::kInt);
+  const ColumnIndex first_free = schema.columns.size();
+  for (const Call& call : calls) {
+    Output output{.tag_column = tag_column, .tag = &call - calls.data()};
+    std::vector<ColumnIndex> spare;
+    for (ColumnIndex column = first_free; column < schema.columns.size(); ++column) {
+      spare.push_back(column);
+    }
+    for (uint32_t i = 0; i < call.arguments.size(); ++i) {
+      const Type& type = call.arguments[i].type;
+      std::optional<Packing>& packing = output.arguments.emplace_back();
+      if (i == call.position || std::ranges::count(call.unused, i) != 0) continue;
+      if (i == call.key && !grouping.by_identity &&
+          (!route.has_strays || Grouping::for_keys(type) == grouping)) {
+        packing = Packing{0};
+        continue;
+      }
+      if (i == call.key) output.group = {i, grouping, route.has_strays};
+      packing = add_packing(schema, type, spare);
+      if (packing->column) schema.columns[*packing->column].name = call.arguments[i].name;
+    }
+    add_output(route, call, std::move(output));
+  }
+  share_schema(route);
+}
+
+LogRoute Layouts::by_position(LogRoute::Way way) const {
+  LogRoute route{way};
+  add_position(route.format);
+  add_calls(route, calls_);
+  return route;
+}
+
+LogRoute Layouts::as_list(const std::vector<uint32_t>& items) const {
+  std::vector<std::pair<Call, uint32_t>> calls;
+  for (size_t i = 0; i < calls_.size(); ++i) {
+    calls.emplace_back(calls_[i], items[i]);
+  }
+  if (auto base = base_of(log_.variables[0])) calls.emplace_back(std::move(*base), kBaseValue);
+  return of_items({LogRoute::Way::kHeld}, calls);
+}
+
+LogRoute Layouts::as_lists(const std::vector<std::optional<Appending>>& appends) const {
+  std::vector<std::pair<Call, uint32_t>> calls;
+  for (size_t i = 0; i < calls_.size(); ++i) {
+    if (!appends[i]) continue;
+    calls.emplace_back(calls_[i], *appends[i]->item).first.key = appends[i]->key;
+  }
+  return of_items({LogRoute::Way::kLists}, calls);
+}
+
+LogRoute Layouts::of_items(LogRoute route,
+                           const std::vector<std::pair<Call, uint32_t>>& calls) const {
+  route.empty = Value::of_items(Kind::kList, {});
+  add_position(route.format);
+  Type type;
+  for (const auto& [call, item] : calls) {
+    widen(type, call.arguments[item].type);
+  }
+  std::vector<ColumnIndex> spare;
+  route.format.value = add_packing(route.format.schema, type, spare);
+  for (const auto& [call, item] : calls) {
+    Output output{.split_by = call.key};
+    output.arguments.resize(call.arguments.size());
+    output.arguments[item] = route.format.value;
+    add_output(route, call, std::move(output));
+  }
+  share_schema(route);
+  return route;
+}
+
+LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined) const {
+  std::vector<Call> calls = calls_;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    calls[i].key = route.keys[i];
+  }
+  for (const VariableIndex variable : route.cells) {
+    if (auto base = base_of(variable)) calls.push_back(std::move(*base));
+  }
+  Argument key;
+  for (const Call& call : calls) {
+    if (!call.key) continue;
+    widen(key.type, call.arguments[*call.key].type);
+    if (key.name == "...") key.name = call.arguments[*call.key].name;
+  }
+  const Schema& source = loop_.program.schema;
+  const Grouping grouping = joined.value_or(Grouping::for_keys(key.type));
+  route.is_at_leading_key = basis_.in_order &&
+                            grouping == Grouping{source.columns[source.key[0]].type, false} &&
+                            std::ranges::all_of(calls_, [&](const Call& call) {
+                              const auto argument = route.keys[&call - calls_.data()];
+                              return argument && call.arguments[*argument].is_leading_key;
+                            });
+  route.has_strays = joined && !joined->by_identity && Grouping::for_keys(key.type) != *joined;
+  add_group(route.format, grouping, key.name);
+  add_position(route.format);
+  add_calls(route, calls);
+  return route;
+}
+
+std::optional<LogRoute> Layouts::as_own_entries() const {
+  const Call& call = calls_[0];
+  const Schema& source = loop_.program.schema;
+  const Grouping grouping = Grouping::for_keys(call.arguments[0].type);
+  if (!basis_.in_order || source.key.size() != 1 || !call.arguments[0].is_leading_key ||
+      grouping != Grouping{source.columns[source.key[0]].type, false} ||
+      holds_mutables(call.arguments[1].type) || loop_.cell_sinks.contains(call.sink)) {
+    return std::nullopt;
+  }
+  LogRoute route{.way = LogRoute::Way::kHeld,
+                 .is_at_leading_key = true,
+                 .empty = emptied(loop_.facts[log_.variables[0]].container())};
+  RowFormat& format = route.format;
+  add_group(format, grouping, call.arguments[0].name);
+  add_position(format);
+  format.schema.key.pop_back();
+  std::vector<ColumnIndex> spare;
+  format.key = Packing{0};
+  format.value = add_packing(format.schema, call.arguments[1].type, spare);
+  add_output(route, call, {.arguments = {format.key, format.value}});
+  share_schema(route);
+  return route;
+}
+
+// The sink's arguments are the group, the position, the key unless that is the group, the value
+// unless it is a set's, and then perhaps whether there is an entry at all.
+LogRoute Layouts::as_entries() const {
+  LogRoute route{.way = LogRoute::Way::kHeld,
+                 .empty = emptied(loop_.facts[log_.variables[0]].container())};
+  RowFormat& format = route.format;
+  add_group(format, basis_.grouping, loop_.program.schema.columns[0].name);
+  add_position(format);
+  format.schema.key.pop_back();
+  format.orders_sets = shows_sets_;
+  const std::vector<Argument>& arguments = calls_[0].arguments;
+  Output output{.arguments = {Packing{0}, Packing{format.position}}, .keeps_ends = true};
+  const auto add = [&] {
+    std::vector<ColumnIndex> spare;
+    const Type& type = arguments[output.arguments.size()].type;
+    return *output.arguments.emplace_back(add_packing(format.schema, type, spare));
+  };
+  format.key = format.grouping.by_identity ? add() : Packing{0};
+  if (!is_set(loop_.facts[log_.variables[0]].value)) format.value = add();
+  if (output.arguments.size() < arguments.size()) output.condition = output.arguments.size();
+  output.sink = calls_[0].sink;
+  route.outputs = {std::move(output)};
+  share_schema(route);
+  return route;
+}
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,55 @@
+// Chooses the columns for a log's rows.
+#pragma once
+
+#include "analysis/route/logs.h"
+#include "analysis/route/routes.h"
+
+namespace chunkwise::analysis {
+
+class Layouts {
+ public:
+  Layouts(const Basis& basis, const Log& log, const Misfit& seen);
+
+  // Whether rows can stand for the calls at all.
+  bool is_possible() const;
+
+  // Whether the argument has not been seen to take many values.
+  bool has_few(SinkIndex sink, uint32_t argument) const;
+
+  // For the ways whose rows are keyed by position.
+  LogRoute by_position(LogRoute::Way way) const;
+  // `items` are the appended arguments, by the log's sinks.
+  LogRoute as_list(const std::vector<uint32_t>& items) const;
+  // By the log's sinks; none for one that only makes empty lists.
+  LogRoute as_lists(const std::vector<std::optional<Appending>>& appends) const;
+  // `route` has its keys and cells. With `joined`, the rows are grouped as that side is.
+  LogRoute by_key(LogRoute route, std::optional<Grouping> joined) const;
+  LogRoute as_entries() const;
+  // For one sink whose calls are a key, each with a group of its own, and a value. None unless the
+  // key is the source's whole key, and the value is immutable.
+  std::optional<LogRoute> as_own_entries() const;
+
+ private:
+  struct Call {
+    SinkIndex sink = 0;
+    std::vector<Argument> arguments;
+    std::optional<uint32_t> position;
+    std::optional<uint32_t> key;
+    std::optional<VariableIndex> base;
+    std::vector<uint32_t> unused;
+    std::vector<bool> is_varied;  // As in a CallSighting; empty if there is none.
+  };
+
+  std::optional<Call> base_of(VariableIndex variable) const;
+  LogRoute of_items(LogRoute route, const std::vector<std::pair<Call, uint32_t>>& calls) const;
+  void add_calls(LogRoute& route, const std::vector<Call>& calls) const;
+  void add_output(LogRoute& route, const Call& call, Output output) const;
+
+  const Basis& basis_;
+  const Loop& loop_;
+  const Log& log_;
+  std::vector<Call> calls_;
+  bool shows_sets_ = false;  // The job may see the order of a set in the log.
+};
+
+}  // namespace chunkwise::analysis

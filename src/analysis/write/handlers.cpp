@@ -1,0 +1,335 @@
+#include "analysis/write/handlers.h"
+
+#include <algorithm>
+
+#include "analysis/prove/folds.h"
+#include "analysis/write/writer.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+// A function for the driver, in the making.
+struct Draft {
+  Draft(Terms& terms, std::string name, SourceLine line, uint32_t registers = 0)
+      : function{.name = std::move(name), .registers = registers},
+        out(function, function.body, line),
+        writer(terms, out, TermWriter::Place::kDriver) {}
+
+  void give(Register result) { out.effect({.op = Op::kReturn, .arguments = {result}}); }
+
+  Function finish() {
+    renumber(function, writer.parameters);
+    return std::move(function);
+  }
+
+  Function function;
+  Builder out;
+  TermWriter writer;
+};
+
+std::string describe(const Loop& loop, const Term* slot) {
+  if (slot->form == Form::kRoot) return loop.name_of(slot->variable());
+  const std::string parent = describe(loop, slot->parent());
+  if (slot->form == Form::kAttribute) return parent + "." + slot->code.name;
+  const Term* key = slot->parts[1];
+  return parent + "[" +
+         (key->form == Form::kConstant ? to_string(key->code.constant)
+          : key->is(Op::kField)        ? loop.program.schema.columns[key->code.index].name
+                                       : "...") +
+         "]";
+}
+
+void copy_region(Terms& terms, const Region& region, Draft& draft) {
+  const RegionCode& code = region.code;
+  IndexSet read;
+  Block block;
+  std::vector<const Instruction*> exits;
+  for (const Instruction* statement : code.statements) {
+    read.merge(read_in(*statement));
+    block.push_back(*statement);
+  }
+  for (const Register source : read) {
+    if (const auto reference = code.references.find(source); reference != code.references.end()) {
+      draft.out.move(source, draft.writer.value(reference->second));
+    } else if (!code.tainted_registers.contains(source)) {
+      draft.out.move(source, draft.writer.value(terms.input(source)));
+    }
+  }
+  for (const Instruction& statement : block) {
+    std::ranges::copy(exits_of(statement), std::back_inserter(exits));
+  }
+  rewrite(draft.function, block, [&](Instruction& instruction, Builder& out) {
+    if (std::ranges::count(exits, &instruction) != 0) return out.effect({.op = Op::kReturn}), true;
+    const auto given = [&](Op op) {
+      return terms.make(Form::kOperation, {.op = op, .index = instruction.index}, {});
+    };
+    const bool of_piece = !code.driver_variables.contains(instruction.index) &&
+                          terms.inference().written.contains(instruction.index);
+    if (instruction.op == Op::kLoad && of_piece &&
+        (terms.inference().variables[instruction.index].kinds & kUnbound) != 0) {
+      out.branch(draft.writer.value(given(Op::kIsBound)), {}, [&] { out.stop(); });
+      const Term* value =
+          terms.choice(given(Op::kIsBound), given(Op::kLoad), terms.constant(Value::none()));
+      return out.move(instruction.result, draft.writer.value(value)), true;
+    }
+    if (instruction.op == Op::kField || instruction.op == Op::kRecord ||
+        ((instruction.op == Op::kLoad || instruction.op == Op::kIsBound) && of_piece)) {
+      return out.move(instruction.result, draft.writer.value(given(instruction.op))), true;
+    }
+    return false;
+  });
+  draft.out.keep(std::move(block));
+}
+
+// Equal entries that differ, or that cannot be ordered, would make the heap's layout matter.
+void check_ties(Terms& terms, const Update& update, Draft& draft) {
+  const Term* entry = update.operands[0];
+  const Abstract everything = terms.heap().everything_in(entry->type);
+  const bool of_tuples =
+      (terms.heap().object_kinds(everything.objects) & ~kinds_of(Kind::kTuple)) == 0;
+  if (of_tuples && (everything.kinds & ~(kInts | kStr | kBytes | kMoments)) == 0) return;
+  Builder& out = draft.out;
+  const Register heap = draft.writer.value(update.slots[0]);
+  const Register value = draft.writer.value(entry);
+  out.branch(out.compare(value, "in", heap), [&] {
+    const Register twin = out.get_item(heap, out.call_method("index", {heap, value}));
+    out.branch(
+        out.compare(out.call("builtins.repr", {twin}), "!=", out.call("builtins.repr", {value})),
+        [&] { out.stop(); });
+  });
+  if (!of_tuples || (everything.kinds & (kRecord | kNone)) != 0) {
+    out.call("builtins.sorted",
+             {out.binary(heap, "+", out.value({.op = Op::kMakeList, .arguments = {value}}))});
+  }
+}
+
+void write_sum(const Update& update, Register addends, Draft& draft) {
+  const Term* slot = update.slots[0];
+  if (!update.more_keys.empty()) {
+    Builder& out = draft.out;
+    const Register count = out.value({.op = Op::kAddAll, .arguments = {addends}});
+    const Register is_odd = out.binary(count, "&", out.constant(Value::integer(1)));
+    const Register bits = out.binary(draft.writer.value(update.more_keys[0]), "*", is_odd);
+    return draft.writer.put(slot, out.binary(draft.writer.value(slot), "^", bits));
+  }
+  const auto add = [&] {
+    draft.writer.put(slot, draft.out.value({.op = Op::kAddAll,
+                                            .arguments = {draft.writer.value(slot), addends}}));
+  };
+  if (update.values[0]->form != Form::kChoice) return add();
+  const Vacancy vacancy = *Vacancy::of(update.values[0]->parts[0]);
+  const Builder::Fill start = [&] {
+    draft.writer.put(slot, draft.out.value({.op = Op::kAddAll, .arguments = {addends}}));
+    draft.out.effect({.op = Op::kReturn});
+  };
+  draft.writer.under({{vacancy.condition, vacancy.vacant_when}}, start);
+  add();
+}
+
+void write_update(Terms& terms, const Site& site, Draft& draft) {
+  const Update& update = *site.update;
+  TermWriter& writer = draft.writer;
+  if (update.action == Action::kTouch) return void(writer.value(update.slots[0]));
+  if (update.action == Action::kCreate && update.slots.size() == 1 &&
+      update.slots[0]->form == Form::kItem &&
+      terms.object_kinds(update.slots[0]->parent()) == kinds_of(Kind::kSet)) {
+    return writer.assign(update.slots[0], update.values[0]);
+  }
+  if (update.counts) {
+    // A count from below would reach 0 later.
+    Builder& out = draft.out;
+    out.branch(out.compare(writer.value(update.slots[0]), "<", out.constant(Value::integer(0))),
+               [&] { out.stop(); });
+  }
+  if (update.checks_ties) check_ties(terms, update, draft);
+  writer.when(update.test, [&] {
+    for (size_t i = 0; i < update.slots.size(); ++i) {
+      if (i > 0 && site.checks_absence) {
+        writer.under({{terms.has(update.slots[i]), true}}, [&] { draft.out.stop(); });
+      }
+      writer.assign(update.slots[i], update.values[i]);
+    }
+  });
+}
+
+Function write_limit(Terms& terms, const Update& update, SourceLine line) {
+  const Limit& limit = *update.limit;
+  Draft draft(terms, "limit", line);
+  Builder& out = draft.out;
+  const auto integer = [&](int64_t value) { return out.constant(Value::integer(value)); };
+  Register count = limit.bound != nullptr
+                       ? draft.writer.value(limit.bound)
+                       : out.call("builtins.len", {draft.writer.value(update.slots[0])});
+  count = out.binary(count, "+", integer(limit.offset));
+  if (limit.counter != nullptr) count = out.binary(count, "-", draft.writer.value(limit.counter));
+  const Register unlimited = integer(INT64_MAX);
+  if (limit.by_equality) {
+    out.branch(out.compare(count, "<", integer(limit.at_least)), [&] { draft.give(unlimited); });
+  }
+  count = out.call("builtins.max", {count, integer(std::max<int64_t>(limit.at_least, 1))});
+  draft.give(out.call("builtins.min", {count, unlimited}));
+  return draft.finish();
+}
+
+Function write_peek(Terms& terms, const Update& update, const TermList& key_slots,
+                    SourceLine line) {
+  Draft draft(terms, "peek", line);
+  for (const Term* step : key_slots) {
+    draft.writer.bind_key(step, draft.writer.parameter(step->parts[1]));
+  }
+  const auto look = [&] {
+    for (const Term* step : update.slots[0]->path()) {
+      if (step->form != Form::kItem || (terms.object_kinds(step->parent()) & kDicts) == 0) continue;
+      draft.writer.under({{terms.has(step), false}},
+                         [&] { draft.out.effect({.op = Op::kReturn}); });
+    }
+    draft.give(draft.writer.value(update.slots[0]));
+  };
+  draft.out.attempt(look, "builtins.Exception", {});
+  return draft.finish();
+}
+
+// Whether comparing two such values cannot raise, whichever of their parts tie.
+bool always_compares(const Heap& heap, const Abstract& value, int depth = 0) {
+  constexpr int kMaxDepth = 4;
+  if (value.objects.empty()) {
+    // The fold itself compares every scalar.
+    return depth == 0 ||
+           std::ranges::any_of(std::array{kNumbers | kDecimal, kStr, kBytes, kMoments, kTimedelta},
+                               [&](Kinds family) { return value.only(family); });
+  }
+  const auto compares_at = [&](const Value* key) {
+    Abstract items;
+    for (const uint32_t id : value.objects) {
+      items.merge(heap.item(heap[id], key));
+    }
+    return always_compares(heap, items, depth + 1);
+  };
+  return depth < kMaxDepth && value.kinds == 0 &&
+         std::ranges::all_of(
+             value.objects,
+             [&](uint32_t id) {
+               const Object& object = heap[id];
+               return object.is(kSequences | kinds_of(Kind::kObject)) &&
+                      (object.rest.empty() || compares_at(nullptr)) &&
+                      std::ranges::all_of(object.parts,
+                                          [&](const auto& part) { return compares_at(&part.key); });
+             });
+}
+
+// Only part of an appended list may matter to the code after the loop.
+void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& draft) {
+  const Term* slot = update.slots[0];
+  const Term* change = update.values[0];
+  const VariableFacts& facts = terms.loop().facts[slot->variable()];
+  if (slot->form != Form::kRoot || !change->changes("append") || change->parts[0] != slot) return;
+  const Term* item = change->parts[1];
+  if (facts.exact_sum_only) {
+    handler.sink.fold = Fold::kExactSum;
+    const Register partials = draft.writer.parameter(item);
+    draft.out.call_method("extend", {draft.writer.value(slot), partials});
+  } else if (facts.best_only) {
+    const Value first = Value::integer(0);
+    const Abstract keys = terms.heap().item(terms.heap().iterated(slot->type), &first);
+    if (facts.best_only->sorts_all && !always_compares(terms.heap(), keys)) return;
+    handler.sink.fold = Fold::kBest;
+    handler.sink.greatest = facts.best_only->greatest;
+    draft.writer.parameter(terms.operation({.op = Op::kGetItem}, {item, terms.integer(0)}));
+    const Update bounded{
+        .limit =
+            Limit{.bound = terms.root(facts.best_only->limit), .at_least = 0, .by_equality = true}};
+    handler.limit = write_limit(terms, bounded, draft.out.line);
+  }
+}
+
+}  // namespace
+
+bool is_set_key(const Terms& terms, const Term* slot) {
+  const Heap& heap = terms.heap();
+  return terms.loop().facts[slot->variable()].layout_seen &&
+         (heap.object_kinds(heap.reach(slot->parts[1]->type)) & kSets) != 0;
+}
+
+bool Handler::is_like(const Handler& other) const {
+  const auto shape = [](const Sink& s) {
+    return std::tie(s.fold, s.keys, s.operands, s.greatest, s.later_wins, s.keep_displaced);
+  };
+  return shape(sink) == shape(other.sink) && same_code(function.body, other.function.body) &&
+         limit.has_value() == other.limit.has_value() &&
+         (!limit || same_code(limit->body, other.limit->body));
+}
+
+Handler write_handler(Terms& terms, const Site& site, const std::vector<const Site*>& prelude,
+                      const std::vector<bool>& as_keys) {
+  const Update& update = *site.update;
+  const SourceLine line = site.region->line();
+  const bool is_gate = update.action == Action::kGate;
+  Handler handler{.sink = {.name = describe(terms.loop(), update.slots[0]),
+                           .fold = update.fold,
+                           .greatest = update.greatest,
+                           .later_wins = update.later_wins,
+                           .keep_displaced = update.keep_displaced && update.fold == Fold::kBest,
+                           .subtracts = update.subtracts}};
+  Draft draft(terms, handler.sink.name, line, is_gate ? terms.loop().body().registers : 0);
+  TermWriter& writer = draft.writer;
+  const TermList path = update.slots[0]->path();
+  for (size_t i = 0; i < path.size(); ++i) {
+    if (path[i]->form != Form::kItem || (path[i]->parts[1]->form == Form::kConstant && !as_keys[i]))
+      continue;
+    const Register key = writer.parameter(path[i]->parts[1]);
+    // A copy of a frozenset may have another order, so the handler makes the key anew.
+    if (!is_set_key(terms, path[i])) writer.bind_key(path[i], key);
+    handler.key_slots.push_back(path[i]);
+  }
+  for (const Term* key : update.more_keys) {
+    writer.bind(key, writer.parameter(key));
+  }
+  handler.sink.keys = writer.parameters.size();
+  if (update.action == Action::kAppend) {
+    if (site.is_only_use) narrow_append(terms, update, handler, draft);
+    handler.sink.keys = 0;
+  }
+  const Register first =
+      update.operands.empty() ? kNoRegister : writer.parameter(update.operands[0]);
+  if (update.fold == Fold::kBest) writer.bind(update.operands[0], first);
+  // Sites that differ only in what they write can then share the sink.
+  for (const Term* value : update.values) {
+    const bool is_scalar = value->form == Form::kConstant && value->type.objects.empty();
+    if (is_scalar && site.has_family &&
+        (update.action == Action::kLast || update.action == Action::kSelect)) {
+      writer.bind(value, writer.parameter(value));
+    }
+  }
+
+  for (const Site* before : prelude) {
+    write_update(terms, *before, draft);
+  }
+  if (is_gate) {
+    copy_region(terms, *site.region, draft);
+  } else if (update.action == Action::kSum) {
+    write_sum(update, first, draft);
+  } else if (handler.sink.fold != Fold::kExactSum) {
+    write_update(terms, site, draft);
+  }
+  if (update.limit) handler.limit = write_limit(terms, update, line);
+  if (update.action == Action::kSum && !site.commutes && update.more_keys.empty()) {
+    handler.peek = write_peek(terms, update, handler.key_slots, line);
+  }
+  handler.arguments = writer.arguments;
+  handler.sink.operands = handler.arguments.size() - handler.sink.keys;
+  handler.function = draft.finish();
+  return handler;
+}
+
+Handler write_logged_handler(Terms& terms, const Region& region) {
+  Handler handler{.sink = {.name = terms.loop().names_of(region.variables), .fold = Fold::kAll}};
+  std::erase(handler.sink.name, '`');
+  Draft draft(terms, handler.sink.name, region.line(), terms.loop().body().registers);
+  copy_region(terms, region, draft);
+  handler.arguments = draft.writer.arguments;
+  handler.sink.operands = handler.arguments.size();
+  handler.function = draft.finish();
+  return handler;
+}
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,165 @@
+#include "analysis/write/narrow.h"
+
+#include <algorithm>
+#include <map>
+
+#include "analysis/prove/evaluator.h"
+#include "analysis/taint.h"
+#include "analysis/write/writer.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+struct Test {
+  ColumnIndex column = 0;
+  std::string relation;
+  const Term* value = nullptr;
+
+  bool operator==(const Test&) const = default;
+};
+
+class BoundFinder {
+ public:
+  BoundFinder(const Loop& loop, const Inference& inference)
+      : inference_(inference),
+        terms_(loop, inference),
+        definitions_(sole_definitions(loop.body())) {
+    visit(loop.body().body, {});
+  }
+
+  std::vector<Bound> bounds() {
+    std::vector<Bound> result;
+    for (const Test& test : needed_.value_or(std::vector<Test>{})) {
+      // If such a term raises, so does the bound's own function, and nothing is narrowed.
+      if (!std::ranges::all_of(risky_,
+                               [&](const Term* term) { return test.value->contains(term); }))
+        continue;
+      Function function{.name = "bound"};
+      Builder out(function, function.body, terms_.loop().line);
+      const Register value = TermWriter(terms_, out, TermWriter::Place::kDriver).value(test.value);
+      out.effect({.op = Op::kReturn, .arguments = {value}});
+      result.push_back({test.column, test.relation, std::move(function)});
+    }
+    return result;
+  }
+
+ private:
+  // Returns the tests that a record has passed if it gets to the block's end.
+  std::vector<Test> visit(const Block& block, std::vector<Test> passed) {
+    for (const Instruction& instruction : block) {
+      note(instruction, passed);
+      const std::vector<Test> before = passed;
+      const bool is_branch = instruction.op == Op::kIf;
+      for (size_t i = 0; i < instruction.blocks.size(); ++i) {
+        std::vector<Test> inside = before;
+        if (is_branch) add_test(instruction.arguments[0], i == 0, inside);
+        inside = visit(instruction.blocks[i], std::move(inside));
+        if (is_branch && !falls_through(instruction.blocks[1 - i])) passed = std::move(inside);
+      }
+    }
+    return passed;
+  }
+
+  void note(const Instruction& instruction, const std::vector<Test>& passed) {
+    const Behaviour& behaviour = inference_.of(instruction);
+    const bool acts = instruction.op == Op::kStop || instruction.op == Op::kLoop ||
+                      !inference_.writes_of(instruction).empty();
+    if (!acts && !behaviour.may_raise) return;
+    const bool is_open = !needed_ || !std::ranges::all_of(*needed_, [&](const Test& test) {
+      return std::ranges::count(passed, test) != 0;
+    });
+    if (!acts && is_open && instruction.result != kNoRegister && passed.empty()) {
+      const Term* term = terms_.input(instruction.result);
+      if (term->invariant) return risky_.push_back(term);
+    }
+    if (!needed_) needed_ = passed;
+    std::erase_if(*needed_,
+                  [&](const Test& test) { return std::ranges::count(passed, test) == 0; });
+  }
+
+  void add_test(Register condition, bool truth, std::vector<Test>& passed) {
+    static const std::map<std::string, std::string> kMirrored = {
+        {"<", ">"}, {"<=", ">="}, {">", "<"}, {">=", "<="}, {"==", "=="}, {"!=", "!="}};
+    static const std::map<std::string, std::string> kNegated = {
+        {"<", ">="}, {"<=", ">"}, {">", "<="}, {">=", "<"}, {"!=", "=="}, {"not in", "in"}};
+    const Instruction* test = definitions_[condition];
+    if (test == nullptr || test->op != Op::kCompare || inference_.of(*test).runs_job_code) return;
+    const bool swapped =
+        terms_.input(test->arguments[0])->invariant && kMirrored.contains(test->name);
+    const Term* field = terms_.input(test->arguments[swapped ? 1 : 0]);
+    const Term* value = terms_.input(test->arguments[swapped ? 0 : 1]);
+    if (!field->is(Op::kField) || !value->invariant) return;
+    std::string relation = swapped ? kMirrored.at(test->name) : test->name;
+    const std::vector<Abstract>& types = inference_.of(*test).arguments;
+    if (!truth) {
+      // With a NaN, `not a < b` is not `a >= b`.
+      const bool has_nan = ((types[0].kinds | types[1].kinds) & (kFloat | kDecimal)) != 0;
+      if (!kNegated.contains(relation) || (has_nan && relation != "!=" && relation != "not in"))
+        return;
+      relation = kNegated.at(relation);
+    }
+    const bool is_collection =
+        types[1].kinds == 0 &&
+        (inference_.heap.object_kinds(types[1].objects) & ~(kSequences | kSets | kDicts)) == 0;
+    if (relation == "in" ? is_collection : kMirrored.contains(relation) && relation != "!=") {
+      passed.push_back({field->code.index, relation, value});
+    }
+  }
+
+  const Inference& inference_;
+  Terms terms_;
+  std::vector<const Instruction*> definitions_;
+  std::optional<std::vector<Test>> needed_;  // By every effect so far.
+  TermList risky_;                           // Invariants that every record evaluates.
+};
+
+void pick_in(const Block& block, const Inference& inference, const Taint& taint, Builder& out) {
+  for (const Instruction& statement : block) {
+    out.line = statement.line;
+    if (taint.has(statement)) {
+      const Behaviour& behaviour = inference.of(statement);
+      if (statement.blocks.empty() && !is_jump(statement) && !behaviour.may_raise &&
+          !behaviour.has_effect())
+        continue;
+      out.emit(0, {out.value({.op = Op::kRecord})});
+      return out.effect({.op = Op::kReturn});
+    }
+    Instruction copy = statement;
+    for (size_t i = 0; i < statement.blocks.size(); ++i) {
+      copy.blocks[i].clear();
+      out.fill(copy.blocks[i], [&] { pick_in(statement.blocks[i], inference, taint, out); });
+    }
+    out.keep(std::move(copy));
+  }
+}
+
+}  // namespace
+
+std::vector<Bound> find_bounds(const Loop& loop, const Inference& inference) {
+  return BoundFinder(loop, inference).bounds();
+}
+
+std::optional<Loop> make_filter(const Loop& loop) {
+  bool is_analysed = true;
+  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
+    is_analysed &= instruction.op != Op::kStop || instruction.name.empty();
+  });
+  if (!is_analysed) return std::nullopt;
+
+  const Inference inference(loop);
+  Loop filter = loop;
+  filter.program.sinks.push_back(
+      {.name = "the records",
+       .operands = 1,
+       .handler = filter.add_function({.name = "unused", .parameters = 1, .registers = 1})});
+  filter.body().body.clear();
+  Builder out(filter.body(), filter.body().body);
+  pick_in(loop.body().body, inference, Taint(loop, inference, inference.written), out);
+  for (const Instruction& statement : filter.body().body) {
+    if (statement.op == Op::kEmit) return std::nullopt;
+    if (!exits_of(statement).empty()) break;
+  }
+  return filter;
+}
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,23 @@
+// Which records matter to a loop at all.
+#pragma once
+
+#include "analysis/infer/inference.h"
+
+namespace chunkwise::analysis {
+
+// A Condition whose function is not in a program yet.
+struct Bound {
+  ColumnIndex column = 0;
+  std::string relation;
+  Function value;
+};
+
+// The comparisons of a column with an invariant without which a record can neither change
+// anything, nor raise, nor end the loop.
+std::vector<Bound> find_bounds(const Loop& loop, const Inference& inference);
+
+// Rewrites the loop to log each record that gets as far as its changing state, as Plan::filter
+// says. None if that is every record, or if code that was not analysed may run.
+std::optional<Loop> make_filter(const Loop& loop);
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,119 @@
+#include "codegen/machine/sinks/contenders.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/decimal_word.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr size_t kLeastBetweenDrops = 1024;
+
+}  // namespace
+
+Cell lead_of(Cell operand) {
+  const bool tuple = is(operand, kTuples) && sequence_of(operand).size > 0;
+  const Cell lead = tuple ? sequence_of(operand).items[0] : operand;
+  if (!is(lead, kLeads)) return {};
+  const Tag tag = lead_tag(lead.tag, tuple);
+  if (lead.tag == Tag::kStr) return {tag, atom_of(lead).number};
+  if (lead.tag != Tag::kDecimal) return {tag, lead.word};
+  const int64_t coefficient = coefficient_of(lead.word);
+  const double value = static_cast<double>(coefficient) / kDecimalDivisors[lead.word & UINT8_MAX];
+  const bool usable = !std::isnan(value) && std::abs(coefficient) <= kMaxDistinctCoefficient;
+  return usable ? Cell{tag, Cell::real(value).word} : Cell();
+}
+
+bool is_better_lead(const Sink& sink, Cell lead, Cell other) {
+  if (!lead.bound() || lead.tag != other.tag) return false;
+  if (!sink.greatest) std::swap(lead, other);
+  const bool floats = kFloatLeads.has(static_cast<Tag>(static_cast<uint64_t>(lead.tag) % 64));
+  return floats ? lead.as_float() > other.as_float() : lead.word > other.word;
+}
+
+bool plainly_alike(Cell left, Cell right, bool strictly) {
+  const auto is_plain = [&](Cell number) {
+    return number.tag != Tag::kFloat ||
+           (!std::isnan(number.as_float()) && !(strictly && number == Cell::real(-0.0)));
+  };
+  if (left.tag != right.tag && (strictly || !is(left, kNumbers) || !is(right, kNumbers)))
+    return false;
+  if (is(left, kNumbers)) return is_plain(left) && is_plain(right);
+  if (left.tag != Tag::kTuple) return is(left, kExactWords);
+  return std::ranges::equal(sequence_of(left).cells(), sequence_of(right).cells(),
+                            [&](Cell a, Cell b) { return plainly_alike(a, b, strictly); });
+}
+
+Cell Contenders::threshold(uint32_t group) const {
+  return leads_[group].size() == limit_ ? leads_[group][0] : Cell();
+}
+
+void Contenders::note_lead(uint32_t group, Cell lead) {
+  std::vector<Cell>& best = leads_[group];
+  if (!lead.bound() || (!best.empty() && best[0].tag != lead.tag)) return;
+  const auto better = [&](Cell a, Cell b) { return is_better_lead(sink_, a, b); };
+  best.push_back(lead);
+  std::ranges::push_heap(best, better);
+  if (best.size() <= limit_) return;
+  std::ranges::pop_heap(best, better);
+  best.pop_back();
+}
+
+Cell Contenders::offer(Collector& collector, uint64_t tick, uint32_t group,
+                       std::span<const Cell> arguments) {
+  const Cell operand = arguments[sink_.keys];
+  const Cell model = waiting_.empty() ? operand : arguments_[sink_.keys];
+  if (!direct_ && (sink_.keep_displaced || !plainly_alike(operand, model, true))) {
+    flush(collector);
+    direct_ = true;
+  }
+  // A group's first call gives it its position and its keys.
+  const bool first = group >= leads_.size();
+  if (first) leads_.resize(group + 1);
+  waiting_.push_back({tick, group, first || direct_ ? Cell() : lead_of(operand)});
+  for (const Cell argument : arguments)
+    arguments_.push_back(machine_.snapshot(argument));
+  if (direct_) flush(collector);
+  note_lead(group, lead_of(operand));
+  if (waiting_.size() > next_drop_) drop_displaced();
+  return threshold(group);
+}
+
+void Contenders::drop_displaced() {
+  const size_t width = sink_.keys + sink_.operands;
+  size_t kept = 0;
+  for (size_t i = 0; i < waiting_.size(); ++i) {
+    const Waiting& call = waiting_[i];
+    const Cell bar = threshold(call.group);
+    if (is_better_lead(sink_, bar, call.lead)) continue;
+    for (size_t j = 0; j < width; ++j)
+      arguments_[kept * width + j] = arguments_[i * width + j];
+    waiting_[kept++] = call;
+  }
+  waiting_.resize(kept);
+  arguments_.resize(kept * width);
+  next_drop_ = 2 * kept + kLeastBetweenDrops;
+}
+
+void Contenders::flush(Collector& collector) {
+  drop_displaced();
+  auto argument = arguments_.begin();
+  for (const Waiting& call : waiting_) {
+    values_.clear();
+    while (values_.size() < sink_.keys + sink_.operands)
+      values_.push_back(machine_.to_value(*argument++));
+    collector.emit(call.tick, values_);
+  }
+  waiting_.clear();
+  arguments_.clear();
+}
+
+void Contenders::clear() {
+  direct_ = false;
+  leads_.clear();
+  waiting_.clear();
+  arguments_.clear();
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,256 @@
+#include "driver/guard/tripwires.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "cpython/convert.h"
+#include "driver/guard/guards.h"
+#include "frontend/hooks/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+enum class Sees : uint8_t { kState, kIdentity };
+
+// Modules that use these features for themselves, and show the job nothing of what they saw.
+bool is_discreet(std::string_view module) {
+  static const Names packages = {"_frozen_importlib",
+                                 "_frozen_importlib_external",
+                                 "abc",
+                                 "collections",
+                                 "copy",
+                                 "dataclasses",
+                                 "enum",
+                                 "functools",
+                                 "json",
+                                 "logging",
+                                 "pprint",
+                                 "re",
+                                 "reprlib",
+                                 "typing",
+                                 "warnings",
+                                 "zoneinfo"};
+  return module.starts_with("importlib._bootstrap") ||
+         packages.contains(module.substr(0, module.find('.')));
+}
+
+PyFrameObject* as_frame(py::handle frame) {
+  return reinterpret_cast<PyFrameObject*>(frame.ptr());
+}
+
+// The innermost frame of the job's own code. Null if there is none, or a discreet module is at
+// work.
+py::object job_caller() {
+  if (splitter_is_looking) return {};
+  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  while (frame) {
+    const py::object globals = owned(PyFrame_GetGlobals(as_frame(frame)));
+    PyObject* const name = PyDict_GetItemString(globals.ptr(), "__name__");
+    const auto module =
+        name != nullptr && PyUnicode_Check(name) ? py::handle(name).cast<std::string>() : "";
+    if (is_job_frame(as_frame(frame)) ? module != "<chunkwise>" : is_discreet(module)) break;
+    frame = py::reinterpret_steal<py::object>(
+        reinterpret_cast<PyObject*>(PyFrame_GetBack(as_frame(frame))));
+  }
+  return frame && is_job_frame(as_frame(frame)) ? frame : py::object();
+}
+
+// Throws Python's error if the job must start again.
+void trip(std::string_view name, Sees sees) {
+  const py::object frame = job_caller();
+  if (!frame) return;
+  owned(for_python([&]() -> py::object {
+    note_rare_feature(name, PyFrame_GetLineNumber(as_frame(frame)), sees == Sees::kIdentity);
+    return py::none();
+  }));
+}
+
+// False with Python's error set.
+template <class Body>
+bool succeeds(Body body) {
+  return static_cast<bool>(py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
+    body();
+    return py::none();
+  })));
+}
+
+int audit(const char* event, PyObject* /*arguments*/, void* /*state*/) {
+  constexpr std::array<std::pair<std::string_view, const char*>, 6> kEvents = {{
+      {"builtins.id", "id"},
+      {"exec", "eval or exec"},
+      {"function.__new__", "a code object"},
+      {"gc.get_", "gc"},
+      {"sys._current_frames", "a frame"},
+      {"sys._getframe", "a frame"},
+  }};
+  for (const auto& [start, name] : kEvents) {
+    if (!std::string_view(event).starts_with(start)) continue;
+    return succeeds([&] { trip(name, Sees::kIdentity); }) ? 0 : -1;
+  }
+  return 0;
+}
+
+using Test = bool (*)(const py::args&);
+
+void wire_functions(const char* module, std::initializer_list<const char*> names, Sees sees,
+                    Test applies = nullptr) {
+  const py::module_ owner = py::module_::import(module);
+  for (const char* name : names) {
+    owner.attr(name) = py::cpp_function(
+        [=, real = py::object(owner.attr(name))](const py::args& arguments,
+                                                 const py::kwargs& keywords) {
+          if (applies == nullptr || applies(arguments)) trip(name, sees);
+          return real(*arguments, **keywords);
+        },
+        py::name(name), py::scope(owner));
+  }
+}
+
+// The lowering allows for a function that plainly asks for its own locals.
+bool shows_locals_unexpectedly(const py::args& arguments) {
+  const py::object frame = arguments.empty() ? job_caller() : py::object();
+  if (!frame) return false;
+  const Node* function = current_run().source.definition_of(frame.attr("f_code"));
+  return function == nullptr || function->kind != Syntax::kFunctionDef ||
+         !function->scope->introspects;
+}
+
+bool lowers_recursion_limit(const py::args& arguments) {
+  return arguments.size() == 1 && PyLong_Check(arguments[0].ptr()) &&
+         py::object(arguments[0]) < py::int_(Py_GetRecursionLimit());
+}
+
+bool may_raise_warnings(const py::args& arguments) {
+  return arguments.empty() || py::str("error").equal(arguments[0]);
+}
+
+// Stands in a built-in class in place of one of its descriptors.
+struct WiredAttribute {
+  static constexpr const char* kName = "chunkwise.attribute";
+  static std::vector<PyType_Slot> slots() {
+    return {slot(Py_tp_descr_get, get), slot(Py_tp_descr_set, set)};
+  }
+
+  static PyObject* get(PyObject* self, PyObject* object, PyObject* type) {
+    const WiredAttribute& wire = NativeType<WiredAttribute>::of(self);
+    if (object == nullptr) return Py_NewRef(self);
+    if (!succeeds([&] {
+          if (wire.applies(object)) trip(wire.name, wire.sees);
+        }))
+      return nullptr;
+    return Py_TYPE(wire.real.ptr())->tp_descr_get(wire.real.ptr(), object, type);
+  }
+
+  static int set(PyObject* self, PyObject* object, PyObject* value) {
+    const WiredAttribute& wire = NativeType<WiredAttribute>::of(self);
+    if (const descrsetfunc real = Py_TYPE(wire.real.ptr())->tp_descr_set) {
+      return real(wire.real.ptr(), object, value);
+    }
+    PyErr_Format(PyExc_AttributeError, "%s is read-only", wire.name);
+    return -1;
+  }
+
+  py::object real;
+  const char* name;
+  Sees sees;
+  bool (*applies)(PyObject* object);
+};
+
+bool always(PyObject* /*object*/) {
+  return true;
+}
+
+void wire_attributes(const char* type_name, std::initializer_list<const char*> names, Sees sees,
+                     bool (*applies)(PyObject*) = always) {
+  const py::object type = library_object(type_name);
+  auto* const raw = reinterpret_cast<PyTypeObject*>(type.ptr());
+  const auto members = py::reinterpret_borrow<py::dict>(raw->tp_dict);
+  for (const char* name : names) {
+    members[name] = NativeType<WiredAttribute>::make({members[name], name, sees, applies});
+  }
+  PyType_Modified(raw);
+}
+
+// `from module import *` reads it too, but only in a module's top-level code.
+bool is_job_namespace(PyObject* module) {
+  PyObject* const names = PyModule_Check(module) ? PyModule_GetDict(module) : nullptr;
+  PyObject* const builtins =
+      names != nullptr ? PyDict_GetItemString(names, "__builtins__") : nullptr;
+  if (builtins == nullptr || PyEval_GetFrame() == nullptr || !is_job_builtins(builtins)) {
+    return false;
+  }
+  const py::handle frame = reinterpret_cast<PyObject*>(PyEval_GetFrame());
+  return names == PyEval_GetGlobals() ||
+         (frame.attr("f_code").attr("co_flags").cast<int>() & CO_NEWLOCALS) != 0;
+}
+
+void wire_module_assignment() {
+  static const setattrofunc real = PyModule_Type.tp_setattro;
+  static const py::handle builtins = py::module_::import("builtins");
+  static const py::handle sys = py::module_::import("sys");
+  PyModule_Type.tp_setattro = [](PyObject* module, PyObject* name, PyObject* value) {
+    const bool allowed = succeeds([&] {
+      if (module == builtins.ptr()) refuse_for_job(kChangeBuiltins);
+      // The lowering looks at sys.stdout for itself.
+      if (module != sys.ptr()) trip("an assignment to a module", Sees::kState);
+    });
+    return allowed ? real(module, name, value) : -1;
+  };
+}
+
+// Pieces raise flags in contexts of their own.
+void wire_decimal_flags() {
+  auto* const type = reinterpret_cast<PyTypeObject*>(library_object("decimal.Context").ptr());
+  static const getattrofunc real_attribute = type->tp_getattro;
+  static const reprfunc real_text = type->tp_repr;
+  static constexpr auto shows_flags = [] { trip("a Decimal context's flags", Sees::kState); };
+  type->tp_getattro = [](PyObject* context, PyObject* name) {
+    const bool asks = PyUnicode_CompareWithASCIIString(name, "flags") == 0;
+    return !asks || succeeds(shows_flags) ? real_attribute(context, name) : nullptr;
+  };
+  type->tp_repr = [](PyObject* context) {
+    return succeeds(shows_flags) ? real_text(context) : nullptr;
+  };
+}
+
+void wire_weak_references() {
+  auto* const type = reinterpret_cast<PyTypeObject*>(library_object("_weakref.ref").ptr());
+  static const newfunc real = type->tp_new;
+  type->tp_new = [](PyTypeObject* made, PyObject* arguments, PyObject* keywords) {
+    return succeeds([] { trip("weakref", Sees::kState); }) ? real(made, arguments, keywords)
+                                                           : nullptr;
+  };
+  for (const char* module : {"_weakref", "weakref"}) {
+    wire_functions(module, {"proxy"}, Sees::kState);
+  }
+}
+
+}  // namespace
+
+void install_tripwires() {
+  for (const char* module : {"_operator", "operator"}) {
+    wire_functions(module, {"is_", "is_not"}, Sees::kIdentity);
+  }
+  wire_functions("sys", {"getrefcount", "getsizeof"}, Sees::kIdentity);
+  wire_functions("sys", {"set_int_max_str_digits"}, Sees::kState);
+  wire_functions("sys", {"setrecursionlimit"}, Sees::kState, lowers_recursion_limit);
+  wire_functions("warnings", {"simplefilter", "filterwarnings"}, Sees::kState, may_raise_warnings);
+  wire_functions("builtins", {"globals"}, Sees::kState);
+  wire_functions("builtins", {"locals", "vars", "dir"}, Sees::kState, shows_locals_unexpectedly);
+  wire_attributes("types.FunctionType", {"__globals__", "__builtins__", "__closure__"},
+                  Sees::kState);
+  wire_attributes("types.ModuleType", {"__dict__"}, Sees::kState, is_job_namespace);
+  wire_attributes("functools.partial", {"keywords", "__setstate__", "__reduce__"}, Sees::kState);
+  wire_attributes("types.GeneratorType", {"gi_frame", "gi_yieldfrom"}, Sees::kIdentity);
+  wire_attributes("types.TracebackType", {"tb_frame"}, Sees::kIdentity);
+  wire_attributes("types.CodeType", {"co_code", "co_consts", "co_names", "co_firstlineno"},
+                  Sees::kIdentity);
+  wire_decimal_flags();
+  wire_module_assignment();
+  wire_weak_references();
+  CW_CHECK(!library_is_patched());
+  CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,81 @@
+// A dict, set or list that stays in the cluster, as the rows of a scratch table. It never changes:
+// a pass that changes it makes another. For the driver's thread only.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "analysis/plan.h"
+#include "cpython/convert.h"
+#include "driver/pass/scratch_link.h"
+#include "driver/pass/sieves.h"
+#include "runtime/outputs.h"
+
+namespace chunkwise {
+
+struct HeldCollection {
+  using Ptr = std::shared_ptr<const HeldCollection>;
+
+  TableLink* job = nullptr;  // The link to the job's own table.
+  ScratchLink::Ptr table;
+  RowFormat format;
+  bool in_order = false;       // Positions rise with the table's key.
+  int64_t position_bound = 0;  // Above every position, and none is negative.
+
+  py::object specimen;  // An empty container of the same type, and with the same factory.
+  // The job's classes, as the encoded objects number them.
+  std::vector<py::object> classes;
+  const RecordClass* records = nullptr;
+
+  uint64_t size() const { return table->table().rows; }
+};
+
+// For VariableFacts::held and LoweredLoop::source. It lists the classes that it needs in
+// `definitions`, as to_value does.
+HeldShape shape_of(const HeldCollection& held, Definitions& definitions);
+
+// Copies the rows in `keys` to runs of `schema`, which differs from the table's in its key at most.
+GatherRequest copy_of_rows(const HeldCollection& held, const Schema& schema, const KeySet& keys);
+
+// The same collection in a table whose key order is its own: `held` itself if that is so already.
+// A loop over a collection reads this one, but only the other can be looked into by key.
+HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held);
+
+// Puts the entries of a dict or set in a table, which serves only as a side.
+HeldCollection::Ptr upload(const Value& entries, const RowFormat& format, TableLink& job);
+
+// Replaces what is in `container`, which has the specimen's type, with fresh copies of the entries.
+void fill(const HeldCollection& held, py::handle container);
+
+// The encoding of all of it as one Value.
+Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
+
+// What a pass needs to read and make held collections.
+struct Holding {
+  // State with more entries than this stays in the cluster if it can.
+  static inline uint64_t threshold = 200'000;
+
+  // The link to the job's own table. Without one, or without its scratch space, nothing is held.
+  TableLink* job = nullptr;
+  // Before the pass, the variables that have VariableFacts::held. Afterwards, also those that the
+  // pass has left held; their objects in the driver have not been changed.
+  std::map<VariableIndex, HeldCollection::Ptr> variables;
+
+  std::map<VariableIndex, Value> copies;  // Their encodings, once a stage has needed them.
+
+  // Afterwards: the lists that were left held in dicts with VariableFacts::may_hold_values. The
+  // dict has an empty list at the key.
+  struct List {
+    VariableIndex variable = 0;
+    py::object key;
+    HeldCollection::Ptr items;
+  };
+  std::vector<List> lists;
+
+  // What the job's earlier passes have found too large, by their programs.
+  std::map<Bytes, Misfit>* lessons = nullptr;
+  Sieves* sieves = nullptr;
+  bool reads_again = false;  // The job seems to make more passes over its table.
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,185 @@
+#include "driver/pass/rounds.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/codec.h"
+#include "base/probe.h"
+#include "cpython/decimal_context.h"
+#include "cpython/objects.h"
+#include "driver/pass/displaced.h"
+#include "runtime/sealed_carry.h"
+
+namespace chunkwise {
+namespace {
+
+// Below this, shipping a piece's addends costs less than a second round.
+constexpr uint64_t kMinSummarised = 4096;
+
+void add_to(RoundStatistics& total, const RoundStatistics& round, bool is_cover) {
+  total.pieces += round.pieces;
+  total.dropped += round.dropped;
+  total.plan_seconds += round.plan_seconds;
+  total.compile_seconds += round.compile_seconds;
+  if (!round.not_native.empty()) total.not_native = round.not_native;
+  std::vector<uint32_t> nodes;
+  std::ranges::set_union(total.nodes, round.nodes, std::back_inserter(nodes));
+  total.nodes = std::move(nodes);
+  if (!is_cover) return;
+  for (const auto& [size, count] : round.chunks) {
+    total.chunks[size] += count;
+  }
+}
+
+}  // namespace
+
+Rounds::Rounds(const Program& program, const std::vector<Value>& values, Caution caution,
+               const Narrowing& narrowing, TableLink& table, Interpreter& interpreter,
+               Definitions& definitions, PassReceipt& receipt)
+    : program_(program),
+      narrowing_(narrowing),
+      table_(table),
+      interpreter_(interpreter),
+      definitions_(definitions),
+      receipt_(receipt),
+      code_{.program = encode(program), .columns = program.columns()},
+      arguments_{.min_summarised = caution >= Caution::kListAddends ? UINT64_MAX : kMinSummarised,
+                 .decimal_context = current_decimal_context()} {
+  for (VariableIndex i = 0; i < program.variables.size(); ++i) {
+    const bool needed = program.variables[i].role != Role::kDriver && i < values.size();
+    arguments_.inputs.values.push_back(needed ? values[i] : Value());
+  }
+  for (const VariableIndex index : program.carry()) {
+    entry_.push_back(arguments_.inputs.values[index]);
+  }
+  for (const Sink& sink : program.sinks) {
+    arguments_.inputs.sinks.push_back({limit_of(sink), caution >= Caution::kOrderAddends});
+  }
+}
+
+uint64_t Rounds::limit_of(const Sink& sink) {
+  if (!sink.limit) return 1;
+  const py::object limit = interpreter_.call(*sink.limit);
+  const bool is_number = PyLong_Check(limit.ptr()) || PyFloat_Check(limit.ptr());
+  const double wanted = is_number ? std::ceil(limit.cast<double>()) : NAN;
+  if (std::isnan(wanted)) {
+    throw PassFailed{.reason = fmt::format("the limit on `{}` is not a number", sink.name)};
+  }
+  return static_cast<uint64_t>(std::clamp(wanted, 1.0, 0x1p62));
+}
+
+double Rounds::peek(SinkIndex sink, std::span<const Value> keys) {
+  const auto function = program_.sinks[sink].peek;
+  if (!function) return 0;
+  std::vector<py::object> arguments;
+  for (const Value& key : keys) {
+    arguments.push_back(to_python(key, definitions_));
+  }
+  try {
+    const py::object start = interpreter_.call(*function, arguments);
+    return start.is_none() ? 0 : py::float_(start).cast<double>();
+  } catch (const py::error_already_set&) {
+    return 0;  // It is only a guess, and the replay checks it.
+  }
+}
+
+template <class Attempt>
+auto Rounds::until_folds_hold(Attempt attempt) {
+  while (true) {
+    try {
+      return attempt();
+    } catch (const FoldFailed& failed) {
+      CW_PROBE("a fold's guard failed");
+      const Sink& sink = program_.sinks[failed.sink];
+      bool& ordered = arguments_.inputs.sinks[failed.sink].ordered;
+      if (sink.fold != Fold::kSum || ordered) {
+        throw PassFailed{.reason =
+                             fmt::format("`{}` cannot be merged: {}", sink.name, failed.what())};
+      }
+      ordered = true;
+    }
+  }
+}
+
+std::vector<Link> Rounds::run_apart() {
+  return until_folds_hold([&] { return run_chain({}, false); });
+}
+
+Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
+  return until_folds_hold([&] {
+    while (true) {
+      std::vector<Link> links = run_chain(seeds, true);
+      if (links.empty()) return Link{.carry_out = entry_};
+      Link link = fuse(program_, arguments_.inputs.sinks, links);
+      link.carry_out = unseal(std::move(link.carry_out));
+      if (!keep_displaced_where_needed(link)) return link;
+    }
+  });
+}
+
+bool Rounds::keep_displaced_where_needed(const Link& link) {
+  bool changed = false;
+  for (SinkIndex index = 0; index < program_.sinks.size(); ++index) {
+    Sink& sink = program_.sinks[index];
+    if (sink.fold != Fold::kBest || sink.keep_displaced) continue;
+    sink.keep_displaced = displaced_may_matter(program_, sink, link.calls[index],
+                                               interpreter_.variables(), definitions_);
+    changed = changed || sink.keep_displaced;
+  }
+  if (changed) code_.program = encode(program_);
+  return changed;
+}
+
+std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge) {
+  if (narrowing_.keys.empty()) return {};
+  code_.arguments = encode(arguments_);
+  RoundRequest first{.keys = narrowing_.keys, .keep_cuts = !seeds.empty(), .merge = merge};
+  for (const auto& [key, seed] : seeds) {
+    add_seed(first, key, seed);
+  }
+  if (seeds.empty() && !entry_.empty()) add_seed(first, {}, Seed{entry_});
+  Chain chain(program_, narrowing_.keys, seal(entry_), run_round(std::move(first)));
+
+  const Chain::Peek peeker = [this](SinkIndex sink, auto keys) { return peek(sink, keys); };
+  for (auto reruns = chain.next_round(peeker); !reruns.empty(); reruns = chain.next_round(peeker)) {
+    RoundRequest request{.keep_cuts = true, .merge = merge && chain.reruns_all()};
+    std::vector<KeyInterval> intervals;
+    for (const Rerun& rerun : reruns) {
+      intervals.push_back(rerun.interval);
+      add_seed(request, rerun.interval.begin, rerun.seed);
+    }
+    request.keys = narrowing_.keys.intersect(KeySet(std::move(intervals)));
+    chain.accept(reruns, run_round(std::move(request)));
+  }
+  serial_records_ = chain.serial_records();
+  return chain.take_links();
+}
+
+// A piece's interval may be trimmed to the keys that it reads, so a seed goes to the first of them.
+void Rounds::add_seed(RoundRequest& request, const Key& from, const Seed& seed) const {
+  const auto& needed = narrowing_.keys.intervals();
+  const auto next = std::ranges::partition_point(
+      needed, [&](const KeyInterval& keys) { return keys.end && *keys.end <= from; });
+  if (next != needed.end()) request.seeds[std::max(from, next->begin)] = encode(seed);
+}
+
+std::vector<Link> Rounds::run_round(RoundRequest request) {
+  request.code = code_;
+  request.bounds = narrowing_.bounds;
+  const RoundResult result = request.keys.empty() ? RoundResult() : table_.run_round(request);
+  add_to(receipt_.statistics, result.statistics, receipt_.rounds++ == 0);
+  std::vector<Link> links;
+  Misfit misfit;
+  for (const PartialResult& partial : result.partials) {
+    Links body = load_links(partial.body, program_);
+    if (body.failure) throw FoldFailed(body.failure->sink, body.failure->why.c_str());
+    std::ranges::move(body.links, std::back_inserter(links));
+    for (const CallSighting& sighting : body.misfit.sightings) {
+      misfit.add(sighting);
+    }
+  }
+  if (!misfit.sightings.empty()) throw std::move(misfit);
+  return links;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,55 @@
+// Runs one program over the table, round after round, until its links chain.
+#pragma once
+
+#include <map>
+
+#include "driver/pass/narrowing.h"
+#include "driver/pass/pass.h"
+#include "runtime/chain.h"
+
+namespace chunkwise {
+
+class Rounds {
+ public:
+  // `interpreter` runs `program` on the state at loop entry. All must outlive this.
+  Rounds(const Program& program, const std::vector<Value>& values, Caution caution,
+         const Narrowing& narrowing, TableLink& table, Interpreter& interpreter,
+         Definitions& definitions, PassReceipt& receipt);
+
+  // The carry at loop entry.
+  const std::vector<Value>& entry() const { return entry_; }
+
+  // To be changed only before a run. With outputs or limits on rows, a run may throw Misfit.
+  RoundArguments& arguments() { return arguments_; }
+
+  // A link for each piece, in a chain; none if there are no records. Throws PassFailed.
+  std::vector<Link> run_apart();
+  // One link for the whole pass, with pieces starting from `seeds`. Throws PassFailed.
+  Link run_fused(const std::map<Key, Seed>& seeds);
+
+  // Records that were run one piece after another, because their carry could not be guessed.
+  uint64_t serial_records() const { return serial_records_; }
+
+ private:
+  template <class Attempt>
+  auto until_folds_hold(Attempt attempt);
+  std::vector<Link> run_chain(const std::map<Key, Seed>& seeds, bool merge);
+  void add_seed(RoundRequest& request, const Key& from, const Seed& seed) const;
+  std::vector<Link> run_round(RoundRequest request);
+  bool keep_displaced_where_needed(const Link& link);
+  uint64_t limit_of(const Sink& sink);
+  double peek(SinkIndex sink, std::span<const Value> keys);
+
+  Program program_;  // A fold may be made more careful.
+  const Narrowing& narrowing_;
+  TableLink& table_;
+  Interpreter& interpreter_;
+  Definitions& definitions_;
+  PassReceipt& receipt_;
+  PieceCode code_;
+  RoundArguments arguments_;
+  std::vector<Value> entry_;
+  uint64_t serial_records_ = 0;
+};
+
+}  // namespace chunkwise

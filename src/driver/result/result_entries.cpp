@@ -1,0 +1,48 @@
+#include "driver/result/result_entries.h"
+
+#include "driver/held/held_remote.h"
+#include "frontend/remote/stand_in.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kEntriesAtOnce = 1024;
+constexpr uint64_t kPageRows = 65'536;
+
+void read_held(HeldRemote& remote, py::handle like, const ResultEntries::Take& take) {
+  const bool is_dict = PyDict_Check(like.ptr());
+  const bool is_set = PyAnySet_Check(like.ptr());
+  const auto rows = is_set ? remote.in_any_order() : remote.in_order();
+  EntryReader reader(rows.held, rows.keys, kPageRows);
+  for (bool more = reader.advance(); more;) {
+    const py::dict entries;
+    py::list items;
+    for (size_t count = 0; more && count < kEntriesAtOnce; ++count, more = reader.advance()) {
+      const Entry entry = reader.entry();
+      if (is_dict) {
+        entries[entry.key] = entry.value;
+      } else {
+        items.append(is_set ? entry.key : entry.value);
+      }
+    }
+    take(is_dict ? py::handle(entries) : py::handle(items));
+  }
+}
+
+}  // namespace
+
+std::optional<ResultEntries> ResultEntries::of(py::handle value) {
+  if (const HeldRemote::Ptr remote = HeldRemote::of(value)) {
+    const auto like = py::reinterpret_borrow<py::object>(StandIn::of(value)->original());
+    return ResultEntries{like, true, *remote->size(),
+                         [remote, like](const Take& take) { read_held(*remote, like, take); }};
+  }
+  PyObject* const raw = value.ptr();
+  if (!PyDict_Check(raw) && !PyList_Check(raw) && !PyTuple_Check(raw) && !PyAnySet_Check(raw)) {
+    return std::nullopt;
+  }
+  const auto whole = py::reinterpret_borrow<py::object>(value);
+  return ResultEntries{whole, false, py::len(whole), [whole](const Take& take) { take(whole); }};
+}
+
+}  // namespace chunkwise

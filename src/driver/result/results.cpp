@@ -1,0 +1,233 @@
+#include "driver/result/results.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "cpython/convert.h"
+#include "frontend/interrupt.h"
+#include "frontend/remote/stand_in.h"
+
+namespace chunkwise {
+namespace {
+
+using namespace pybind11::literals;
+
+constexpr int kPickleProtocol = 5;
+constexpr int kLastProtocolWithNamedMemo = 3;
+constexpr int kMaxJsonDepth = 200;
+constexpr size_t kMaxTracebackFrames = 100;
+
+bool is_local(py::handle definition) {
+  return text_of(py::getattr(definition, "__qualname__", py::str())).find('<') != std::string::npos;
+}
+
+// A client cannot import what was defined inside a function, so it gets the nearest thing.
+py::object stand_in(py::handle object) {
+  const auto recipe = [](const char* maker, auto&&... arguments) -> py::object {
+    return py::make_tuple(library_object(maker), py::make_tuple(arguments...));
+  };
+  if (PyFunction_Check(object.ptr()) && is_local(object)) {
+    // Almost always a defaultdict's factory.
+    return recipe("functools.partial", library_object("copy.deepcopy"), object());
+  }
+  if (PyType_Check(object.ptr())) {
+    const py::object name = object.attr("__name__");
+    const py::object home =
+        py::module_::import("sys").attr("modules").attr("get")(object.attr("__module__"));
+    if (!is_local(object) && py::getattr(home, name, object).is(object) &&
+        py::hasattr(home, name)) {
+      return py::reinterpret_borrow<py::object>(Py_NotImplemented);
+    }
+    if (py::hasattr(object, "_fields"))
+      return recipe("collections.namedtuple", name, object.attr("_fields"));
+    if (py::hasattr(object, "__dataclass_fields__")) {
+      return recipe("dataclasses.make_dataclass", name,
+                    py::list(object.attr("__dataclass_fields__")));
+    }
+  } else if (PyDictKeys_Check(object.ptr()) || PyDictValues_Check(object.ptr()) ||
+             PyDictItems_Check(object.ptr())) {
+    return recipe("builtins.list", library_object("builtins.list")(object));
+  }
+  return py::reinterpret_borrow<py::object>(Py_NotImplemented);
+}
+
+py::object lenient_pickler(const py::cpp_function& reducer, py::handle buffer, int protocol) {
+  return library_object("builtins.type")(
+      "Pickler", py::make_tuple(library_object("pickle.Pickler")),
+      py::dict("reducer_override"_a = reducer))(buffer, protocol);
+}
+
+// Call it while `error` is being handled.
+[[noreturn]] void refuse_result(const py::error_already_set& error) {
+  if (error.matches(PyExc_MemoryError)) throw;
+  throw Error(ErrorCode::kInvalidInput,
+              "the job's result cannot be sent back: {}; return plain data, or instances of "
+              "classes that are defined outside any function",
+              text_of(error.value()));
+}
+
+Bytes pickled(py::handle value) {
+  try {
+    return library_object("pickle.dumps")(value, kPickleProtocol).cast<Bytes>();
+  } catch (const py::error_already_set& error) {
+    if (!error.matches(PyExc_Exception) || error.matches(PyExc_MemoryError)) throw;
+  }
+  const py::object buffer = library_object("io.BytesIO")();
+  lenient_pickler(py::cpp_function(stand_in), buffer, kPickleProtocol).attr("dump")(value);
+  return buffer.attr("getvalue")().cast<Bytes>();
+}
+
+bool is_json_scalar(py::handle value) {
+  PyObject* const raw = value.ptr();
+  return value.is_none() || PyLong_Check(raw) || PyFloat_Check(raw) || PyUnicode_Check(raw);
+}
+
+// A copy of `value` that holds only what JSON has.
+py::object for_json(py::handle value, int depth) {
+  if (is_json_scalar(value)) return py::reinterpret_borrow<py::object>(value);
+  if (is_stand_in(value)) return for_json(real_object(value, "the job's result"), depth);
+  if (depth > kMaxJsonDepth) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the job's result holds itself, or nests too deeply for JSON");
+  }
+  if (PyDict_Check(value.ptr())) {
+    py::dict entries;
+    for (py::handle key : value) {
+      entries[is_json_scalar(key) ? key : py::str(key)] = for_json(value[key], depth + 1);
+    }
+    if (entries.size() < py::len(value)) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "a dict in the job's result has two keys that are the same as text, which JSON "
+                  "cannot show; return its items as a list");
+    }
+    return entries;
+  }
+  if (PyBytes_Check(value.ptr())) return value.attr("hex")();
+  if (py::hasattr(value, "isoformat")) return value.attr("isoformat")();
+  if (Py_TYPE(value.ptr())->tp_iter != nullptr) {
+    py::list items;
+    for (py::handle item : value) {
+      items.append(for_json(item, depth + 1));
+    }
+    return items;
+  }
+  if (std::string_view(Py_TYPE(value.ptr())->tp_name) == "chunkwise.Record") {
+    return for_json(value.attr("__reduce__")()[py::int_(2)], depth + 1);
+  }
+  if (py::isinstance(value, library_object("enum.Enum")))
+    return for_json(value.attr("value"), depth + 1);
+  if (py::hasattr(value, "__dataclass_fields__") && !PyType_Check(value.ptr())) {
+    py::dict fields;
+    for (py::handle field : library_object("dataclasses.fields")(value)) {
+      fields[field.attr("name")] = value.attr(field.attr("name"));
+    }
+    return for_json(fields, depth + 1);
+  }
+  const bool has_attributes = py::hasattr(value, "__dict__") && PyCallable_Check(value.ptr()) == 0;
+  return has_attributes ? for_json(value.attr("__dict__"), depth + 1) : py::str(value);
+}
+
+std::string traceback_of(py::object entry, const JobRequest& request) {
+  std::vector<std::string> frames;
+  for (; entry && !entry.is_none(); entry = entry.attr("tb_next")) {
+    const py::object code = entry.attr("tb_frame").attr("f_code");
+    const std::string filename = text_of(code.attr("co_filename"));
+    if (std::ranges::count(request.sources, filename, &SourceUnit::filename) == 0) continue;
+    const std::vector<std::string> lines = lines_of(request, filename);
+    const py::object number = entry.attr("tb_lineno");
+    const size_t line = number.is_none() ? 0 : number.cast<size_t>();
+    std::string& frame = frames.emplace_back(fmt::format(
+        "  File \"{}\", line {}, in {}\n", filename, line, text_of(code.attr("co_name"))));
+    if (line == 0 || line > lines.size() || lines[line - 1].empty()) continue;
+    frame += "    " + lines[line - 1].substr(lines[line - 1].find_first_not_of(" \t")) + "\n";
+  }
+  const auto shown = std::span(frames).last(std::min(frames.size(), kMaxTracebackFrames));
+  return fmt::format("Traceback (most recent call last):\n{}", fmt::join(shown, ""));
+}
+
+std::string column_hint(const py::error_already_set& error, const Schema& schema) {
+  if (!error.matches(PyExc_AttributeError)) return "";
+  const py::object owner = py::getattr(error.value(), "obj", py::none());
+  if (std::string_view(Py_TYPE(owner.ptr())->tp_name) != "chunkwise.Record") return "";
+  std::vector<std::string_view> names;
+  for (const Column& column : schema.columns) {
+    names.push_back(column.name);
+  }
+  return fmt::format("The table has no column '{}'. Its columns are {}.",
+                     text_of(error.value().attr("name")), fmt::join(names, ", "));
+}
+
+}  // namespace
+
+std::vector<std::string> lines_of(const JobRequest& request, const std::string& filename) {
+  std::vector<std::string> lines;
+  for (const SourceUnit& unit : request.sources) {
+    if (unit.filename != filename) continue;
+    std::istringstream text(unit.text);
+    std::string line;
+    for (size_t i = 0; std::getline(text, line); ++i) {
+      if (i == lines.size()) lines.emplace_back();
+      line.erase(line.find_last_not_of(" \t\r") + 1);
+      if (!line.empty()) lines[i] = line;
+    }
+  }
+  return lines;
+}
+
+Bytes encode_result(py::handle value, ResultFormat format) {
+  try {
+    if (format == ResultFormat::kPickle) return pickled(value);
+    if (format == ResultFormat::kRepr) return text_of(py::repr(value));
+    return text_of(library_object("json.dumps")(for_json(value, 0)));
+  } catch (const py::error_already_set& error) {
+    refuse_result(error);
+  }
+}
+
+PartPickler::PartPickler() : buffer_(library_object("io.BytesIO")()) {
+  const py::cpp_function reducer([made_class = made_class_](py::handle object) {
+    py::object recipe = stand_in(object);
+    *made_class = *made_class || (PyType_Check(object.ptr()) && recipe.ptr() != Py_NotImplemented);
+    return recipe;
+  });
+  pickler_ = lenient_pickler(reducer, buffer_, kLastProtocolWithNamedMemo);
+}
+
+Bytes PartPickler::dump(py::handle value) {
+  try {
+    pickler_.attr("dump")(value);
+  } catch (const py::error_already_set& error) {
+    refuse_result(error);
+  }
+  // The memo keeps every object alive, but without it the client would make a class twice.
+  if (!*made_class_) pickler_.attr("clear_memo")();
+  auto bytes = buffer_.attr("getvalue")().cast<Bytes>();
+  buffer_.attr("seek")(0);
+  buffer_.attr("truncate")();
+  return bytes;
+}
+
+JobException describe_exception(const py::error_already_set& error, const JobRequest& request,
+                                const Schema& schema) {
+  const std::string module = text_of(error.type().attr("__module__"));
+  const std::string name = text_of(error.type().attr("__qualname__"));
+  JobException exception{module + "." + name, text_of(error.value())};
+  exception.traceback = traceback_of(error.trace(), request) + name +
+                        (exception.message.empty() ? "" : ": ") + exception.message + "\n";
+  if (const std::string hint = column_hint(error, schema); !hint.empty()) {
+    exception.traceback += hint + "\n";
+    error.value().attr("add_note")(hint);
+  }
+  if (request.result_format != ResultFormat::kPickle) return exception;
+  try {
+    exception.pickle = library_object("pickle.dumps")(error.value(), kPickleProtocol).cast<Bytes>();
+  } catch (const py::error_already_set&) {
+    // The client makes one from the type and the message.
+    exception.pickle.clear();
+  }
+  return exception;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,202 @@
+// A result becomes a table in two readings: the first finds its columns and their types, and the
+// second sends its records.
+#include <fmt/ranges.h>
+
+#include "cpython/convert.h"
+#include "cpython/scalars.h"
+#include "driver/result/results.h"
+#include "driver/result/send_result.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kPageBytes = 4 << 20;
+constexpr size_t kPageRecords = 500'000;
+
+// The parts of a dict's key, of its value, or of an item.
+struct Fields {
+  std::vector<py::object> values;
+  py::object names;  // Null unless the parts have names of their own.
+};
+
+Fields fields_of(py::handle object) {
+  const auto listed = [](py::handle items) {
+    std::vector<py::object> values;
+    for (const py::handle item : items) {
+      values.push_back(py::reinterpret_borrow<py::object>(item));
+    }
+    return values;
+  };
+  PyObject* const raw = object.ptr();
+  if (PyLong_CheckExact(raw) || PyFloat_CheckExact(raw) || scalar_to_value(object).bound()) {
+    return {{py::reinterpret_borrow<py::object>(object)}};
+  }
+  if (PyTuple_CheckExact(raw) || PyList_CheckExact(raw)) return {listed(object)};
+  if (PyDict_Check(raw)) return {listed(object.attr("values")()), py::tuple(py::iter(object))};
+  if (std::string_view(Py_TYPE(raw)->tp_name) == "chunkwise.Record") {
+    return fields_of(object.attr("__reduce__")()[py::int_(2)]);
+  }
+  if (py::hasattr(object, "_fields")) return {listed(object), object.attr("_fields")};
+  if (!py::hasattr(object, "__dataclass_fields__")) {
+    return {{py::reinterpret_borrow<py::object>(object)}};
+  }
+  Fields fields{.names = py::tuple(py::iter(object.attr("__dataclass_fields__")))};
+  for (const py::handle name : fields.names) {
+    fields.values.push_back(object.attr(name));
+  }
+  return fields;
+}
+
+std::optional<ColumnType> column_type_of(Kind kind) {
+  for (const auto& [known, type] : {std::pair(Kind::kInt, ColumnType::kInt),
+                                    {Kind::kFloat, ColumnType::kFloat},
+                                    {Kind::kStr, ColumnType::kStr},
+                                    {Kind::kBool, ColumnType::kBool},
+                                    {Kind::kBytes, ColumnType::kBytes},
+                                    {Kind::kTimestamp, ColumnType::kTimestamp},
+                                    {Kind::kDecimal, ColumnType::kDecimal}}) {
+    if (kind == known) return type;
+  }
+  return std::nullopt;
+}
+
+class Saver {
+ public:
+  Saver(const ResultEntries& entries, const SaveAs& save_as)
+      : entries_(entries), save_as_(save_as) {}
+
+  void save(const SendPart& send) {
+    if (entries_.size == 0) refuse("it is empty, so its columns are unknown");
+    for_each_record([&](std::span<const py::object> fields) { learn_types(fields); });
+    const Schema schema = make_schema();
+    ResultPart part{.first = true, .total_entries = entries_.size, .schema = schema};
+    part.records = RecordBatch::with_all_columns(schema);
+    for_each_record([&](std::span<const py::object> fields) {
+      for (ColumnData& column : part.records.columns) {
+        append(column, scalar_to_value(fields[column.index]));
+      }
+      ++part.records.size;
+      if (++part.entries == entries_.size || part.records.size == kPageRecords ||
+          part.records.byte_size() >= kPageBytes) {
+        send(part);
+        part.first = false;
+        part.records = RecordBatch::with_all_columns(schema);
+      }
+    });
+  }
+
+ private:
+  struct Seen {
+    std::string name;
+    std::optional<ColumnType> type;
+    bool nullable = false;
+  };
+
+  [[noreturn]] void refuse(std::string_view why) const {
+    throw Error(ErrorCode::kInvalidInput, "the result cannot be saved as table {}: {}",
+                save_as_.table, why);
+  }
+
+  // A dict's key or a set's item is the table's key. A list's key is the position.
+  template <class Visit>
+  void for_each_record(Visit visit) {
+    const bool is_dict = PyDict_Check(entries_.like.ptr());
+    const bool is_set = PyAnySet_Check(entries_.like.ptr());
+    int64_t position = 0;
+    std::vector<py::object> record;
+    entries_.read([&](py::handle some) {
+      for (const py::handle item : some) {
+        record.clear();
+        if (is_dict || is_set) {
+          add(record, 0, "key", fields_of(item));
+        } else if (save_as_.key.empty()) {
+          add(record, 0, "position", {{py::int_(position++)}});
+        }
+        key_columns_ = record.size();
+        if (!is_set) add(record, 1, "value", fields_of(is_dict ? py::object(some[item]) : item));
+        visit(record);
+      }
+    });
+  }
+
+  // Every entry must have the parts that the first had.
+  void add(std::vector<py::object>& record, size_t half, std::string_view stem, Fields fields) {
+    std::optional<Fields>& first = first_[half];
+    if (!first) {
+      first = fields;
+      for (size_t i = 0; i < fields.values.size(); ++i) {
+        columns_.push_back({fields.names                ? text_of(fields.names[py::int_(i)])
+                            : fields.values.size() == 1 ? std::string(stem)
+                                                        : fmt::format("{}{}", stem, i + 1)});
+      }
+    }
+    const bool same_names = fields.names && first->names ? fields.names.equal(first->names)
+                                                         : fields.names.is(first->names);
+    if (fields.values.size() != first->values.size() || !same_names) {
+      refuse(fmt::format("its {}s do not all have the same fields", stem));
+    }
+    std::ranges::move(fields.values, std::back_inserter(record));
+  }
+
+  void learn_types(std::span<const py::object> fields) {
+    for (size_t i = 0; i < fields.size(); ++i) {
+      Seen& column = columns_[i];
+      const Kind kind = scalar_to_value(fields[i]).kind();
+      column.nullable = column.nullable || kind == Kind::kNone;
+      if (kind == Kind::kNone) continue;
+      const std::optional<ColumnType> type = column_type_of(kind);
+      if (!type) {
+        refuse(fmt::format("column '{}' would hold {:.60}, which fits no column type", column.name,
+                           text_of(py::repr(fields[i]))));
+      }
+      const ColumnType known = column.type.value_or(*type);
+      // A sum that starts from 0 may never have met a float.
+      if (known != *type && std::max(known, *type) != ColumnType::kFloat) {
+        refuse(fmt::format("column '{}' would hold both {} and {}", column.name, name_of(known),
+                           name_of(*type)));
+      }
+      column.type = std::max(known, *type);
+    }
+  }
+
+  Schema make_schema() const {
+    if (!save_as_.columns.empty() && save_as_.columns.size() != columns_.size()) {
+      refuse(fmt::format("it has {} columns, and {} are named", columns_.size(),
+                         save_as_.columns.size()));
+    }
+    std::vector<Column> columns;
+    std::vector<std::string> key = save_as_.key;
+    for (const Seen& seen : columns_) {
+      const size_t i = columns.size();
+      columns.push_back({save_as_.columns.empty() ? seen.name : save_as_.columns[i],
+                         seen.type.value_or(ColumnType::kInt), seen.nullable});
+      if (save_as_.key.empty() && i < key_columns_) key.push_back(columns.back().name);
+    }
+    return Schema::make(std::move(columns), key);
+  }
+
+  void append(ColumnData& column, const Value& value) const {
+    if (column.type != ColumnType::kFloat || value.kind() != Kind::kInt) {
+      return column.append(value.as_field());
+    }
+    const auto real = static_cast<double>(value.number());
+    if (static_cast<long double>(real) != static_cast<long double>(value.number())) {
+      refuse(fmt::format("{} is among floats, and is not one", value.number()));
+    }
+    column.append(real);
+  }
+
+  const ResultEntries& entries_;
+  const SaveAs& save_as_;
+  std::array<std::optional<Fields>, 2> first_;
+  std::vector<Seen> columns_;
+  size_t key_columns_ = 0;
+};
+
+}  // namespace
+
+void save_entries(const ResultEntries& entries, const SaveAs& save_as, const SendPart& send) {
+  Saver(entries, save_as).save(send);
+}
+
+}  // namespace chunkwise

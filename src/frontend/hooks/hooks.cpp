@@ -1,0 +1,332 @@
+// The functions that rewrite.h calls.
+#include "frontend/hooks/hooks.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "cpython/convert.h"
+#include "cpython/scalars.h"
+#include "frontend/classes.h"
+#include "frontend/hooks/deferred.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/shell.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/remote/algebra.h"
+#include "frontend/remote/hooks.h"
+#include "frontend/remote/spread.h"
+#include "frontend/scoped.h"
+
+namespace chunkwise {
+namespace {
+
+using Stack = std::span<PyObject* const>;
+
+PyObject* hook_loop(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&] {
+    static uint64_t serial = 0;
+    CW_CHECK(count == 2);
+    auto iterable = py::reinterpret_borrow<py::object>(without_shell(arguments[1]));
+    if (!draws_on_table(iterable)) return iterable;
+    return NativeType<LoopLink>::make(
+        {py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial});
+  });
+}
+
+PyObject* hook_offer(PyObject* /*module*/, PyObject* iterable) {
+  return for_python([&]() -> py::object {
+    TableRun& run = current_run();
+    run.offered = py::reinterpret_borrow<py::object>(iterable);
+    return py::bool_(draws_on_table(iterable) && !run.banned.contains(kComprehensions));
+  });
+}
+
+PyObject* hook_take(PyObject* /*module*/, PyObject* /*nothing*/) {
+  return for_python([] { return std::move(current_run().offered); });
+}
+
+PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&] {
+    CW_CHECK(count == 5);
+    const Scoped held(current_run().holding,
+                      HoldingCall::of(Models::get().helper("to_list"), arguments[4]));
+    const bool may_escape = arguments[3] == Py_True && current_run().source.is_spread();
+    return defer_list(arguments[0], arguments[1], {arguments[2] == Py_True, may_escape});
+  });
+}
+
+// Whether a pass hands back an equal object in place of this one.
+bool is_copied(py::handle object) {
+  if (PyTuple_Check(object.ptr()) || PyFrozenSet_Check(object.ptr())) return true;
+  const py::handle type = py::type::handle_of(object);
+  if (!is_job_class(type)) return scalar_to_value(object).bound();
+  const py::object options = py::getattr(type, "__dataclass_params__", py::none());
+  return !options.is_none() && options.attr("frozen").cast<bool>();
+}
+
+// A record is made anew each time that it is read, and is known by its key.
+bool is_record(py::handle object) {
+  return std::string_view(Py_TYPE(object.ptr())->tp_name) == "chunkwise.Record";
+}
+
+PyObject* hook_id(PyObject* /*module*/, PyObject* object) {
+  return for_python([&] {
+    if (!is_record(object) && current_run().may_hold_copies) give_up_model(kCopies);
+    PyObject* first = is_record(object)
+                          ? PyDict_SetDefault(current_run().identified.ptr(), object, object)
+                          : object;
+    return owned(first != nullptr ? PyLong_FromVoidPtr(first) : nullptr);
+  });
+}
+
+PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&]() -> py::object {
+    CW_CHECK(count == 2);
+    const py::handle left = arguments[0];
+    const py::handle right = arguments[1];
+    if (left.is(right) || Py_TYPE(left.ptr()) != Py_TYPE(right.ptr())) {
+      return py::bool_(left.is(right));
+    }
+    if (is_record(left)) return py::bool_(left.equal(right));
+    if (current_run().may_hold_copies && is_copied(left)) {
+      if (PyObject_RichCompareBool(left.ptr(), right.ptr(), Py_EQ) != 0) {
+        PyErr_Clear();
+        give_up_model(kCopies);
+      }
+    }
+    return py::bool_(false);
+  });
+}
+
+// The model of zip reads a count's state by advancing it, so nothing else may hold it.
+bool zips_with_own_count(Stack arguments) {
+  return std::ranges::any_of(arguments, [](PyObject* argument) {
+    return Py_REFCNT(argument) == 1 &&
+           library_name(py::type::handle_of(argument)) == "itertools.count" &&
+           !py::repr(argument).contains(",") && !py::repr(argument).contains(".");
+  });
+}
+
+// A few records at the table's start are read faster than a pass could find them.
+bool takes_a_glimpse(Stack arguments) {
+  return arguments.size() == 2 && NativeType<Table>::is(arguments[0]) &&
+         !is_deferred(arguments[0]) && PyLong_CheckExact(arguments[1]) &&
+         py::handle(arguments[1]) <= py::int_(kGlimpseRecords);
+}
+
+// One call of a function that may have a model, with an argument that draws on the table.
+class HookedCall {
+ public:
+  HookedCall(py::handle function, Stack arguments, PyObject* names, py::handle held_as)
+      : function_(function), held_as_(held_as) {
+    name_ = model_name(function, receiver_);
+    const bool takes_iterator =
+        PyGen_Check(arguments[0]) || NativeType<Stage>::is(without_shell(arguments[0]));
+    if ((name_ == "builtins.next" && !takes_iterator) ||
+        (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
+        (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
+      name_.clear();
+    }
+    std::tie(arguments_, keywords_) = unpack_call(arguments, names);
+  }
+
+  // `use` is what the source does with the result; see rewrite.h.
+  py::object run(py::handle use) {
+    if (py::object result = run_in_cluster(use)) return result;
+    if (use.ptr() != Py_True) fill_what_no_model_reads();
+    if (py::object result = run_for_use(use)) return result;
+    if (const Model* model = find(name_, receiver_ ? 1 : 0)) {
+      for (size_t i = 0; i < arguments_.size(); ++i) {
+        arguments_[i] = py::handle(without_shell(py::object(arguments_[i]).ptr()));
+      }
+      if (receiver_) arguments_.insert(0, receiver_);
+      if (model->takes_function) arguments_.insert(0, function_);
+      return model->lazy ? start_stage(*model) : consume(*model);
+    }
+    for (size_t i = 0; i < arguments_.size(); ++i) {
+      if (is_deferred(arguments_[i])) arguments_[i] = Table::as_list(arguments_[i]);
+    }
+    return function_(*arguments_, **keywords_);
+  }
+
+ private:
+  const Model* find(const std::string& name, size_t extra) const {
+    if (current_run().banned.contains(name)) return nullptr;
+    std::vector<std::string> names;
+    for (auto entry : keywords_) {
+      names.push_back(entry.first.cast<std::string>());
+    }
+    return Models::get().find(name, arguments_.size() + extra, names, Where::kDriver);
+  }
+
+  // Null unless it is one of the functions that work on collections in the cluster, and knowing the
+  // use of its result does not help more.
+  py::object run_in_cluster(py::handle use) {
+    const py::object source = arguments_[0];
+    const bool is_head =
+        PyLong_CheckExact(use.ptr()) && !current_run().banned.contains("<sorted head>");
+    if (is_head || (use.ptr() == Py_Ellipsis && run_for_use(use)) || !draws_on_table(source) ||
+        current_run().banned.contains(kStandIns)) {
+      return {};
+    }
+    const std::string result = held_as_.is_none() ? "a list" : held_as_.cast<std::string>();
+    py::list arguments = arguments_.attr("copy")();
+    arguments[0] = py::handle(without_shell(source.ptr()));
+    const py::object value = faithfully(name_ != "builtins.sorted", [&] {
+      return call_in_cluster(find(name_, receiver_ ? 1 : 0) != nullptr ? name_ : "", function_,
+                             arguments, keywords_, result);
+    });
+    return value && held_as_.is_none() ? real_object(value, "a use that needs all of it") : value;
+  }
+
+  void fill_what_no_model_reads() {
+    const bool modelled = find(name_, receiver_ ? 1 : 0) != nullptr;
+    bool draws = false;
+    for (size_t i = 0; i < arguments_.size(); ++i) {
+      const py::object argument = arguments_[i];
+      if (is_stand_in(argument)) {
+        const bool has_key = keywords_.contains("key") || arguments_.size() > 2;
+        arguments_[i] = argument_for_model(modelled ? name_ : "", i, argument, has_key);
+      }
+      draws |= draws_on_table(py::object(arguments_[i])) || NativeType<Table>::is(argument.ptr());
+    }
+    if (!draws) name_.clear();
+  }
+
+  // Null unless knowing the use helps.
+  py::object run_for_use(py::handle use) {
+    if (arguments_.size() != 1) return {};
+    const py::object source = arguments_[0];
+    if (use.ptr() == Py_Ellipsis && NativeType<Table>::is(source.ptr())) {
+      const bool copies = name_ == "builtins.list" && keywords_.empty();
+      const bool same =
+          copies || (name_ == "builtins.sorted" && is_already_sorted(source, keywords_));
+      return same ? defer_copy(source) : py::object();
+    }
+    const bool cut_short = PyLong_CheckExact(use.ptr()) && use > py::int_(0);
+    const Model* model =
+        cut_short && name_ == "builtins.sorted" ? find("<sorted head>", 1) : nullptr;
+    if (model == nullptr) return {};
+    name_ = "<sorted head>";
+    arguments_.insert(0, use);
+    const uint64_t approved = current_run().early_keys_approved;
+    py::object head = consume(*model);
+    // No nest was reviewed, so nothing is known of how the source treats its items.
+    if (current_run().early_keys_approved == approved && !NativeType<Table>::is(source.ptr())) {
+      give_up_model(name_);
+    }
+    return head;
+  }
+
+  // The real function checks the arguments at once, as a generator would not.
+  py::object start_stage(const Model& model) const {
+    py::list harmless;
+    for (py::handle argument : arguments_) {
+      harmless.append(draws_on_table(argument) ? py::tuple() : argument);
+    }
+    const py::object real = function_(*harmless, **keywords_);
+    // In the lazy models it is reading ahead that makes errors differ.
+    return make_shell(py::type::handle_of(real),
+                      NativeType<Stage>::make(
+                          {model.function(*arguments_, **keywords_), name_, model.errors_differ}));
+  }
+
+  py::object consume(const Model& model) const {
+    const Scoped held(
+        current_run().holding,
+        HoldingCall::of(model.function, returns_what_it_gathers(model) ? held_as_ : py::none()));
+    return faithfully(model.errors_differ,
+                      [&] { return model.function(*arguments_, **keywords_); });
+  }
+
+  py::object faithfully(bool errors_differ, const std::function<py::object()>& run_model) const {
+    try {
+      return run_model();
+    } catch (const py::error_already_set& error) {
+      const bool gave_up = error.matches(Models::get().helper("Unfaithful"));
+      if (job_interrupted() || !(gave_up || errors_differ || is_converted_stop(error))) throw;
+      give_up_model(PyUnicode_Check(function_.ptr()) ? kComprehensions : name_);
+    }
+  }
+
+  static bool returns_what_it_gathers(const Model& model) {
+    static const Names gatherers = {"to_list", "to_set", "to_dict", "to_counter", "from_keys"};
+    return gatherers.contains(model.function.attr("__name__").cast<std::string>());
+  }
+
+  py::handle function_;
+  py::handle held_as_;
+  py::object receiver_;
+  std::string name_;
+  py::list arguments_;
+  py::dict keywords_;
+};
+
+// Null if the call is to be made as it stands.
+py::object zip_neighbours(py::handle zip, Stack arguments) {
+  constexpr const char* kName = "<neighbours>";
+  const py::handle items = arguments[0];
+  PyObject* const rest = without_shell(arguments.back());
+  const bool skips_one =
+      arguments.size() == 1 ||
+      (NativeType<Stage>::is(rest) && NativeType<Stage>::of(rest).model == "itertools.islice");
+  if (skips_one && (NativeType<Table>::is(items.ptr()) || is_held_list(items)) &&
+      draws_on_table(items) && library_name(zip) == "builtins.zip" &&
+      !current_run().banned.contains(kName)) {
+    return make_shell(zip,
+                      NativeType<Stage>::make({Models::get().helper("pairwise")(items), kName}));
+  }
+  if (arguments.size() > 1) return {};
+  const py::object all = is_deferred(items) ? Table::as_list(items) : real_object(items, "zip()");
+  return zip(all, all[owned(PySlice_New(py::int_(1).ptr(), nullptr, nullptr))]);
+}
+
+PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+  const Stack arguments(all + 2, count - 2);
+  const auto involves_table = [](PyObject* argument) {
+    return draws_on_table(argument) || NativeType<Table>::is(argument) || is_stand_in(argument);
+  };
+  return for_python([&] {
+    if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object())
+      return pairs;
+    if (std::ranges::any_of(arguments, involves_table) && !current_run().rare_feature) {
+      return HookedCall(all[1], arguments, names, held_as).run(all[0]);
+    }
+    // Null with the error set: the job's own exceptions are too common to unwind C++ for.
+    return py::reinterpret_steal<py::object>(
+        PyObject_Vectorcall(all[1], arguments.data(), arguments.size(), names));
+  });
+}
+
+PyObject* hook_call(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+  return call_hooked(Py_None, all, count, names);
+}
+
+PyObject* hook_hold(PyObject* /*module*/, PyObject* const* all, Py_ssize_t count, PyObject* names) {
+  return call_hooked(all[0], all + 1, count - 1, names);
+}
+
+}  // namespace
+
+py::dict hooked_builtins() {
+  static std::array hooks = {method("<loop>", hook_loop, METH_FASTCALL),
+                             method("<call>", hook_call, METH_FASTCALL | METH_KEYWORDS),
+                             method("<hold>", hook_hold, METH_FASTCALL | METH_KEYWORDS),
+                             method("<is>", hook_is, METH_FASTCALL),
+                             method("id", hook_id, METH_O),
+                             method("<offer>", hook_offer, METH_O),
+                             method("<take>", hook_take, METH_NOARGS),
+                             method("<defer>", hook_defer, METH_FASTCALL)};
+  py::dict builtins = py::module_::import("builtins").attr("__dict__").attr("copy")();
+  for (PyMethodDef& hook : hooks) {
+    builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));
+  }
+  add_stand_in_hooks(builtins);
+  add_spread_hooks(builtins);
+  for (const char* collector : {"<list>", "<set>", "<dict>"}) {
+    builtins[collector] = collector;
+  }
+  return builtins;
+}
+
+}  // namespace chunkwise

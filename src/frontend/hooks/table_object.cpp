@@ -1,0 +1,282 @@
+#include "frontend/hooks/table_object.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/probe.h"
+#include "cpython/convert.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/shell.h"
+#include "frontend/place.h"
+#include "frontend/remote/stand_in.h"
+#include "frontend/scoped.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kMaxPipelineDepth = 24;
+
+std::unique_ptr<TableRun>& the_run() {
+  static auto& run = *new std::unique_ptr<TableRun>;
+  return run;
+}
+
+PyObject* next_record(PyObject* self) {
+  return for_python([&] {
+    const Scoped looking(splitter_is_looking, true);
+    const auto& stream = NativeType<TableIterator>::of(self).stream;
+    py::object record = stream ? stream->next(Asker(self)) : py::object();
+    if (!record) return record;
+    const std::optional<RareFeature>& feature = current_run().rare_feature;
+    if (!feature || !feature->sees_identity) return record;
+    return owned(
+        Py_XNewRef(PyDict_SetDefault(the_run()->identified.ptr(), record.ptr(), record.ptr())));
+  });
+}
+
+PyObject* iterate_table(PyObject* self) {
+  return for_python([&]() -> py::object {
+    const Table& table = NativeType<Table>::of(self);
+    if (table.iterate) return table.items ? py::iter(table.items) : table.iterate();
+    return iterator_over(current_run().open());
+  });
+}
+
+Py_ssize_t table_length(PyObject* self) {
+  Table& table = NativeType<Table>::of(self);
+  if (table.items) return PyList_GET_SIZE(table.items.ptr());
+  if (!table.length) {
+    table.length = py::reinterpret_steal<py::object>(
+        for_python([&] { return Models::get().helper("length")(py::handle(self)); }));
+  }
+  return table.length ? PyLong_AsSsize_t(table.length.ptr()) : -1;
+}
+
+// Whether an index or a slice takes only from the first `size` items.
+bool is_within(py::handle index, Py_ssize_t size) {
+  const auto fits = [&](py::handle bound) {
+    return PyLong_CheckExact(bound.ptr()) && bound >= py::int_(0) && bound < py::int_(size);
+  };
+  if (!PySlice_Check(index.ptr())) return fits(index);
+  const py::object start = index.attr("start");
+  return (start.is_none() || fits(start)) && fits(index.attr("stop")) &&
+         index.attr("step").is_none();
+}
+
+PyObject* table_subscript(PyObject* self, PyObject* index) {
+  return for_python([&] {
+    Table& table = NativeType<Table>::of(self);
+    if (!table.head && !table.items && is_within(index, kGlimpseRecords)) {
+      table.head = py::list(library_object("itertools.islice")(py::handle(self), kGlimpseRecords));
+    }
+    const auto longest = static_cast<Py_ssize_t>(JobTable::longest_built_list);
+    if (table.head && !table.items && table.iterate && is_within(index, longest) &&
+        !is_within(index, PyList_GET_SIZE(table.head.ptr()))) {
+      const Models& models = Models::get();
+      table.head = models.helper("to_list")(models.helper("head")(py::handle(self), longest));
+    }
+    const bool early =
+        table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
+    return owned(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));
+  });
+}
+
+PyObject* table_item(PyObject* self, Py_ssize_t index) {
+  return table_subscript(self, py::int_(index).ptr());
+}
+
+PyObject* attribute_of_table(PyObject* self, PyObject* name) {
+  const auto is = [&](const char* method) {
+    return PyUnicode_CompareWithASCIIString(name, method) == 0;
+  };
+  if (!is("index") && !is("count")) return PyObject_GenericGetAttr(self, name);
+  return for_python([&] { return py::getattr(Table::as_list(self), name); });
+}
+
+PyObject* next_of_link(PyObject* self) {
+  LoopLink& link = NativeType<LoopLink>::of(self);
+  link.outer = std::exchange(LoopLink::innermost, &link);
+  PyObject* item = Py_TYPE(link.iterator.ptr())->tp_iternext(link.iterator.ptr());
+  LoopLink::innermost = link.outer;
+  return item;
+}
+
+// `yield from` looks here for send, throw and close.
+PyObject* attribute_of_link(PyObject* self, PyObject* name) {
+  return PyObject_GetAttr(NativeType<LoopLink>::of(self).iterator.ptr(), name);
+}
+
+PyObject* next_of_stage(PyObject* self) {
+  return for_python([&] {
+    Stage& stage = NativeType<Stage>::of(self);
+    if (stage.failed) give_up_model(stage.model);
+    auto item = py::reinterpret_steal<py::object>(PyIter_Next(stage.generator.ptr()));
+    const bool for_loop =
+        LoopLink::innermost != nullptr && LoopLink::innermost->iterator.ptr() == self;
+    if (stage.out_of_step && PyErr_Occurred() == nullptr && !(for_loop && stage.approved))
+      give_up_model(stage.model);
+    if (item || PyErr_Occurred() == nullptr) return item;
+    stage.failed = true;
+    py::error_already_set error;
+    if (stage.out_of_step || is_converted_stop(error)) give_up_model(stage.model);
+    throw error;
+  });
+}
+
+bool is_table(py::handle object) {
+  if (!NativeType<Table>::is(object.ptr())) return false;
+  const Table& table = NativeType<Table>::of(object.ptr());
+  return !table.iterate || !table.items;
+}
+
+// The table may also be an attribute of `self`, or one of `*args`.
+bool holds_table(py::handle object) {
+  if (PyTuple_CheckExact(object.ptr()) && PyTuple_GET_SIZE(object.ptr()) < 8) {
+    return std::any_of(object.begin(), object.end(), is_table);
+  }
+  if (!PyType_HasFeature(Py_TYPE(object.ptr()), Py_TPFLAGS_MANAGED_DICT)) return false;
+  const py::dict attributes = owned(PyObject_GenericGetDict(object.ptr(), nullptr));
+  return std::any_of(attributes.begin(), attributes.end(),
+                     [](auto entry) { return is_table(entry.second); });
+}
+
+bool reads_table(PyObject* object, int& budget) {
+  if (is_table(object) || NativeType<TableIterator>::is(object) ||
+      NativeType<LoopLink>::is(object) || NativeType<Stage>::is(without_shell(object))) {
+    return true;
+  }
+  if (!PyGen_CheckExact(object) || --budget < 0) return false;
+  return any_variable_of(object, [&](py::handle value) {
+    // A generator expression has an iterator for what it loops over, and looks into the rest.
+    const auto loops_over = [&] {
+      return !py::str("<genexpr>").equal(py::handle(object).attr("__name__"));
+    };
+    return reads_table(value.ptr(), budget) || holds_table(value) ||
+           (streams_entries(value) && loops_over());
+  });
+}
+
+}  // namespace
+
+TableRun& current_run() {
+  if (!the_run()) throw Error(ErrorCode::kRefused, "the table was used after its job ended");
+  return *the_run();
+}
+
+HoldingCall HoldingCall::of(py::handle model, py::handle name) {
+  if (name.is_none()) return {};
+  return {model.attr("__code__"),
+          py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame())),
+          name.cast<std::string>()};
+}
+
+TableRun* running() {
+  return the_run().get();
+}
+
+py::object iterator_over(std::unique_ptr<RecordStream> stream) {
+  py::object iterator = NativeType<TableIterator>::make({});
+  auto& own = NativeType<TableIterator>::of(iterator.ptr()).stream;
+  own = std::move(stream);
+  current_run().streams.insert(&own);
+  return iterator;
+}
+
+std::vector<PyType_Slot> Table::slots() {
+  return {slot(Py_tp_iter, iterate_table), slot(Py_sq_length, table_length),
+          slot(Py_sq_item, table_item), slot(Py_mp_subscript, table_subscript),
+          slot(Py_tp_getattro, attribute_of_table)};
+}
+
+py::object Table::as_list(py::handle table) {
+  py::object& items = NativeType<Table>::of(table.ptr()).items;
+  if (!items) items = Models::get().helper("to_list")(table);
+  return items;
+}
+
+std::vector<PyType_Slot> TableIterator::slots() {
+  return {slot(Py_tp_iter, PyObject_SelfIter), slot(Py_tp_iternext, next_record)};
+}
+
+TableIterator::~TableIterator() {
+  if (the_run()) the_run()->streams.erase(&stream);
+}
+
+std::vector<PyType_Slot> LoopLink::slots() {
+  return {slot(Py_tp_iter, PyObject_SelfIter), slot(Py_tp_iternext, next_of_link),
+          slot(Py_tp_getattro, attribute_of_link)};
+}
+
+std::vector<PyType_Slot> Stage::slots() {
+  return {slot(Py_tp_iter, PyObject_SelfIter), slot(Py_tp_iternext, next_of_stage)};
+}
+
+void give_up_model(std::string name) {
+  CW_PROBE("frontend.model_unfaithful");
+  throw ModelUnfaithful{std::move(name)};
+}
+
+bool is_converted_stop(const py::error_already_set& error) {
+  return error.matches(PyExc_RuntimeError) &&
+         py::isinstance(error.value().attr("__cause__"), PyExc_StopIteration);
+}
+
+uint64_t Asker::identity() const {
+  const LoopLink* link = LoopLink::innermost;
+  if (link == nullptr || link->iterator.ptr() != iterator_) return 0;
+  uint64_t identity = 0;
+  for (; link != nullptr; link = link->outer) {
+    identity = identity * 0x9E3779B97F4A7C15 + link->serial;
+  }
+  return identity;
+}
+
+Nest Asker::nest(const JobSource& source) const {
+  Nest nest;
+  if (identity() == 0) return nest;
+  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  for (const LoopLink* link = LoopLink::innermost; link != nullptr; link = link->outer) {
+    if (!nest.empty()) {
+      PyObject* iterator = link->iterator.ptr();
+      Stage* stage = NativeType<Stage>::is(iterator) ? &NativeType<Stage>::of(iterator) : nullptr;
+      if (!is_frame_of(stage != nullptr ? stage->generator.ptr() : iterator, frame)) break;
+      if (stage != nullptr && stage->out_of_step) nest.back().out_of_step = stage;
+      frame = frame.attr("f_back");
+    }
+    const Node* function = source.definition_of(frame.attr("f_code"));
+    if (function == nullptr) break;
+    nest.push_back({frame, &function->tree->nodes.at(link->site)});
+  }
+  return nest;
+}
+
+JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, const Names& banned)
+    : object_(NativeType<Table>::make({})) {
+  [[maybe_unused]] static const py::handle registered = py::module_::import("collections.abc")
+                                                            .attr("Sequence")
+                                                            .attr("register")(py::type::of(object_))
+                                                            .release();
+  CW_CHECK(!the_run());
+  the_run() = std::make_unique<TableRun>(
+      TableRun{std::move(open), schema, source, banned, find_rare_feature(source, banned)});
+}
+
+JobTable::~JobTable() {
+  // Ending one may free others, which then take themselves off these lists.
+  while (!the_run()->streams.empty()) {
+    the_run()->streams.extract(the_run()->streams.begin()).value()->reset();
+  }
+  while (!the_run()->stand_ins.empty()) {
+    the_run()->stand_ins.extract(the_run()->stand_ins.begin()).value()->replace(nullptr);
+  }
+  const std::unique_ptr<TableRun> ended = std::move(the_run());
+  NativeType<Table>::of(object_.ptr()) = {};
+}
+
+bool draws_on_table(py::handle object) {
+  int budget = kMaxPipelineDepth;
+  return (reads_table(object.ptr(), budget) || streams_entries(object)) &&
+         !(the_run() && the_run()->rare_feature);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,124 @@
+// The Python objects through which a job reads the table; internal to the front end.
+#pragma once
+
+#include <memory>
+#include <unordered_set>
+
+#include "base/job.h"
+#include "frontend/hooks/hooks.h"
+#include "frontend/native_type.h"
+#include "frontend/source/rare_features.h"
+
+namespace chunkwise {
+
+class Spreader;
+class StandIn;
+
+// The call of a model whose result may be left in the cluster.
+struct HoldingCall {
+  // For a call from the running frame. With None for a name, nothing may be left there.
+  static HoldingCall of(py::handle model, py::handle name);
+
+  py::object code;    // The model's.
+  py::object caller;  // The job's frame.
+  std::string name;   // Of the result, for messages.
+};
+
+// What lasts for one run of a job.
+struct TableRun {
+  JobTable::Open open;
+  const Schema& schema;
+  const JobSource& source;
+  const Names& banned;                      // Models that proved unfaithful in an earlier run.
+  std::optional<RareFeature> rare_feature;  // If set, there are no passes and no models.
+
+  std::unordered_set<std::unique_ptr<RecordStream>*> streams;  // Of the living iterators.
+  py::object offered;                                          // Between <offer> and <take>.
+  py::dict identified;  // The records that id() was given, kept so that no other gets their ids.
+  bool may_hold_copies = false;      // Of immutable values, made by a pass.
+  uint64_t early_keys_approved = 0;  // How often a sort's keys proved safe to take early.
+
+  std::unordered_set<StandIn*> stand_ins;  // The living ones.
+  // Lists that have only their best items (shortlist.h), with what len() is to say.
+  std::vector<std::pair<py::object, py::object>> true_lengths;
+  std::shared_ptr<Spreader> spreader;
+  std::unordered_set<const Node*> unspread;  // The loops that it could not split.
+  HoldingCall holding;
+  bool holds_any_size = false;
+  std::vector<CollectionNote> notes;
+};
+
+TableRun& current_run();
+TableRun* running();  // Null between runs.
+
+// An iterator that takes its items from `stream`.
+py::object iterator_over(std::unique_ptr<RecordStream> stream);
+
+// The name under which the models of all three kinds of comprehension are banned.
+inline constexpr const char* kComprehensions = "<comprehensions>";
+
+// The name under which all passes are banned, once `is` has met two equal values, or id()
+// anything but a record.
+inline constexpr const char* kCopies = "<copies>";
+
+inline constexpr Py_ssize_t kGlimpseRecords = 1000;
+
+// The table, or a list that stands for something computed from it (see deferred.h).
+struct Table {
+  static constexpr const char* kName = "chunkwise.Table";
+  static std::vector<PyType_Slot> slots();
+
+  // All the items, which from then on are the truth.
+  static py::object as_list(py::handle table);
+
+  std::function<py::object()> iterate;  // Empty for the table itself.
+  py::object length;
+  py::object items;
+  py::object head;            // The first items, if they are at hand.
+  bool in_key_order = false;  // A deferred list of records, in the table's order.
+};
+
+struct TableIterator {
+  static constexpr const char* kName = "chunkwise.table_iterator";
+  static std::vector<PyType_Slot> slots();
+
+  TableIterator() = default;
+  TableIterator(TableIterator&&) = default;
+  ~TableIterator();
+
+  std::unique_ptr<RecordStream> stream;
+};
+
+// Stands between one run of a for statement and its iterator, to say who is asking.
+struct LoopLink {
+  static constexpr const char* kName = "chunkwise.loop";
+  static std::vector<PyType_Slot> slots();
+  static inline LoopLink* innermost = nullptr;  // Of those that are waiting for an item.
+
+  py::object iterator;
+  size_t site = 0;
+  uint64_t serial = 0;
+  LoopLink* outer = nullptr;
+};
+
+// A generator that stands for another kind of iterator, and notices when that could be told.
+struct Stage {
+  static constexpr const char* kName = "chunkwise.iterator";
+  static std::vector<PyType_Slot> slots();
+
+  py::object generator;
+  std::string model;
+  // It takes records earlier or later than what it stands for would. Only the lowering can show
+  // that this is harmless, so it gives items only to loops, and only once they are `approved`.
+  bool out_of_step = false;
+  std::function<bool()> is_current;  // If set: whether what it reads is still as it must be.
+  bool approved = false;
+  bool failed = false;  // Unlike the real iterator, it cannot go on after an exception.
+};
+
+[[noreturn]] void give_up_model(std::string name);
+
+// A generator turns StopIteration into RuntimeError, where what it stands for would not.
+bool is_converted_stop(const py::error_already_set& error);
+
+}  // namespace chunkwise

@@ -1,0 +1,281 @@
+#include "frontend/lower/lower.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "frontend/classes.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/interrupt.h"
+#include "frontend/lower/lowerer.h"
+#include "frontend/uses/liveness.h"
+#include "frontend/uses/queues.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kMaxAttempts = 16;
+
+bool yields_in(const Node& loop) {
+  const Node& function = loop.enclosing_scope();
+  bool found = false;
+  for (const Node* statement : loop.list("body")) {
+    walk(*statement, [&](const Node& node) {
+      found = found || (node.kind == Syntax::kYield && &node.enclosing_scope() == &function);
+      return !found;
+    });
+  }
+  return found;
+}
+
+// Throws unless some record can get through the body.
+void require_progress(const Function& body, bool falls_through) {
+  std::string reason;
+  for_each_instruction(body.body, [&](const Instruction& instruction) {
+    falls_through = falls_through || instruction.op == Op::kReturn;
+    if (instruction.op == Op::kStop && reason.empty()) reason = instruction.name;
+  });
+  if (falls_through) return;
+  throw Unsupported{reason.empty() ? "the loop ends at its first record" : reason};
+}
+
+// A pass frees what the loop lets go of at another time, if at all.
+void refuse_finalisers(const Nest& nest, const LiveLoop& loop) {
+  const auto check = [](const std::string& name, const py::object& value) {
+    if (value && holds_finaliser(value)) {
+      throw Unsupported{"`" + name + "` holds an object that runs code when it is freed"};
+    }
+  };
+  for (const NestedLoop& level : nest) {
+    for (const std::string& name : level.loop->enclosing_scope().scope->locals) {
+      const std::optional<Place> place = Place::in_frame(level.frame, name);
+      const py::object value = place ? place->get() : py::object();
+      if (value && PyObject_IS_GC(value.ptr()) != 0 && count_bindings(*level.loop, name) > 0)
+        check(name, value);
+    }
+  }
+  for (size_t i = 0; i < loop.places.size(); ++i) {
+    if (!loop.lowered.facts[i].opaque.empty())
+      check(loop.lowered.program.variables[i].name, loop.places[i].get());
+  }
+}
+
+}  // namespace
+
+Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
+                 const std::optional<EntrySource>& entries, Assumptions& assumptions)
+    : nest_(nest), source_(source), entries_(entries), assumptions_(assumptions) {
+  program_.schema = records.schema();
+  result_.definitions.records = &records;
+  result_.definitions.add_class = [this](py::handle type) { return class_index(type); };
+  result_.definitions.add_function = [this](py::handle function) {
+    return function_value(py::reinterpret_borrow<py::object>(function));
+  };
+  const SourcePosition position = position_of(nest, source);
+  program_.files.push_back(position.filename);
+  result_.lowered.line = line_ = {0, position.line};
+
+  std::set<ColumnIndex> columns(records.eager().begin(), records.eager().end());
+  columns.insert(program_.schema.key.begin(), program_.schema.key.end());
+  program_.record_columns.assign(columns.begin(), columns.end());
+
+  // A pass over a queue runs only the items that are there so far.
+  bool more_may_follow = is_drain(nest.front().loop->child("iter"));
+  for (const auto& [frame, loop, stage] : nest) {
+    Activation& activation = activations_.emplace_back();
+    activation.function = &loop->enclosing_scope();
+    activation.path = {frame.ptr()};
+    activation.frame = frame;
+    activation.globals = frame.attr("f_globals");
+    activation.builtins = frame.attr("f_builtins");
+    activation.loop = loop;
+    activation.more_may_follow = more_may_follow;
+    more_may_follow = more_may_follow || may_yield_after(*loop);
+  }
+}
+
+std::optional<LiveLoop> Lowerer::run() {
+  lower_body();
+  if (entries_) use_own_entry();
+  describe_variables();
+  check_assumptions();
+  if (!outdated_) check_receivers();
+  if (outdated_) return std::nullopt;
+  if (!unusable_.empty()) throw Unsupported{unusable_};
+  refuse_finalisers(nest_, result_);
+
+  read_settings_directly();
+  result_.settled.assign(settled_.begin(), settled_.end());
+  for (size_t level = 0; level < nest_.size(); ++level) {
+    const bool keys_early = level + 2 == nest_.size() && takes_sort_keys_early(nest_);
+    if ((nest_[level].out_of_step != nullptr || keys_early) && !may_be_out_of_step(level))
+      result_.must_keep_step = level;
+  }
+  const auto refuse = [](py::handle object) -> uint32_t {
+    throw NotPlainData(py::repr(object).cast<std::string>());
+  };
+  result_.definitions.add_class = refuse;
+  result_.definitions.add_function = refuse;
+  return std::move(result_);
+}
+
+void Lowerer::lower_body() {
+  program_.functions.emplace_back();
+  result_.definitions.functions.emplace_back();
+  Emitter emitter("body", line_);
+  const Scoped output(out_, &emitter);
+  entries_ ? lower_entry() : lower_turn(0, {.form = Form::kRecord});
+  const bool falls_through = emitter.reachable();
+  program_.functions[0] = emitter.finish(0, 0);
+  if (!outdated_) require_progress(program_.functions[0], falls_through);
+}
+
+// One turn of the loop at `level`, with the turns of the outer loops wherever it yields.
+void Lowerer::lower_turn(size_t level, const Operand& item) {
+  Activation& activation = activations_[level];
+  const Scoped current(here_, &activation);
+  const Scoped depth(level_, level);
+  const Scoped line(line_, line_of(*activation.loop));
+  activation.on_return = {};
+  if (level + 1 < nest_.size()) {
+    activation.on_yield = [this, level](const Operand& value) { lower_turn(level + 1, value); };
+  }
+  const Label turn = out_->new_label();
+  const Jump again = level == 0 && !(entries_ && entries_->write_back)
+                         ? out_->exit(Op::kReturn)
+                         : out_->exit(Op::kLeave, turn);
+  out_->block(turn, [&] {
+    assign(activation.loop->at("target"), item);
+    loop_body(*activation.loop, {.leave = {Op::kStop}, .again = again});
+  });
+}
+
+SourceLine Lowerer::line_of(const Node& node) {
+  if (Models::get().holds(node)) return line_;
+  std::vector<std::string>& files = program_.files;
+  const auto file =
+      static_cast<uint32_t>(std::ranges::find(files, node.filename()) - files.begin());
+  if (file == files.size()) files.push_back(node.filename());
+  return {file, node.line};
+}
+
+void Lowerer::check_assumptions() {
+  for (const Place& place : settled_) {
+    outdated_ = outdated_ || assumptions_.assigned.contains(place);
+  }
+  for (const std::vector<const void*>& reached : mutables_) {
+    for (const void* object : reached) {
+      const auto found = exploded_.find(static_cast<PyObject*>(const_cast<void*>(object)));
+      if (found != exploded_.end()) assumptions_.whole.insert(*found);
+    }
+  }
+  for (PyObject* object : exploded_) {
+    outdated_ = outdated_ || assumptions_.whole.contains(object);
+  }
+}
+
+void Lowerer::check_receivers() {
+  if (program_.classes.empty()) return;
+  ClassFlow flow(result_.lowered);
+  decltype(assumptions_.receivers) found;
+  for (const Site& site : sites_) {
+    auto [classes, rest] = flow.of(site.function, site.receiver);
+    auto& [types, others] = found[site.path];
+    for (const uint32_t index : classes) {
+      const py::object& type = result_.definitions.classes[index];
+      const auto member = find_member(type, site.member);
+      if (!member || !is_job_class(member->owner) || !needs_class(*member)) {
+        rest.other = true;
+      } else if (std::ranges::none_of(types,
+                                      [&](const py::object& each) { return each.is(type); })) {
+        types.push_back(type);
+      }
+    }
+    others = {others.none || rest.none, others.other || rest.other};
+  }
+  std::erase_if(found, [](const auto& entry) { return entry.second.first.empty(); });
+  const auto address = [](const py::object& type) { return type.ptr(); };
+  const auto same = [&](const auto& left, const auto& right) {
+    return left.first == right.first && left.second.second == right.second.second &&
+           std::ranges::is_permutation(left.second.first, right.second.first, {}, address, address);
+  };
+  outdated_ = !std::ranges::equal(found, assumptions_.receivers, same);
+  assumptions_.receivers = std::move(found);
+}
+
+// The inner loops must keep to themselves what they change, and use nothing that the outer change.
+bool Lowerer::may_be_out_of_step(size_t last_inner) const {
+  for (VariableIndex index = 0; index < origins_.size(); ++index) {
+    const VariableOrigin& origin = origins_[index];
+    const VariableFacts& facts = result_.lowered.facts[index];
+    if (origin.innermost > last_inner) continue;
+    const bool assigned = assumptions_.assigned.contains(result_.places[index]);
+    const bool shared = origin.outermost > last_inner || !facts.shares_with.empty();
+    if ((shared && (assigned || !mutables_[index].empty())) ||
+        (assigned && !result_.places[index].is_slot()) || !facts.opaque.empty()) {
+      return false;
+    }
+  }
+  return first_printing_level_ > last_inner && !stops_for_code_;
+}
+
+bool takes_sort_keys_early(const Nest& nest) {
+  if (nest.size() < 2 || !Models::get().holds(*nest.back().loop)) return false;
+  const auto sorts_all = Place::in_frame(nest.back().frame, "sorts_all");
+  return sorts_all && sorts_all->get().cast<bool>() &&
+         !Place::in_frame(nest.back().frame, "key")->get().is_none();
+}
+
+SourcePosition position_of(const Nest& nest, const JobSource& source) {
+  for (auto level = nest.rbegin(); level != nest.rend(); ++level) {
+    const Node& loop = *level->loop;
+    if (!Models::get().holds(loop)) return {loop.filename(), loop.line};
+  }
+  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
+    auto filename = frame.attr("f_code").attr("co_filename").cast<std::string>();
+    const int line = PyFrame_GetLineNumber(reinterpret_cast<PyFrameObject*>(frame.ptr()));
+    if (source.owns_file(filename)) return {std::move(filename), static_cast<uint32_t>(line)};
+  }
+  return {};
+}
+
+std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
+                                              const RecordClass& records,
+                                              const std::optional<EntrySource>& entries) {
+  if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
+  if (library_is_patched()) {
+    return NotLowered{
+        "the job has changed a class of the standard library; make a subclass instead"};
+  }
+  if (nest.empty() || yields_in(*nest.back().loop)) {
+    return NotLowered{
+        "the records are taken one at a time, by next() or by a library function that cannot be "
+        "split; use a for loop or a comprehension"};
+  }
+  if (current_run().banned.contains(kCopies)) {
+    return NotLowered{
+        "the job asks whether two equal values are one object, with `is` or id(); use == instead"};
+  }
+  current_run().may_hold_copies = true;
+  Assumptions assumptions;
+  try {
+    for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+      if (auto loop = Lowerer(nest, source, records, entries, assumptions).run())
+        return std::move(*loop);
+      CW_PROBE("frontend.another_attempt");
+    }
+  } catch (const Unsupported& unsupported) {
+    return NotLowered{unsupported.what};
+  } catch (const NotPlainData& what) {
+    return NotLowered{std::string("the loop uses ") + what.what()};
+  } catch (const py::error_already_set& error) {
+    // An unusual object did not answer as objects do. That must not become the job's exception.
+    if (job_interrupted() || error.matches(PyExc_MemoryError)) throw;
+    return NotLowered{"looking at the loop's objects raised " +
+                      error.type().attr("__name__").cast<std::string>()};
+  }
+  return NotLowered{"the classes of the objects in the loop could not be worked out"};
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,66 @@
+// From a nest of live loops to the IR: the front end's main entry.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "analysis/plan.h"
+#include "cpython/convert.h"
+#include "frontend/hooks/hooks.h"
+#include "frontend/place.h"
+#include "frontend/remote/held_entries.h"
+#include "frontend/remote/spot.h"
+
+namespace chunkwise {
+
+// The name under which LiveLoop::shortlists are banned, like a model.
+inline constexpr const char* kShortlists = "<shortlists>";
+
+// A lowered loop, with the live things behind it.
+struct LiveLoop {
+  LoweredLoop lowered;
+  Definitions definitions;
+  std::vector<Place> places;   // By variable.
+  std::vector<Place> settled;  // Others, whose functions and classes are built into the program.
+  py::object printed;          // If the loop prints: the list to which it appends the text instead.
+  // For a list of which only the best items matter, the list that gets (key, item) pairs instead.
+  std::map<Place, py::object> shortlists;
+  std::map<Place, Place> shortlist_lengths;  // Where the length of such a list is counted.
+  // A level of the nest that is out of step, where the loops around it could tell.
+  std::optional<size_t> must_keep_step;
+
+  std::map<VariableIndex, StandInSpot> spots;     // Of the collections that a stand-in may replace.
+  std::map<VariableIndex, py::object> stand_ins;  // The variables that hold one, or a view of one.
+
+  // For a loop over a held collection: the body's register for the entry's value, if it has one;
+  // whether the loop assigns that entry; and the variable for EntrySource::write_back.
+  Register entry_value = kNoRegister;
+  bool sets_entries = false;
+  std::optional<VariableIndex> new_entries;
+};
+
+// Why the loop must run in the driver.
+struct NotLowered {
+  std::string reason;
+};
+
+struct SourcePosition {
+  std::string filename;
+  uint32_t line = 0;
+};
+
+// Whether the nest feeds sorted(...)[:k], whose model takes each key before the next item is made.
+bool takes_sort_keys_early(const Nest& nest);
+
+// The analyst's line for a nest, which may be empty: its outermost loop, or else the running call.
+SourcePosition position_of(const Nest& nest, const JobSource& source);
+
+// Runs none of the job's code and changes none of its objects.
+std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
+                                              const RecordClass& records,
+                                              const std::optional<EntrySource>& entries = {});
+
+}  // namespace chunkwise

@@ -1,0 +1,402 @@
+// Calls, and the inlining of the job's functions and generators.
+#include <algorithm>
+
+#include "frontend/classes.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/versioned_sum.h"
+#include "frontend/lower/lowerer.h"
+#include "frontend/source/scopes.h"
+#include "frontend/uses/liveness.h"
+#include "frontend/uses/queues.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMaxInliningDepth = 40;
+
+// Whether the function returns only by its last statement, if at all.
+bool returns_at_end(const Node& function, Nodes body) {
+  bool early = false;
+  for (const Node* statement : body) {
+    walk(*statement, [&](const Node& node) {
+      early = early || (node.kind == Syntax::kReturn && &node != body.back() &&
+                        &node.enclosing_scope() == &function);
+      return !early;
+    });
+  }
+  return !early;
+}
+
+bool is_bare_super(const Node& node) {
+  return node.kind == Syntax::kCall && node.at("func").is_name("super") &&
+         node.list("args").empty();
+}
+
+// Whether its one argument seems to be an iterator that the library makes, and so no mapping.
+bool takes_tuples(const Node& call) {
+  static const Names makers = {"combinations", "permutations", "product", "pairwise", "zip"};
+  const Nodes arguments = call.list("args");
+  return arguments.size() == 1 && call.list("keywords").empty() &&
+         arguments[0]->kind == Syntax::kCall &&
+         makers.contains(last_name(arguments[0]->at("func")));
+}
+
+const Node& root_of(const Node& expression) {
+  const Node* node = &expression;
+  while (node->kind == Syntax::kAttribute || node->kind == Syntax::kSubscript) {
+    node = node->child("value");
+  }
+  return *node;
+}
+
+}  // namespace
+
+const Node* Lowerer::definition(const Operand& function) const {
+  if (function.form == Form::kClosure) return function.node;
+  if (function.form != Form::kLive || !PyFunction_Check(function.object.ptr())) return nullptr;
+  const Node* node = source_.definition_of(PyFunction_GET_CODE(function.object.ptr()));
+  return node != nullptr && node->kind != Syntax::kModule ? node : nullptr;
+}
+
+Operand Lowerer::call_expression(const Node& node) {
+  const Scoped site(call_site_, &node);
+  if (is_drain(&node)) return call_helper("drained", {expression(node.at("args"))});
+  const Node& function = node.at("func");
+  if (function.kind != Syntax::kAttribute) {
+    const Operand callee = expression(function);
+    if (callee.form == Form::kRegister && function.kind == Syntax::kCall) {
+      throw Unsupported{"a call of what a call returns"};
+    }
+    if (auto result = call_with_star(callee, node)) return *result;
+    return call(callee, arguments_of(node, &callee));
+  }
+  const std::string& name = function.word("attr");
+  if (is_bare_super(function.at("value"))) {
+    const Operand callee = super_member(name);
+    return call(callee, arguments_of(node, nullptr));
+  }
+  if (auto result = append_to_shortlist(node)) return *result;
+  const Operand receiver = expression(function.at("value"));
+  if (auto view = known_view(receiver, node)) return *view;
+  const bool known = receiver.form == Form::kLive || receiver.form == Form::kInstance;
+  if (!known) return call_method(node, receiver, arguments_of(node, nullptr));
+  const Operand callee = attribute(receiver, name, &function);
+  if (auto result = call_with_star(callee, node)) return *result;
+  return call(callee, arguments_of(node, &callee));
+}
+
+Arguments Lowerer::arguments_of(const Node& call, const Operand* callee) {
+  Arguments arguments;
+  for (const Node* argument : call.list("args")) {
+    if (argument->kind != Syntax::kStarred) {
+      arguments.positional.push_back(expression(*argument));
+      continue;
+    }
+    Operand many = expression(argument->at("value"));
+    if (many.form != Form::kTuple) {
+      // The callee says how many there must be. If there are not, the driver raises.
+      const Node* function = callee != nullptr ? definition(*callee) : nullptr;
+      const size_t wanted = function != nullptr ? signature_of(*function).positional : 0;
+      if (wanted <= arguments.positional.size() || argument != call.list("args").back() ||
+          out_->try_depth() > 0) {
+        throw Unsupported{"a call with *arguments"};
+      }
+      many.items = unpack(many, static_cast<uint32_t>(wanted - arguments.positional.size()));
+    }
+    arguments.positional.insert(arguments.positional.end(), many.items.begin(), many.items.end());
+  }
+  for (const Node* keyword : call.list("keywords")) {
+    const Node& given = keyword->at("value");
+    const std::string& name = keyword->word("arg");
+    Operand value = name.empty()    ? keywords_in(given)
+                    : name == "key" ? key_function(given)
+                                    : expression(given);
+    if (!name.empty()) value = {.form = Form::kKeywords, .items = {value}, .names = {name}};
+    if (value.form != Form::kKeywords) throw Unsupported{"a call with **keywords"};
+    arguments.names.insert(arguments.names.end(), value.names.begin(), value.names.end());
+    arguments.values.insert(arguments.values.end(), value.items.begin(), value.items.end());
+  }
+  return arguments;
+}
+
+Operand Lowerer::call(const Operand& callee, Arguments arguments) {
+  if (definition(callee) != nullptr) return call_function(callee, std::move(arguments));
+  if (callee.form == Form::kLive) return call_live(callee.object, std::move(arguments));
+  if (callee.form == Form::kBound) {
+    arguments.prepend(callee.items[0]);
+    return call(callee.items[1], std::move(arguments));
+  }
+  if (callee.form == Form::kInstance || (callee.form == Form::kRegister && callee.object)) {
+    return call(attribute(callee, "__call__", nullptr), std::move(arguments));
+  }
+  if (!arguments.names.empty()) throw Unsupported{"keywords for a function that is not known"};
+  arguments.prepend(callee);
+  return emit(Op::kCall, arguments.positional);
+}
+
+Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
+  if (is_job_class(callee)) return construct(callee, std::move(arguments));
+  if (const auto name = model_of_sum(callee))
+    return call_library(*name, callee, std::move(arguments));
+  if (const auto name = library_name(callee)) {
+    return call_library(*name, callee, std::move(arguments));
+  }
+  const py::object self = py::getattr(callee, "__self__", py::none());
+  if (self.is_none()) return call_adapter(callee, std::move(arguments));
+  const Operand receiver = read_object(self, "self");
+  if (PyMethod_Check(callee.ptr())) {
+    const Operand function = Operand::live(callee.attr("__func__"));
+    if (definition(function) != nullptr) {
+      return call({.form = Form::kBound, .items = {receiver, function}}, std::move(arguments));
+    }
+  }
+  if (receiver.form != Form::kRegister) throw Unsupported{"a call of " + name_for_people(callee)};
+  return call_builtin_method(receiver, callee.attr("__name__").cast<std::string>(),
+                             std::move(arguments));
+}
+
+Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arguments arguments) {
+  const Node& function = call_node.at("func");
+  const std::string& name = function.word("attr");
+  const auto typed = [&](const Operand& object) {
+    const auto member = find_member(object.object, name);
+    if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple)
+      return replace_fields(object, arguments);
+    if (member && !is_job_class(member->owner)) return call_builtin_method(object, name, arguments);
+
+    return call(attribute(object, name, nullptr), arguments);
+  };
+  const auto otherwise = [&](const Operand& object) {
+    // A container takes the items as they come, which a list of them imitates unless the
+    // generator looks at that container.
+    const bool takes_all = name == "extend" || name == "update";
+    const bool lazy =
+        arguments.positional.size() == 1 && arguments.positional.front().form == Form::kGenerator;
+    Arguments given = arguments;
+    const bool loops = name == "update" && (lazy || takes_tuples(call_node));
+    if (const auto live = loops ? settled_value(object) : std::nullopt) {
+      if (!lazy) {
+        const Operand dict = Operand::live(library_object("builtins.dict"));
+        when(emit(Op::kCallLibrary, {given.positional.front(), dict}, "builtins.isinstance"),
+             [&] { out_->stop(""); });
+      }
+      const std::string type = library_name(py::type::handle_of(*live)).value_or("");
+      if (!lazy && type == "collections.Counter") {
+        return call_helper("update_counter", {object, given.positional.front()});
+      }
+      Arguments all = given;
+      all.prepend(object);
+      if (auto result = call_model(type + ".update", {}, std::move(all))) return *result;
+    }
+    if (lazy && name == "extend") return call_helper("extend", {object, given.positional.front()});
+    const Node& root = root_of(function);
+    const bool blind =
+        root.kind == Syntax::kName && !mentions(call_node.at("args"), root.word("id"));
+    if (lazy && (name == "join" || (takes_all && blind && out_->try_depth() == 0))) {
+      given.positional.front() = call_helper("to_list", {given.positional.front()});
+    }
+    return call_builtin_method(object, name, std::move(given));
+  };
+  if (arguments.positional.empty() || call_node.list("args").empty()) {
+    return dispatch(receiver, name, &function, typed, [&](const Operand& object) {
+      return call_builtin_method(object, name, arguments);
+    });
+  }
+  return dispatch(receiver, name, &function, typed, otherwise);
+}
+
+Operand Lowerer::call_builtin_method(const Operand& receiver, const std::string& name,
+                                     Arguments arguments) {
+  arguments.prepend(receiver);
+  return emit_call(Op::kCallMethod, name, arguments);
+}
+
+Operand Lowerer::emit_call(Op op, const std::string& name, const Arguments& arguments) {
+  static const Names keyed = {
+      "builtins.sorted", "builtins.min",    "builtins.max",  "sort",
+      "heapq.nlargest",  "heapq.nsmallest", "bisect.bisect", "bisect.insort"};
+  Instruction instruction{.op = op, .arguments = regs(arguments.positional), .name = name};
+  instruction.keywords = arguments.names;
+  for (size_t i = 0; i < arguments.names.size(); ++i) {
+    const Operand& value = arguments.values[i];
+    const bool is_key =
+        arguments.names[i] == "key" && (keyed.contains(name) || name.starts_with("bisect."));
+    instruction.arguments.push_back(is_key ? sort_key(value) : reg(value));
+  }
+  return Operand::in(out_->value(std::move(instruction)));
+}
+
+Operand Lowerer::call_helper(const char* model, std::vector<Operand> arguments) {
+  return call_function(Operand::live(Models::get().helper(model)), {std::move(arguments)});
+}
+
+Operand Lowerer::default_of(const Operand& function, const std::string& parameter) {
+  const auto missing = [&] { return Unsupported{"a call that lacks the argument " + parameter}; };
+  if (function.form == Form::kClosure) {
+    const auto found = std::ranges::find(function.names, parameter);
+    if (found == function.names.end()) throw missing();
+    return function.items[found - function.names.begin()];
+  }
+  const Signature signature = signature_of(*definition(function));
+  const auto position =
+      static_cast<size_t>(std::ranges::find(signature.names, parameter) - signature.names.begin());
+  PyObject* value = nullptr;
+  if (position >= signature.positional) {
+    PyObject* defaults = PyFunction_GET_KW_DEFAULTS(function.object.ptr());
+    if (defaults != nullptr) value = PyDict_GetItemString(defaults, parameter.c_str());
+  } else if (PyObject* defaults = PyFunction_GET_DEFAULTS(function.object.ptr())) {
+    const size_t first = signature.positional - PyTuple_GET_SIZE(defaults);
+    if (position >= first) value = PyTuple_GET_ITEM(defaults, position - first);
+  }
+  if (value == nullptr) throw missing();
+  const auto object = py::reinterpret_borrow<py::object>(value);
+  const bool of_model = Models::get().holds(*definition(function));
+  return of_model ? Operand::constant(object) : read_object(object, parameter);
+}
+
+// The value of each named parameter, then those of *rest and **rest_keywords.
+std::vector<Operand> Lowerer::bind(const Operand& function, Arguments arguments) {
+  const Signature signature = signature_of(*definition(function));
+  std::vector<std::optional<Operand>> given(signature.names.size());
+  Operand rest = Operand::tuple({});
+  Operand rest_keywords{.form = Form::kKeywords};
+  for (size_t i = 0; i < arguments.positional.size(); ++i) {
+    (i < signature.positional ? given[i].emplace() : rest.items.emplace_back()) =
+        std::move(arguments.positional[i]);
+  }
+  bool fits = true;
+  for (size_t i = 0; i < arguments.names.size(); ++i) {
+    const auto found =
+        std::find(signature.names.begin() + static_cast<ptrdiff_t>(signature.positional_only),
+                  signature.names.end(), arguments.names[i]);
+    if (found == signature.names.end()) {
+      rest_keywords.names.push_back(arguments.names[i]);
+      rest_keywords.items.push_back(arguments.values[i]);
+    } else {
+      fits = fits && !std::exchange(given[found - signature.names.begin()], arguments.values[i]);
+    }
+  }
+  if (!fits || (signature.rest.empty() && !rest.items.empty()) ||
+      (signature.rest_keywords.empty() && !rest_keywords.items.empty())) {
+    throw Unsupported{"a call with the wrong arguments"};
+  }
+  std::vector<Operand> values;
+  for (size_t i = 0; i < given.size(); ++i) {
+    values.push_back(given[i] ? *given[i] : default_of(function, signature.names[i]));
+  }
+  values.push_back(std::move(rest));
+  values.push_back(std::move(rest_keywords));
+  return values;
+}
+
+// The parameters before `first` are left for the caller to assign.
+Activation& Lowerer::activate(const Operand& function, const std::vector<Operand>& values,
+                              size_t first) {
+  Activation& callee = activations_.emplace_back();
+  callee.function = definition(function);
+  if (callee.function->scope->introspects) throw Unsupported{"a function that uses locals or eval"};
+  if (here_ != nullptr) callee.path = here_->path;
+  callee.path.insert(callee.path.end(), {call_site_, callee.function});
+  if (function.form == Form::kClosure) {
+    callee.parent = function.activation;
+  } else {
+    callee.callable = function.object;
+    callee.globals = function.object.attr("__globals__");
+    callee.builtins = function.object.attr("__builtins__");
+  }
+  declare_locals(callee);
+  Signature signature = signature_of(*callee.function);
+  signature.names.insert(signature.names.end(), {signature.rest, signature.rest_keywords});
+  for (size_t i = first; i < values.size(); ++i) {
+    if (!signature.names[i].empty()) assign_local(callee, signature.names[i], values[i]);
+  }
+  return callee;
+}
+
+Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
+  if (function.object.is(Models::get().helper("members"))) {
+    return call_helper("each", std::move(arguments.positional));
+  }
+  if (function.object.is(Models::get().helper("unfaithful"))) {
+    out_->stop("");
+    return Operand::none();
+  }
+  if (assumptions_.groups_are_iterators && function.object.is(Models::get().helper("each"))) {
+    return emit_call(Op::kCallLibrary, "builtins.iter", arguments);
+  }
+  const Node& node = *definition(function);
+  std::vector<Operand> values = bind(function, std::move(arguments));
+  const bool recursive =
+      !Models::get().holds(node) && std::ranges::any_of(inlining_, [&](const Activation* caller) {
+        return caller->function == &node && caller->callable.is(function.object);
+      });
+  if (recursive && function.form == Form::kLive && !node.scope->generator) {
+    values.resize(values.size() - 2);
+    return Operand::in(out_->value({.op = Op::kCallFunction,
+                                    .arguments = regs(values),
+                                    .index = function_of(function.object)}));
+  }
+  if (recursive || inlining_.size() > kMaxInliningDepth) {
+    throw Unsupported{"a recursive generator or closure"};
+  }
+  Activation& callee = activate(function, values, 0);
+  if (!node.scope->generator) return inline_body(callee, node.list("body"));
+  callee.emitter = out_;
+  callee.loop_depth = out_->loop_depth();
+  return {.form = Form::kGenerator, .activation = &callee};
+}
+
+Operand Lowerer::inline_body(Activation& callee, Nodes body) {
+  std::vector<const Activation*> stack = inlining_;
+  stack.push_back(&callee);
+  const Scoped callers(inlining_, std::move(stack));
+  const Scoped current(here_, &callee);
+  Operand result = Operand::none();
+  if (returns_at_end(*callee.function, body) || callee.function->scope->generator) {
+    const Label end = out_->new_label();
+    const Jump leave = out_->exit(Op::kLeave, end);
+    callee.on_return = [&](const Operand& value) {
+      callee.function->scope->generator ? out_->jump(leave) : void(result = value);
+    };
+    out_->block(end, [&] { statements(body); });
+    return result;
+  }
+  result = Operand::in(out_->new_register());
+  const Label end = out_->new_label();
+  const Jump leave = out_->exit(Op::kLeave, end);
+  callee.on_return = [&](const Operand& value) {
+    out_->move(result.reg, reg(value));
+    out_->jump(leave);
+  };
+  out_->block(end, [&] {
+    statements(body);
+    out_->move(result.reg, out_->constant(Value::none()));
+  });
+  return result;
+}
+
+// For a generator that cannot be inlined, and may stand for an iterator that need not be.
+void Lowerer::reconsider(const Operand& generator) {
+  if (generator.activation->callable.is(Models::get().helper("each"))) {
+    outdated_ = assumptions_.groups_are_iterators = true;
+  } else if (inlines_iterators_ && Models::get().holds(*generator.activation->function)) {
+    outdated_ = assumptions_.iterators_are_real = true;
+  }
+}
+
+void Lowerer::run_generator(const Operand& generator, std::function<void(const Operand&)> consume) {
+  Activation& callee = *generator.activation;
+  const bool repeated = callee.emitter != out_ || callee.loop_depth != out_->loop_depth();
+  if (std::exchange(callee.consumed, true) || repeated) {
+    reconsider(generator);
+    throw Unsupported{"a generator that is used more than once"};
+  }
+  const std::vector<const Activation*> callers = inlining_;
+  callee.on_yield = [&](const Operand& item) {
+    const Scoped stack(inlining_, callers);
+    consume(item);
+  };
+  inline_body(callee, callee.function->list("body"));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,307 @@
+// Expressions, but for calls and attributes.
+#include <algorithm>
+#include <map>
+
+#include "frontend/interrupt.h"
+#include "frontend/lower/lowerer.h"
+#include "frontend/source/scopes.h"
+#include "frontend/uses/sequence_uses.h"
+
+namespace chunkwise {
+namespace {
+
+bool is_constant(const Operand& operand) {
+  return operand.form == Form::kConstant;
+}
+
+bool is_number(const Operand& operand) {
+  return is_constant(operand) &&
+         (PyLong_Check(operand.object.ptr()) || PyFloat_Check(operand.object.ptr()));
+}
+
+py::tuple constants_of(const std::vector<Operand>& operands) {
+  py::tuple objects(operands.size());
+  for (size_t i = 0; i < operands.size(); ++i) {
+    objects[i] = operands[i].object;
+  }
+  return objects;
+}
+
+// `left is right`, where that is known already.
+std::optional<bool> known_identity(const Operand& left, const Operand& right) {
+  if (left.form == Form::kRegister || right.form == Form::kRegister) return std::nullopt;
+  if (left.form == Form::kLive && right.form == Form::kLive) return left.object.is(right.object);
+  if (!is_constant(right) || !right.object.is_none()) return std::nullopt;
+  return is_constant(left) && left.object.is_none();
+}
+
+bool yields_bool(const Node& node) {
+  return node.kind == Syntax::kCompare ||
+         (node.kind == Syntax::kUnaryOp && node.word("op") == "Not");
+}
+
+}  // namespace
+
+const std::string& Lowerer::symbol_of(const std::string& operation) {
+  static const std::map<std::string, std::string> symbols = {
+      {"Add", "+"},   {"Sub", "-"},    {"Mult", "*"},       {"Div", "/"},     {"FloorDiv", "//"},
+      {"Mod", "%"},   {"Pow", "**"},   {"LShift", "<<"},    {"RShift", ">>"}, {"BitAnd", "&"},
+      {"BitOr", "|"}, {"BitXor", "^"}, {"USub", "-"},       {"UAdd", "+"},    {"Invert", "~"},
+      {"Eq", "=="},   {"NotEq", "!="}, {"Lt", "<"},         {"LtE", "<="},    {"Gt", ">"},
+      {"GtE", ">="},  {"Is", "is"},    {"IsNot", "is not"}, {"In", "in"},     {"NotIn", "not in"}};
+  const auto found = symbols.find(operation);
+  if (found == symbols.end()) throw Unsupported{"the @ operator"};
+  return found->second;
+}
+
+Operand Lowerer::emit(Op op, const std::vector<Operand>& arguments, std::string name) {
+  return Operand::in(
+      out_->value({.op = op, .arguments = regs(arguments), .name = std::move(name)}));
+}
+
+Operand Lowerer::expression(const Node& node) {
+  const auto optional = [&](const char* field) {
+    return node.child(field) != nullptr ? expression(node.at(field)) : Operand::none();
+  };
+  switch (node.kind) {
+    case Syntax::kConstant:
+      return Operand::constant(node.constant);
+    case Syntax::kName:
+      return read_name(node.word("id"));
+    case Syntax::kAttribute:
+      return attribute(expression(node.at("value")), node.word("attr"), &node);
+    case Syntax::kSubscript: {
+      const Operand container = expression(node.at("value"));
+      return subscript(container, expression(node.at("slice")));
+    }
+    case Syntax::kSlice:
+      return emit(Op::kMakeSlice, {optional("lower"), optional("upper"), optional("step")});
+    case Syntax::kCall:
+      return call_expression(node);
+    case Syntax::kBinOp:
+      return emit(Op::kBinary, {expression(node.at("left")), expression(node.at("right"))},
+                  symbol_of(node.word("op")));
+    case Syntax::kUnaryOp:
+      return unary(node);
+    case Syntax::kBoolOp:
+      return short_circuit(node.list("values"), node.word("op") == "And", false);
+    case Syntax::kCompare:
+      return comparisons(node, expression(node.at("left")), 0);
+    case Syntax::kIfExp:
+      return choose(
+          condition(node.at("test")), [&] { return expression(node.at("body")); },
+          [&] { return expression(node.at("orelse")); });
+    case Syntax::kNamedExpr: {
+      Operand value = expression(node.at("value"));
+      assign(node.at("target"), value);
+      return value;
+    }
+    case Syntax::kTuple:
+    case Syntax::kList:
+    case Syntax::kSet:
+      return sequence(node);
+    case Syntax::kDict:
+      return dictionary(node);
+    case Syntax::kJoinedStr:
+    case Syntax::kFormattedValue:
+      return formatted(node);
+    case Syntax::kLambda:
+      return closure(node);
+    default:
+      if (node.is_comprehension()) return comprehension(node);
+      throw Unsupported{"a yield or await that has a value"};
+  }
+}
+
+// An operand with the truth of the expression.
+Operand Lowerer::condition(const Node& node) {
+  if (node.kind == Syntax::kBoolOp) {
+    return short_circuit(node.list("values"), node.word("op") == "And", true);
+  }
+  Operand value = expression(node);
+  if (value.form == Form::kTuple) return Operand::constant(py::bool_(!value.items.empty()));
+  const bool always = value.form == Form::kRecord || value.form == Form::kClosure ||
+                      (value.form == Form::kLive && !PyType_Check(value.object.ptr()));
+  return always ? Operand::constant(py::bool_(true)) : value;
+}
+
+Operand Lowerer::choose(const Operand& test, const std::function<Operand()>& then,
+                        const std::function<Operand()>& otherwise) {
+  if (is_constant(test)) return PyObject_IsTrue(test.object.ptr()) == 1 ? then() : otherwise();
+  const Register result = out_->new_register();
+  when(
+      test, [&] { out_->move(result, reg(then())); },
+      [&] { out_->move(result, reg(otherwise())); });
+  return Operand::in(result);
+}
+
+// As a condition the result is a bool, so that one register does not mix unrelated types.
+Operand Lowerer::short_circuit(Nodes values, bool conjunction, bool as_condition) {
+  const Node& node = *values.front();
+  Operand first = as_condition ? condition(node) : expression(node);
+  if (values.size() == 1) {
+    const bool done = !as_condition || yields_bool(node) || node.kind == Syntax::kBoolOp;
+    return done || is_constant(first) ? first : emit(Op::kUnary, {first}, "bool");
+  }
+  const std::function<Operand()> rest = [&] {
+    return short_circuit(values.subspan(1), conjunction, as_condition);
+  };
+  const std::function<Operand()> settled = [&] {
+    return as_condition ? Operand::constant(py::bool_(!conjunction)) : first;
+  };
+  return choose(first, conjunction ? rest : settled, conjunction ? settled : rest);
+}
+
+Operand Lowerer::unary(const Node& node) {
+  if (node.word("op") == "Not") {
+    const Operand truth = condition(node.at("operand"));
+    if (!is_constant(truth)) return emit(Op::kUnary, {truth}, "not");
+    return Operand::constant(py::bool_(PyObject_Not(truth.object.ptr()) == 1));
+  }
+  const Operand operand = expression(node.at("operand"));
+  if (is_number(operand) && node.word("op") == "USub") return Operand::constant(-operand.object);
+  return emit(Op::kUnary, {operand}, symbol_of(node.word("op")));
+}
+
+Operand Lowerer::comparisons(const Node& node, const Operand& left, size_t first) {
+  const Operand right = expression(*node.list("comparators")[first]);
+  Operand result = compare(symbol_of(node.words("ops")[first]), left, right);
+  if (first + 1 == node.words("ops").size()) return result;
+  return choose(
+      result, [&] { return comparisons(node, right, first + 1); }, [&] { return result; });
+}
+
+Operand Lowerer::compare(const std::string& relation, const Operand& left, const Operand& right) {
+  if (relation.starts_with("is")) {
+    if (const auto same = known_identity(left, right)) {
+      return Operand::constant(py::bool_(*same == (relation == "is")));
+    }
+  }
+  return emit(Op::kCompare, {left, right}, relation);
+}
+
+Operand Lowerer::subscript(const Operand& container, const Operand& index) {
+  if (container.form == Form::kTuple && is_constant(index) && PyLong_Check(index.object.ptr())) {
+    const auto size = std::ssize(container.items);
+    const Py_ssize_t position = PyNumber_AsSsize_t(index.object.ptr(), nullptr);
+    if (position >= -size && position < size) return container.items[(position + size) % size];
+  }
+  if (auto item = known_item(container, index)) return *item;
+  if (container.form == Form::kLive) throw Unsupported{"a subscript of a class"};
+  return emit(Op::kGetItem, {container, index});
+}
+
+Operand Lowerer::sequence(const Node& node) {
+  const Nodes parts = node.list("elts");
+  if (std::ranges::count(parts, Syntax::kStarred, &Node::kind) > 0) return starred_sequence(node);
+  std::vector<Operand> items;
+  for (const Node* part : parts) {
+    items.push_back(expression(*part));
+  }
+  const bool literal = std::ranges::all_of(items, is_constant);
+  // Like CPython, build nothing for a display that is only searched or looped over.
+  const Node& user = *node.parent;
+  const bool searched = user.kind == Syntax::kCompare && &node == user.list("comparators").back() &&
+                        user.words("ops").back().ends_with("In");
+  if (node.kind == Syntax::kSet) {
+    if (!literal || !searched) return emit(Op::kMakeSet, items);
+    return Operand::constant(owned(PyFrozenSet_New(constants_of(items).ptr())));
+  }
+  if (node.kind == Syntax::kList && !searched && node.role != "iter") {
+    return emit(Op::kMakeList, items);
+  }
+  const bool unpacked = user.kind == Syntax::kAssign && user.at("targets").kind == Syntax::kTuple;
+  if (literal && !unpacked && node.role != "iter") return Operand::constant(constants_of(items));
+  return Operand::tuple(std::move(items));
+}
+
+Operand Lowerer::list_of(Nodes parts) {
+  Operand items = emit(Op::kMakeList, {});
+  for (const Node* part : parts) {
+    if (part->kind == Syntax::kStarred) {
+      call_helper("extend", {items, expression(part->at("value"))});
+    } else {
+      emit(Op::kCallMethod, {items, expression(*part)}, "append");
+    }
+  }
+  return items;
+}
+
+Operand Lowerer::starred_sequence(const Node& node) {
+  if (node.kind == Syntax::kSet) throw Unsupported{"a starred item in a set"};
+  const Operand items = list_of(node.list("elts"));
+  return node.kind == Syntax::kList ? items : emit(Op::kCallLibrary, {items}, "builtins.tuple");
+}
+
+Operand Lowerer::dictionary(const Node& node) {
+  const Nodes keys = node.list("keys");
+  const Nodes values = node.list("values");
+  std::vector<Operand> entries;
+  size_t next = 0;
+  for (; next < keys.size() && keys[next] != nullptr; ++next) {
+    entries.push_back(expression(*keys[next]));
+    entries.push_back(expression(*values[next]));
+  }
+  Operand result = emit(Op::kMakeDict, entries);
+  for (; next < keys.size(); ++next) {
+    if (keys[next] != nullptr) {
+      out_->effect(
+          {.op = Op::kSetItem,
+           .arguments = regs({result, expression(*keys[next]), expression(*values[next])})});
+      continue;
+    }
+    // `update` would take pairs too.
+    const Operand other = expression(*values[next]);
+    const Operand dict = Operand::live(library_object("builtins.dict"));
+    when(emit(Op::kCallLibrary, {other, dict}, "builtins.isinstance"), {}, [&] { out_->stop(""); });
+    emit(Op::kCallMethod, {result, other}, "update");
+  }
+  return result;
+}
+
+Operand Lowerer::formatted(const Node& node) {
+  if (node.kind == Syntax::kFormattedValue) {
+    const Operand value = expression(node.at("value"));
+    const Node* spec = node.child("format_spec");
+    const int conversion = node.constant.cast<int>();
+    return emit(Op::kFormat,
+                {value, spec != nullptr ? expression(*spec) : Operand::constant(py::str())},
+                conversion < 0 ? "" : std::string(1, static_cast<char>(conversion)));
+  }
+  std::vector<Operand> parts;
+  for (const Node* part : node.list("values")) {
+    parts.push_back(expression(*part));
+  }
+  if (parts.empty()) return Operand::constant(py::str());
+  return parts.size() == 1 ? parts.front() : emit(Op::kConcatenate, parts);
+}
+
+Operand Lowerer::comprehension(const Node& node) {
+  const Operand source = expression(node.at("iter"));
+  if (node.kind == Syntax::kGeneratorExp && !is_started_at_once(node)) require_iterable(source);
+  Operand generator = call_function({.form = Form::kClosure, .node = &node, .activation = here_},
+                                    {.positional = {source}});
+  if (node.kind == Syntax::kGeneratorExp) return generator;
+  const char* collect = node.kind == Syntax::kListComp  ? "to_list"
+                        : node.kind == Syntax::kSetComp ? "to_set"
+                                                        : "to_dict";
+  return call_helper(collect, {generator});
+}
+
+Operand Lowerer::closure(const Node& node) {
+  Operand function{.form = Form::kClosure, .node = &node, .activation = here_};
+  const Signature signature = signature_of(node);
+  const Nodes defaults = node.at("args").list("defaults");
+  const auto add_defaults = [&](Nodes values, size_t first) {
+    for (size_t i = 0; i < values.size(); ++i) {
+      if (values[i] == nullptr) continue;
+      function.names.push_back(signature.names[first + i]);
+      function.items.push_back(expression(*values[i]));
+    }
+  };
+  add_defaults(defaults, signature.positional - defaults.size());
+  add_defaults(node.at("args").list("kw_defaults"), signature.positional);
+  return function;
+}
+
+}  // namespace chunkwise

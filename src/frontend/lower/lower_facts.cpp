@@ -1,0 +1,226 @@
+// What the analysis is told of each variable: its value, its aliases and its later uses.
+#include <algorithm>
+
+#include "frontend/classes.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/lower/lowerer.h"
+#include "frontend/lower/sharing.h"
+#include "frontend/remote/stand_in.h"
+#include "frontend/source/scopes.h"
+#include "frontend/uses/liveness.h"
+#include "frontend/uses/order_uses.h"
+
+namespace chunkwise {
+namespace {
+
+bool is_class_value(const Value& value) {
+  return value.kind() == Kind::kBuilt && value.text() == kClassValue;
+}
+
+OrderHolder holder_of(ClassFlow& flow, VariableIndex variable, const Value& value, bool rebound) {
+  const bool is_dict = value.kind() >= Kind::kDict && value.kind() <= Kind::kDefaultDict;
+  if (!is_dict || rebound)
+    return !is_dict && flow.is_flat_below(variable, 0) ? OrderHolder::kFlat : OrderHolder::kUnknown;
+  if (!flow.has_flat_keys(variable)) return OrderHolder::kUnknown;
+  return flow.is_flat_below(variable, 1) ? OrderHolder::kDictOfFlat : OrderHolder::kDict;
+}
+
+// Whether the variable is a local that only has its items got and set, from the statement with the
+// nest's loop to the end of its function.
+bool is_only_indexed_from_now(const Nest& nest, const Place& place, const std::string& name) {
+  const auto level = std::ranges::find_if(nest, [&](const NestedLoop& each) {
+    return !Models::get().holds(*each.loop) && Place::in_frame(each.frame, name) == place;
+  });
+  const Node* function =
+      level != nest.end() ? owner_of(name, level->loop->enclosing_scope()) : nullptr;
+  if (function == nullptr || function->scope->escaping.contains(name)) return false;
+  // What a loop at the top of the function goes through has been evaluated for the last time.
+  const Node* whole = level->loop->parent->is_comprehension() ? level->loop->parent : level->loop;
+  const Node* source = whole->child("iter");
+  for (const Node* above = whole->parent; above != function; above = above->parent) {
+    if (above->is_loop() || above->scope) source = nullptr;
+  }
+  bool reached = false;
+  bool only = true;
+  for (const Node* statement : function->list("body")) {
+    reached = reached || level->loop->is_inside(*statement);
+    if (!reached) continue;
+    walk(*statement, [&](const Node& node) {
+      if (&node == source) return false;
+      only = only &&
+             (!node.is_name(name) || (node.parent->kind == Syntax::kSubscript &&
+                                      node.role == "value" && node.parent->word("ctx") != "Del"));
+      return only;
+    });
+  }
+  return reached && only;
+}
+
+}  // namespace
+
+void Lowerer::describe_variables() {
+  std::vector<VariableFacts>& facts = result_.lowered.facts;
+  describe_model_lists();
+  // A value may hold functions, whose code uses more variables.
+  for (VariableIndex index = 0; index < origins_.size(); ++index) {
+    describe_value(index);
+  }
+  facts.resize(origins_.size());
+  find_sharing(result_, mutables_);
+  for (const auto& [index, best] : best_only_) {
+    facts[index].best_only = best;
+  }
+
+  for (const Function& function : program_.functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      stops_for_code_ =
+          stops_for_code_ || (instruction.op == Op::kStop && !instruction.name.empty());
+      if (defaults_dropped_ && instruction.op == Op::kTry) {
+        unusable_ = "a function with default arguments is used as a value beside a try statement";
+      }
+    });
+  }
+  for (const auto& [index, spot] : result_.spots) {
+    facts[index].keys_seen =
+        (spot.uses().searched || spot.uses().whole) &&
+        !(spot.holders() == 1 &&
+          is_only_indexed_from_now(nest_, result_.places[index], program_.variables[index].name));
+  }
+  // The driver runs code that was not lowered, which may look at anything.
+  if (stops_for_code_ || raise_reads_state_) return;
+  ClassFlow flow(result_.lowered);
+  for (VariableIndex index = 0; index < facts.size(); ++index) {
+    describe_uses(index, flow);
+    // Set algebra takes the members from a pass, and their order from elsewhere.
+    if (current_run().holds_any_size && facts[index].may_hold) facts[index].layout_seen = false;
+  }
+}
+
+void Lowerer::describe_value(VariableIndex index) {
+  const Place place = result_.places[index];
+  if (auto spot = StandInSpot::find(place, program_.variables[index].name)) {
+    result_.spots.emplace(index, std::move(*spot));
+  }
+  const py::object object = place.get();
+  if (object && is_stand_in(object)) return describe_stand_in(index, object);
+  Value value;
+  std::string opaque;
+  std::vector<const void*> mutables;
+  try {
+    if (object && draws_on_table(object)) throw NotPlainData("the table, or an iterator over it");
+    if (object) value = to_value(object, result_.definitions, &mutables);
+    if (!program_.classes.empty()) value = with_factories(value);
+  } catch (const NotPlainData& error) {
+    value = {};
+    opaque = error.what();
+  }
+  result_.lowered.facts.resize(origins_.size());
+  VariableFacts& facts = result_.lowered.facts[index];
+  facts.value = std::move(value);
+  facts.opaque = std::move(opaque);
+  // Its holders are the place and `object`.
+  facts.elements_escape = !facts.opaque.empty() || result_.places[index].is_fixed() ||
+                          has_other_holders(object.ptr(), 2, mutables);
+  facts.may_hold = index == result_.new_entries;
+  if (const auto spot = result_.spots.find(index);
+      spot != result_.spots.end() && facts.opaque.empty()) {
+    facts.may_hold = !has_other_holders(object.ptr(), spot->second.holders() + 1, mutables);
+    facts.may_hold_values = facts.may_hold && spot->second.may_nest();
+  }
+  mutables_.push_back(std::move(mutables));
+}
+
+void Lowerer::describe_stand_in(VariableIndex index, py::object object) {
+  result_.lowered.facts.resize(origins_.size());
+  if (index == unused_dict_) {
+    result_.lowered.facts[index].value = Value::none();
+    mutables_.emplace_back();
+    return;
+  }
+  const HeldEntries::Ptr entries =
+      StandIn::of(object) != nullptr ? HeldEntries::of(object) : nullptr;
+  // Its classes' methods may add variables.
+  const auto shape = entries ? std::optional(entries->shape(result_.definitions)) : std::nullopt;
+  result_.lowered.facts.resize(origins_.size());
+  VariableFacts& facts = result_.lowered.facts[index];
+  facts.held = shape;
+  facts.may_hold = shape.has_value();
+  if (!shape) facts.opaque = "a collection that is not in the driver";
+  mutables_.push_back({object.ptr()});
+  result_.stand_ins[index] = std::move(object);
+}
+
+// Pieces have no constructors, so a class that fills a defaultdict becomes a function.
+Value Lowerer::with_factories(const Value& value) {
+  if (is_class_value(value)) throw NotPlainData("a class used as a value");
+  if (value.items().empty() || value.kind() == Kind::kRecord) return value;
+  std::vector<Value> items;
+  for (const Value& item : value.items()) {
+    const bool is_factory = value.kind() == Kind::kDefaultDict && &item == &value.items().back();
+    if (is_factory && is_class_value(item)) {
+      const py::object type = to_python(item, result_.definitions);
+      items.push_back(Value::of_items(Kind::kFunction, {}, function_value(type)));
+    } else {
+      items.push_back(with_factories(item));
+    }
+  }
+  if (value.kind() == Kind::kBuilt) {
+    return Value::of_text(Kind::kBuilt, std::string(value.text()), std::move(items));
+  }
+  return Value::of_items(value.kind(), std::move(items), value.number());
+}
+
+void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
+  const Activation* frame = origins_[index].frame;
+  VariableFacts& facts = result_.lowered.facts[index];
+  if (frame == nullptr || facts.elements_escape || frame->more_may_follow) return;
+  const Scope& scope = *frame->function->scope;
+  const std::string& name = program_.variables[index].name;
+  if (scope.introspects || scope.escaping.contains(name)) return;
+  facts.used_after = read_after(*frame->loop, name);
+  facts.leaders = find_leaders(index);
+  const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
+  const bool rebound = assumptions_.assigned.contains(result_.places[index]);
+  const OrderHolder holder = holder_of(flow, index, facts.value, rebound);
+  facts.layout_seen = facts.used_after && order_seen_after(*frame->loop, name, holder, resolve);
+}
+
+void Lowerer::describe_model_lists() {
+  for (VariableIndex index = 0; index < origins_.size(); ++index) {
+    const Activation* frame = origins_[index].frame;
+    if (frame == nullptr || !Models::get().holds(*frame->function)) continue;
+    const std::string name = program_.variables[index].name;
+    std::optional<BestOnly> best;
+    if (name == "greatest_pairs" || name == "least_pairs") {
+      best = {variable(*Place::in_frame(frame->frame, "limit"), "n", nullptr),
+              name == "greatest_pairs",
+              Place::in_frame(frame->frame, "sorts_all")->get().cast<bool>()};
+    }
+    result_.lowered.facts.resize(origins_.size());
+    result_.lowered.facts[index].best_only = best;
+    result_.lowered.facts[index].exact_sum_only = name.starts_with("exact_");
+  }
+}
+
+// The library's name for `f` or `module.f`, where that is a global.
+std::string Lowerer::library_callee(const Activation& frame, const Node& callee) {
+  const Node& root = callee.kind == Syntax::kAttribute ? callee.at("value") : callee;
+  if (root.kind != Syntax::kName) return "";
+  const std::string& name = root.word("id");
+  const Node* owner = owner_of(name, root.enclosing_scope());
+  py::object object;
+  if (owner == nullptr) {
+    object = Place::in_dict(frame.globals, name).get();
+    if (!object) object = Place::in_dict(frame.builtins, name).get();
+  } else if (owner == frame.function && count_bindings(*owner, name) == 1) {
+    object = Place::in_frame(frame.frame, name)->get();
+  }
+  if (object && &root != &callee) {
+    if (!PyModule_Check(object.ptr())) return "";
+    object = py::getattr(object, callee.word("attr").c_str(), py::handle());
+  }
+  return object ? library_name(object).value_or("") : "";
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,360 @@
+// Calls of the standard library: those that become loops or single instructions, and the rest.
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "frontend/classes.h"
+#include "frontend/hooks/models.h"
+#include "frontend/lower/lowerer.h"
+#include "frontend/source/scopes.h"
+#include "frontend/uses/purity.h"
+#include "frontend/uses/sequence_uses.h"
+
+namespace chunkwise {
+namespace {
+
+bool is_generator(const Operand& operand) {
+  return operand.form == Form::kGenerator;
+}
+
+bool is_constant_text(const Operand& operand) {
+  return operand.form == Form::kConstant && PyUnicode_CheckExact(operand.object.ptr());
+}
+
+// The instruction for a function of the operator module.
+std::optional<std::pair<Op, std::string>> operator_of(const std::string& name) {
+  static const std::map<std::string, std::pair<Op, std::string>> operators = {
+      {"add", {Op::kBinary, "+"}},       {"sub", {Op::kBinary, "-"}},
+      {"mul", {Op::kBinary, "*"}},       {"truediv", {Op::kBinary, "/"}},
+      {"floordiv", {Op::kBinary, "//"}}, {"mod", {Op::kBinary, "%"}},
+      {"or_", {Op::kBinary, "|"}},       {"and_", {Op::kBinary, "&"}},
+      {"xor", {Op::kBinary, "^"}},       {"lt", {Op::kCompare, "<"}},
+      {"le", {Op::kCompare, "<="}},      {"gt", {Op::kCompare, ">"}},
+      {"ge", {Op::kCompare, ">="}},      {"eq", {Op::kCompare, "=="}},
+      {"ne", {Op::kCompare, "!="}},      {"getitem", {Op::kGetItem, ""}}};
+  if (!name.starts_with("operator.")) return std::nullopt;
+  const auto found = operators.find(name.substr(name.find('.') + 1));
+  return found == operators.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<py::object> known_classes(const Operand& classes) {
+  if (classes.form == Form::kLive && PyType_Check(classes.object.ptr())) return classes.object;
+  if (classes.form != Form::kTuple) return std::nullopt;
+  py::list all;
+  for (const Operand& item : classes.items) {
+    const auto known = known_classes(item);
+    if (!known) return std::nullopt;
+    all.append(*known);
+  }
+  return py::tuple(all);
+}
+
+}  // namespace
+
+std::string Lowerer::name_for_people(py::handle callable) {
+  const py::object name =
+      py::getattr(callable, "__name__", py::type::handle_of(callable).attr("__name__"));
+  return py::str(name).cast<std::string>();
+}
+
+Operand Lowerer::call_library(const std::string& name, const py::object& callee,
+                              Arguments arguments) {
+  if (auto result = call_intrinsic(name, arguments)) return *result;
+  if (auto result = call_model(name, callee, arguments)) return *result;
+  if (name.starts_with('<')) throw Unsupported{"a call with the wrong arguments"};
+  if (name == "dataclasses.replace" && arguments.positional.size() == 1)
+    return replace_dataclass(std::move(arguments));
+  if (name == "builtins.print") return print(arguments);
+  if (name == "collections.defaultdict" && !arguments.positional.empty()) {
+    arguments.positional.front() = factory(arguments.positional.front());
+  }
+  return emit_call(Op::kCallLibrary, name, arguments);
+}
+
+Operand Lowerer::replace_dataclass(Arguments arguments) {
+  Operand object = arguments.positional.front();
+  if (object.form != Form::kRegister) object = Operand::in(reg(object));
+  arguments.positional.clear();
+  const auto typed = [&](const Operand& instance) {
+    if (kind_of_class(instance.object) != ClassKind::kDataclass)
+      throw Unsupported{"replace on what is no dataclass"};
+    return replace_fields(instance, arguments);
+  };
+  // Until the object's class is known, the result is taken to be like it.
+  return dispatch(object, "__dataclass_fields__", nullptr, typed, [&](const Operand& unknown) {
+    when(emit(Op::kCompare, {unknown, unknown}, "is"), [&] { out_->stop(""); });
+    return unknown;
+  });
+}
+
+// A group of groupby, or a pure generator expression over one.
+bool Lowerer::may_read_ahead(const Operand& generator) const {
+  const Activation& made = *generator.activation;
+  if (made.callable.is(Models::get().helper("each"))) return true;
+  const auto source = made.locals.find(".0");
+  return source != made.locals.end() && source->second.operand &&
+         is_generator(*source->second.operand) && may_read_ahead(*source->second.operand) &&
+         !source_.is_spread() && is_pure_function(*made.function);
+}
+
+// Whether groupby's source and key do not care when they run.
+bool Lowerer::may_group_ahead(const Arguments& arguments) const {
+  if (arguments.positional.empty()) return false;
+  const Operand& source = arguments.positional.front();
+  if (is_generator(source) && !may_read_ahead(source)) return false;
+  const Operand& key =
+      arguments.values.empty() ? arguments.positional.back() : arguments.values.front();
+  const Node* function = definition(key);
+  if (function == nullptr)
+    return &key == &source || key.form == Form::kConstant || key.form == Form::kLive;
+  return !source_.is_spread() && is_pure_function(*function);
+}
+
+// Whether the call makes an iterator that native code lacks, and which is used on the spot.
+bool Lowerer::is_better_inlined(const std::string& name) {
+  static const Names native = {"builtins.enumerate", "itertools.islice", "itertools.pairwise"};
+  const bool on_the_spot =
+      call_site_ != nullptr && (call_site_->role == "iter" || call_site_->role == "args");
+  if (assumptions_.iterators_are_real || !on_the_spot || native.contains(name)) return false;
+  return inlines_iterators_ = true;
+}
+
+void Lowerer::require_iterable(const Operand& value) {
+  if (value.form == Form::kRegister || value.form == Form::kConstant) {
+    emit(Op::kCallLibrary, {value}, "builtins.iter");
+  }
+}
+
+// The real function checks its arguments when it is called, and a generator when it is started.
+// False if that cannot be made up for.
+bool Lowerer::check_early(const Model& model, const Arguments& arguments) {
+  static const Names iterables = {"iterable", "iterables", "lefts", "rights", "data", "selectors"};
+  static const Names others = {"start", "step", "times", "first", "second"};
+  const Operand function = Operand::live(model.function);
+  const std::vector<std::string> names = signature_of(*definition(function)).names;
+  const std::vector<Operand> values = bind(function, arguments);
+  for (size_t i = 0; i < names.size(); ++i) {
+    const bool is_number = values[i].form == Form::kConstant &&
+                           PyLong_CheckExact(values[i].object.ptr()) &&
+                           values[i].object.attr("bit_length")().cast<int>() < 62;
+    if (others.contains(names[i]) && !is_number && model.only == Where::kBody) return false;
+  }
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (iterables.contains(names[i])) require_iterable(values[i]);
+  }
+  return true;
+}
+
+// A library function whose arguments are as many as a sequence has items.
+std::optional<Operand> Lowerer::call_with_star(const Operand& callee, const Node& call) {
+  static const std::map<std::string, const char*> helpers = {{"builtins.zip", "transposed"},
+                                                             {"itertools.chain", "flattened"},
+                                                             {"builtins.max", "greatest_argument"},
+                                                             {"builtins.min", "least_argument"}};
+  const Nodes given = call.list("args");
+  if (callee.form != Form::kLive || !call.list("keywords").empty() ||
+      std::ranges::count(given, Syntax::kStarred, &Node::kind) == 0) {
+    return std::nullopt;
+  }
+  const auto helper = helpers.find(library_name(callee.object).value_or(""));
+  const auto is_unknown = [&](const Node* argument) {
+    if (argument->kind != Syntax::kStarred) return false;
+    const Node& value = argument->at("value");
+    const Local* local =
+        value.kind == Syntax::kName ? find_local(value.word("id")).second : nullptr;
+    return local == nullptr || !local->operand || local->operand->form != Form::kTuple;
+  };
+  if (helper == helpers.end() || std::ranges::none_of(given, is_unknown)) return std::nullopt;
+  return call_helper(helper->second, {list_of(given)});
+}
+
+std::optional<Operand> Lowerer::call_model(const std::string& name, const py::object& callee,
+                                           Arguments arguments) {
+  static const Names take_functions = {"builtins.map", "builtins.filter"};
+  const std::vector<Operand>& given = arguments.positional;
+  const bool calls_ours =
+      name.starts_with("<sum") || (name == "builtins.sum" && !library_name(callee)) ||
+      name == "functools.reduce" || name == "itertools.groupby" ||
+      (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
+  if (name == "itertools.groupby" && !may_group_ahead(arguments)) return std::nullopt;
+  if (name == "builtins.zip" && given.size() == 2 && arguments.names.empty() &&
+      is_generator(given[0]) != is_generator(given[1])) {
+    if (call_site_ == nullptr || !is_started_at_once(*call_site_)) {
+      require_iterable(given[is_generator(given[0]) ? 1 : 0]);
+    }
+    return call_helper(is_generator(given[0]) ? "zip_generator_first" : "zip_generator_second",
+                       given);
+  }
+  const Model* model = Models::get().find(name, given.size(), arguments.names, Where::kBody);
+  if (model == nullptr || (model->errors_differ && out_->try_depth() > 0)) return std::nullopt;
+  if (!calls_ours && std::ranges::none_of(given, is_generator) &&
+      !(model->lazy && is_better_inlined(name))) {
+    return std::nullopt;
+  }
+  const bool may_wait = model->lazy && (call_site_ == nullptr || !is_started_at_once(*call_site_));
+  if (may_wait && !check_early(*model, arguments)) return std::nullopt;
+  if (model->takes_function) arguments.prepend(Operand::live(callee));
+  return call_function(Operand::live(model->function), std::move(arguments));
+}
+
+std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
+                                               const Arguments& arguments) {
+  const std::vector<Operand>& given = arguments.positional;
+  if (!arguments.names.empty() || given.empty()) return std::nullopt;
+  const Operand& first = given.front();
+  if (const auto operation = operator_of(name); operation && given.size() == 2) {
+    return emit(operation->first, given, operation->second);
+  }
+  if (name == "builtins.isinstance" && given.size() == 2) {
+    const auto classes = known_classes(given[1]);
+    if (classes && first.form == Form::kConstant) {
+      return Operand::constant(py::bool_(py::isinstance(first.object, *classes)));
+    }
+    return emit(Op::kCallLibrary, {first, class_test(given[1])}, name);
+  }
+  if (name == "builtins.len" && given.size() == 1 && first.form == Form::kTuple) {
+    return Operand::constant(py::int_(first.items.size()));
+  }
+  if (name == "builtins.len" && given.size() == 1 && first.form == Form::kContainer) {
+    return Operand::constant(py::int_(py::len(first.object)));
+  }
+  if (name == "operator.attrgetter" && std::ranges::all_of(given, is_constant_text)) {
+    py::list names;
+    for (const Operand& each : given) {
+      names.append(each.object);
+    }
+    return Operand::live(library_object(name.c_str())(*names));
+  }
+  if (name == "builtins.iter" && given.size() == 1 && is_generator(first)) return first;
+  if (name == "operator.index" && first.form == Form::kConstant &&
+      PyLong_CheckExact(first.object.ptr())) {
+    return first;
+  }
+  const bool getting = name == "builtins.getattr" && (given.size() == 2 || given.size() == 3);
+  if (!getting && !(name == "builtins.hasattr" && given.size() == 2)) return std::nullopt;
+  const auto field = settled_value(given[1]);
+  if (!field || !PyUnicode_Check(field->ptr())) return std::nullopt;
+  const auto attribute_name = field->cast<std::string>();
+  if (getting && given.size() == 2) return attribute(first, attribute_name, call_site_);
+  if (first.form != Form::kRecord || attribute_name.starts_with('_')) return std::nullopt;
+  const bool present = program_.schema.find(attribute_name).has_value();
+  if (!getting) return Operand::constant(py::bool_(present));
+  return present ? attribute(first, attribute_name, nullptr) : given[2];
+}
+
+// Without its cache a function gives the same results if it is pure, and if no two arguments are
+// equal as keys but differ, as 1 and 1.0 do. CPython keys a lone int apart from those.
+Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
+  const Operand function = Operand::live(callee.attr("__wrapped__"));
+  const Node* node = definition(function);
+  if (node == nullptr || source_.is_spread() || !is_pure_function(*node)) {
+    throw Unsupported{"the cached function " + name_for_people(callee) +
+                      ", which is not plainly pure"};
+  }
+  const auto is_a = [&](const Operand& value, const char* type) {
+    return emit(Op::kCallLibrary, {value, Operand::live(library_object(type))},
+                "builtins.isinstance");
+  };
+  const auto stop = [&] { out_->stop(""); };
+  const bool lone = arguments.positional.size() == 1 && arguments.names.empty();
+  for (const auto* values : {&arguments.positional, &arguments.values}) {
+    for (const Operand& value : *values) {
+      when(is_a(value, "builtins.str"), {}, [&] {
+        const auto require_none = [&] { when(compare("is", value, Operand::none()), {}, stop); };
+        if (!lone) return require_none();
+        when(is_a(value, "builtins.bool"), stop);
+        when(is_a(value, "builtins.int"), {}, require_none);
+      });
+    }
+  }
+  Operand result = call(function, std::move(arguments));
+  const std::function<void(const Operand&)> require_fixed = [&](const Operand& part) {
+    if (part.form == Form::kTuple) return void(std::ranges::for_each(part.items, require_fixed));
+    call_helper("require_fixed", {part});
+  };
+  require_fixed(result);
+  return result;
+}
+
+// The text is appended to a list, which the driver writes out after the pass.
+Operand Lowerer::print(const Arguments& arguments) {
+  if (library_name(py::type::handle_of(PySys_GetObject("stdout"))) != "io.StringIO") {
+    throw Unsupported{"print, now that sys.stdout is another object"};
+  }
+  // It might run in the middle of another print, whose text is appended whole.
+  if (function_ != program_.body) throw Unsupported{"print in a function that is used as a value"};
+  std::map<std::string, Operand> options = {{"sep", Operand::constant(py::str(" "))},
+                                            {"end", Operand::constant(py::str("\n"))}};
+  for (size_t i = 0; i < arguments.names.size(); ++i) {
+    const Operand& value = arguments.values[i];
+    if (arguments.names[i] == "flush") continue;
+    if (!options.contains(arguments.names[i]) || value.form != Form::kConstant ||
+        !PyUnicode_Check(value.object.ptr())) {
+      throw Unsupported{"print with this " + arguments.names[i]};
+    }
+    options[arguments.names[i]] = value;
+  }
+  std::vector<Operand> parts;
+  for (const Operand& value : arguments.positional) {
+    if (!parts.empty()) parts.push_back(options["sep"]);
+    parts.push_back(emit(Op::kFormat, {value, Operand::constant(py::str())}, "s"));
+  }
+  parts.push_back(options["end"]);
+  first_printing_level_ = std::min(first_printing_level_, level_);
+  if (!result_.printed) result_.printed = py::list();
+  emit(Op::kCallMethod,
+       {read_object(result_.printed, "what is printed"), emit(Op::kConcatenate, parts)}, "append");
+  return Operand::none();
+}
+
+// Calls of what functools.partial, operator.attrgetter and operator.itemgetter return.
+Operand Lowerer::call_adapter(const py::object& callee, Arguments arguments) {
+  const std::string type = library_name(py::type::handle_of(callee)).value_or("");
+  if (type == "functools._lru_cache_wrapper") return call_cached(callee, std::move(arguments));
+  if (type == "functools.partial") {
+    std::vector<Operand> positional;
+    for (py::handle value : callee.attr("args")) {
+      positional.push_back(read_object(py::reinterpret_borrow<py::object>(value), "argument"));
+    }
+    arguments.positional.insert(arguments.positional.begin(), positional.begin(), positional.end());
+    for (auto [key, value] : py::dict(callee.attr("keywords"))) {
+      const auto name = key.cast<std::string>();
+      if (std::ranges::count(arguments.names, name) > 0) continue;
+      arguments.names.push_back(name);
+      arguments.values.push_back(read_object(py::reinterpret_borrow<py::object>(value), name));
+    }
+    return call(read_object(callee.attr("func"), "function"), std::move(arguments));
+  }
+  const bool by_name = type == "operator.attrgetter";
+  if ((!by_name && type != "operator.itemgetter") || arguments.positional.size() != 1 ||
+      !arguments.names.empty()) {
+    throw Unsupported{"a call of " + name_for_people(callee)};
+  }
+  std::vector<Operand> parts;
+  for (py::handle key : keys_of_getter(callee)) {
+    Operand part = arguments.positional.front();
+    if (!is_literal(key)) throw Unsupported{"this itemgetter"};
+    if (!by_name)
+      part = subscript(part, Operand::constant(py::reinterpret_borrow<py::object>(key)));
+    for (py::handle name : by_name ? key.attr("split")(".") : py::object(py::tuple())) {
+      part = attribute(part, name.cast<std::string>(), nullptr);
+    }
+    parts.push_back(std::move(part));
+  }
+  return parts.size() == 1 ? parts.front() : Operand::tuple(std::move(parts));
+}
+
+// The job's classes may be values where they are only compared with, or raised.
+Operand Lowerer::class_test(const Operand& classes) {
+  if (classes.form == Form::kLive && is_job_class(classes.object)) {
+    return Operand::in(out_->constant(plain_value(classes.object)));
+  }
+  if (classes.form != Form::kTuple) return Operand::in(reg(classes));
+  std::vector<Operand> items;
+  for (const Operand& item : classes.items) {
+    items.push_back(class_test(item));
+  }
+  return emit(Op::kMakeTuple, items);
+}
+
+}  // namespace chunkwise

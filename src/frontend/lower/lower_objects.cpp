@@ -1,0 +1,386 @@
+// Attributes, and the job's classes: their methods, properties and constructors.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "frontend/classes.h"
+#include "frontend/hooks/models.h"
+#include "frontend/lower/lowerer.h"
+#include "frontend/source/scopes.h"
+#include "frontend/uses/liveness.h"
+
+namespace chunkwise {
+namespace {
+
+bool is_special(std::string_view name) {
+  return name.starts_with("__") && name.ends_with("__");
+}
+
+bool is_property(py::handle member) {
+  return Py_IS_TYPE(member.ptr(), &PyProperty_Type);
+}
+
+bool has_own(py::handle instance, const std::string& name) {
+  if (py::getattr(instance, "__dict__", py::dict()).contains(name)) return true;
+  const auto member = find_member(py::type::handle_of(instance), name);
+  return member && Py_IS_TYPE(member->value.ptr(), &PyMemberDescr_Type) &&
+         py::hasattr(instance, name.c_str());
+}
+
+bool has_dict(py::handle type) {
+  return reinterpret_cast<PyTypeObject*>(type.ptr())->tp_dictoffset != 0;
+}
+
+bool is_frozen(py::handle type) {
+  return kind_of_class(type) == ClassKind::kDataclass && outline_of(type).frozen;
+}
+
+// The attributes that a statement such as `self.a, self.b = x, y` or `self.a = self.b = x` sets,
+// each with its value. Empty if it does anything else, or a value uses `self`.
+std::vector<std::pair<std::string, const Node*>> initialised_attributes(const Node& statement,
+                                                                        const std::string& self) {
+  const bool annotated = statement.kind == Syntax::kAnnAssign;
+  const Node* value = statement.child("value");
+  if ((!annotated && statement.kind != Syntax::kAssign) || value == nullptr ||
+      mentions(*value, self))
+    return {};
+  Nodes targets = statement.list(annotated ? "target" : "targets");
+  const Nodes parts = value->list("elts");
+  const bool pairwise = targets.size() == 1 && targets.front()->kind == Syntax::kTuple &&
+                        value->kind == Syntax::kTuple &&
+                        parts.size() == targets.front()->list("elts").size() &&
+                        std::ranges::count(parts, Syntax::kStarred, &Node::kind) == 0;
+  if (pairwise) targets = targets.front()->list("elts");
+  std::vector<std::pair<std::string, const Node*>> attributes;
+  for (const Node* target : targets) {
+    if (target->kind != Syntax::kAttribute || !target->at("value").is_name(self)) return {};
+    attributes.emplace_back(target->word("attr"), pairwise ? parts[attributes.size()] : value);
+  }
+  return attributes;
+}
+
+bool is_docstring(const Node& statement) {
+  return statement.kind == Syntax::kExpr && statement.at("value").kind == Syntax::kConstant;
+}
+
+}  // namespace
+
+Operand Lowerer::attribute(const Operand& object, const std::string& name, const Node* site) {
+  if (object.form == Form::kRecord) {
+    const auto column = program_.schema.find(name);
+    if (column) return Operand::in(out_->value({.op = Op::kField, .index = *column}));
+    if (out_->try_depth() == 0) throw Unsupported{"a read of " + name + ", which is not a column"};
+  }
+  if (object.form == Form::kLive) return live_attribute(object.object, name);
+  if (object.form == Form::kInstance) return instance_attribute(object, name);
+  const auto plain = [&](const Operand& value) { return emit(Op::kGetAttribute, {value}, name); };
+  const auto typed = [&](const Operand& value) {
+    const auto member = find_member(value.object, name);
+    if (name == "__class__") return Operand::live(value.object);
+    if (!member || !is_job_class(member->owner) || !needs_class(*member)) return plain(value);
+    if (!is_property(member->value) && source_.assigns_attribute(value.object, name)) {
+      throw Unsupported{name + ", which both a class and its instances may have"};
+    }
+    return bind_member(*member, name, value, value.object);
+  };
+  return dispatch(object, name, site, typed, plain);
+}
+
+Operand Lowerer::live_attribute(const py::object& object, const std::string& name) {
+  if (is_job_class(object)) {
+    const auto member = find_member(object, name);
+    if (kind_of_class(object) == ClassKind::kEnum && object.attr("__members__").contains(name)) {
+      return Operand::in(out_->constant(plain_value(object[name.c_str()])), object);
+    }
+    if (!member || !is_job_class(member->owner) || is_property(member->value)) {
+      throw Unsupported{fmt::format("{}.{}", name_for_people(object), name)};
+    }
+    if (PyFunction_Check(member->value.ptr())) return Operand::live(member->value);
+    return bind_member(*member, name, Operand::none(), object);
+  }
+  const bool library = library_name(object).has_value();
+  if (PyModule_Check(object.ptr()) && !library) {
+    const Place place = Place::in_dict(object.attr("__dict__"), name);
+    if (place.get()) return read_place(place, name);
+  }
+  py::object value = library ? py::getattr(object, name.c_str(), py::handle()) : py::object();
+  if (!value) throw Unsupported{fmt::format("{}.{}", name_for_people(object), name)};
+  if (is_literal(value)) return Operand::constant(std::move(value));
+  if (PyCallable_Check(value.ptr()) != 0 || PyModule_Check(value.ptr()))
+    return Operand::live(value);
+  return read_object(value, name);
+}
+
+Operand Lowerer::instance_attribute(const Operand& object, const std::string& name) {
+  const py::object type = py::type::of(object.object);
+  if (name == "__class__") return Operand::live(type);
+  const auto member = find_member(type, name);
+  if (!(member && is_property(member->value)) && has_own(object.object, name)) {
+    return read_place(Place::attribute(object.object, name), object.names.front() + "." + name);
+  }
+  if (member && is_job_class(member->owner) &&
+      !Py_IS_TYPE(member->value.ptr(), &PyMemberDescr_Type)) {
+    return bind_member(*member, name, object, type);
+  }
+  return emit(Op::kGetAttribute, {object}, name);
+}
+
+// What `member` of class `type` is when it is looked up on `self`.
+Operand Lowerer::bind_member(const Member& member, const std::string& name, const Operand& self,
+                             const py::object& type) {
+  const py::object& value = member.value;
+  const auto bound = [](const Operand& first, py::object function) {
+    return Operand{.form = Form::kBound, .items = {first, Operand::live(std::move(function))}};
+  };
+  if (PyFunction_Check(value.ptr())) return bound(self, value);
+  if (Py_IS_TYPE(value.ptr(), &PyStaticMethod_Type)) return Operand::live(value.attr("__func__"));
+  if (Py_IS_TYPE(value.ptr(), &PyClassMethod_Type)) {
+    return bound(Operand::live(type), value.attr("__func__"));
+  }
+  if (is_property(value)) {
+    const Scoped site(call_site_, definition(Operand::live(value.attr("fget"))));
+    return call(bound(self, value.attr("fget")), {});
+  }
+  if (Py_TYPE(value.ptr())->tp_descr_get != nullptr) throw Unsupported{"the descriptor " + name};
+  return read_place(Place::attribute(member.owner, name),
+                    name_for_people(member.owner) + "." + name);
+}
+
+void Lowerer::set_attribute(const Operand& object, const std::string& name, const Operand& value,
+                            const Node* site) {
+  if (object.form == Form::kLive) throw Unsupported{"an assignment to a class or module"};
+  const auto plain = [&](const Operand& target) {
+    out_->effect({.op = Op::kSetAttribute, .arguments = regs({target, value}), .name = name});
+    return Operand::none();
+  };
+  const auto typed = [&](const Operand& target) {
+    const bool exploded = target.form == Form::kInstance;
+    const py::object type = exploded ? py::type::of(target.object) : target.object;
+    const auto member = find_member(type, name);
+    if (member && is_property(member->value) && !member->value.attr("fset").is_none()) {
+      return call(Operand::live(member->value.attr("fset")), {{target, value}});
+    }
+
+    if (is_frozen(type) || (member ? is_behaviour(member->value) : !has_dict(type))) {
+      throw Unsupported{"an assignment to " + name};
+    }
+    if (!exploded || !has_own(target.object, name)) return plain(target);
+    write_place(Place::attribute(target.object, name), target.names.front() + "." + name, value);
+    return Operand::none();
+  };
+  object.form == Form::kInstance ? typed(object) : dispatch(object, name, site, typed, plain);
+}
+
+// Calls `typed` for each of the job's classes that the receiver may be of and whose `member`
+// matters, and `otherwise` for anything else.
+Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, const Node* site,
+                          const Typed& typed, const Typed& otherwise) {
+  if (receiver.form != Form::kRegister) return otherwise(receiver);
+  if (receiver.object) return typed(receiver);
+  CallPath path = here_->path;
+  path.insert(path.end(),
+              {site != nullptr ? site : call_site_, &*assumptions_.members.insert(member).first});
+  sites_.push_back({path, function_, receiver.reg, member});
+  const auto found = assumptions_.receivers.find(path);
+  if (found == assumptions_.receivers.end()) return otherwise(receiver);
+
+  const auto& [types, rest] = found->second;
+  if (rest.none && !rest.other) {
+    when(compare("is", receiver, Operand::none()), [&] { out_->stop(""); });
+  }
+  const std::function<Operand(size_t)> from = [&](size_t i) {
+    if (i == types.size()) return otherwise(receiver);
+    const auto as_this = [&] { return typed(Operand::in(receiver.reg, types[i])); };
+    if (i + 1 == types.size() && !rest.other) return as_this();
+    const Operand type = emit(Op::kCallLibrary, {receiver}, "builtins.type");
+    return choose(compare("is", type, class_test(Operand::live(types[i]))), as_this,
+                  [&] { return from(i + 1); });
+  };
+  return from(0);
+}
+
+Operand Lowerer::super_member(const std::string& name) {
+  const py::object& method = here_->callable;
+  const Signature signature = signature_of(*here_->function);
+  if (!method || signature.positional == 0) throw Unsupported{"super() here"};
+  const py::object cells = method.attr("__code__").attr("co_freevars");
+  if (!cells.contains("__class__")) throw Unsupported{"super() here"};
+  const py::object owner =
+      method.attr("__closure__")[cells.attr("index")("__class__")].attr("cell_contents");
+  const Operand self = read_name(signature.names.front());
+  const py::object type = self.form == Form::kInstance ? py::type::of(self.object) : self.object;
+  const auto member =
+      self.form != Form::kLive && type ? find_member(type, name, owner) : std::nullopt;
+  if (member && member->owner.ptr() == reinterpret_cast<PyObject*>(&PyBaseObject_Type) &&
+      name == "__init__") {
+    return Operand::live(Models::get().helper("do_nothing"));
+  }
+  if (!member || !is_job_class(member->owner)) throw Unsupported{"super()." + name};
+  return bind_member(*member, name, self, type);
+}
+
+Operand Lowerer::construct(const py::object& type, Arguments arguments) {
+  const ClassKind kind = kind_of_class(type);
+  const Operand initialiser = Operand::live(find_member(type, "__init__")->value);
+  const Node* node = definition(initialiser);
+  if (kind == ClassKind::kEnum || (kind == ClassKind::kException && node == nullptr)) {
+    if (!arguments.names.empty()) throw Unsupported{"keywords for " + name_for_people(type)};
+    arguments.prepend(class_test(Operand::live(type)));
+    return Operand::in(emit(Op::kCall, arguments.positional).reg, type);
+  }
+  if (kind == ClassKind::kException) throw Unsupported{"an exception class with its own __init__"};
+  if (node == nullptr) return construct_from_fields(type, std::move(arguments));
+
+  // The assignments that open most constructors become part of making the object.
+  arguments.prepend(Operand::none());
+  const std::string self = signature_of(*node).names.at(0);
+  Activation& callee = activate(initialiser, bind(initialiser, std::move(arguments)), 1);
+  if (std::ranges::count(inlining_, node, &Activation::function) > 0) {
+    throw Unsupported{"a recursive constructor"};
+  }
+  Nodes body = node->list("body");
+  std::vector<std::string> names;
+  std::vector<Operand> values;
+  for (; !body.empty() && !is_frozen(type); body = body.subspan(1)) {
+    if (is_docstring(*body.front())) continue;
+    const auto attributes = initialised_attributes(*body.front(), self);
+    const auto is_new_data = [&](const auto& attribute) {
+      const auto member = find_member(type, attribute.first);
+      return std::ranges::count(names, attribute.first) == 0 &&
+             (member ? !is_behaviour(member->value) : has_dict(type));
+    };
+    if (attributes.empty() || !std::ranges::all_of(attributes, is_new_data)) break;
+    const Scoped current(here_, &callee);
+    const Scoped line(line_, line_of(*body.front()));
+    std::vector<const Activation*> stack = inlining_;
+    stack.push_back(&callee);
+    const Scoped callers(inlining_, std::move(stack));
+    const Node* previous = nullptr;
+    for (const auto& [name, value] : attributes) {
+      names.push_back(name);
+      values.push_back(value == std::exchange(previous, value) ? values.back()
+                                                               : expression(*value));
+    }
+  }
+  Operand object = make_object(type, std::move(names), values);
+  assign_local(callee, self, object);
+  if (!body.empty()) inline_body(callee, body);
+  return object;
+}
+
+// For the constructors that dataclass and namedtuple generate, and for having none.
+Operand Lowerer::construct_from_fields(const py::object& type, Arguments arguments) {
+  const std::vector<FieldOfClass> fields = fields_of(type);
+  const auto wrong = [&] { return Unsupported{"these arguments for " + name_for_people(type)}; };
+  std::vector<std::string> names;
+  std::vector<Operand> values;
+  size_t positions = 0;
+  size_t keywords = 0;
+  for (const FieldOfClass& field : fields) {
+    const auto named = std::ranges::find(arguments.names, field.name);
+    if (field.by_position && positions < arguments.positional.size()) {
+      values.push_back(arguments.positional[positions++]);
+    } else if (field.by_name && named != arguments.names.end()) {
+      values.push_back(arguments.values[named - arguments.names.begin()]);
+      ++keywords;
+    } else if (field.factory) {
+      values.push_back(call(Operand::live(field.factory), {}));
+    } else if (field.value && (field.by_name || !has_dict(type))) {
+      values.push_back(is_literal(field.value) ? Operand::constant(field.value)
+                                               : read_object(field.value, field.name));
+    } else if (field.by_name) {
+      throw wrong();
+    } else {
+      continue;
+    }
+    names.push_back(field.name);
+  }
+  if (positions != arguments.positional.size() || keywords != arguments.names.size()) throw wrong();
+  Operand object = make_object(type, std::move(names), values);
+  if (kind_of_class(type) == ClassKind::kDataclass && find_member(type, "__post_init__")) {
+    call(attribute(object, "__post_init__", nullptr), {});
+  }
+  return object;
+}
+
+// A named tuple's _replace, and dataclasses.replace.
+Operand Lowerer::replace_fields(const Operand& object, Arguments changes) {
+  if (!changes.positional.empty()) throw Unsupported{"_replace with positional arguments"};
+  for (const FieldOfClass& field : fields_of(object.object)) {
+    if (!field.by_name || std::ranges::count(changes.names, field.name) > 0) continue;
+    changes.names.push_back(field.name);
+    changes.values.push_back(attribute(object, field.name, nullptr));
+  }
+  return construct(object.object, std::move(changes));
+}
+
+Operand Lowerer::make_object(const py::object& type, std::vector<std::string> names,
+                             const std::vector<Operand>& values) {
+  if (py::getattr(type, "__abstractmethods__", py::tuple()).attr("__len__")().cast<int>() > 0) {
+    throw Unsupported{"an abstract class"};
+  }
+  plain_value(type);
+  return Operand::in(out_->value({.op = Op::kMakeObject,
+                                  .arguments = regs(values),
+                                  .index = class_index(type),
+                                  .keywords = std::move(names)}),
+                     type);
+}
+
+uint32_t Lowerer::class_index(py::handle type) {
+  std::vector<py::object>& known = result_.definitions.classes;
+  const auto position = [&] {
+    const auto found =
+        std::ranges::find_if(known, [&](const py::object& each) { return each.is(type); });
+    return static_cast<uint32_t>(found - known.begin());
+  };
+  if (position() < known.size()) return position();
+  if (!is_job_class(type)) throw NotPlainData("a " + name_for_people(type));
+  if (const std::string why = why_not_plain(type, source_); !why.empty()) throw NotPlainData(why);
+  Class outline = outline_of(type);
+  for (py::handle base : type.attr("__bases__")) {
+    if (is_job_class(base)) {
+      outline.bases.push_back(Value::integer(class_index(base)));
+    } else if (outline.kind == ClassKind::kEnum || outline.kind == ClassKind::kException) {
+      outline.bases.push_back(Value::library(*library_name(base)));
+    }
+  }
+  if (position() < known.size()) return position();
+  known.push_back(py::reinterpret_borrow<py::object>(type));
+  program_.classes.push_back(std::move(outline));
+  const uint32_t index = position();
+  add_members(index);
+  return index;
+}
+
+// Other methods are inlined where they are called, but these run unseen, behind operators.
+void Lowerer::add_members(uint32_t index) {
+  const py::object type = result_.definitions.classes[index];
+  if (kind_of_class(type) == ClassKind::kEnum) {
+    for (auto [name, member] : py::dict(type.attr("__members__"))) {
+      program_.classes[index].constants[name.cast<std::string>()] =
+          to_value(member.attr("value"), result_.definitions);
+    }
+  }
+  for (py::handle key : py::module_::import("builtins").attr("dir")(type)) {
+    const auto name = key.cast<std::string>();
+    const auto member = find_member(type, name);
+    if (!member || !is_job_class(member->owner)) continue;
+    if (!is_special(name)) {
+      if (is_literal(member->value) && !name.starts_with("_field")) {
+        program_.classes[index].constants[name] = to_value(member->value, result_.definitions);
+      }
+    } else if (definition(Operand::live(member->value)) != nullptr && name != "__init__" &&
+               name != "__post_init__") {
+      try {
+        const FunctionIndex function = function_of(member->value, type);
+        program_.classes[index].methods[name] = function;
+      } catch (const Unsupported& unsupported) {
+        unusable_ = fmt::format("pieces cannot run {}.{}: {}", name_for_people(type), name,
+                                unsupported.what);
+      }
+    }
+  }
+}
+
+}  // namespace chunkwise

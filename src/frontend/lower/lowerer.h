@@ -1,0 +1,282 @@
+// One attempt at lowering a nest; internal to the front end. Its methods are spread over the
+// lower_*.cpp files, by the headings below.
+//
+// An attempt is optimistic. When it finds that an assumption was wrong it corrects the Assumptions,
+// and its work is thrown away for another attempt.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "frontend/classes.h"
+#include "frontend/hooks/models.h"
+#include "frontend/lower/lower.h"
+#include "frontend/lower/operand.h"
+#include "frontend/lower/receivers.h"
+
+namespace chunkwise {
+
+struct Assumptions {
+  std::set<Place> assigned;   // By the loop. Any other place is taken to keep its value.
+  std::set<PyObject*> whole;  // Instances that are not used through their attributes alone.
+  // The classes of the objects on which methods and properties are looked up.
+  std::map<CallPath, std::pair<std::vector<py::object>, Receivers>> receivers;
+  bool groups_are_iterators = false;  // Some group of groupby is not just looped over once.
+  bool iterators_are_real = false;    // Likewise some other iterator of the library's.
+  Names members;                      // The names in those paths.
+};
+
+class Lowerer {
+ public:
+  Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
+          const std::optional<EntrySource>& entries, Assumptions& assumptions);
+
+  // None if another attempt is needed. Throws Unsupported.
+  std::optional<LiveLoop> run();
+
+ private:
+  using Body = Emitter::Body;
+  using Captures = std::vector<std::pair<std::string, Operand>>;
+  using Typed = std::function<Operand(const Operand&)>;
+
+  struct VariableOrigin {
+    const Activation* frame = nullptr;  // Set if it is a local of a frame of the nest.
+
+    // The levels of the nest whose code uses it.
+    size_t innermost = SIZE_MAX;
+    size_t outermost = 0;
+  };
+
+  struct Site {
+    CallPath path;
+    FunctionIndex function = 0;
+    Register receiver = kNoRegister;
+    std::string member;
+  };
+
+  // lower.cpp: the nest.
+  void lower_turn(size_t level, const Operand& item);
+  void lower_body();
+  SourceLine line_of(const Node& node);
+  void check_assumptions();
+  void check_receivers();
+  bool may_be_out_of_step(size_t last_inner) const;
+
+  // lower_entries.cpp
+  void lower_entry();
+  void use_own_entry();
+
+  // lower_facts.cpp: the variables' values and uses.
+  void describe_variables();
+  void describe_value(VariableIndex index);
+  void describe_stand_in(VariableIndex index, py::object object);
+  Value with_factories(const Value& value);
+
+  void describe_uses(VariableIndex index, ClassFlow& flow);
+  Leaders find_leaders(VariableIndex index);
+  void describe_model_lists();
+  std::string library_callee(const Activation& frame, const Node& callee);
+
+  // lower_names.cpp
+  Operand read_name(const std::string& name);
+  void write_name(const std::string& name, const Operand& value);
+  void delete_name(const std::string& name);
+  std::pair<Activation*, Local*> find_local(const std::string& name);
+  Local& local_of(Activation& activation, const std::string& name);
+  void declare_locals(Activation& activation);
+  void assign_local(Activation& activation, const std::string& name, const Operand& value);
+  Place outer_place(const Activation& activation, const std::string& name);
+  Operand read_place(const Place& place, const std::string& name,
+                     const Activation* frame = nullptr);
+  void write_place(const Place& place, const std::string& name, const Operand& value,
+                   const Activation* frame = nullptr);
+  VariableIndex variable(const Place& place, const std::string& name, const Activation* frame);
+  Operand read_object(const py::object& object, const std::string& name);
+  std::optional<py::object> settled_value(const Operand& operand);
+  Register reg(const Operand& operand);
+  std::vector<Register> regs(const std::vector<Operand>& operands);
+  Value plain_value(py::handle object);
+
+  // lower_statements.cpp
+  void statements(Nodes block);
+  void statement(const Node& node);
+  void assign(const Node& target, const Operand& value);
+  std::vector<Operand> unpack(const Operand& value, Nodes targets);
+  std::vector<Operand> unpack(const Operand& value, uint32_t count);
+  void augmented_assignment(const Node& node);
+  void delete_target(const Node& target);
+  void import_names(const Node& node);
+  void if_statement(const Node& node);
+  void when(const Operand& test, const Body& then, const Body& otherwise = {});
+  void while_statement(const Node& node);
+  void for_statement(const Node& node);
+  void loop_body(const Node& node, Activation::Loop exits);
+
+  void raise(const Node* detail, const std::function<Register()>& exception);
+
+  // lower_try.cpp
+  bool in_try(const Node& statement) const;
+  void try_statement(const Node& node);
+  void try_except(const Node& node);
+  void with_statement(const Node& node);
+  void handle(Nodes handlers, Register error);
+  std::vector<Register> exception_classes(const Node& handler);
+  std::vector<Register> exception_classes(const std::vector<Operand>& types);
+
+  // lower_tables.cpp: small containers of functions or instances, such as a list of rules.
+  Operand keywords_in(const Node& node);
+  bool names_columns(py::handle container) const;
+  bool is_table_of_code(py::handle object, int depth = 0) const;
+  std::optional<std::vector<Operand>> unrolled(const Operand& iterable);
+  std::optional<Operand> known_item(const Operand& container, const Operand& index);
+  std::optional<Operand> known_view(const Operand& container, const Node& call);
+
+  // lower_shortlist.cpp
+  std::optional<Operand> append_to_shortlist(const Node& call);
+
+  // lower_settings.cpp
+  void read_settings_directly();
+
+  // lower_match.cpp
+  void match_statement(const Node& node);
+  void pattern(const Node& node, const Operand& subject, const Jump& mismatch, Captures& captures);
+  void sequence_pattern(const Node& node, const Operand& subject, const Jump& mismatch,
+                        Captures& captures);
+  void class_pattern(const Node& node, const Operand& subject, const Jump& mismatch,
+                     Captures& captures);
+  void alternatives(const Node& node, const Operand& subject, const Jump& mismatch);
+  void require(const Operand& test, const Jump& mismatch);
+
+  // lower_expressions.cpp
+  Operand expression(const Node& node);
+  Operand condition(const Node& node);
+  Operand choose(const Operand& test, const std::function<Operand()>& then,
+                 const std::function<Operand()>& otherwise);
+  Operand short_circuit(Nodes values, bool conjunction, bool as_condition);
+  Operand unary(const Node& node);
+  Operand comparisons(const Node& node, const Operand& left, size_t first);
+  Operand compare(const std::string& relation, const Operand& left, const Operand& right);
+  Operand subscript(const Operand& container, const Operand& index);
+  Operand sequence(const Node& node);
+  Operand starred_sequence(const Node& node);
+  Operand list_of(Nodes parts);
+  Operand dictionary(const Node& node);
+  Operand formatted(const Node& node);
+  Operand comprehension(const Node& node);
+  Operand closure(const Node& node);
+  static const std::string& symbol_of(const std::string& operation);
+  Operand emit(Op op, const std::vector<Operand>& arguments, std::string name = {});
+
+  // lower_calls.cpp
+  Operand call_expression(const Node& node);
+  Arguments arguments_of(const Node& call, const Operand* callee);
+  Operand call(const Operand& callee, Arguments arguments);
+  Operand call_live(const py::object& callee, Arguments arguments);
+  Operand call_method(const Node& call, const Operand& receiver, Arguments arguments);
+  Operand call_builtin_method(const Operand& receiver, const std::string& name,
+                              Arguments arguments);
+  Operand emit_call(Op op, const std::string& name, const Arguments& arguments);
+  Operand call_helper(const char* model, std::vector<Operand> arguments);
+  Operand call_function(const Operand& function, Arguments arguments);
+  Activation& activate(const Operand& function, const std::vector<Operand>& values, size_t first);
+  std::vector<Operand> bind(const Operand& function, Arguments arguments);
+  Operand default_of(const Operand& function, const std::string& parameter);
+  Operand inline_body(Activation& callee, Nodes body);
+  void reconsider(const Operand& generator);
+  void run_generator(const Operand& generator, std::function<void(const Operand&)> consume);
+
+  const Node* definition(const Operand& function) const;
+
+  // lower_library.cpp
+  Operand call_library(const std::string& name, const py::object& callee, Arguments arguments);
+  std::optional<Operand> call_model(const std::string& name, const py::object& callee,
+                                    Arguments arguments);
+  void require_iterable(const Operand& value);
+  bool check_early(const Model& model, const Arguments& arguments);
+  bool is_better_inlined(const std::string& name);
+  std::optional<Operand> call_with_star(const Operand& callee, const Node& call);
+  std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
+  Operand call_cached(const py::object& callee, Arguments arguments);
+  Operand replace_dataclass(Arguments arguments);
+  bool may_read_ahead(const Operand& generator) const;
+  bool may_group_ahead(const Arguments& arguments) const;
+  Operand print(const Arguments& arguments);
+  Operand call_adapter(const py::object& callee, Arguments arguments);
+  static std::string name_for_people(py::handle callable);
+  Operand class_test(const Operand& classes);
+
+  // lower_functions.cpp: functions that are values, or recursive.
+  FunctionIndex reserve_function(const py::object& live);
+  void define_function(FunctionIndex index, const std::string& name, uint32_t captures,
+                       uint32_t parameters,
+                       const std::function<Operand(std::vector<Operand>)>& body);
+  FunctionIndex function_of(const py::object& callable, const py::object& self_type = {});
+  FunctionIndex function_value(const py::object& callable);
+  Register make_closure(const Operand& closure, bool used_at_once);
+  Operand key_function(const Node& node);
+  Register sort_key(const Operand& key);
+  Operand factory(const Operand& callable);
+
+  // lower_objects.cpp
+  Operand attribute(const Operand& object, const std::string& name, const Node* site);
+  Operand live_attribute(const py::object& object, const std::string& name);
+  Operand instance_attribute(const Operand& object, const std::string& name);
+  Operand bind_member(const Member& member, const std::string& name, const Operand& self,
+                      const py::object& type);
+  void set_attribute(const Operand& object, const std::string& name, const Operand& value,
+                     const Node* site);
+  Operand dispatch(const Operand& receiver, const std::string& member, const Node* site,
+                   const Typed& typed, const Typed& otherwise);
+  Operand super_member(const std::string& name);
+  Operand construct(const py::object& type, Arguments arguments);
+  Operand construct_from_fields(const py::object& type, Arguments arguments);
+  Operand replace_fields(const Operand& object, Arguments changes);
+  Operand make_object(const py::object& type, std::vector<std::string> names,
+                      const std::vector<Operand>& values);
+  uint32_t class_index(py::handle type);
+  void add_members(uint32_t index);
+
+  const Nest& nest_;
+  const JobSource& source_;
+  const std::optional<EntrySource>& entries_;
+  Assumptions& assumptions_;
+  bool outdated_ = false;
+
+  LiveLoop result_;
+  Program& program_ = result_.lowered.program;
+  std::vector<VariableOrigin> origins_;  // By variable.
+  std::vector<std::vector<const void*>>
+      mutables_;  // Likewise: the mutable objects that it reaches.
+  std::map<std::pair<PyObject*, PyObject*>, FunctionIndex> functions_;
+  std::set<Place> settled_;       // Places whose values were relied on.
+  std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
+  std::vector<Site> sites_;
+
+  Register entry_key_ = kNoRegister;
+  Register entry_now_ = kNoRegister;  // The entry's value, as the turn has set it.
+  std::optional<VariableIndex> unused_dict_;
+
+  std::map<VariableIndex, BestOnly> best_only_;
+  bool raise_reads_state_ = false;
+
+  bool inlines_iterators_ = false;  // Some that it could have left to the library.
+  bool stops_for_code_ = false;     // Some statement was not lowered.
+  size_t first_printing_level_ = SIZE_MAX;
+  // A call that passes more arguments than such a function takes raises, as CPython would not.
+  bool defaults_dropped_ = false;
+  std::string unusable_;  // Why the result would be wrong, if it would.
+  size_t statements_ = 0;
+
+  std::deque<Activation> activations_;
+  std::vector<const Activation*> inlining_;
+  bool any_dict_is_table_ = false;
+  size_t level_ = 0;
+  Activation* here_ = nullptr;
+  const Node* call_site_ = nullptr;
+  Emitter* out_ = nullptr;
+  FunctionIndex function_ = 0;
+  SourceLine line_;
+};
+
+}  // namespace chunkwise

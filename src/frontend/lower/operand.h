@@ -1,0 +1,118 @@
+// What the lowering knows of a value, and of one call of a function. Much is known before the loop
+// runs, and is turned into instructions only if something needs it in a register.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "frontend/lower/emitter.h"
+#include "frontend/place.h"
+#include "frontend/source/syntax.h"
+
+namespace chunkwise {
+
+struct Activation;
+
+// The statement being lowered becomes a kStop. `what` completes "pieces cannot run ...".
+struct Unsupported {
+  std::string what;
+};
+
+enum class Form : uint8_t {
+  kRegister,   // `reg`, which nothing assigns again. `object` is its class, if the job's and known.
+  kConstant,   // `object`, which is immutable.
+  kLive,       // `object`: a function, class or module.
+  kInstance,   // `object`, found at `place` as `names[0]`. Its attributes are variables.
+  kContainer,  // `object`, a small list, tuple or dict of code, named `names[0]`; never changed.
+  kRecord,     // The current record.
+  kTuple,      // `items`, and in `reg` too if that is set.
+  kKeywords,   // A function's **keywords: `names` and `items`.
+  kClosure,    // `node`, defined in `activation`, with `items` as the defaults of `names`.
+  kGenerator,  // `activation`, not yet started.
+  kBound,      // Function items[1], with items[0] as its first argument.
+};
+
+struct Operand {
+  Form form = Form::kRegister;
+  Register reg = kNoRegister;
+  py::object object;
+  std::optional<Place> place;  // kRegister: where it was loaded from, if anywhere.
+  std::vector<Operand> items;
+  std::vector<std::string> names;
+  const Node* node = nullptr;
+  Activation* activation = nullptr;
+
+  static Operand in(Register reg, py::object type = {}) {
+    return {.reg = reg, .object = std::move(type)};
+  }
+  static Operand constant(py::object object) {
+    return {.form = Form::kConstant, .object = std::move(object)};
+  }
+  static Operand none() { return constant(py::none()); }
+  static Operand live(py::object object) {
+    return {.form = Form::kLive, .object = std::move(object)};
+  }
+  static Operand tuple(std::vector<Operand> items) {
+    return {.form = Form::kTuple, .items = std::move(items)};
+  }
+};
+
+struct Arguments {
+  std::vector<Operand> positional;
+  std::vector<std::string> names;
+  std::vector<Operand> values;  // Of `names`.
+
+  void prepend(Operand first) { positional.insert(positional.begin(), std::move(first)); }
+};
+
+// Where one local of an activation is kept.
+struct Local {
+  // It has one assignment, which comes before every use, so uses take the assigned operand itself.
+  bool single = false;
+  std::optional<Operand> operand;
+
+  std::optional<Place> place;    // Its value outlives the record.
+  Register reg = kNoRegister;    // Neither single nor placed.
+  Register bound = kNoRegister;  // With `reg`, if it may be read before it is assigned.
+};
+
+// Tells apart the copies that inlining makes of one piece of source.
+using CallPath = std::vector<const void*>;
+
+// A frame of the nest, or one inlined call.
+struct Activation {
+  struct Loop {
+    Jump leave;
+    Jump again;
+  };
+
+  const Node* function = nullptr;  // Null if it only holds the captures of an IR function.
+  CallPath path;
+  std::map<std::string, Local, std::less<>> locals;
+
+  // One of these three says where its free variables are.
+  py::object frame;
+  py::object callable;
+  Activation* parent = nullptr;
+  py::object globals;
+  py::object builtins;
+
+  // For a frame: its loop, and whether that may get more items after the table's last.
+  const Node* loop = nullptr;
+  bool more_may_follow = false;
+
+  std::vector<Loop> loops;
+  std::vector<Register> handling;  // The exceptions of the enclosing except clauses.
+  std::function<void(const Operand&)> on_return;
+  std::function<void(const Operand&)> on_yield;
+
+  // For a generator: where it was made, and whether a loop has taken it.
+  const Emitter* emitter = nullptr;
+  uint32_t loop_depth = 0;
+  bool consumed = false;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,159 @@
+#include "frontend/lower/sharing.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "frontend/classes.h"
+#include "frontend/scoped.h"
+
+namespace chunkwise {
+namespace {
+
+using Source = std::function<bool(const Instruction&)>;
+
+py::handle object_at(const void* address) {
+  return static_cast<PyObject*>(const_cast<void*>(address));
+}
+
+bool is_flat_table(py::handle object) {
+  PyObject* const raw = object.ptr();
+  if (!PyList_CheckExact(raw) && !PySet_CheckExact(raw) && !PyDict_CheckExact(raw)) return false;
+  return std::all_of(object.begin(), object.end(), [&](py::handle item) {
+    return is_literal(item) && (!PyDict_Check(raw) || is_literal(PyDict_GetItem(raw, item.ptr())));
+  });
+}
+
+bool only_looks_at(const Instruction& use, size_t position) {
+  switch (use.op) {
+    case Op::kCompare:
+      return !use.name.starts_with("is");
+    case Op::kGetItem:
+    case Op::kForEach:
+    case Op::kIf:
+      return true;
+    case Op::kCallMethod:
+      return position == 0 && (use.name == "get" || use.name == "index");
+    case Op::kCallLibrary:
+      return use.name == "builtins.len" || use.name.starts_with("bisect.bisect");
+    default:
+      return false;
+  }
+}
+
+// Whether the results of the instructions that `is_source` picks are only looked into.
+bool is_only_looked_at(const Program& program, const Source& is_source) {
+  bool only = true;
+  for (const Function& function : program.functions) {
+    std::set<Register> holders;
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      if (is_source(instruction)) holders.insert(instruction.result);
+      for (size_t i = 0; i < instruction.arguments.size(); ++i) {
+        only =
+            only && (!holders.contains(instruction.arguments[i]) || only_looks_at(instruction, i));
+      }
+      // These reach attributes without naming them.
+      const std::string& name = instruction.name;
+      only = only && name != "__dict__" && name != "builtins.vars" && name != "builtins.getattr";
+    });
+  }
+  return only;
+}
+
+// For each shared object, how many of its paths end in an attribute or variable that is only read.
+std::map<const void*, size_t> harmless_paths(const LiveLoop& loop,
+                                             const std::map<const void*, size_t>& shared,
+                                             std::span<const std::vector<const void*>> mutables) {
+  const Program& program = loop.lowered.program;
+  std::map<const void*, size_t> paths;
+  std::map<std::string, bool> attributes;
+  const auto is_read_only = [&](const std::string& name) {
+    const auto [entry, added] = attributes.try_emplace(name);
+    if (added) entry->second = attribute_is_only_looked_at(program, name);
+    return entry->second;
+  };
+  for (VariableIndex index = 0; index < mutables.size(); ++index) {
+    const py::object root = loop.places[index].get();
+    const auto loads_it = [&](const Instruction& each) {
+      return each.op == Op::kLoad && each.index == index;
+    };
+    if (shared.contains(root.ptr()) && is_only_looked_at(program, loads_it)) ++paths[root.ptr()];
+    for (const void* holder : mutables[index]) {
+      if (!PyType_HasFeature(Py_TYPE(object_at(holder).ptr()), Py_TPFLAGS_MANAGED_DICT)) continue;
+      for (auto [name, value] : py::dict(object_at(holder).attr("__dict__"))) {
+        if (shared.contains(value.ptr()) && is_read_only(name.cast<std::string>()))
+          ++paths[value.ptr()];
+      }
+    }
+  }
+  return paths;
+}
+
+}  // namespace
+
+// Reference counts answer exactly what an escape analysis could only estimate.
+bool has_other_holders(PyObject* root, Py_ssize_t holders,
+                       const std::vector<const void*>& mutables) {
+  struct Search {
+    std::set<const void*> mutables;
+    bool shared_above = false;
+
+    int visit(PyObject* object, Py_ssize_t expected) {
+      const bool is_mutable = mutables.contains(object);
+      const bool wraps = PyTuple_Check(object) || PyDict_CheckExact(object) ||
+                         is_job_class(py::type::handle_of(object));
+      if (!is_mutable && !wraps) return 0;
+      const Scoped shared(shared_above, shared_above || Py_REFCNT(object) > expected);
+      if (is_mutable && shared_above) return 1;
+      // An enum's members refer to each other through their class, which is not followed.
+      const auto each = [](PyObject* inner, void* self) {
+        return static_cast<Search*>(self)->visit(inner, 1);
+      };
+      return PyObject_IS_GC(object) != 0 ? Py_TYPE(object)->tp_traverse(object, each, this) : 0;
+    }
+  };
+  if (mutables.empty()) return false;
+  if (mutables.size() == 1 && mutables.front() == root) return Py_REFCNT(root) > holders;
+  return Search{{mutables.begin(), mutables.end()}}.visit(root, holders) != 0;
+}
+
+bool attribute_is_only_looked_at(const Program& program, const std::string& name) {
+  return is_only_looked_at(program, [&](const Instruction& instruction) {
+    return instruction.op == Op::kGetAttribute && instruction.name == name;
+  });
+}
+
+void find_sharing(LiveLoop& loop, std::span<const std::vector<const void*>> mutables) {
+  std::vector<std::pair<const void*, VariableIndex>> reached;
+  for (VariableIndex index = 0; index < mutables.size(); ++index) {
+    for (const void* object : mutables[index]) {
+      reached.emplace_back(object, index);
+    }
+  }
+  std::ranges::sort(reached);
+  std::map<const void*, size_t> shared;  // With the number of paths to each.
+  for (size_t i = 1; i < reached.size(); ++i) {
+    if (reached[i].first == reached[i - 1].first)
+      ++shared.try_emplace(reached[i].first, 1).first->second;
+  }
+  if (shared.empty()) return;
+  for (const auto& [object, paths] : harmless_paths(loop, shared, mutables)) {
+    if (paths == shared[object] && is_flat_table(object_at(object))) shared.erase(object);
+  }
+
+  std::set<std::pair<VariableIndex, VariableIndex>> pairs;
+  std::set<VariableIndex> group;
+  for (size_t i = 0; i < reached.size(); ++i) {
+    if (!shared.contains(reached[i].first)) continue;
+    if (i > 0 && reached[i].first != reached[i - 1].first) group.clear();
+    for (const VariableIndex other : group) {
+      pairs.insert({{other, reached[i].second}, {reached[i].second, other}});
+    }
+    group.insert(reached[i].second);
+  }
+  for (const auto& [index, other] : pairs) {
+    loop.lowered.facts[index].shares_with.push_back(other);
+  }
+}
+
+}  // namespace chunkwise

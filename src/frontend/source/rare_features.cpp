@@ -1,0 +1,133 @@
+#include "frontend/source/rare_features.h"
+
+#include <absl/hash/hash.h>
+
+#include <unordered_set>
+
+#include "base/error.h"
+#include "frontend/classes.h"
+#include "frontend/hooks/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+// A banned name that begins with one of these goes on with the reason.
+constexpr std::string_view kPlain = "<plain>";
+constexpr std::string_view kPlainWithIdentity = "<plain with identity>";
+
+std::string reason_for(std::string_view name, uint32_t line) {
+  return fmt::format("line {} uses {}, which could tell a split run from a plain one", line, name);
+}
+
+// An `is` that rewrite.h does not hook. With None, True or False on one side, copies do not show.
+bool chains_identity(const Node& node) {
+  const auto operators = node.words("ops");
+  if (node.kind != Syntax::kCompare || operators.size() < 2) return false;
+  const Nodes rest = node.list("comparators");
+  for (size_t i = 0; i < operators.size(); ++i) {
+    const Node& left = i == 0 ? node.at("left") : *rest[i - 1];
+    if (operators[i].starts_with("Is") && left.kind != Syntax::kConstant &&
+        rest[i]->kind != Syntax::kConstant) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A generator that is freed in mid-run has its handlers and `finally` clauses run.
+bool has_finaliser(PyObject* object) {
+  if (!PyGen_Check(object)) {
+    return Py_TYPE(object)->tp_finalize != nullptr && is_job_class(py::type::handle_of(object));
+  }
+  const py::handle generator = object;
+  return generator.attr("gi_suspended").cast<bool>() &&
+         py::len(generator.attr("gi_code").attr("co_exceptiontable")) > 0;
+}
+
+std::vector<py::dict> members_of_library_classes() {
+  std::vector<py::dict> all;
+  for (const char* module : {"collections", "fractions", "json", "numbers", "statistics"}) {
+    for (auto [name, object] : py::dict(py::module_::import(module).attr("__dict__"))) {
+      if (!PyType_Check(object.ptr())) continue;
+      auto* const type = reinterpret_cast<PyTypeObject*>(object.ptr());
+      if (PyType_HasFeature(type, Py_TPFLAGS_IMMUTABLETYPE)) continue;
+      all.push_back(py::reinterpret_borrow<py::dict>(type->tp_dict));
+    }
+  }
+  return all;
+}
+
+// CPython adds these two to a class by itself.
+size_t digest_of(const std::vector<py::dict>& classes) {
+  size_t digest = 0;
+  for (const py::dict& members : classes) {
+    for (auto [name, member] : members) {
+      const auto is = [&](const char* own) {
+        return PyUnicode_CompareWithASCIIString(name.ptr(), own) == 0;
+      };
+      const bool is_cache = PyList_CheckExact(member.ptr())
+                                ? is("__slotnames__")
+                                : PyDict_CheckExact(member.ptr()) && is("__annotations__");
+      if (!is_cache) digest += absl::HashOf(name.ptr(), member.ptr());
+    }
+  }
+  return digest;
+}
+
+}  // namespace
+
+bool library_is_patched() {
+  static const auto& classes = *new std::vector<py::dict>(members_of_library_classes());
+  static const size_t unpatched = digest_of(classes);
+  return digest_of(classes) != unpatched;
+}
+
+std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned) {
+  std::optional<RareFeature> found;
+  for (const std::string& name : banned) {
+    if (name.starts_with(kPlain)) found = {name.substr(kPlain.size())};
+    if (name.starts_with(kPlainWithIdentity)) {
+      return RareFeature{name.substr(kPlainWithIdentity.size()), true};
+    }
+  }
+  for (const auto& unit : source.units()) {
+    for (const Node& node : unit->tree->nodes) {
+      if (chains_identity(node)) return RareFeature{reason_for("a chained `is`", node.line), true};
+      if (node.kind == Syntax::kFunctionDef && node.word("name") == "__del__") {
+        found = {reason_for("__del__", node.line)};
+      }
+    }
+  }
+  return found;
+}
+
+void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity) {
+  const std::optional<RareFeature>& allowed = current_run().rare_feature;
+  if (allowed && (allowed->sees_identity || !sees_identity)) return;
+  give_up_model(std::string(sees_identity ? kPlainWithIdentity : kPlain) + reason_for(name, line));
+}
+
+bool holds_finaliser(py::handle object) {
+  struct Search {
+    std::vector<PyObject*> waiting;
+    std::unordered_set<PyObject*> seen;
+  } search{{object.ptr()}};
+  const auto add = [](PyObject* inner, void* state) {
+    auto& [waiting, seen] = *static_cast<Search*>(state);
+    if (PyObject_IS_GC(inner) != 0 && seen.insert(inner).second) waiting.push_back(inner);
+    return 0;
+  };
+  while (!search.waiting.empty()) {
+    PyObject* const next = search.waiting.back();
+    search.waiting.pop_back();
+    if (has_finaliser(next)) return true;
+    if (PyFunction_Check(next)) {
+      if (PyObject* cells = PyFunction_GET_CLOSURE(next)) add(cells, &search);
+    } else if (PyObject_IS_GC(next) != 0 && !PyType_Check(next) && !PyModule_Check(next)) {
+      Py_TYPE(next)->tp_traverse(next, add, &search);
+    }
+  }
+  return false;
+}
+
+}  // namespace chunkwise

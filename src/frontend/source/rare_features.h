@@ -1,0 +1,36 @@
+// Features with which a job could tell a pass, a model or a stand-in from the real thing. A job
+// that uses one runs as plain Python. Syntax is looked for in the source; all else is noticed as it
+// is used (driver/guard/tripwires.h), and the job starts again.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "frontend/source/source.h"
+
+namespace chunkwise {
+
+struct RareFeature {
+  std::string reason;
+  // Each record must then be one object, however often it is read, and the source has no hooks.
+  bool sees_identity = false;
+};
+
+// `banned` is what earlier runs of the job gave up.
+std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned);
+
+// The running job has used `name` at `line`. Unless this run allows for that, throws
+// ModelUnfaithful.
+void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity);
+
+// Workers have a standard library of their own, so a job that has patched one of the classes that
+// they use may run no pass. The first call, before any job, notes what those hold.
+bool library_is_patched();
+
+// Set while the splitter itself looks into the job's objects.
+inline bool splitter_is_looking = false;
+
+// Whether the job's code runs when `object`, or one that it holds, is freed.
+bool holds_finaliser(py::handle object);
+
+}  // namespace chunkwise

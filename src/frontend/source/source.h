@@ -1,0 +1,70 @@
+// A job's source, parsed and compiled with its hooks, and the way back from a live function to its
+// syntax.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/job.h"
+#include "base/schema.h"
+#include "frontend/remote/flow.h"
+#include "frontend/source/syntax.h"
+
+namespace chunkwise {
+
+// All the source units of one module, as one tree. A client sends several for one file, and one for
+// each cell of a notebook.
+struct CompiledUnit {
+  std::unique_ptr<SyntaxTree> tree;
+  CollectionFlow flow;
+  std::vector<py::object> code;  // Of each source unit.
+  // Each function and lambda, by its code object. A generator expression has the module.
+  std::unordered_map<PyObject*, const Node*> definitions;
+  bool uses_getattr = false;
+  // Each attribute that is assigned, with the class if that is to `self` in one of its methods.
+  std::multimap<std::string, std::string> assigned_attributes;
+  // The names, attribute names and short strings of each top-level function and class. Those of all
+  // other code are under the empty name.
+  std::map<std::string, Names> words;
+};
+
+struct NotPython {
+  SourceUnit unit;
+  py::error_already_set error;
+};
+
+// Throws NotPython. `modelled` is as for rewrite().
+std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& parts,
+                                                 const Names& modelled);
+
+// The units of one job.
+class JobSource {
+ public:
+  // Throws NotPython.
+  void compile(const std::vector<SourceUnit>& sources);
+  const py::object& code_of(size_t source) const { return code_[source]; }
+
+  // Null unless `code` is of the job or of a model.
+  const Node* definition_of(py::handle code) const;
+
+  // Whether more than one module defines functions, so that none shows all of a function's callers.
+  bool is_spread() const;
+
+  const std::vector<std::shared_ptr<const CompiledUnit>>& units() const { return units_; }
+  bool owns_file(std::string_view filename) const;
+  bool uses_getattr() const;
+  // Whether the job may give an instance of `type` its own attribute of this name.
+  bool assigns_attribute(py::handle type, const std::string& name) const;
+
+  // In order, the columns that are named in code which `function` may reach.
+  std::vector<ColumnIndex> columns_named(const Schema& schema, const std::string& function) const;
+
+ private:
+  std::vector<std::shared_ptr<const CompiledUnit>> units_;
+  std::vector<py::object> code_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,129 @@
+#include "frontend/uses/order_uses.h"
+
+#include <algorithm>
+
+#include "frontend/source/scopes.h"
+#include "frontend/uses/liveness.h"
+
+namespace chunkwise {
+namespace {
+
+bool at_most_reversed(const Node& call) {
+  return std::ranges::all_of(call.list("keywords"),
+                             [](const Node* keyword) { return keyword->word("arg") == "reverse"; });
+}
+
+// Whether the statement is `name.sort()`, perhaps reversed.
+bool sorts(const Node& statement, std::string_view name) {
+  if (statement.kind != Syntax::kExpr || statement.at("value").kind != Syntax::kCall) return false;
+  const Node& call = statement.at("value");
+  const Node& function = call.at("func");
+  return function.kind == Syntax::kAttribute && function.word("attr") == "sort" &&
+         function.at("value").is_name(name) && at_most_reversed(call);
+}
+
+class OrderUses {
+ public:
+  explicit OrderUses(const Resolver& resolve) : resolve_(resolve) {}
+
+  // Whether nothing that is done with the value of `use` shows an order.
+  bool hidden(const Node& use, OrderHolder holder) {
+    const Node& user = *use.parent;
+    const bool is_dict = holder == OrderHolder::kDict || holder == OrderHolder::kDictOfFlat;
+    const OrderHolder inner =
+        holder == OrderHolder::kDictOfFlat ? OrderHolder::kFlat : OrderHolder::kUnknown;
+    if (use.word("ctx") == "Store") return user.kind != Syntax::kAugAssign;
+    if (use.role == "test") return true;
+    if (use.role == "iter") return is_dict;
+    switch (user.kind) {
+      case Syntax::kUnaryOp:
+        return true;
+      case Syntax::kCompare:
+        return &use == user.list("comparators").back() &&
+               user.words("ops").back().ends_with("In") && holder != OrderHolder::kUnknown;
+      case Syntax::kSubscript:
+        if (use.role != "value") return false;
+        return is_dict ? hidden(user, inner) : holder == OrderHolder::kFlat && takes_least(user);
+      case Syntax::kBinOp:
+        return hidden(user, OrderHolder::kUnknown);
+      case Syntax::kAttribute:
+        return is_dict && user.role == "func" && hidden_by_method(user, inner);
+      case Syntax::kCall:
+        return use.role == "args" && hidden_by_function(user, holder);
+      default:
+        return false;
+    }
+  }
+
+ private:
+  static bool takes_least(const Node& subscript) {
+    const Node& index = subscript.at("slice");
+    return subscript.word("ctx") == "Load" && index.kind == Syntax::kConstant &&
+           index.constant.equal(py::int_(0));
+  }
+
+  bool hidden_by_function(const Node& call, OrderHolder holder) const {
+    static const Names selecting = {"builtins.sorted", "builtins.min",    "builtins.max",
+                                    "heapq.nlargest",  "heapq.nsmallest", "heapq.heappop"};
+    const std::string function = resolve_(call.at("func"));
+    if (function == "builtins.len" || function == "builtins.bool") return true;
+    const size_t arguments = function.starts_with("heapq.n") ? 2 : 1;
+    return selecting.contains(function) && holder != OrderHolder::kUnknown &&
+           call.list("args").size() == arguments && at_most_reversed(call);
+  }
+
+  bool hidden_by_method(const Node& method, OrderHolder inner) {
+    const std::string& name = method.word("attr");
+    const Node& call = *method.parent;
+    if (name == "keys") return true;
+    if (name == "get")
+      return hidden(call, call.list("args").size() == 1 ? inner : OrderHolder::kUnknown);
+    // Keys differ, so sorting the items never compares the values.
+    const Node* source = &call;
+    if (name == "items" && call.role == "args" && call.parent->list("args").size() == 1 &&
+        resolve_(call.parent->at("func")) == "builtins.sorted" && at_most_reversed(*call.parent)) {
+      source = call.parent;
+    }
+    if ((name != "values" && name != "items") || source->role != "iter") return false;
+    const Node& loop = source->parent->scope ? source->parent->at("body") : *source->parent;
+    const Node* target = loop.child("target");
+    if (name == "items")
+      target = target->list("elts").size() == 2 ? target->list("elts")[1] : nullptr;
+    return target != nullptr && target->kind == Syntax::kName && hidden_in_local(*target, inner);
+  }
+
+  bool hidden_in_local(const Node& target, OrderHolder holder) {
+    const std::string& name = target.word("id");
+    const Node& function = target.enclosing_scope();
+    if (owner_of(name, function) != &function) return false;
+    if (!visited_.insert(&target).second) return true;
+    bool all = true;
+    walk(function, [&](const Node& node) {
+      if (node.is_name(name) && owner_of(name, node.enclosing_scope()) == &function) {
+        all = all && hidden(node, holder);
+      }
+      return all;
+    });
+    return all;
+  }
+
+  const Resolver& resolve_;
+  std::set<const Node*> visited_;
+};
+
+}  // namespace
+
+bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
+                      const Resolver& resolve) {
+  const bool may_be_sorted = loop.parent->scope != nullptr && holder == OrderHolder::kFlat;
+  OrderUses uses(resolve);
+  bool seen = false;
+  for (const Node* statement : loop.enclosing_scope().list("body")) {
+    if (may_be_sorted && statement->id > loop.id && sorts(*statement, name)) break;
+    for_each_use_after(*statement, loop, name,
+                       [&](const Node& use) { seen = seen || !uses.hidden(use, holder); });
+  }
+  return seen;
+}
+
+}  // namespace chunkwise

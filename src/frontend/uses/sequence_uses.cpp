@@ -1,0 +1,208 @@
+#include "frontend/uses/sequence_uses.h"
+
+#include <algorithm>
+
+#include "frontend/source/scopes.h"
+
+namespace chunkwise {
+namespace {
+
+class SequenceUses {
+ public:
+  // An iterator over the stand-in is no list_iterator, so it may only be advanced.
+  explicit SequenceUses(const Names& modelled, bool is_iterator = false)
+      : modelled_(modelled), is_iterator_(is_iterator) {}
+
+  bool harmless(const Node& value) {
+    const Node& user = *value.parent;
+    if (value.role == "iter" || value.role == "test") return user.kind != Syntax::kOther;
+    switch (user.kind) {
+      case Syntax::kUnaryOp:
+        return user.word("op") == "Not";
+      case Syntax::kBoolOp:
+        return harmless(user);
+      case Syntax::kSubscript:
+        return value.role == "value" && user.word("ctx") == "Load" && !is_iterator_;
+      case Syntax::kCall:
+        return value.role == "args" && harmless_argument(user, value);
+      case Syntax::kReturn:
+        return !is_iterator_ && harmless_result(user.enclosing_scope());
+      case Syntax::kAssign:
+      case Syntax::kAnnAssign: {
+        const Nodes targets = user.list(user.kind == Syntax::kAssign ? "targets" : "target");
+        return value.role == "value" && targets.size() == 1 &&
+               targets.front()->kind == Syntax::kName &&
+               harmless_local(targets.front()->word("id"), user.enclosing_scope());
+      }
+      default:
+        return false;
+    }
+  }
+
+  bool returned() const { return returned_; }
+
+ private:
+  // The job's own result is built anyway, so a function that nothing calls does not qualify.
+  bool harmless_result(const Node& function) {
+    if (function.kind != Syntax::kFunctionDef || function.scope->generator ||
+        !function.list("decorator_list").empty() ||
+        function.enclosing_scope().kind == Syntax::kClassDef) {
+      return false;
+    }
+    if (!visited_.insert({&function, "return"}).second) return true;
+    returned_ = true;
+    size_t calls = 0;
+    bool all = true;
+    walk(function.tree->nodes.front(), [&](const Node& node) {
+      if (all && node.is_name(function.word("name"))) {
+        all = node.role == "func" && harmless(*node.parent);
+        ++calls;
+      }
+      return all;
+    });
+    return all && calls > 0;
+  }
+
+  bool harmless_local(const std::string& name, const Node& function) {
+    if (function.kind != Syntax::kFunctionDef || !function.scope->locals.contains(name) ||
+        function.scope->introspects) {
+      return false;
+    }
+    if (!visited_.insert({&function, name}).second) return true;
+    bool all = true;
+    walk(function, [&](const Node& node) {
+      if (all && node.is_name(name) && owner_of(name, node.enclosing_scope()) == &function) {
+        all = node.word("ctx") == "Load" ? harmless(node) : node.parent->kind != Syntax::kAugAssign;
+      }
+      return all;
+    });
+    return all;
+  }
+
+  bool harmless_argument(const Node& call, const Node& argument) {
+    const Nodes arguments = call.list("args");
+    if (std::ranges::count(arguments, Syntax::kStarred, &Node::kind) > 0) return false;
+    const auto position =
+        static_cast<size_t>(std::ranges::find(arguments, &argument) - arguments.begin());
+    const Node& callee = call.at("func");
+    if (is_hooked_call(call, modelled_)) {
+      if (is_iterator_ && !callee.is_name("next")) return false;
+      return position == 0 || (position == 1 && reads_second_argument(last_name(callee)));
+    }
+    if (callee.kind != Syntax::kName) return false;
+    const std::string& name = callee.word("id");
+    const std::vector<const Node*> bindings = bindings_of(name, callee);
+    if (bindings.empty() && name == "iter" && !is_iterator_)
+      return SequenceUses(modelled_, true).harmless(call);
+    if (bindings.empty()) return (name == "len" && !is_iterator_) || name == "bool";
+    const Node& function = *bindings.front();
+    if (bindings.size() > 1 || function.kind != Syntax::kFunctionDef ||
+        !function.list("decorator_list").empty()) {
+      return false;
+    }
+    const Signature signature = signature_of(function);
+    return position < signature.positional && harmless_local(signature.names[position], function);
+  }
+
+  // Everything in the unit that binds the variable that `use` reads, parameters included.
+  static std::vector<const Node*> bindings_of(const std::string& name, const Node& use) {
+    const Node* owner = owner_of(name, use.enclosing_scope());
+    std::vector<const Node*> bindings;
+    walk(use.tree->nodes.front(), [&](const Node& node) {
+      const bool binds =
+          bound_name(node) == name && owner_of(name, node.enclosing_scope()) == owner;
+      const bool receives =
+          node.type == "arg" && node.word("arg") == name && node.parent->parent == owner;
+      if (binds || receives) bindings.push_back(&node);
+      return true;
+    });
+    return bindings;
+  }
+
+  const Names& modelled_;
+  const bool is_iterator_;
+  std::set<std::pair<const Node*, std::string>> visited_;
+  bool returned_ = false;
+};
+
+}  // namespace
+
+SequenceUse use_as_sequence(const Node& expression, const Names& modelled) {
+  SequenceUses uses(modelled);
+  if (!uses.harmless(expression)) return SequenceUse::kOther;
+  return uses.returned() ? SequenceUse::kOnlyReadInUnit : SequenceUse::kOnlyRead;
+}
+
+bool is_hooked_call(const Node& call, const Names& modelled) {
+  const Nodes arguments = call.list("args");
+  const std::string_view name = last_name(call.at("func"));
+  const bool compares_arguments = (name == "min" || name == "max") && arguments.size() > 1;
+  return modelled.contains(name) && !compares_arguments &&
+         std::ranges::any_of(arguments, [](const Node* each) { return may_be_table(*each); });
+}
+
+bool reads_second_argument(std::string_view name) {
+  static const Names takes_second = {"filter",    "filterfalse", "map",      "starmap",
+                                     "takewhile", "dropwhile",   "nlargest", "nsmallest",
+                                     "reduce",    "zip",         "chain"};
+  return takes_second.contains(name);
+}
+
+Neighbours neighbours_zipped(const Node& call) {
+  const Nodes arguments = call.list("args");
+  if (!call.at("func").is_name("zip") || arguments.size() != 2 || !call.list("keywords").empty() ||
+      arguments[0]->kind != Syntax::kName) {
+    return Neighbours::kNo;
+  }
+  const auto is_one = [](const Node* node) {
+    return node != nullptr && node->kind == Syntax::kConstant &&
+           PyLong_CheckExact(node->constant.ptr()) && node->constant.equal(py::int_(1));
+  };
+  const std::string& name = arguments[0]->word("id");
+  const Node& rest = *arguments[1];
+  if (rest.kind == Syntax::kSubscript && rest.at("value").is_name(name) &&
+      rest.at("slice").fields.size() == 1 && is_one(rest.at("slice").child("lower"))) {
+    return Neighbours::kBySlice;
+  }
+  const Nodes bounds = rest.list("args");
+  const bool skips_one = rest.kind == Syntax::kCall && bounds.size() == 3 &&
+                         bounds[0]->is_name(name) && last_name(rest.at("func")) == "islice" &&
+                         is_one(bounds[1]) && bounds[2]->constant.ptr() == Py_None;
+  return skips_one ? Neighbours::kByIslice : Neighbours::kNo;
+}
+
+bool is_started_at_once(const Node& iterator) {
+  static const Names consumers = {"list",   "tuple",  "set",    "frozenset", "dict",    "Counter",
+                                  "sum",    "any",    "all",    "next",      "sorted",  "join",
+                                  "extend", "update", "fsum",   "prod",      "mean",    "fmean",
+                                  "median", "stdev",  "pstdev", "mode",      "fromkeys"};
+  const Node& user = *iterator.parent;
+  if (iterator.role == "iter")
+    return user.kind != Syntax::kGeneratorExp || is_started_at_once(user);
+  if (iterator.role != "args" || &iterator != user.list("args").front()) return false;
+  const std::string_view name = last_name(user.at("func"));
+  if (name == "enumerate") return is_started_at_once(user);
+  return name == "min" || name == "max" ? user.list("args").size() == 1 : consumers.contains(name);
+}
+
+bool may_be_table(const Node& expression) {
+  static const Names never = {"range", "items", "values", "keys", "split", "most_common", "len"};
+  switch (expression.kind) {
+    case Syntax::kCall:
+      return !never.contains(last_name(expression.at("func")));
+    case Syntax::kListComp:
+      return may_be_table(expression.at("iter"));
+    case Syntax::kName:
+    case Syntax::kAttribute:
+    case Syntax::kSubscript:
+    case Syntax::kGeneratorExp:
+    case Syntax::kIfExp:
+    case Syntax::kBoolOp:
+    case Syntax::kNamedExpr:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace chunkwise

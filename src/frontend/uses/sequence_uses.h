@@ -1,0 +1,35 @@
+// Whether a list is only ever read as a sequence, so that something else may stand in for it.
+#pragma once
+
+#include "frontend/source/syntax.h"
+
+namespace chunkwise {
+
+enum class SequenceUse : uint8_t {
+  kOther,
+  kOnlyRead,
+  kOnlyReadInUnit,  // It is returned, and the callers in this unit only read it.
+};
+
+// Whether every use of the expression's value is a loop, an index, its length or truth, or an
+// argument that reaches <call>. It is followed through locals and into the unit's own functions.
+SequenceUse use_as_sequence(const Node& expression, const Names& modelled);
+
+// Whether rewrite() sends this call through <call>.
+bool is_hooked_call(const Node& call, const Names& modelled);
+
+// Whether the modelled function of this last name may loop over its second argument.
+bool reads_second_argument(std::string_view name);
+
+// Whether the call is zip(x, x[1:]) or zip(x, islice(x, 1, None)).
+enum class Neighbours : uint8_t { kNo, kBySlice, kByIslice };
+Neighbours neighbours_zipped(const Node& call);
+
+// False for what is plainly not the table, which then costs no hook.
+bool may_be_table(const Node& expression);
+
+// Whether the iterator that an expression gives is sure to be asked for an item as soon as it is
+// made.
+bool is_started_at_once(const Node& iterator);
+
+}  // namespace chunkwise
