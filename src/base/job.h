@@ -56,10 +56,12 @@ struct PassReceipt {
   std::string reason;
   uint64_t records = 0;
   uint64_t rounds = 0;
+  uint64_t result_bytes = 0;  // That its rounds brought to the driver.
   double seconds = 0;
   RoundStatistics statistics;  // Of all its rounds.
 
-  CW_FIELDS(filename, line, source, mode, engine, reason, records, rounds, seconds, statistics)
+  CW_FIELDS(filename, line, source, mode, engine, reason, records, rounds, result_bytes, seconds,
+            statistics)
 };
 
 // What became of one large dict, set or list.

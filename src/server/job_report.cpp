@@ -19,6 +19,7 @@ Json describe_pass(const PassReceipt& pass) {
           {"reason", pass.reason},
           {"records", pass.records},
           {"rounds", pass.rounds},
+          {"result_bytes", pass.result_bytes},
           {"seconds", pass.seconds},
           {"pieces", pass.statistics.pieces},
           {"nodes", pass.statistics.nodes.size()},

@@ -42,6 +42,7 @@ py::dict describe(const JobOutcome& outcome) {
     passes.append(py::dict("line"_a = pass.line, "source"_a = pass.source, "mode"_a = pass.mode,
                            "engine"_a = pass.engine, "reason"_a = pass.reason,
                            "records"_a = pass.records, "rounds"_a = pass.rounds,
+                           "result_bytes"_a = pass.result_bytes,
                            "pieces"_a = pass.statistics.pieces));
   }
   py::list collections;

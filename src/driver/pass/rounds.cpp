@@ -171,6 +171,7 @@ std::vector<Link> Rounds::run_round(RoundRequest request) {
   std::vector<Link> links;
   Misfit misfit;
   for (const PartialResult& partial : result.partials) {
+    receipt_.result_bytes += partial.body.size();
     Links body = load_links(partial.body, program_);
     if (body.failure) throw FoldFailed(body.failure->sink, body.failure->why.c_str());
     std::ranges::move(body.links, std::back_inserter(links));
