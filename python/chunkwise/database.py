@@ -9,14 +9,32 @@ from types import TracebackType
 from typing import Any
 
 from . import loading
-from .errors import Denied, InvalidInput
+from .errors import Denied, Error, InvalidInput
 from .inference import infer_columns
 from .job import Function, Job, job_path
+from .packing import Source
 from .records import Record
 from .table import Table, table_path
 from .transport import CHANGE_SHARE, DEFAULT_TIMEOUT, Attempt, Request, Transport
 from .users import Users
-from .writers import Writers
+from .writers import Ack, Writers
+
+_COUNT = Source("def count_loaded(records):\n    return len(records)\n", "count_loaded")
+
+
+def _note_repeated_keys(table: Table, ack: Ack) -> None:
+    """A new table that is shorter than its load has a key that does not tell records apart."""
+    try:
+        repeats = ack.records - table.submit(_COUNT, snapshot=ack.snapshot).result()
+    except Error as error:  # The load itself is done.
+        print(f"note: repeated keys could not be counted: {error}", file=sys.stderr)
+        return
+    if repeats > 0:
+        print(
+            f"note: {repeats} of {ack.records} records have the key ({', '.join(table.key)}) "
+            "of an earlier one, and replace it",
+            file=sys.stderr,
+        )
 
 
 class Database:
@@ -71,12 +89,14 @@ class Database:
             loading.load_text_files(self._transport, name, files, reading)
             return self.table(name)
         table = next((table for table in self.tables() if table.name == name), None)
-        if table is None:
-            key = [key] if isinstance(key, str) else list(key)
-            table = self.create_table(name, infer_columns(source, key, types or {}), key)
-            shown = ", ".join(f"{column}: {kind}" for column, kind in table.columns.items())
-            print(f"created {name} ({shown})", file=sys.stderr)
-        table.load(source, **reading)
+        if table is not None:
+            table.load(source, **reading)
+            return table
+        key = [key] if isinstance(key, str) else list(key)
+        table = self.create_table(name, infer_columns(source, key, types or {}), key)
+        shown = ", ".join(f"{column}: {kind}" for column, kind in table.columns.items())
+        print(f"created {name} ({shown})", file=sys.stderr)
+        _note_repeated_keys(table, table.load(source, **reading))
         return table
 
     def table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> Table:

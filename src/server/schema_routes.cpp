@@ -6,6 +6,10 @@ namespace chunkwise::routes {
 namespace {
 
 constexpr uint64_t kMaxKeepSeconds = uint64_t{200} * 366 * 86'400;
+constexpr uint64_t kSampledRecords = 4096;
+// The years 1990 and 2100.
+constexpr int64_t kFirstLikelySecond = 631'152'000;
+constexpr int64_t kLastLikelySecond = 4'102'444'800;
 
 struct Unit {
   std::string_view name;
@@ -24,6 +28,38 @@ uint64_t units_per_second(const Column& column, std::string name) {
               "an int column needs the 'unit' in which it counts from 1970 (s, ms, us or ns), and "
               "a timestamp takes none; '{}' has the type {}",
               column.name, column.type_name());
+}
+
+// The greatest value of an int column among the table's first records, or 0.
+Task<int64_t> sample_time(const ApiCall& call, ColumnIndex column) {
+  const ReadPoint point = co_await call.open_table();
+  PageRequest request{KeySet::all(), {column}, kSampledRecords};
+  int64_t latest = 0;
+  for (uint64_t records = 0; records < kSampledRecords;) {
+    const Page page = co_await call.context.jobs.read_page(point, request);
+    const ColumnBatch batch = page.records.view(point.table.schema);
+    for (size_t row = 0; row < batch.size; ++row) {
+      const Field field = batch.columns[column].field(ColumnType::kInt, row);
+      if (const auto* time = std::get_if<int64_t>(&field)) latest = std::max(latest, *time);
+    }
+    if (!page.resume) break;
+    records += batch.size;
+    request.keys = KeySet(KeyInterval{*page.resume});
+  }
+  co_return latest;
+}
+
+// Seconds that are taken for milliseconds all lie in January 1970, and would be deleted at once.
+void check_unit(const Column& column, uint64_t per_second, int64_t time) {
+  for (const Unit& unit : kUnits) {
+    const int64_t second = time / static_cast<int64_t>(unit.per_second);
+    if (unit.per_second >= per_second) return;
+    if (second < kFirstLikelySecond || second >= kLastLikelySecond) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "column '{}' has times such as {}, which lie in 1970 in that unit, so the rule "
+                "would delete them all; they seem to be in '{}'",
+                column.name, time, unit.name);
+  }
 }
 
 Task<TableInfo> current_table(const ApiCall& call) {
@@ -67,6 +103,10 @@ Task<HttpResponse> set_retention(ApiCall& call) {
   const ColumnIndex column = table.schema.index_of(body.text("column"));
   const RetentionRule rule{column, keep,
                            units_per_second(table.schema.columns[column], body.text("unit", ""))};
+  if (table.schema.columns[column].type == ColumnType::kInt && rule.units_per_second > 1) {
+    check_unit(table.schema.columns[column], rule.units_per_second,
+               co_await sample_time(call, column));
+  }
   co_await call.context.store.client().set_retention(table.id, rule, call.deadline());
   co_return co_await show_table(call);
 }

@@ -150,7 +150,8 @@ Error Nursery::Child::cause_of(int status) const {
     return {ErrorCode::kLimitExceeded, "a piece spent more than {} s on one record",
             kMostSecondsPerRecord};
   }
-  CW_PROBE("worker.crashed");
+  // A driver that cannot take another job leaves by itself.
+  if (status != 0) CW_PROBE("worker.crashed");
   return {ErrorCode::kInternal,
           "the job's process on node {} crashed ({}){}{}",
           node,

@@ -148,6 +148,8 @@ def test_where_a_file_is_unclear_the_user_is_asked(db, load, text, complaint, op
         ("NA|US|DE", "str", ""),
         ("1|N/A|NULL|", "int?", ""),
         ("TRUE|false", "bool", ""),
+        ("1.234|2.500", "float", "if its dots mark thousands"),
+        ("2026-01-31 14:05:09.123456789", "timestamp", "no digits below a microsecond"),
     ],
 )
 def test_no_value_is_silently_misread(db, load, values, kind, note):
@@ -175,6 +177,20 @@ def test_records_that_replace_each_other_are_counted(db, load):
     text = "who,n\nann,1\nbob,2\nann,3\n"
     assert "1 of 3 records have the key (who)" in load(text, "--key", "who").stderr
     assert rows(db, load(text, "--line-column", "line"))[-1] == ("ann", 3, 4)
+
+
+def test_repeated_keys_are_counted_to_the_end_of_a_large_load(load):
+    keys = [*range(3_000_000), 5, 1_500_000, 2_999_999, 5]
+    made = load("id\n" + "\n".join(map(str, keys)), "--key", "id")
+    assert "4 of 3000004 records have the key (id)" in made.stderr
+
+
+def test_the_client_counts_repeated_keys_in_a_frame(db, capsys):
+    frame = pandas.DataFrame({"who": ["ann", "bob", "ann"], "n": [1, 2, 3]})
+    db.load(next(_names), frame, "who")
+    assert "1 of 3 records have the key (who)" in capsys.readouterr().err
+    db.load(next(_names), frame, "n")
+    assert "note" not in capsys.readouterr().err
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from ledgers import probe
 from local_cluster import find_program, wait_until
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -99,3 +100,12 @@ def test_a_node_starts_from_the_packaged_config_file(tmp_path):
                 assert db.status()["nodes"][0]["domain"] == "rack7"
         finally:
             node.terminate()
+
+
+def test_a_driver_that_retires_is_not_counted_as_a_crash(start_cluster):
+    cluster = start_cluster(1)
+    numbers = cluster.connect().create_table("numbers", {"n": "int"}, "n")
+    leaves_a_trace = chunkwise.Source("import json\ndef f(rows): json.extra = 1", "f")
+    for _ in range(10):
+        numbers.run(leaves_a_trace)
+    assert probe(cluster, "worker.driver_reused") == probe(cluster, "worker.crashed") == 0

@@ -34,3 +34,30 @@ def test_a_tables_life(shared_cluster, db, table, by_command):
     command("drop", made.name)
     with pytest.raises(chunkwise.InvalidInput, match=made.name):
         db.table(made.name)
+
+
+@pytest.mark.parametrize("unit, wrong, per_second", [("s", "ms", 1), ("ms", "ns", 1000)])
+def test_a_unit_that_would_expire_every_record_is_refused(table, unit, wrong, per_second):
+    times = [None, 0, int(NOW.timestamp()) * per_second]
+    made = table({"id": "int", "at": "int?"}, "id", [{"id": i, "at": times[i]} for i in range(3)])
+    with pytest.raises(chunkwise.InvalidInput, match=f"seem to be in '{unit}'"):
+        made.set_retention("at", timedelta(days=90), unit=wrong)
+    made.set_retention("at", timedelta(days=90), unit=unit)
+    wait_until(lambda: [record.id for record in made.scan()] == [0, 2])
+
+
+@pytest.mark.parametrize(
+    "value, repeating, distinct",
+    [
+        ([(1, "a"), (2, "b"), (1, "c")], "value1", "value2"),
+        ({1: "a", 2: "b", 3: "a"}, "value", ["value", "key"]),
+        ({(1, 1), (1, 2), (2, 3)}, "key1", "key2"),
+    ],
+)
+def test_a_saved_result_loses_no_entry_to_its_key(db, table, value, repeating, distinct):
+    source = table({"n": "int"}, "n")
+    job, name = (lambda records, value: value), f"{source.name}_saved"
+    with pytest.raises(chunkwise.InvalidInput, match=rf"1 of its 3 entries .* \({repeating}\)"):
+        source.save(job, {"value": value}, to=name, key=repeating)
+    assert source.save(job, {"value": value}, to=name, key=distinct) == 3
+    assert len(list(db.table(name).scan())) == 3

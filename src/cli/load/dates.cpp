@@ -121,6 +121,7 @@ class MomentReader {
     }
     moment_.microseconds += fraction;
     take_number(fraction, 6);
+    moment_.cut_short = fraction != 0;
     return true;
   }
 

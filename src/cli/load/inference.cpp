@@ -46,6 +46,11 @@ Reading likelier(const ColumnSurvey& column, Reading one, Reading other) {
   return badness(other) < badness(one) ? other : one;
 }
 
+// Whether nothing in the column shows its decimal mark, though that matters.
+bool is_either_number(const ColumnSurvey& column) {
+  return column.fits(kPoint) && column.fits(kComma) && column.two_numbers;
+}
+
 bool is_number(ColumnType type) {
   return type == ColumnType::kInt || type == ColumnType::kFloat || type == ColumnType::kDecimal;
 }
@@ -189,7 +194,7 @@ char Inference::decimal_mark(const SurveyedFile& file, const ColumnSurvey& colum
   if (!column.fits(kText)) return '.';  // JSON.
   if (!options_.decimal_mark.empty()) return options_.decimal_mark == "comma" ? ',' : '.';
   std::optional<Reading> reading = likelier(column, kPoint, kComma);
-  if (column.fits(kPoint) && column.fits(kComma) && column.two_numbers) {
+  if (is_either_number(column)) {
     reading = proven_in(file.survey, kPoint, kComma);
     if (!reading && !column.has_comma && file.rows.header().dialect.delimiter != ';') return '.';
   }
@@ -251,6 +256,12 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
                 fmt::format(", and the table keeps it as a number ({})", name_of(type))));
     }
     if (spelling.decimal_mark == ',' && column.has_comma) note("has decimal commas");
+    if (column.fits(kText) && is_either_number(column) && options_.decimal_mark.empty() &&
+        !proven_in(file.survey, kPoint, kComma)) {
+      notes_.push_back(about(file, column, column.two_numbers,
+                             ", which is read with a decimal point; if its dots mark thousands, "
+                             "say --decimal comma"));
+    }
     if (!column.currencies.empty()) note(fmt::format("is in {}", *column.currencies.begin()));
   }
   spelling.is_date = type == ColumnType::kStr && !chosen && holds_dates(column) &&
@@ -261,6 +272,10 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
     if (spelling.is_date && !column.fits(day_first ? kDayFirst : kMonthFirst)) {
       throw fault(file, column, column.misfits(day_first ? kDayFirst : kMonthFirst),
                   ", which is not a date in that order");
+    }
+    if (column.fine_time) {
+      notes_.push_back(about(file, column, column.fine_time,
+                             ", and a timestamp keeps no digits below a microsecond"));
     }
     if (column.two_dates) note(day_first ? "has the day first" : "has the month first");
     if (spelling.is_date) note("has dates, which are stored as text such as 2026-01-31");

@@ -1,17 +1,16 @@
 // A load reads its files twice, each time on several threads: to survey them, and to send them.
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <deque>
 #include <future>
 
-#include "base/checksum.h"
-#include "base/key.h"
+#include "base/key_hashes.h"
 #include "cli/commands.h"
 #include "cli/load/inference.h"
+#include "cli/load/repeats.h"
 #include "cli/printing.h"
 #include "io/real/real_env.h"
 #include "server/api/packed.h"
@@ -27,7 +26,6 @@ constexpr uint32_t kMostThreads = 12;
 // Small blocks keep all threads busy, and large pages make few segments.
 constexpr size_t kSmallBlockBytes = 4 << 20;
 constexpr size_t kLargestPageBytes = 16 << 20;
-constexpr size_t kMostKeysCompared = 2'000'000;
 
 std::string describe(const std::vector<Column>& columns) {
   std::vector<std::string> parts;
@@ -68,25 +66,11 @@ void map_blocks(std::vector<SurveyedFile>& files, size_t block_bytes, const Work
   }
 }
 
-// What is kept of a page once it has been sent.
-struct SentPage {
-  uint64_t records = 0;
-  std::vector<uint64_t> key_hashes;
-};
-
-SentPage summarize(const Schema& schema, const RecordBatch& records) {
-  SentPage page{records.size, std::vector<uint64_t>(records.size)};
-  const ColumnBatch view = records.view(schema);
-  Bytes key;
-  for (size_t row = 0; row < view.size; ++row) {
-    key.clear();
-    for (const ColumnIndex index : schema.key) {
-      const Column& column = schema.columns[index];
-      append_key_field(key, column, view.columns[index].field(column.type, row));
-    }
-    page.key_hashes[row] = checksum(key);
-  }
-  return page;
+// All that is kept of a page once it has been sent.
+std::vector<uint64_t> sorted_key_hashes(const Schema& schema, const RecordBatch& records) {
+  std::vector<uint64_t> hashes = key_hashes(schema, records);
+  std::ranges::sort(hashes);
+  return hashes;
 }
 
 class Loader {
@@ -254,7 +238,7 @@ class Loader {
         throw rows.blame(error);
       }
     }
-    count(summarize(schema_, records.records()));
+    count(sorted_key_hashes(schema_, records.records()));
     create_table();
     return client_->write(table_path(options_.table, "write"), pack(schema_, records.records()),
                           kPackedType);
@@ -272,9 +256,9 @@ class Loader {
     const size_t page_bytes =
         std::clamp<size_t>(bytes_ / (2 * kMostThreads), kSmallBlockBytes, kLargestPageBytes);
     map_blocks(files_, page_bytes, std::bind_front(&Loader::stage, this),
-               [&](SurveyedFile&, SentPage page) {
+               [&](SurveyedFile&, const std::vector<uint64_t>& hashes) {
                  ++pages;
-                 count(std::move(page));
+                 count(hashes);
                  bar_.show(fmt::format("loading: {} records", sent_),
                            static_cast<double>(sent_) / static_cast<double>(rows_));
                });
@@ -282,12 +266,12 @@ class Loader {
     return client_->commit(load_path("commit", fmt::format("&pages={}", pages)));
   }
 
-  SentPage stage(size_t file, const TextBlock& block, uint64_t number) const {
+  std::vector<uint64_t> stage(size_t file, const TextBlock& block, uint64_t number) const {
     RecordBuilder page(schema_, schema_.all_columns());
     files_[file].rows.read(block, adder(file, page));
     target_.connect()->send("POST", load_path("stage", fmt::format("&page={}", number)),
                             pack(schema_, page.records()), kPackedType);
-    return comparing_keys_ ? summarize(schema_, page.records()) : SentPage{page.records().size};
+    return sorted_key_hashes(schema_, page.records());
   }
 
   // A row that does not fit is left for the load itself, which can name its line.
@@ -311,21 +295,16 @@ class Loader {
     return keys;
   }
 
-  void count(SentPage page) {
-    sent_ += page.records;
-    const size_t count = std::min(page.key_hashes.size(), kMostKeysCompared - keys_compared_);
-    key_hashes_.reserve(std::min(rows_, kMostKeysCompared));
-    key_hashes_.insert(page.key_hashes.data(), page.key_hashes.data() + count);
-    keys_compared_ += count;
-    comparing_keys_ = keys_compared_ < kMostKeysCompared;
+  void count(const std::vector<uint64_t>& hashes) {
+    sent_ += hashes.size();
+    repeats_.add(hashes);
   }
 
   void note_repeated_keys() {
-    const size_t repeats = keys_compared_ - key_hashes_.size();
-    if (repeats == 0) return;
-    note(fmt::format("{} of {}{} records have the key ({}) of an earlier one, and replace it",
-                     repeats, keys_compared_ < sent_ ? "the first " : "", keys_compared_,
-                     fmt::join(key_, ", ")));
+    if (const uint64_t repeats = repeats_.count()) {
+      note(fmt::format("{} of {} records have the key ({}) of an earlier one, and replace it",
+                       repeats, sent_, fmt::join(key_, ", ")));
+    }
   }
 
   std::string load_path(std::string_view action, std::string_view parameters = "") const {
@@ -344,9 +323,7 @@ class Loader {
   uint64_t rows_ = 0;
   uint64_t bytes_ = 0;
   uint64_t sent_ = 0;
-  absl::flat_hash_set<uint64_t> key_hashes_;
-  size_t keys_compared_ = 0;
-  std::atomic<bool> comparing_keys_ = true;
+  RepeatCounter repeats_;
   uint64_t load_id_ = secure_random_number() | 1;
   ProgressLine bar_;
 };

@@ -28,6 +28,7 @@ enum class DateOrder : uint8_t { kDayFirst, kMonthFirst };
 struct Moment {
   int64_t microseconds = 0;  // Since 1970. A time without an offset is UTC.
   bool has_time = false;
+  bool cut_short = false;  // It had digits below a microsecond, other than zeros.
   bool year_first = false;
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.
 };

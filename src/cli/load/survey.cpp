@@ -108,6 +108,7 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
   if (!moment) return;
   has_time |= moment->has_time;
   all_iso &= settled && text.size() >= std::string_view("2026-01-31").size() && text[4] == '-';
+  if (moment->cut_short) fine_time.add(text, line);
   if (moment->short_year) short_year.add(text, line);
   if (day_first && month_first && day_first->microseconds != month_first->microseconds) {
     two_dates.add(text, line);
@@ -119,7 +120,8 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   blanks += later.blanks;
   for (const auto example :
        {&ColumnSurvey::identifier, &ColumnSurvey::long_whole, &ColumnSurvey::two_numbers,
-        &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::not_utf8}) {
+        &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::fine_time,
+        &ColumnSurvey::not_utf8}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {

@@ -39,6 +39,7 @@ struct ColumnSurvey {
   Example two_numbers;  // It is another number under each decimal mark.
   Example two_dates;
   Example short_year;
+  Example fine_time;  // It has digits below a microsecond.
   Example not_utf8;
   bool has_comma = false;
   std::array<bool, 2> has_fraction{};    // Under kPoint and kComma.

@@ -2,6 +2,9 @@
 // second sends its records.
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
+#include "base/key_hashes.h"
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
 #include "driver/result/results.h"
@@ -78,6 +81,7 @@ class Saver {
       ++part.records.size;
       if (++part.entries == entries_.size || part.records.size == kPageRecords ||
           part.records.byte_size() >= kPageBytes) {
+        if (keys_may_repeat(schema)) check_keys(part);
         send(part);
         part.first = false;
         part.records = RecordBatch::with_all_columns(schema);
@@ -175,6 +179,27 @@ class Saver {
     return Schema::make(std::move(columns), key);
   }
 
+  // A dict's keys, a set's items and a list's positions are distinct already.
+  bool keys_may_repeat(const Schema& schema) const {
+    const auto is_own_key = [&](ColumnIndex column) { return column < key_columns_; };
+    return key_columns_ == 0 ||
+           std::cmp_less(std::ranges::count_if(schema.key, is_own_key), key_columns_);
+  }
+
+  // One record would replace another unnoticed. The table is dropped when the job fails.
+  void check_keys(const ResultPart& part) {
+    const std::vector<uint64_t> hashes = key_hashes(part.schema, part.records);
+    hashes_.reserve(entries_.size);
+    hashes_.insert(hashes_.end(), hashes.begin(), hashes.end());
+    if (part.entries < entries_.size) return;
+    std::ranges::sort(hashes_);
+    if (const size_t repeats = std::ranges::unique(hashes_).size()) {
+      refuse(fmt::format(
+          "{} of its {} entries have the key ({}) of another; give a key that tells them apart",
+          repeats, entries_.size, fmt::join(save_as_.key, ", ")));
+    }
+  }
+
   void append(ColumnData& column, const Value& value) const {
     if (column.type != ColumnType::kFloat || value.kind() != Kind::kInt) {
       return column.append(value.as_field());
@@ -191,6 +216,7 @@ class Saver {
   std::array<std::optional<Fields>, 2> first_;
   std::vector<Seen> columns_;
   size_t key_columns_ = 0;
+  std::vector<uint64_t> hashes_;
 };
 
 }  // namespace
