@@ -2,7 +2,7 @@
 
 import itertools
 from collections import namedtuple
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -19,15 +19,17 @@ COLUMNS = [
 RECORD_BYTES = 80
 
 
-def load(dataset: Dataset, db: chunkwise.Database, name: str = "txns") -> chunkwise.Table:
-    table = db.create_table(name, {column: data.COLUMNS[column] for column in COLUMNS}, data.KEY)
+def load(
+    dataset: Dataset, db: chunkwise.Database, name: str = "txns", columns: Sequence[str] = COLUMNS
+) -> chunkwise.Table:
+    table = db.create_table(name, {column: data.COLUMNS[column] for column in columns}, data.KEY)
     stride = min(max(1, dataset.records // SAMPLE_RECORDS), MOST_SAMPLE_STRIDE)
     sample = [key for page in dataset.pages(data.KEY, stride=stride) for key in unpack(page)]
     table.presplit(sample, dataset.records * RECORD_BYTES)
 
     def make(begin: int) -> list[bytes]:
         size = 4 * LOAD_PAGE_RECORDS
-        return list(dataset.pages(COLUMNS, begin=begin, end=begin + size, page_records=size))
+        return list(dataset.pages(columns, begin=begin, end=begin + size, page_records=size))
 
     def pages() -> Iterator[bytes]:
         begins = iter(range(0, dataset.records, 4 * LOAD_PAGE_RECORDS))
