@@ -15,6 +15,7 @@ class ClassBuilder {
   py::object type_at(size_t index) {
     if (!definitions_.classes.at(index)) {
       definitions_.classes[index] = create(program_.classes[index]);
+      definitions_.classes[index].attr("__qualname__") = program_.classes[index].qualified_name;
     }
     return definitions_.classes[index];
   }
@@ -57,6 +58,7 @@ class ClassBuilder {
             description.name, fields, "bases"_a = py::tuple(bases), "eq"_a = description.equality,
             "order"_a = description.order, "frozen"_a = description.frozen);
       case ClassKind::kNamedTuple:
+        if (!bases.empty()) break;  // One of them has the fields.
         return library_object("collections.namedtuple")(description.name, fields);
       case ClassKind::kEnum:
         return create_enum(description, bases);

@@ -110,6 +110,11 @@ py::tuple tuple_of(PyObject* const* items, size_t count) {
 }
 
 py::object unpack(PyObject* iterable, size_t count) {
+  if (Py_TYPE(iterable)->tp_iter == nullptr && PySequence_Check(iterable) == 0) {
+    PyErr_Format(PyExc_TypeError, "cannot unpack non-iterable %.200s object",
+                 Py_TYPE(iterable)->tp_name);
+    throw py::error_already_set();
+  }
   py::object items = checked(PySequence_Tuple(iterable));
   const size_t size = PyTuple_GET_SIZE(items.ptr());
   if (size == count) return items;

@@ -18,16 +18,25 @@ bool derives_from(py::handle type, std::string_view library_class) {
 
 bool is_allowed_base(py::handle base, ClassKind kind) {
   static const Names harmless = {"builtins.object", "abc.ABC", "typing.Generic"};
+  static const Names of_enums = {"builtins.object", "builtins.int", "builtins.float",
+                                 "builtins.str",    "enum.Enum",    "enum.ReprEnum",
+                                 "enum.IntEnum",    "enum.StrEnum"};
   const std::string name = library_name(base).value_or("");
   if (kind == ClassKind::kNamedTuple && name == "builtins.tuple") return true;
-  if (kind == ClassKind::kEnum) return name.find("Flag") == std::string::npos;
+  if (kind == ClassKind::kEnum) return of_enums.contains(name);
   return kind == ClassKind::kException || harmless.contains(name);
 }
 
 std::string why_not_plain_members(py::handle type, const JobSource& source) {
   static const Names intrusive = {"__new__",     "__del__",          "__getattr__", "__setattr__",
                                   "__delattr__", "__getattribute__", "__get__",     "_missing_"};
-  for (auto [key, member] : py::dict(type.attr("__dict__"))) {
+  const py::dict members(type.attr("__dict__"));
+  if (members.contains("__subclasshook__") ||
+      (members.contains("_abc_impl") &&
+       py::len(library_object("_abc._get_dump")(type)[py::int_(0)]) > 0)) {
+    return "which has virtual subclasses";
+  }
+  for (auto [key, member] : members) {
     if (!PyFunction_Check(member.ptr()) && !py::isinstance<py::staticmethod>(member)) continue;
     const auto name = key.cast<std::string>();
     const py::object code = py::getattr(member, "__func__", member).attr("__code__");
@@ -189,10 +198,9 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
 }
 
 Class outline_of(py::handle type) {
-  Class outline{.kind = kind_of_class(type)};
-  // A dataclass prints its qualified name.
-  const bool qualified = outline.kind == ClassKind::kDataclass;
-  outline.name = type.attr(qualified ? "__qualname__" : "__name__").cast<std::string>();
+  Class outline{.name = type.attr("__name__").cast<std::string>(),
+                .qualified_name = type.attr("__qualname__").cast<std::string>(),
+                .kind = kind_of_class(type)};
   for (const FieldOfClass& field : fields_of(type)) {
     outline.fields.push_back(field.name);
   }
@@ -201,6 +209,9 @@ Class outline_of(py::handle type) {
     outline.equality = options.attr("eq").cast<bool>();
     outline.order = options.attr("order").cast<bool>();
     outline.frozen = options.attr("frozen").cast<bool>();
+  }
+  if (outline.kind != ClassKind::kEnum && type.attr("__hash__").is_none()) {
+    outline.constants["__hash__"] = Value::none();
   }
   return outline;
 }

@@ -324,8 +324,8 @@ bool append_object_identity(Bytes& out, const Value& object, Classes classes) {
   }
   if (!hash_object(object, classes)) return false;
   const Class& type = classes[object.number()];
-  if (std::ranges::count(classes, type.name, &Class::name) > 1) return false;
-  append_tagged(out, Kind::kObject, type.name);
+  if (std::ranges::count(classes, type.qualified_name, &Class::qualified_name) > 1) return false;
+  append_tagged(out, Kind::kObject, type.qualified_name);
   return append_identity(
       out, type.kind == ClassKind::kEnum ? attribute(object, "name") : fields_of(object, type),
       classes);

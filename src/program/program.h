@@ -84,6 +84,7 @@ enum class ClassKind : uint8_t { kPlain, kDataclass, kNamedTuple, kEnum, kExcept
 // A class that the job defines. An enum's instances have the attributes "name" and "value".
 struct Class {
   std::string name;
+  std::string qualified_name;
   ClassKind kind = ClassKind::kPlain;
   std::vector<Value> bases;         // Library names, or classes of the program as kInt.
   std::vector<std::string> fields;  // Of a dataclass or named tuple, in order.
@@ -94,7 +95,8 @@ struct Class {
   std::map<std::string, FunctionIndex> properties;  // Likewise.
   std::map<std::string, Value> constants;           // Class attributes, or an enum's members.
 
-  CW_FIELDS(name, kind, bases, fields, equality, order, frozen, methods, properties, constants)
+  CW_FIELDS(name, qualified_name, kind, bases, fields, equality, order, frozen, methods, properties,
+            constants)
 };
 
 // What a kUnbox may find.

@@ -160,6 +160,17 @@ Abstract Heap::item(const Abstract& container, const Value* key) const {
   return result;
 }
 
+Kinds Heap::operand_kinds(const Abstract& value) const {
+  Kinds kinds = value.kinds;
+  for (const uint32_t id : value.objects) {
+    const Object& object = objects_[id];
+    if (object.kind == Kind::kObject && program_.classes[object.index].kind == ClassKind::kEnum) {
+      kinds |= attribute(object, "value").kinds;
+    }
+  }
+  return kinds;
+}
+
 Abstract Heap::attribute(const Object& object, const std::string& name) const {
   const Value key = Value::str(name);
   return item(object, &key);

@@ -138,6 +138,8 @@ class Heap {
   // The value's objects, and all those inside them.
   IndexSet reach(const Abstract& value) const;
   IndexSet mutable_reach(const Abstract& value) const;
+  // Its scalar kinds, and those that the members of an IntEnum or the like act as.
+  Kinds operand_kinds(const Abstract& value) const;
   Abstract everything_in(const Abstract& value) const;
   bool holds_loose_set(const Abstract& value) const;
   // The kinds of the value's objects.

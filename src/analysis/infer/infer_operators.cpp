@@ -69,8 +69,9 @@ Abstract Inferrer::unary(const std::string& symbol, const Abstract& operand) {
   }
   Abstract result = run_special_methods(operand);
   cannot_raise(operand.only(symbol == "~" ? kWhole : kNumbers));
-  result.kinds |= operand.kinds & ~(kBool | kNone);
-  if ((operand.kinds & kBool) != 0) result.kinds |= kInt;
+  const Kinds kinds = heap_.operand_kinds(operand);
+  result.kinds |= kinds & ~(kBool | kNone);
+  if ((kinds & kBool) != 0) result.kinds |= kInt;
   for (const uint32_t id : operand.objects) {
     if (heap_[id].kind == Kind::kCounter) result.merge(copy_of(id));
   }
@@ -81,15 +82,16 @@ Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_p
   const Abstract& left = call.positional[0];
   const Abstract& right = call.positional[1];
   Abstract result = run_special_methods(call.all());
-  result.kinds |= scalar_result(symbol, left.kinds, right.kinds);
+  const Kinds left_kinds = heap_.operand_kinds(left);
+  result.kinds |= scalar_result(symbol, left_kinds, heap_.operand_kinds(right));
   if (const Value* power = call.constant(1); symbol == "**" && left.only(kWhole | kNone) &&
                                              power != nullptr && power->kind() == Kind::kInt &&
                                              power->number() >= 0) {
     result.kinds &= ~kFloat;
   }
-  if (symbol == "%" && (left.kinds & (kStr | kBytes)) != 0) {
+  if (symbol == "%" && (left_kinds & (kStr | kBytes)) != 0) {
     render(right);
-    result.kinds |= left.kinds & (kStr | kBytes);
+    result.kinds |= left_kinds & (kStr | kBytes);
   }
   for (const uint32_t id : left.objects) {
     result.merge(combine(symbol, call, id, in_place));
@@ -203,7 +205,7 @@ Abstract Inferrer::get_item(const Call& call) {
   const Abstract& key = call.positional[1];
   const Value* constant = call.constant(1);
   run_special_methods(key);
-  Abstract result = heap_.item(Abstract{container.kinds}, constant);
+  Abstract result = heap_.item(Abstract{heap_.operand_kinds(container)}, constant);
   bool safe = container.kinds == 0;
   for (const uint32_t id : container.objects) {
     const Object& object = heap_[id];

@@ -164,6 +164,8 @@ bool Recogniser::is_sum(Update& update) {
   for (const auto& [term, negated] : *addends) {
     const bool is_decimal = term->type.only(kDecimal | kNone);
     if (negated && !is_decimal && !term->type.only(kNumbers | kTimedelta | kNone)) return false;
+    // A date takes only whole days, which are rounded down before the sign is applied.
+    if (negated && (slot->type.kinds & kinds_of(Kind::kDate)) != 0) return false;
     // A Decimal's minus sign would round it.
     const Instruction negation = is_decimal
                                      ? Instruction{.op = Op::kCallMethod, .name = "copy_negate"}

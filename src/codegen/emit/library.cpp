@@ -147,6 +147,8 @@ Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const size_t positional = arguments.size() - call.keywords.size();
   const size_t place = positional + (keyword - call.keywords.begin());
   if (positional < (picks ? 2 : 1)) f.give_up();
+  // Asked for no items, CPython takes no keys.
+  if (picks) f.guard(f.CreateICmpSGT(f.expect(arguments[0], Tag::kInt)->payload, f.word(0)));
   Instruction keyed = call;
   keyed.keywords[place - positional] = kKeysKeyword;
   Refs all = arguments;

@@ -66,7 +66,10 @@ Ref of_two(Flow& f, const Instruction& call, Ref first, Ref second) {
   const std::string_view name = call.name;
   const Wire x = f.as_double(first);
   const Wire y = f.as_double(second);
-  if (name == "math.copysign") return f.real(f.CreateBinaryIntrinsic(intrinsic::copysign, x, y));
+  if (name == "math.copysign") {
+    f.guard(f.CreateFCmpORD(y, y));  // LLVM may give a NaN either sign.
+    return f.real(f.CreateBinaryIntrinsic(intrinsic::copysign, x, y));
+  }
   if (name == "math.log") {
     const Wire divisor = f.call(name, {y});
     const Wire result = f.CreateFDiv(f.call(name, {x}), divisor);

@@ -396,7 +396,7 @@ void Lowerer::run_generator(const Operand& generator, std::function<void(const O
     const Scoped stack(inlining_, callers);
     consume(item);
   };
-  inline_body(callee, callee.function->list("body"));
+  stop_on("builtins.StopIteration", [&] { inline_body(callee, callee.function->list("body")); });
 }
 
 }  // namespace chunkwise

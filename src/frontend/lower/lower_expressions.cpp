@@ -40,6 +40,29 @@ bool yields_bool(const Node& node) {
          (node.kind == Syntax::kUnaryOp && node.word("op") == "Not");
 }
 
+// Whether CPython's compiler keeps the display's members as a frozenset.
+bool is_folded_set(const Node& display) {
+  static const std::set<Syntax> kFolded = {Syntax::kConstant, Syntax::kUnaryOp, Syntax::kBinOp,
+                                           Syntax::kTuple, Syntax::kSubscript};
+  bool folded = display.list("elts").size() > 2 || display.role == "iter";
+  walk(display, [&](const Node& node) {
+    return folded = folded && (&node == &display || kFolded.contains(node.kind));
+  });
+  return folded;
+}
+
+// The constants of `code` and of its inner code that are written as `members` are, in some order.
+void find_frozensets(py::handle code, const py::set& members, std::vector<py::object>& found) {
+  for (py::handle constant : code.attr("co_consts")) {
+    if (PyCode_Check(constant.ptr())) find_frozensets(constant, members, found);
+    if (!PyFrozenSet_CheckExact(constant.ptr())) continue;
+    py::set written;
+    std::for_each(constant.begin(), constant.end(),
+                  [&](py::handle item) { written.add(py::repr(item)); });
+    if (written.equal(members)) found.push_back(py::reinterpret_borrow<py::object>(constant));
+  }
+}
+
 }  // namespace
 
 const std::string& Lowerer::symbol_of(const std::string& operation) {
@@ -204,6 +227,7 @@ Operand Lowerer::sequence(const Node& node) {
   const bool searched = user.kind == Syntax::kCompare && &node == user.list("comparators").back() &&
                         user.words("ops").back().ends_with("In");
   if (node.kind == Syntax::kSet) {
+    if (!searched && is_folded_set(node)) return folded_set(node, items);
     if (!literal || !searched) return emit(Op::kMakeSet, items);
     return Operand::constant(owned(PyFrozenSet_New(constants_of(items).ptr())));
   }
@@ -215,11 +239,37 @@ Operand Lowerer::sequence(const Node& node) {
   return Operand::tuple(std::move(items));
 }
 
+// Its order is that of the compiler's own frozenset, which the display alone does not decide.
+Operand Lowerer::folded_set(const Node& node, const std::vector<Operand>& items) {
+  py::set members;
+  for (const Operand& item : items) {
+    if (is_constant(item)) members.add(py::repr(item.object));
+  }
+  const Activation* outermost = here_;
+  while (outermost->parent != nullptr) {
+    outermost = outermost->parent;
+  }
+  std::vector<py::object> found;
+  find_frozensets(
+      outermost->frame ? outermost->frame.attr("f_code") : outermost->callable.attr("__code__"),
+      members, found);
+  const auto is_like_first = [&](const py::object& other) {
+    return py::list(other).equal(py::list(found[0]));
+  };
+  if (found.empty() || !std::ranges::all_of(items, is_constant) ||
+      !std::ranges::all_of(found, is_like_first)) {
+    throw Unsupported{"this set of constants; make it before the loop"};
+  }
+  const Operand frozen = read_object(found[0], "a set of constants");
+  return node.role == "iter" ? frozen : emit(Op::kCallLibrary, {frozen}, "builtins.set");
+}
+
 Operand Lowerer::list_of(Nodes parts) {
   Operand items = emit(Op::kMakeList, {});
   for (const Node* part : parts) {
     if (part->kind == Syntax::kStarred) {
-      call_helper("extend", {items, expression(part->at("value"))});
+      const Operand many = expression(part->at("value"));
+      stop_on("builtins.TypeError", [&] { call_helper("extend", {items, many}); });
     } else {
       emit(Op::kCallMethod, {items, expression(*part)}, "append");
     }

@@ -151,7 +151,8 @@ std::vector<Operand> Lowerer::unpack(const Operand& value, Nodes targets) {
     if (known && std::ssize(*known) == count) return *known;
     return unpack(value, static_cast<uint32_t>(count));
   }
-  const Operand all = call_helper("to_list", {value});
+  Operand all;
+  stop_on("builtins.TypeError", [&] { all = call_helper("to_list", {value}); });
   const Operand length = emit(Op::kCallLibrary, {all}, "builtins.len");
   when(compare("<", length, number(count - 1)), [&] { out_->stop(""); });
   for (ptrdiff_t i = 0; i < count; ++i) {

@@ -13,6 +13,13 @@ bool Lowerer::in_try(const Node& statement) const {
   return false;
 }
 
+// For an error that CPython would raise otherwise than `body` does, and the job might catch.
+void Lowerer::stop_on(const char* error, const Body& body) {
+  if (out_->try_depth() == 0) return body();
+  out_->try_except({out_->constant(Value::library(error))}, body,
+                   [&](Register) { out_->stop(""); });
+}
+
 void Lowerer::try_statement(const Node& node) {
   if (node.list("finalbody").empty()) return try_except(node);
   out_->try_finally([&] { try_except(node); }, [&] { statements(node.list("finalbody")); });

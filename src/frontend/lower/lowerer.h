@@ -117,6 +117,7 @@ class Lowerer {
 
   // lower_try.cpp
   bool in_try(const Node& statement) const;
+  void stop_on(const char* error, const Body& body);
   void try_statement(const Node& node);
   void try_except(const Node& node);
   void with_statement(const Node& node);
@@ -160,6 +161,7 @@ class Lowerer {
   Operand subscript(const Operand& container, const Operand& index);
   Operand sequence(const Node& node);
   Operand starred_sequence(const Node& node);
+  Operand folded_set(const Node& node, const std::vector<Operand>& items);
   Operand list_of(Nodes parts);
   Operand dictionary(const Node& node);
   Operand formatted(const Node& node);
