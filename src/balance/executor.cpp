@@ -31,11 +31,7 @@ Task<Epoch> Executor::commit(Command command) {
 }
 
 const Range& Executor::current(RangeVersion range) const {
-  const Range* found = store_.leader_layout().range(range.id);
-  if (found == nullptr || found->version != range.version) {
-    throw Error(ErrorCode::kStale, "range {} has changed", range.id);
-  }
-  return *found;
+  return store_.leader_layout().require_range(range.id, range.version);
 }
 
 const NodeInfo& Executor::node(NodeId id) const {

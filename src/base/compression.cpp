@@ -28,13 +28,17 @@ size_t decompressed_size(std::string_view frame, size_t most) {
 }
 
 Bytes decompress(std::string_view frame, size_t most) {
+  Bytes plain(decompressed_size(frame, most), '\0');
+  decompress_into(frame, plain);
+  return plain;
+}
+
+void decompress_into(std::string_view frame, std::span<char> plain) {
   thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
                                                                                 ZSTD_freeDCtx);
-  Bytes plain(decompressed_size(frame, most), '\0');
   const size_t size =
       ZSTD_decompressDCtx(context.get(), plain.data(), plain.size(), frame.data(), frame.size());
   if (size != plain.size()) throw Error(ErrorCode::kCorrupt, "compressed bytes are damaged");
-  return plain;
 }
 
 }  // namespace chunkwise

@@ -1,6 +1,7 @@
-// The rules for the text behind str and decimal fields.
+// Small helpers for text, and the rules for the text behind str and decimal fields.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -10,6 +11,17 @@ namespace chunkwise {
 
 constexpr bool is_digit(char c) {
   return c >= '0' && c <= '9';
+}
+
+inline bool among(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+// Removes the digits at the front of `text`, and returns them.
+inline std::string_view take_digits(std::string_view& text) {
+  const std::string_view digits(text.begin(), std::ranges::find_if_not(text, is_digit));
+  text.remove_prefix(digits.size());
+  return digits;
 }
 
 // Strict, as Python decodes: no surrogates and no overlong forms.

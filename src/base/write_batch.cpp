@@ -180,10 +180,6 @@ bool WriteBatch::overlaps(const KeyInterval& keys) const {
   return first < size() && (!keys.end || key(first) < keys.end->bytes);
 }
 
-WriteBatch WriteBatch::slice(const KeyInterval& keys) const {
-  return slice(KeySet(keys));
-}
-
 WriteBatch WriteBatch::slice(const KeySet& keys) const {
   std::vector<uint32_t> rows;
   for (const KeyInterval& interval : keys.intervals()) {

@@ -42,7 +42,6 @@ class WriteBatch {
   // The first row whose key is at least `key`.
   size_t lower_bound(const Key& key) const;
   bool overlaps(const KeyInterval& keys) const;
-  WriteBatch slice(const KeyInterval& keys) const;
   WriteBatch slice(const KeySet& keys) const;
 
   CW_FIELDS(records_, deletes_, keys_, key_ends_)

@@ -44,7 +44,7 @@ class CommandLine {
     } catch (const CLI::ParseError& error) {
       return app_.exit(error) == 0 ? 0 : kMisused;
     } catch (const Error& error) {
-      const bool clients_know_it = error.code() < ErrorCode::kTimeout;
+      const bool clients_know_it = is_for_clients(error.code());
       fmt::print(stderr, "chunkwise: {}{}{}\n", clients_know_it ? name_of(error.code()) : "",
                  clients_know_it ? ": " : "", error.what());
     } catch (const std::exception& error) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/probe.h"
 #include "base/protocol.h"
 
 namespace chunkwise {
@@ -67,6 +68,15 @@ const TableInfo* Layout::table_named(std::string_view name) const {
 
 const Range* Layout::range(RangeId id) const {
   return find_in(ranges_, id);
+}
+
+const Range& Layout::require_range(RangeId id, Epoch version) const {
+  const Range* found = range(id);
+  if (found == nullptr || found->version != version) {
+    CW_PROBE("cluster.stale_range");
+    throw Error(ErrorCode::kStale, "range {} has changed since epoch {}", id, version);
+  }
+  return *found;
 }
 
 const Range& Layout::range_at(TableId table, const Key& key) const {

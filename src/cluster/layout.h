@@ -133,6 +133,8 @@ class Layout {
 
   const std::map<RangeId, Range>& ranges() const { return ranges_; }
   const Range* range(RangeId id) const;
+  // Throws kStale if the range is gone or has another version.
+  const Range& require_range(RangeId id, Epoch version) const;
   // The table must exist. Its ranges tile all keys.
   const Range& range_at(TableId table, const Key& key) const;
   // Those that overlap `keys`, in key order. None if there is no such table.

@@ -16,15 +16,6 @@ const TableInfo& require_table(const Layout& layout, TableId id) {
   return *table;
 }
 
-const Range& require_version(const Layout& layout, RangeId id, Epoch version) {
-  const Range* range = layout.range(id);
-  if (range == nullptr || range->version != version) {
-    CW_PROBE("cluster.stale_range_command");
-    throw Error(ErrorCode::kStale, "range {} has changed since epoch {}", id, version);
-  }
-  return *range;
-}
-
 std::vector<KeyInterval> cut_up(const KeyInterval& whole, const std::vector<Key>& cuts) {
   std::vector<KeyInterval> parts{whole};
   for (const Key& cut : cuts) {
@@ -214,7 +205,7 @@ LayoutChange LayoutRules::operator()(const ExpireRecords& expire) const {
 }
 
 LayoutChange LayoutRules::operator()(const SplitRange& split) const {
-  const Range& parent = require_version(layout, split.range, split.version);
+  const Range& parent = layout.require_range(split.range, split.version);
   LayoutChange change{.removed_ranges = {parent.id}};
   for (KeyInterval& keys : cut_up(parent.keys, split.cuts)) {
     ids.range = ids.range.next();
@@ -225,8 +216,8 @@ LayoutChange LayoutRules::operator()(const SplitRange& split) const {
 }
 
 LayoutChange LayoutRules::operator()(const MergeRanges& merge) const {
-  const Range& left = require_version(layout, merge.left, merge.left_version);
-  const Range& right = require_version(layout, merge.right, merge.right_version);
+  const Range& left = layout.require_range(merge.left, merge.left_version);
+  const Range& right = layout.require_range(merge.right, merge.right_version);
   if (left.table != right.table || left.keys.end != right.keys.begin ||
       !std::ranges::is_permutation(left.nodes(), right.nodes())) {
     throw Error(ErrorCode::kStale, "ranges {} and {} are not neighbours on the same nodes", left.id,
@@ -246,7 +237,7 @@ LayoutChange LayoutRules::operator()(const MergeRanges& merge) const {
 }
 
 LayoutChange LayoutRules::operator()(const MoveRange& move) const {
-  Range range = require_version(layout, move.range, move.version);
+  Range range = layout.require_range(move.range, move.version);
   const size_t before = range.holders.size();
   range.version = epoch;
   for (const ReplicaTicket& ticket : move.added) {

@@ -75,7 +75,7 @@ ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, ReplicaStore& store, R
 
 Task<ReplicaTicket> ReplicaCopier::prepare(PrepareReplica request) {
   co_await with_timeout(kReadTimeout, view_.reach(request.version));
-  const Range range = require_range(request.range, request.version);
+  const Range range = view_.layout().require_range(request.range, request.version);
   if (!view_.self() || range.holder(view_.self()) != nullptr) {
     throw Error(ErrorCode::kStale, "{} cannot take range {}", env_.address(), range.id);
   }
@@ -86,7 +86,7 @@ Task<ReplicaTicket> ReplicaCopier::prepare(PrepareReplica request) {
     co_await store_.save();
   });
 
-  require_range(request.range, request.version);
+  view_.layout().require_range(request.range, request.version);
   Epoch synced = kLastEpoch;
   for (const ReplicaPtr& replica : host_.replicas_in(range.table, range.keys)) {
     synced = std::min(synced, replica->synced());
@@ -98,14 +98,6 @@ Task<ReplicaTicket> ReplicaCopier::prepare(PrepareReplica request) {
   }
   host_.reserve(range, env_.now() + kBeatsHeldAfterPrepare * settings_.heartbeat_interval, synced);
   co_return ReplicaTicket{self, view_.incarnation(), synced};
-}
-
-const Range& ReplicaCopier::require_range(RangeId id, Epoch version) const {
-  const Range* range = view_.layout().range(id);
-  if (range == nullptr || range->version != version) {
-    throw Error(ErrorCode::kStale, "range {} has changed since epoch {}", id, version);
-  }
-  return *range;
 }
 
 Task<> ReplicaCopier::seal(TableId table, KeyInterval keys) {
@@ -178,7 +170,8 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
   std::ranges::partition(peers, [&](NodeId peer) { return view_.is_suspect(peer); });
   std::string failure = "it has no other holder";
   for (KeySet gaps; !(gaps = host_.missing(range.table, range.keys)).empty();) {
-    const Epoch oldest = require_range(range.id, range.version).oldest_replica(view_.trim());
+    const Epoch oldest =
+        view_.layout().require_range(range.id, range.version).oldest_replica(view_.trim());
     if (peers.empty()) throw Error(ErrorCode::kUnavailable, "{}", failure);
     auto copied = co_await attempt(
         copy_from(view_.address_of(peers.back()), {range.table, gaps.intervals().front(), oldest}));

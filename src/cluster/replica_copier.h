@@ -26,7 +26,6 @@ class ReplicaCopier {
   Task<ReplicaTicket> prepare(PrepareReplica request);
   Task<> seal(TableId table, KeyInterval keys);
   std::vector<Key> suggest_cuts(const SuggestCuts& request) const;
-  const Range& require_range(RangeId id, Epoch version) const;
 
   Task<> repair_forever();
   Future<> fill(const Range& range);

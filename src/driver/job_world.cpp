@@ -75,7 +75,7 @@ JobWorld::~JobWorld() {
 
 py::object JobWorld::module_named(const std::string& name) {
   if (modules_.contains(name)) return modules_[name.c_str()];
-  py::object module = owned(PyModule_New(name.c_str()));
+  py::object module = checked(PyModule_New(name.c_str()));
   module.attr("__builtins__") = builtins_;
   const py::dict loaded = sys_.attr("modules");
   if (loaded.contains(name)) hidden_modules_[name.c_str()] = loaded[name.c_str()];
@@ -97,7 +97,7 @@ py::dict JobWorld::run_units(const JobSource& source) {
         feature && feature->sees_identity
             ? library_object("builtins.compile")(unit.text, unit.filename, "exec", 0, true)
             : source.code_of(i);
-    owned(PyEval_EvalCode(code.ptr(), globals.ptr(), globals.ptr()));
+    checked(PyEval_EvalCode(code.ptr(), globals.ptr(), globals.ptr()));
   }
   return globals;
 }
@@ -148,7 +148,7 @@ std::string JobWorld::printed() const {
   if (output_.attr("closed").cast<bool>()) return "";
   const py::object text = output_.attr("getvalue")();
   if (PyUnicode_GET_LENGTH(text.ptr()) <= kMaxPrintedCharacters) return text_of(text);
-  return text_of(owned(PyUnicode_Substring(text.ptr(), 0, kMaxPrintedCharacters))) +
+  return text_of(checked(PyUnicode_Substring(text.ptr(), 0, kMaxPrintedCharacters))) +
          "\n[the rest of what the job printed was dropped]\n";
 }
 

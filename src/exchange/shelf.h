@@ -46,7 +46,6 @@ class Shelf {
   void sweep();
 
   uint64_t resident_bytes() const { return *resident_; }
-  uint64_t spilled_bytes() const { return spilled_; }
 
  private:
   struct File {

@@ -47,7 +47,7 @@ std::exception_ptr take_interruption() {
 }
 
 bool is_job_frame(PyFrameObject* frame) {
-  return is_job_builtins(owned(PyFrame_GetBuiltins(frame)));
+  return is_job_builtins(checked(PyFrame_GetBuiltins(frame)));
 }
 
 bool is_job_builtins(py::handle builtins) {

@@ -9,10 +9,9 @@
 #include <string>
 
 #include "base/job.h"
+#include "cpython/objects.h"
 
 namespace chunkwise {
-
-namespace py = pybind11;
 
 // The job must run again from the top, with the real function in place of this model.
 struct ModelUnfaithful {
@@ -48,12 +47,6 @@ PyObject* for_python(Body&& body) noexcept {
     interrupt_job(std::current_exception());
   }
   return nullptr;
-}
-
-// Takes over the result of a call of CPython's, or throws its error.
-inline py::object owned(PyObject* result) {
-  if (result == nullptr) throw py::error_already_set();
-  return py::reinterpret_steal<py::object>(result);
 }
 
 }  // namespace chunkwise

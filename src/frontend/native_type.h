@@ -22,7 +22,7 @@ class NativeType {
   static State& of(PyObject* object) { return reinterpret_cast<Instance*>(object)->state; }
 
   static py::object make(State state) {
-    py::object object = owned(PyType_GenericAlloc(type(), 0));
+    py::object object = checked(PyType_GenericAlloc(type(), 0));
     new (&of(object.ptr())) State(std::move(state));
     return object;
   }
@@ -45,7 +45,7 @@ class NativeType {
     slots.push_back({});
     PyType_Spec spec{State::kName, sizeof(Instance), 0,
                      Py_TPFLAGS_IMMUTABLETYPE | Py_TPFLAGS_DISALLOW_INSTANTIATION, slots.data()};
-    return reinterpret_cast<PyTypeObject*>(owned(PyType_FromSpec(&spec)).release().ptr());
+    return reinterpret_cast<PyTypeObject*>(checked(PyType_FromSpec(&spec)).release().ptr());
   }
 };
 

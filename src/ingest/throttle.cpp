@@ -15,10 +15,6 @@ constexpr double kLeastRate = 16 << 10;
 constexpr double kGrowthSeconds = 4;
 constexpr Duration kLiftedAfter = 30s;
 
-double seconds_of(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 }  // namespace
 
 Task<> Throttle::pass(uint64_t bytes, Time deadline) {
@@ -47,12 +43,12 @@ bool Throttle::is_open() {
     return false;
   }
   if (!hold_) return true;
-  const double growth = std::expm1(seconds_of(env_.now() - hold_->last_late) / kGrowthSeconds);
+  const double growth = std::expm1(to_seconds(env_.now() - hold_->last_late) / kGrowthSeconds);
   return hold_->passed <= hold_->first_rate * kGrowthSeconds * growth;
 }
 
 double Throttle::recent_rate() const {
-  return rate_ * std::exp(-seconds_of(env_.now() - last_passed_) / kMeanSeconds);
+  return rate_ * std::exp(-to_seconds(env_.now() - last_passed_) / kMeanSeconds);
 }
 
 }  // namespace chunkwise

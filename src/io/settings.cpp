@@ -1,7 +1,6 @@
 #include "io/settings.h"
 
 #include <charconv>
-#include <cmath>
 #include <limits>
 #include <span>
 
@@ -68,16 +67,6 @@ void Settings::add(const std::string& name, uint64_t& value, std::string help, u
 
 void Settings::add(const std::string& name, uint32_t& value, std::string help, uint32_t least) {
   entries_.emplace(name, whole_number(value, std::move(help), least));
-}
-
-void Settings::add(const std::string& name, double& value, std::string help) {
-  auto parse = [&value](std::string_view text) {
-    const auto [rest, error] = std::from_chars(text.begin(), text.end(), value);
-    if (error != std::errc() || rest != text.end() || !std::isfinite(value)) {
-      throw Error(ErrorCode::kInvalidInput, "a number");
-    }
-  };
-  entries_.emplace(name, Entry{std::move(help), [&value] { return fmt::to_string(value); }, parse});
 }
 
 void Settings::add(const std::string& name, bool& value, std::string help) {

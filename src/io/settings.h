@@ -33,7 +33,6 @@ class Settings {
   // or h. A number below `least` is refused.
   void add(const std::string& name, uint64_t& value, std::string help, uint64_t least = 0);
   void add(const std::string& name, uint32_t& value, std::string help, uint32_t least = 0);
-  void add(const std::string& name, double& value, std::string help);
   void add(const std::string& name, bool& value, std::string help);
   void add(const std::string& name, Duration& value, std::string help);
   void add(const std::string& name, std::string& value, std::string help);

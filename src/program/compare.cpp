@@ -19,10 +19,6 @@ using boost::multiprecision::cpp_rational;
 using Classes = std::span<const Class>;
 constexpr auto kUnordered = std::partial_ordering::unordered;
 
-bool is_small_integer(const Value& value) {
-  return value.kind() == Kind::kInt || value.kind() == Kind::kBool;
-}
-
 bool is_number(const Value& value) {
   return (value.kind() >= Kind::kBool && value.kind() <= Kind::kFloat) ||
          value.kind() == Kind::kDecimal;

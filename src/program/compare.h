@@ -13,6 +13,10 @@
 
 namespace chunkwise {
 
+inline bool is_small_integer(const Value& value) {
+  return value.kind() == Kind::kInt || value.kind() == Kind::kBool;
+}
+
 // As Python's `<` and `==`. Unordered where Python would raise, or the order is not total (NaN).
 std::partial_ordering compare(const Value& left, const Value& right,
                               std::span<const Class> classes = {});

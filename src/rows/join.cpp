@@ -4,6 +4,7 @@
 
 #include "base/scratch.h"
 #include "base/vector_clones.h"
+#include "rows/sort.h"
 
 namespace chunkwise::rows {
 namespace {
@@ -19,10 +20,6 @@ struct Join {
   std::vector<ColumnIndex> columns;
   Schema joined = joined_schema(schema, side_schema, columns);
 };
-
-bool is_word(ColumnType type) {
-  return type == ColumnType::kInt || type == ColumnType::kTimestamp;
-}
 
 const int64_t* words_of(const ColumnView& column) {
   return static_cast<const int64_t*>(column.values);

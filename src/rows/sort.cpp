@@ -40,10 +40,6 @@ uint64_t word_of_text(std::string_view text) {
   return __builtin_bswap64(word) | text.size();
 }
 
-bool is_word(ColumnType type) {
-  return type == ColumnType::kInt || type == ColumnType::kTimestamp;
-}
-
 // Lets a more significant column overrule what is known of each pair of neighbours.
 CW_VECTOR_CLONES void note_rises(const int64_t* words, size_t pairs, uint8_t* __restrict rises) {
   for (size_t i = 0; i < pairs; ++i) {

@@ -46,13 +46,6 @@ class BestFolder : public SinkFolder {
     std::ranges::push_heap(group.best, better);
   }
 
-  const Value* threshold() const override {
-    if (sink_.keys != 0 || states_.empty() || states_[0].best.size() < options_.limit) {
-      return nullptr;
-    }
-    return &key_of(states_[0].best.front());
-  }
-
   CallTable take() override {
     std::vector<Call> calls;
     for (uint32_t id = 0; id < states_.size(); ++id) {

@@ -155,10 +155,6 @@ void Collector::add_to(uint32_t group, const Value& addend) {
   folder_->add_to(group, addend);
 }
 
-const Value* Collector::threshold() const {
-  return folder_->threshold();
-}
-
 uint64_t Collector::least_size() const {
   return folder_->least_size();
 }

@@ -46,10 +46,6 @@ class Collector {
   uint32_t last_group() const;
   void add_to(uint32_t group, const Value& addend);
 
-  // kBest without keys: the first operand of the worst call kept, once `limit` are kept; else null.
-  // A caller may leave out calls that are strictly worse. Valid until the next change.
-  const Value* threshold() const;
-
   // Adds a later stretch's table, with `tick_offset` added to its ticks. Throws FoldFailed.
   void absorb(const CallTable& table, uint64_t tick_offset);
 

@@ -31,7 +31,6 @@ class SinkFolder {
   // By default, emits each row.
   virtual void absorb(const CallTable& table, uint64_t tick_offset);
   virtual CallTable take() = 0;
-  virtual const Value* threshold() const { return nullptr; }
   uint32_t last_group() const { return table_.addend_rows.back(); }
   void add_to(uint32_t group, const Value& addend) {
     table_.addend_rows.push_back(group);

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "program/compare.h"
 #include "program/decimal.h"
 #include "runtime/group_index.h"
 
@@ -20,10 +21,6 @@ struct Scaled {
 
   cpp_int at_exponent(int lower) const { return coefficient * pow(cpp_int(10), exponent - lower); }
 };
-
-bool is_small_integer(const Value& value) {
-  return value.kind() == Kind::kInt || value.kind() == Kind::kBool;
-}
 
 std::optional<Scaled> scaled(const Value& number) {
   if (is_small_integer(number)) return Scaled{number.number()};

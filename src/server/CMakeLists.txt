@@ -8,7 +8,7 @@ target_link_libraries(cw_api PUBLIC cw_io nlohmann_json::nlohmann_json absl::str
                       PRIVATE absl::time Boost::headers simdjson::simdjson)
 chunkwise_test(api cw_api)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp routes/*.cpp)
 add_library(cw_server STATIC ${sources})
 target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker absl::time
                       PRIVATE prometheus-cpp-core)

@@ -2,7 +2,7 @@
 // For the node's thread only.
 #pragma once
 
-#include "server/route_table.h"
+#include "server/routes/route_table.h"
 
 namespace chunkwise {
 

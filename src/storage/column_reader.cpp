@@ -1,11 +1,10 @@
 #include "storage/column_reader.h"
 
-#include <zstd.h>
-
 #include <array>
 #include <numeric>
 #include <utility>
 
+#include "base/compression.h"
 #include "base/decimal_word.h"
 #include "base/error.h"
 #include "base/vector_clones.h"
@@ -83,13 +82,8 @@ void ColumnReader::read_ahead(const Segment& segment, size_t block, ColumnIndex 
 }
 
 void ColumnReader::decompress(const ColumnBlock& block) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
-                                                                                ZSTD_freeDCtx);
   char* text = text_.get<char>(block.text_bytes);
-  if (ZSTD_decompressDCtx(context.get(), text, block.text_bytes, parts_.text,
-                          block.compressed_bytes) != block.text_bytes) {
-    throw Error(ErrorCode::kCorrupt, "a segment's text does not decompress");
-  }
+  decompress_into({parts_.text, block.compressed_bytes}, {text, block.text_bytes});
   parts_.text = text;
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "storage/version_merge.h"
 
 namespace chunkwise {
 
@@ -38,33 +37,6 @@ View View::narrow(const KeyInterval& part) const {
   return narrowed;
 }
 
-View View::extend(Epoch through, std::span<const Change> changes) const {
-  CW_CHECK(through >= snapshot);
-  View extended = *this;
-  extended.snapshot = through;
-  for (Layer& layer : extended.layers) {
-    layer.through = std::min(layer.through, snapshot);
-  }
-  std::vector<Change> batches;
-  const auto stack_batches = [&] {
-    if (batches.empty()) return;
-    const MergeRules rules{table, schema, keys, {.compress = false}};
-    extended.layers.push_back(merge_versions(rules, {}, batches).in_memory());
-    batches.clear();
-  };
-  for (const Change& change : changes) {
-    if (change.epoch <= snapshot || change.epoch > through || !change.touches(keys)) continue;
-    if (const auto* segment = std::get_if<SegmentPtr>(&change.content)) {
-      stack_batches();
-      extended.layers.push_back(bulk_layer(*segment, keys, change.epoch));
-    } else {
-      batches.push_back(change);
-    }
-  }
-  stack_batches();
-  return extended;
-}
-
 void View::for_each_block(const BlockVisitor& visit) const {
   for (const Layer& layer : layers) {
     const Key& first = std::max(layer.keys.begin, keys.begin);
@@ -78,11 +50,10 @@ void View::for_each_block(const BlockVisitor& visit) const {
   }
 }
 
-std::vector<BlockSummary> View::summarize(std::span<const ColumnIndex> columns,
-                                          std::span<const ColumnBounds> bounds) const {
+std::vector<BlockSummary> View::summarize(std::span<const ColumnIndex> columns) const {
   std::vector<BlockSummary> summaries;
   for_each_block([&](const Segment& segment, const Block& block, const Key& begin) {
-    BlockSummary summary{begin, block.records, 0, !block.may_match(bounds)};
+    BlockSummary summary{begin, block.records};
     for (const ColumnIndex index : columns) {
       if (index < segment.label().schema.columns.size()) summary.bytes += block.columns[index].size;
     }

@@ -33,12 +33,11 @@ struct Change {
   bool touches(const KeyInterval& keys) const;
 };
 
-// The records of some block that lie in a view, as the planner weighs them.
+// The records of some block that lie in a view, for finding places to cut.
 struct BlockSummary {
   Key begin;
   uint64_t records = 0;  // Of all its versions, so an estimate.
   uint64_t bytes = 0;    // Stored, of the columns asked for.
-  bool skippable = false;
 };
 
 struct View {
@@ -58,13 +57,9 @@ struct View {
   // The same view of fewer keys, without the layers that do not reach them.
   View narrow(const KeyInterval& part) const;
 
-  // Completes a replica that lags: `changes` are all those to `keys` in (snapshot, through].
-  View extend(Epoch through, std::span<const Change> changes) const;
-
   // The blocks of all layers, by `begin`; any `begin` is a cheap place to cut. A hint: it reads
   // only footers. Blocks of newer layers overlap those of older ones.
-  std::vector<BlockSummary> summarize(std::span<const ColumnIndex> columns,
-                                      std::span<const ColumnBounds> bounds = {}) const;
+  std::vector<BlockSummary> summarize(std::span<const ColumnIndex> columns) const;
 
   // Calls `visit` with the same blocks, layer by layer.
   using BlockVisitor = std::function<void(const Segment&, const Block&, const Key& begin)>;

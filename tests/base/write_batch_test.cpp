@@ -52,7 +52,7 @@ TEST(WriteBatch, KeepsTheLastOperationOnEachKeyInKeyOrder) {
   const auto batch = decode<WriteBatch>(encode(WriteBatch::make(table(), given, "\0\0\0\1\0"sv)));
   ASSERT_EQ(batch.size(), 3);
   EXPECT_TRUE(batch.is_delete(0));
-  const WriteBatch middle = batch.slice(KeyInterval::with_prefix(Key{Bytes(batch.key(1))}));
+  const WriteBatch middle = batch.slice(KeySet(KeyInterval::with_prefix(Key{Bytes(batch.key(1))})));
   ASSERT_EQ(middle.size(), 1);
   EXPECT_FALSE(middle.is_delete(0));
   const ColumnBatch view = middle.records().view(table());

@@ -95,13 +95,6 @@ class Runner:
 RUNNER = Runner()
 
 
-class Literal(str):
-    """A parameter given as source text, which may name the job's own classes."""
-
-    def __repr__(self):
-        return str(self)
-
-
 def to_source(value):
     if isinstance(value, float) and not math.isfinite(value):
         return f"float('{value}')"

@@ -114,15 +114,15 @@ class Trial {
 
   void check_read() {
     const ReplicaPtr replica = any_replica();
-    const Epoch snapshot{random_.chance(0.5)
-                             ? epoch_.value
-                             : epoch_.value - random_.below((epoch_.value - retention_.value) + 1)};
-    const Epoch held = std::min(snapshot, replica->complete());
-    if (held < replica->oldest_snapshot()) return;
+    const Epoch wanted{random_.chance(0.5)
+                           ? epoch_.value
+                           : epoch_.value - random_.below((epoch_.value - retention_.value) + 1)};
+    const Epoch snapshot = std::min(wanted, replica->complete());
+    if (snapshot < replica->oldest_snapshot()) return;
     View view;
     on_node([&] {
       replica->set_schema(model_.schema);
-      view = replica->view(replica->keys(), held).extend(snapshot, changes(snapshot));
+      view = replica->view(replica->keys(), snapshot);
     });
     if (random_.chance(0.2)) view = through_another_process(view);
     if (random_.chance(0.2)) simulator_.run_for(20ms);

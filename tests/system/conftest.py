@@ -54,3 +54,8 @@ def table(db):
         return created
 
     return create
+
+
+@pytest.fixture
+def numbers(table):
+    return table({"n": "int"}, "n", [{"n": 1}, {"n": 2}])

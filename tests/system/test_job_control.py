@@ -40,11 +40,6 @@ def summarize(records, size):
 
 
 @pytest.fixture
-def numbers(table):
-    return table({"n": "int"}, "n", [{"n": 1}, {"n": 2}])
-
-
-@pytest.fixture
 def jobs_file(tmp_path):
     (tmp_path / "jobs.py").write_text(JOBS)
     return tmp_path / "jobs.py"

@@ -42,11 +42,6 @@ REFUSED = [("refused", errno.EPERM), ("refused", errno.EACCES)]
 
 
 @pytest.fixture
-def numbers(table):
-    return table({"n": "int"}, "n", [{"n": 1}, {"n": 2}])
-
-
-@pytest.fixture
 def attempt(numbers):
     """`attempt(expression, **names)` gives its value in a job, or ("refused", errno)."""
 

@@ -28,12 +28,6 @@ bool take_suffix(std::string_view& text, std::string_view suffix) {
   return true;
 }
 
-std::string_view take_digits(std::string_view& text) {
-  const auto digits = text.substr(0, std::ranges::find_if_not(text, is_digit) - text.begin());
-  text.remove_prefix(digits.size());
-  return digits;
-}
-
 bool take_minus(std::string_view& text) {
   if (take_prefix(text, "-") || take_prefix(text, "\u2212") || take_suffix(text, "-")) return true;
   if (text.size() < 2 || text.front() != '(' || text.back() != ')') return false;

@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "base/text.h"
 #include "codegen/emit/flow.h"
 
 namespace chunkwise::codegen {
@@ -18,10 +19,6 @@ inline Instruction operation(Op op, std::string_view name = {}) {
 inline std::optional<int64_t> literal_int(Ref value) {
   return value->constant.kind() == Kind::kInt ? std::optional(value->constant.number())
                                               : std::nullopt;
-}
-
-inline bool among(std::string_view name, std::initializer_list<std::string_view> names) {
-  return std::ranges::find(names, name) != names.end();
 }
 
 // statements.cpp: inlines a function on its captures and parameters.

@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace chunkwise::codegen {
-namespace {
-
-bool among(std::string_view name, std::initializer_list<std::string_view> names) {
-  return std::ranges::find(names, name) != names.end();
-}
-
-}  // namespace
+namespace {}  // namespace
 
 std::vector<Builtin> builtins_for(const Instruction& operation) {
   std::vector<Builtin> found;

@@ -104,7 +104,7 @@ void guard(py::handle owner, std::initializer_list<const char*> names, const cha
   for (const char* name : names) {
     const py::object function = guarded(owner.attr(name), what, applies);
     owner.attr(name) =
-        PyType_Check(owner.ptr()) ? owned(PyInstanceMethod_New(function.ptr())) : function;
+        PyType_Check(owner.ptr()) ? checked(PyInstanceMethod_New(function.ptr())) : function;
   }
 }
 
@@ -126,7 +126,7 @@ void guard_clock() {
        {std::pair("datetime", "now"), {"datetime", "utcnow"}, {"date", "today"}}) {
     auto* type = reinterpret_cast<PyTypeObject*>(module.attr(owner).ptr());
     const auto members = py::reinterpret_borrow<py::dict>(type->tp_dict);
-    members[name] = owned(PyClassMethod_New(guarded(members[name], kClock).ptr()));
+    members[name] = checked(PyClassMethod_New(guarded(members[name], kClock).ptr()));
     PyType_Modified(type);
   }
 }
@@ -146,7 +146,7 @@ void guard_randomness() {
   const py::object type = random.attr("Random");
   const py::object shared = random.attr("_inst");
   const auto replace = [&](const char* name, const py::cpp_function& method) {
-    type.attr(name) = owned(PyInstanceMethod_New(method.ptr()));
+    type.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
     random.attr(name) = shared.attr(name);
   };
   replace("seed", py::cpp_function(

@@ -45,7 +45,7 @@ py::object job_caller() {
   if (splitter_is_looking) return {};
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   while (frame) {
-    const py::object globals = owned(PyFrame_GetGlobals(as_frame(frame)));
+    const py::object globals = checked(PyFrame_GetGlobals(as_frame(frame)));
     PyObject* const name = PyDict_GetItemString(globals.ptr(), "__name__");
     const auto module =
         name != nullptr && PyUnicode_Check(name) ? py::handle(name).cast<std::string>() : "";
@@ -60,7 +60,7 @@ py::object job_caller() {
 void trip(std::string_view name, Sees sees) {
   const py::object frame = job_caller();
   if (!frame) return;
-  owned(for_python([&]() -> py::object {
+  checked(for_python([&]() -> py::object {
     note_rare_feature(name, PyFrame_GetLineNumber(as_frame(frame)), sees == Sees::kIdentity);
     return py::none();
   }));

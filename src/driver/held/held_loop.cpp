@@ -308,7 +308,7 @@ void HeldLoop::install(VariableIndex index, const HeldRemote::Ptr& remote) {
   py::list newest;
   if (const py::object list = loop_.places[index].get(); PyList_CheckExact(list.ptr())) {
     const auto known = std::ssize(loop_.lowered.facts[index].value.items());
-    newest = owned(PyList_GetSlice(list.ptr(), known, PY_SSIZE_T_MAX));
+    newest = checked(PyList_GetSlice(list.ptr(), known, PY_SSIZE_T_MAX));
   }
   const py::object stand_in = loop_.spots.at(index).install(remote);
   for (const py::handle item : newest) {

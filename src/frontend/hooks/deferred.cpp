@@ -36,7 +36,7 @@ py::object with_own_cells(py::handle function) {
   PyObject* closure = PyFunction_GET_CLOSURE(function.ptr());
   for (py::handle cell :
        closure != nullptr ? py::reinterpret_borrow<py::tuple>(closure) : py::tuple()) {
-    cells.append(owned(PyCell_New(PyCell_GET(cell.ptr()))));
+    cells.append(checked(PyCell_New(PyCell_GET(cell.ptr()))));
   }
   return py::type::of(function)(function.attr("__code__"), function.attr("__globals__"), py::none(),
                                 py::none(), py::tuple(cells));

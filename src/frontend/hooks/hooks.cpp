@@ -75,7 +75,7 @@ PyObject* hook_id(PyObject* /*module*/, PyObject* object) {
     PyObject* first = is_record(object)
                           ? PyDict_SetDefault(current_run().identified.ptr(), object, object)
                           : object;
-    return owned(first != nullptr ? PyLong_FromVoidPtr(first) : nullptr);
+    return checked(first != nullptr ? PyLong_FromVoidPtr(first) : nullptr);
   });
 }
 
@@ -278,7 +278,7 @@ py::object zip_neighbours(py::handle zip, Stack arguments) {
   }
   if (arguments.size() > 1) return {};
   const py::object all = is_deferred(items) ? Table::as_list(items) : real_object(items, "zip()");
-  return zip(all, all[owned(PySlice_New(py::int_(1).ptr(), nullptr, nullptr))]);
+  return zip(all, all[checked(PySlice_New(py::int_(1).ptr(), nullptr, nullptr))]);
 }
 
 PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count, PyObject* names) {
@@ -319,7 +319,7 @@ py::dict hooked_builtins() {
                              method("<defer>", hook_defer, METH_FASTCALL)};
   py::dict builtins = py::module_::import("builtins").attr("__dict__").attr("copy")();
   for (PyMethodDef& hook : hooks) {
-    builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));
+    builtins[hook.ml_name] = checked(PyCFunction_New(&hook, nullptr));
   }
   add_stand_in_hooks(builtins);
   add_spread_hooks(builtins);

@@ -52,7 +52,7 @@ py::object make_shell(py::handle type, py::object stage) {
                                      py::make_tuple(py::none(), decoy)}) {
     if (PyObject* shell = PyObject_CallObject(type.ptr(), arguments.ptr())) {
       stages_by_shell()[NativeType<Decoy>::of(decoy.ptr()).shell = shell] = inside;
-      return owned(shell);
+      return checked(shell);
     }
     PyErr_Clear();
   }

@@ -29,7 +29,7 @@ PyObject* next_record(PyObject* self) {
     if (!record) return record;
     const std::optional<RareFeature>& feature = current_run().rare_feature;
     if (!feature || !feature->sees_identity) return record;
-    return owned(
+    return checked(
         Py_XNewRef(PyDict_SetDefault(the_run()->identified.ptr(), record.ptr(), record.ptr())));
   });
 }
@@ -77,7 +77,7 @@ PyObject* table_subscript(PyObject* self, PyObject* index) {
     }
     const bool early =
         table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
-    return owned(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));
+    return checked(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));
   });
 }
 
@@ -135,7 +135,7 @@ bool holds_table(py::handle object) {
     return std::any_of(object.begin(), object.end(), is_table);
   }
   if (!PyType_HasFeature(Py_TYPE(object.ptr()), Py_TPFLAGS_MANAGED_DICT)) return false;
-  const py::dict attributes = owned(PyObject_GenericGetDict(object.ptr(), nullptr));
+  const py::dict attributes = checked(PyObject_GenericGetDict(object.ptr(), nullptr));
   return std::any_of(attributes.begin(), attributes.end(),
                      [](auto entry) { return is_table(entry.second); });
 }

@@ -229,7 +229,7 @@ Operand Lowerer::sequence(const Node& node) {
   if (node.kind == Syntax::kSet) {
     if (!searched && is_folded_set(node)) return folded_set(node, items);
     if (!literal || !searched) return emit(Op::kMakeSet, items);
-    return Operand::constant(owned(PyFrozenSet_New(constants_of(items).ptr())));
+    return Operand::constant(checked(PyFrozenSet_New(constants_of(items).ptr())));
   }
   if (node.kind == Syntax::kList && !searched && node.role != "iter") {
     return emit(Op::kMakeList, items);

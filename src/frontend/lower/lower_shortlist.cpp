@@ -49,7 +49,7 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
   const Operand key =
       shortlist->key != nullptr ? this->call(closure(*shortlist->key), {{item}}) : item;
   if (!shortlist->lengths.empty()) {
-    const Place fresh = Place::in_cell(owned(PyCell_New(py::int_(0).ptr())));
+    const Place fresh = Place::in_cell(checked(PyCell_New(py::int_(0).ptr())));
     const Place length = result_.shortlist_lengths.try_emplace(*local->place, fresh).first->second;
     const std::string label = "len(" + name + ")";
     write_place(

@@ -2,18 +2,16 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace chunkwise {
 namespace {
-
-bool is_one_of(const std::string& name, std::initializer_list<std::string_view> names) {
-  return std::ranges::find(names, name) != names.end();
-}
 
 // Other special methods make operators return and store whatever they like.
 bool only_inspects(const Class& type) {
   return std::ranges::all_of(type.methods, [](const auto& method) {
-    return is_one_of(method.first, {"__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__",
-                                    "__hash__", "__repr__", "__str__", "__bool__", "__len__"});
+    return among(method.first, {"__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__",
+                                "__hash__", "__repr__", "__str__", "__bool__", "__len__"});
   });
 }
 
@@ -316,16 +314,16 @@ void ClassFlow::visit_access(const Instruction& instruction, Id result,
 
 void ClassFlow::visit_method(const std::string& name, Id result, const std::vector<Id>& arguments) {
   const Id receiver = arguments[0];
-  if (is_one_of(name, {"append", "appendleft", "add"}) && arguments.size() == 2) {
+  if (among(name, {"append", "appendleft", "add"}) && arguments.size() == 2) {
     unite(items(receiver), arguments[1]);
     at(result).rest.none = true;
-  } else if (is_one_of(name, {"get", "setdefault", "pop", "popleft"})) {
+  } else if (among(name, {"get", "setdefault", "pop", "popleft"})) {
     unite(result, items(receiver));
     if (arguments.size() > 1) unite(keys(receiver), arguments[1]);
     if (arguments.size() > 2) unite(result, arguments[2]);
     if (arguments.size() == 2 && name != "pop") at(result).rest.none = true;
-  } else if (is_one_of(name, {"discard", "remove", "clear", "lower", "upper", "strip", "startswith",
-                              "endswith", "isoformat", "strftime", "date"}) &&
+  } else if (among(name, {"discard", "remove", "clear", "lower", "upper", "strip", "startswith",
+                          "endswith", "isoformat", "strftime", "date"}) &&
              arguments.size() <= 2) {
     add_scalar(result);
     at(result).rest.none = true;
@@ -344,22 +342,22 @@ void ClassFlow::visit_library(const Instruction& call, Id result,
   const std::string& name = call.name;
   const bool has_keywords = !call.keywords.empty();
   lost_ = lost_ || name.find("attr") != std::string::npos || name.starts_with("dataclasses.") ||
-          is_one_of(name, {"builtins.vars", "builtins.slice", "operator.methodcaller"});
-  if (is_one_of(name, {"builtins.len", "builtins.type", "builtins.isinstance", "builtins.str",
-                       "builtins.repr", "builtins.print"})) {
+          among(name, {"builtins.vars", "builtins.slice", "operator.methodcaller"});
+  if (among(name, {"builtins.len", "builtins.type", "builtins.isinstance", "builtins.str",
+                   "builtins.repr", "builtins.print"})) {
     add_scalar(result);
   } else if (name.starts_with("math.") ||
-             is_one_of(name, {"builtins.abs", "builtins.round", "builtins.int", "builtins.float",
-                              "builtins.bool"})) {
+             among(name, {"builtins.abs", "builtins.round", "builtins.int", "builtins.float",
+                          "builtins.bool"})) {
     add_scalar(result);
   } else if (name.starts_with("heapq.heap") && !arguments.empty()) {
     unite(result, items(arguments[0]));
     if (arguments.size() > 1) unite(result, arguments[1]);
-  } else if (is_one_of(name, {"builtins.min", "builtins.max"}) && arguments.size() == 2 &&
+  } else if (among(name, {"builtins.min", "builtins.max"}) && arguments.size() == 2 &&
              !has_keywords) {
     unite(result, arguments[0]);
     unite(result, arguments[1]);
-  } else if (is_one_of(name, {"builtins.set", "builtins.list"}) && arguments.empty()) {
+  } else if (among(name, {"builtins.set", "builtins.list"}) && arguments.empty()) {
     at(result).rest.other = at(result).ordered = true;
   } else if (name == "collections.defaultdict" && arguments.size() == 1) {
     at(result).rest.other = true;

@@ -49,8 +49,8 @@ bool was_followed(py::handle callee, py::handle name) {
     return false;
   }
   if (!source.is_spread()) return true;
-  const Node* caller =
-      source.definition_of(owned(reinterpret_cast<PyObject*>(PyFrame_GetCode(PyEval_GetFrame()))));
+  const Node* caller = source.definition_of(
+      checked(reinterpret_cast<PyObject*>(PyFrame_GetCode(PyEval_GetFrame()))));
   return caller != nullptr && caller->tree == definition->tree;
 }
 
@@ -72,13 +72,13 @@ PyObject* hook_callee(PyObject* /*module*/, PyObject* const* arguments, Py_ssize
   return for_python([&] {
     CW_CHECK(count == 2);
     if (running() != nullptr && !running()->true_lengths.empty() && is_len(arguments[0])) {
-      return owned(PyCFunction_New(&length, arguments[0]));
+      return checked(PyCFunction_New(&length, arguments[0]));
     }
     // The arguments that follow may be the first stand-ins, so it is checked even without any.
     if (running() == nullptr || was_followed(arguments[0], arguments[1])) {
       return py::reinterpret_borrow<py::object>(arguments[0]);
     }
-    return owned(PyCFunction_New(&wrapper, arguments[0]));
+    return checked(PyCFunction_New(&wrapper, arguments[0]));
   });
 }
 
@@ -100,8 +100,8 @@ PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssiz
                             ? update_in_cluster(operation, arguments[1], arguments[2])
                             : operation_in_cluster(operation.name, arguments[1], arguments[2]);
     if (result) return result;
-    return owned(operation.apply(real_object(arguments[1], "an operator").ptr(),
-                                 real_object(arguments[2], "an operator").ptr()));
+    return checked(operation.apply(real_object(arguments[1], "an operator").ptr(),
+                                   real_object(arguments[2], "an operator").ptr()));
   });
 }
 
@@ -113,7 +113,7 @@ void add_stand_in_hooks(const py::dict& builtins) {
       method("<callee>", hook_callee, METH_FASTCALL), method("<groups>", hook_groups, METH_O),
       method("<operate>", hook_operate, METH_FASTCALL)};
   for (PyMethodDef& hook : hooks) {
-    builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));
+    builtins[hook.ml_name] = checked(PyCFunction_New(&hook, nullptr));
   }
 }
 

@@ -96,7 +96,7 @@ py::object combine_held(std::string_view operation, py::handle left, py::handle 
     const auto operand = [](const py::object& real) {
       return PyDict_Check(real.ptr()) ? real.attr("keys")() : real;
     };
-    return owned(apply(operand(one->real()).ptr(), operand(other->real()).ptr()));
+    return checked(apply(operand(one->real()).ptr(), operand(other->real()).ptr()));
   };
   const std::string name =
       "a set made from " + stand_in_behind(one->is_held() ? left : right)->name();
@@ -161,7 +161,7 @@ bool is_any_set(py::handle object) {
 py::object set_of_keys(py::handle stand_in, const std::string& name) {
   const auto members = Members::of(stand_in);
   if (!members) return {};
-  const auto build = [members] { return owned(PySet_New(members->real().ptr())); };
+  const auto build = [members] { return checked(PySet_New(members->real().ptr())); };
   return StandIn::make(py::set(), HeldEntries::of(stand_in)->as_set(build), name);
 }
 
@@ -181,7 +181,7 @@ py::object update_set(const Operator& operation, py::handle left, py::handle rig
   if (!entries || !is_plain_type(entries->key_type())) return {};
   CW_PROBE("frontend.held_set_updated");
   const HeldEntries::Ptr updated = entries->as_set([one, other, apply = operation.apply] {
-    return owned(apply(one->real().ptr(), other->real().ptr()));
+    return checked(apply(one->real().ptr(), other->real().ptr()));
   });
   if (!one->is_held()) return StandIn::make(py::set(), updated, title);
   StandIn::of(left)->replace(updated);

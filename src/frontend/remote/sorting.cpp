@@ -41,7 +41,7 @@ bool is_items_view(py::handle object) {
 py::object without_its_sort(py::handle function) {
   const py::dict globals = py::handle(PyFunction_GET_GLOBALS(function.ptr())).attr("copy")();
   globals["sorted"] = py::cpp_function([](py::object data) { return data; });
-  py::object copy = owned(PyFunction_New(PyFunction_GET_CODE(function.ptr()), globals.ptr()));
+  py::object copy = checked(PyFunction_New(PyFunction_GET_CODE(function.ptr()), globals.ptr()));
   if (PyObject* defaults = PyFunction_GET_KW_DEFAULTS(function.ptr())) {
     checked(PyFunction_SetKwDefaults(copy.ptr(), defaults));
   }

@@ -125,7 +125,7 @@ class ItemStream : public RecordStream {
     const py::object items = std::exchange(items_, {});
     const std::optional<Site> site = std::exchange(site_, {});
     if (!item || !items || asker.identity() == 0) return item;
-    const py::list all = owned(PySequence_List(items.ptr()));
+    const py::list all = checked(PySequence_List(items.ptr()));
     const auto done = current_run().spreader->run(asker, all, container_of(items), site->name());
     if (!done) site->give_up();
     for (uint64_t i = 0; i < done.value_or(0); ++i) {
@@ -155,7 +155,7 @@ class QueueStream : public RecordStream {
     }
     if (py::len(queue_) == 0) return {};
     --left_in_level_;
-    return owned(PyObject_CallNoArgs(pop_.ptr()));
+    return checked(PyObject_CallNoArgs(pop_.ptr()));
   }
 
  private:
@@ -225,7 +225,7 @@ void add_spread_hooks(const py::dict& builtins) {
   static std::array hooks = {method("<spread>", hook_spread, METH_FASTCALL),
                              method("<drain>", hook_drain, METH_FASTCALL)};
   for (PyMethodDef& hook : hooks) {
-    builtins[hook.ml_name] = owned(PyCFunction_New(&hook, nullptr));
+    builtins[hook.ml_name] = checked(PyCFunction_New(&hook, nullptr));
   }
 }
 

@@ -63,7 +63,7 @@ PyObject* get_item(PyObject* self, PyObject* index) {
       if (auto value = state(self).find(key)) return *value ? *value : missing(self, key);
     }
     if (py::object result = item_in_cluster(self, index)) return result;
-    return owned(PyObject_GetItem(whole(self, "a subscript").ptr(), index));
+    return checked(PyObject_GetItem(whole(self, "a subscript").ptr(), index));
   });
 }
 
@@ -158,7 +158,8 @@ constexpr std::array kMethods = {
 py::object call_method(PyObject* self, std::string_view name, Stack arguments, PyObject* names) {
   PyObject* const original = state(self).original().ptr();
   if (names == nullptr && !state(self).is_filled()) {
-    if (name == "__getitem__" && arguments.size() == 1) return owned(get_item(self, arguments[0]));
+    if (name == "__getitem__" && arguments.size() == 1)
+      return checked(get_item(self, arguments[0]));
     const auto call = PyDict_Check(original)   ? call_on_dict
                       : PyList_Check(original) ? call_on_list
                                                : call_on_set;
@@ -202,13 +203,13 @@ PyObject* attribute(PyObject* self, PyObject* name) {
   return for_python([&] {
     if (state(self).is_filled()) return py::getattr(state(self).original(), name);
     if (PyUnicode_CompareWithASCIIString(name, "__len__") == 0) {
-      return owned(PyObject_GenericGetAttr(self, name));
+      return checked(PyObject_GenericGetAttr(self, name));
     }
     // Raises if there is no such attribute.
     py::getattr(state(self).original(), name);
     for (PyMethodDef& own : methods) {
       if (PyUnicode_CompareWithASCIIString(name, own.ml_name) != 0) continue;
-      return owned(PyCFunction_New(&own, self));
+      return checked(PyCFunction_New(&own, self));
     }
     return py::getattr(state(self).fill(py::handle(name).cast<std::string>() + "()"), name);
   });
@@ -217,21 +218,21 @@ PyObject* attribute(PyObject* self, PyObject* name) {
 template <binaryfunc kOperation>
 PyObject* on_real_objects(PyObject* left, PyObject* right) {
   return for_python([&] {
-    return owned(kOperation(real_object(left, "an operator").ptr(),
-                            real_object(right, "an operator").ptr()));
+    return checked(kOperation(real_object(left, "an operator").ptr(),
+                              real_object(right, "an operator").ptr()));
   });
 }
 
 PyObject* power_in_place(PyObject* left, PyObject* right, PyObject* modulus) {
   return for_python([&] {
-    return owned(PyNumber_InPlacePower(real_object(left, "an operator").ptr(), right, modulus));
+    return checked(PyNumber_InPlacePower(real_object(left, "an operator").ptr(), right, modulus));
   });
 }
 
 PyObject* compare(PyObject* left, PyObject* right, int relation) {
   return for_python([&] {
-    return owned(PyObject_RichCompare(real_object(left, "a comparison").ptr(),
-                                      real_object(right, "a comparison").ptr(), relation));
+    return checked(PyObject_RichCompare(real_object(left, "a comparison").ptr(),
+                                        real_object(right, "a comparison").ptr(), relation));
   });
 }
 

@@ -9,6 +9,11 @@
 
 namespace chunkwise {
 
+// False for the codes that stay between nodes, where the caller tries again or elsewhere.
+constexpr bool is_for_clients(ErrorCode code) {
+  return code < ErrorCode::kTimeout;
+}
+
 using Json = nlohmann::ordered_json;
 
 // Throws kInvalidInput, also for deep nesting or a member that is given twice.

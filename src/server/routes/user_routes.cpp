@@ -1,7 +1,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {

@@ -1,6 +1,6 @@
 #include "base/probe.h"
 #include "server/copy_counter.h"
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {

@@ -1,6 +1,6 @@
 // Changes to a table's description: new columns, and retention.
 
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {

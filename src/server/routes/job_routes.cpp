@@ -2,7 +2,7 @@
 
 #include "server/api/json_records.h"
 #include "server/job_calls.h"
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {
@@ -122,7 +122,7 @@ Task<typename Call::Reply> ask_job(const ApiCall& call, Call request) {
   if (node == nullptr) throw no_such_job_error(id);
   auto reply =
       co_await attempt(call.context.env.rpc().call(node->address, request, kJobNodePatience));
-  if (reply.ok() || reply.error().code() < ErrorCode::kTimeout) co_return reply.take();
+  if (reply.ok() || is_for_clients(reply.error().code())) co_return reply.take();
   throw Error(ErrorCode::kUnavailable,
               "node {}, which has job {}, does not answer; if it is lost, submit the job again",
               node_of(id), to_text(id));

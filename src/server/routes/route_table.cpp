@@ -1,6 +1,6 @@
-#include "server/route_table.h"
+#include "server/routes/route_table.h"
 
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace chunkwise {
 namespace {

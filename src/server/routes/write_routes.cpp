@@ -1,7 +1,7 @@
 #include "base/probe.h"
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {
@@ -84,7 +84,7 @@ Task<Epoch> doubt_failure(Task<Epoch> write) {
   try {
     co_return co_await write;
   } catch (const Error& error) {
-    if (error.code() < ErrorCode::kTimeout) throw;
+    if (is_for_clients(error.code())) throw;
     throw Error(ErrorCode::kOutcomeUnknown, "{}", error.what());
   }
 }

@@ -2,7 +2,7 @@
 
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {

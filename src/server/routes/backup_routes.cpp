@@ -5,7 +5,7 @@
 
 #include "base/compression.h"
 #include "server/api/packed.h"
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {
