@@ -121,6 +121,30 @@ def test_the_deployment_examples(folder):
     assert "leader" in shell(f"trap 'kill $(jobs -p)' EXIT\n{script}", folder)
 
 
+def test_the_page_of_settings_has_each_with_its_default():
+    listed = re.findall(r"^\| `(\w+)` \| ?(\S*) \|", PAGES["settings"].read_text(), re.M)
+    real = re.findall(r"^(\w+)=(.*)", shell("chunkwise settings", ROOT), re.M)
+    assert sorted(listed) == sorted(real)
+
+
+@pytest.mark.parametrize("page", PAGES)
+def test_links_and_named_source_files_exist(page):
+    text = PAGES[page].read_text()
+    for path, heading in re.findall(r"\]\(([\w./-]*)#?([\w-]*)\)", text):
+        target = PAGES[page].parent / path if path else PAGES[page]
+        assert target.exists(), path
+        if heading:
+            titles = re.findall(r"^#+ (.*)", target.read_text().lower(), re.M)
+            assert heading in [re.sub(r"[^\w -]", "", title).replace(" ", "-") for title in titles]
+    for name in re.findall(r"`([\w/]+\.(?:h|cpp))`", text):
+        assert any(ROOT.glob(name)) or any(ROOT.glob(f"src/**/{name}")), name
+
+
+def test_the_journals_index_is_whole():
+    linked = re.findall(r"\]\(([\w-]+\.md)\)", (ROOT / "journal/README.md").read_text())
+    assert {*linked, "README.md"} == {entry.name for entry in ROOT.glob("journal/*.md")}
+
+
 def commands_in(page):
     text = "".join(examples(page, "sh")).replace("\\\n", " ")
     return [words for line in text.splitlines() if (words := shlex.split(line, comments=True))]
