@@ -21,7 +21,7 @@ from rig.reference import identical  # noqa: E402
 
 COLUMNS = {"account": "int", "ts": "int", "mcc": "int", "amount": "float"}
 RECORDS_PER_ACCOUNT = 200
-Txn = namedtuple("Txn", list(COLUMNS))  # type: ignore[misc]
+Txn = namedtuple("Txn", "account ts mcc amount")
 
 
 def histogram(txns: Iterable[Any]) -> Counter[int]:

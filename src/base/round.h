@@ -44,9 +44,12 @@ struct RoundRequest {
   bool keep_cuts = false;
   // Merge neighbouring results on the way back. Otherwise each piece's result arrives by itself.
   bool merge = true;
+  // A piece without a seed waits for the result before it, and takes that one's `next_seed`. If
+  // there is none, the keys up to the next seed are not run, and have an empty body.
+  bool relay = false;
   Source source;
 
-  CW_FIELDS(code, keys, bounds, seeds, keep_cuts, merge, source)
+  CW_FIELDS(code, keys, bounds, seeds, keep_cuts, merge, relay, source)
 };
 
 struct Piece {
@@ -61,8 +64,20 @@ struct PartialResult {
   KeyInterval interval;
   uint64_t records = 0;  // Read.
   Bytes body;
+  std::optional<Bytes> next_seed;
 
-  CW_FIELDS(interval, records, body)
+  CW_FIELDS(interval, records, body, next_seed)
+};
+
+// What a merged result leaves out, and only the dividing of a later seed for `keys` needs.
+struct Withheld {
+  KeyInterval keys;
+  Bytes details;
+};
+
+struct PlacedSeed {
+  KeyInterval keys;
+  Bytes seed;
 };
 
 struct RoundStatistics {

@@ -21,6 +21,7 @@ struct Round {
   std::vector<ColumnBounds> bounds;
   bool keep_cuts = false;
   bool merge = false;
+  bool relay = false;
   // If not 0 there is no program, and each body is a Page of at most this many records.
   uint64_t page_records = 0;
   uint64_t page_bytes = 0;  // About the most in one.
@@ -30,7 +31,7 @@ struct Round {
   uint64_t number = 0;            // Among the job's rounds, from 1.
   exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
 
-  CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge,
+  CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge, relay,
             page_records, page_bytes, seniority_nanoseconds, job, number)
 };
 

@@ -99,9 +99,15 @@ class Executor {
   // Names the CPython and the libm that answers depend on. All pieces of a job must agree on it.
   virtual const std::string& libraries() const = 0;
 
-  // These two take a while, and any thread may call them. Both throw kCorrupt for bad bytes.
+  // These three take a while, and any thread may call them. All throw kCorrupt for bad bytes.
   virtual MachineCode compile(std::string_view program) const = 0;
-  virtual Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies) const = 0;
+  virtual Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies,
+                      std::vector<Withheld>* withheld) const = 0;
+  virtual std::vector<PlacedSeed> divide_seed(const PieceCode& /*code*/,
+                                              std::string_view /*details*/,
+                                              std::string_view /*seed*/) const {
+    return {};
+  }
   // Whether a result makes all the others of its round useless, so that it can stand for them.
   virtual bool voids_round(std::string_view /*body*/) const { return false; }
   // Whether the loop ends inside a result, and what then stands for the results of later keys.

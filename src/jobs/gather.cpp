@@ -55,6 +55,12 @@ class Gathering {
     bool overdue = false;  // Its keys are being asked for elsewhere too.
   };
 
+  // What a relay's result says of the keys after it, up to the next seed.
+  struct Baton {
+    KeyInterval keys;
+    std::optional<Bytes> seed;
+  };
+
   // Uncovered keys that no request is expected to bring, each within one run of the share.
   std::vector<KeyInterval> gaps(bool expect_overdue) const {
     std::vector<KeyInterval> expected;
@@ -62,7 +68,21 @@ class Gathering {
       if (!request.open || (request.overdue && !expect_overdue)) continue;
       expected.insert(expected.end(), request.runs.begin(), request.runs.end());
     }
-    return catalog::cut_along(ledger_.gaps(expected), order_.share.runs, order_.share.keys);
+    return startable(
+        catalog::cut_along(ledger_.gaps(expected), order_.share.runs, order_.share.keys));
+  }
+
+  // In a relay, the keys before a run's first seed must wait for one.
+  std::vector<KeyInterval> startable(std::vector<KeyInterval> runs) const {
+    if (!order_.round->relay) return runs;
+    std::vector<KeyInterval> seeded;
+    for (const KeyInterval& run : runs) {
+      const auto seed = order_.share.seeds.lower_bound(run.begin);
+      if (seed != order_.share.seeds.end() && run.contains(seed->first)) {
+        seeded.push_back({seed->first, run.end});
+      }
+    }
+    return seeded;
   }
 
   void send_gaps() {
@@ -74,7 +94,8 @@ class Gathering {
     Assignments assignments = route_.plan(missing, unwanted_);
     answer_.plan_seconds += to_seconds(env_.now() - started);
     for (auto& [node, runs] : assignments) {
-      send(node, std::move(runs));
+      runs = startable(std::move(runs));
+      if (!runs.empty()) send(node, std::move(runs));
     }
     if (const auto unrouted = gaps(false); !unrouted.empty()) wait_for_route(unrouted.front());
   }
@@ -138,12 +159,19 @@ class Gathering {
     answer_.dropped += answer.dropped;
     slowest_plan_ = std::max(slowest_plan_, answer.plan_seconds);
     std::optional<Key> stop;
+    std::vector<Baton> batons;
     for (catalog::Tile& tile : answer.tiles) {
       const auto run = catalog::overlapping(request.runs, tile.partial.interval);
       CW_CHECK(run.size() == 1 && run[0].contains(tile.partial.interval));
       const bool ends = !stop && context_.ends_round(*order_.round, tile.partial);
       const Key begin = tile.partial.interval.begin;
-      if (ledger_.offer(std::move(tile)) && ends) stop = begin;
+      std::optional<Baton> baton = take_baton(tile.partial);
+      if (!ledger_.offer(std::move(tile))) continue;
+      if (ends) stop = begin;
+      if (baton) batons.push_back(std::move(*baton));
+    }
+    for (Baton& baton : batons) {
+      hand_on(std::move(baton));
     }
     if (stop) leave_unread(*stop);
     if (order_.round->page_records == 0) context_.check_results(ledger_.bytes());
@@ -153,6 +181,34 @@ class Gathering {
     if (!answer.refusals.empty()) note(request.node, std::move(answer.refusals.front()));
     if (!late_at_ && requests_.size() >= kCrowd && 2 * durations_.size() >= requests_.size()) {
       late_at_ = began_ + from_seconds(kLateFactor * to_seconds(env_.now() - began_)) + kLateMargin;
+    }
+  }
+
+  // None if no keys of this share wait for `result`, which then keeps its seed for those of
+  // another.
+  std::optional<Baton> take_baton(PartialResult& result) const {
+    if (!order_.round->relay || !result.interval.end) return std::nullopt;
+    const Share& share = order_.share;
+    const KeyInterval run = catalog::overlapping(share.runs, result.interval).front();
+    KeyInterval rest = catalog::trim({*result.interval.end, run.end}, share.keys);
+    const auto next = share.seeds.lower_bound(rest.begin);
+    if (next != share.seeds.end()) rest = rest.intersect({{}, next->first});
+    if (rest.empty()) return std::nullopt;
+    return Baton{std::move(rest), std::exchange(result.next_seed, std::nullopt)};
+  }
+
+  void hand_on(Baton baton) {
+    const Key& begin = baton.keys.begin;
+    if (!ledger_.lacks({begin, begin.successor()})) return;
+    if (baton.seed) {
+      CW_PROBE("jobs.seed_handed_on");
+      order_.share.seeds.emplace(begin, std::move(*baton.seed));
+      plan_now();
+      return;
+    }
+    for (const KeyInterval& gap :
+         catalog::cut_along(ledger_.gaps(), {&baton.keys, 1}, order_.share.keys)) {
+      ledger_.offer({{gap}});
     }
   }
 

@@ -90,8 +90,9 @@ Task<Answer> HeadRole::serve(Order order) {
     if (info != nullptr && info->cell == context_.view.cell()) context_.peers.lost(node);
   }
   co_await context_.catch_up(order.layout);
+  co_await withheld_.divide_seeds(order);
   Answer answer = co_await run(order);
-  answer.tiles = co_await merge_neighbours(context_, order, std::move(answer.tiles));
+  answer.tiles = co_await merge_neighbours(context_, order, std::move(answer.tiles), &withheld_);
   co_return answer;
 }
 

@@ -10,6 +10,7 @@
 #include "jobs/gather.h"
 #include "jobs/handicaps.h"
 #include "jobs/holder.h"
+#include "jobs/withheld.h"
 
 namespace chunkwise::jobs {
 
@@ -54,6 +55,7 @@ class HeadRole {
   HolderRole& holder_;
   std::map<TableId, std::shared_ptr<CellCatalog>> catalogs_;
   Handicaps handicaps_;
+  WithheldResults withheld_{context_};
   // For the latest jobs, oldest first: who ran the keys from each one on, when they were shared
   // out.
   std::deque<JobId> remembered_;

@@ -389,10 +389,11 @@ Task<> HolderRole::run_lane(Work& work) {
                     [&](auto& next) { return keys.begin < next.piece.interval.begin; });
     }
     // Which keys a result covers is for the node to say, not the worker.
-    work.answer.tiles.push_back({{keys, result->records, std::move(result->body)},
-                                 1,
-                                 {context_.view.self().value},
-                                 std::move(planned.chunks)});
+    work.answer.tiles.push_back(
+        {{keys, result->records, std::move(result->body), std::move(result->next_seed)},
+         1,
+         {context_.view.self().value},
+         std::move(planned.chunks)});
     // Waiting until the results have doubled keeps all merges together to twice the work of one.
     const uint64_t least =
         std::min(kEarlyMergeBytes, context_.settings.job_memory_bytes / kMemoryPerEarlyMerge);

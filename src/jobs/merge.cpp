@@ -11,6 +11,11 @@ using Neighbours = std::vector<Tile>;
 // Merging this little takes less time than handing it to another thread.
 constexpr size_t kMergeInPlaceBytes = 16 << 10;
 
+struct Merged {
+  std::vector<Tile> tiles;
+  std::vector<Withheld> withheld;
+};
+
 std::vector<Neighbours> group_neighbours(const Share& share, std::vector<Tile> tiles) {
   std::vector<Neighbours> groups;
   auto run = share.runs.begin();
@@ -30,7 +35,8 @@ std::vector<Neighbours> group_neighbours(const Share& share, std::vector<Tile> t
   return groups;
 }
 
-Tile join(const Executor& executor, const PieceCode& code, Neighbours neighbours) {
+Tile join(const Executor& executor, const PieceCode& code, Neighbours neighbours,
+          std::vector<Withheld>* withheld) {
   Tile& first = neighbours.front();
   if (neighbours.size() == 1) return std::move(first);
   std::vector<std::string_view> bodies;
@@ -39,7 +45,7 @@ Tile join(const Executor& executor, const PieceCode& code, Neighbours neighbours
     if (&tile != &first) first.absorb(tile);
   }
   try {
-    first.partial.body = executor.merge(code, bodies);
+    first.partial.body = executor.merge(code, bodies, withheld);
   } catch (const Error& error) {
     if (!is_transient(error.code())) throw;
     throw Error(ErrorCode::kInternal, "partial results do not merge: {}", error.what());
@@ -50,7 +56,7 @@ Tile join(const Executor& executor, const PieceCode& code, Neighbours neighbours
 }  // namespace
 
 Task<std::vector<Tile>> merge_neighbours(Context& context, const Order& order,
-                                         std::vector<Tile> tiles) {
+                                         std::vector<Tile> tiles, WithheldResults* keeper) {
   if (!order.round->merge) co_return tiles;
   std::vector<Neighbours> groups = group_neighbours(order.share, std::move(tiles));
   size_t bytes = 0;
@@ -60,16 +66,26 @@ Task<std::vector<Tile>> merge_neighbours(Context& context, const Order& order,
           neighbours.size() > 1 ? tile.partial.body.size() + order.round->code.program.size() : 0;
     }
   }
-  auto work = [&executor = context.executor, round = order.round,
+  // Only a first round's results are withheld, so that a head which forgets cannot stall a job.
+  const bool withholds =
+      keeper != nullptr && !order.round->keep_cuts && keeper->has_room_for(bytes);
+  auto work = [&executor = context.executor, round = order.round, withholds,
                groups = std::move(groups)]() mutable {
-    std::vector<Tile> merged;
+    Merged merged;
     for (Neighbours& neighbours : groups) {
-      merged.push_back(join(executor, round->code, std::move(neighbours)));
+      merged.tiles.push_back(join(executor, round->code, std::move(neighbours),
+                                  withholds ? &merged.withheld : nullptr));
     }
     return merged;
   };
-  if (bytes <= kMergeInPlaceBytes) co_return work();
-  co_return co_await context.env.offload(std::move(work));
+  Merged merged;
+  if (bytes <= kMergeInPlaceBytes) {
+    merged = work();
+  } else {
+    merged = co_await context.env.offload(std::move(work));
+  }
+  if (withholds) keeper->keep(order, std::move(merged.withheld));
+  co_return std::move(merged.tiles);
 }
 
 }  // namespace chunkwise::jobs

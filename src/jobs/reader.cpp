@@ -96,7 +96,8 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                            .libraries = context_.executor.libraries(),
                            .bounds = std::move(request.bounds),
                            .keep_cuts = request.keep_cuts,
-                           .merge = request.merge,
+                           .merge = request.merge && !request.relay,
+                           .relay = request.relay,
                            .seniority_nanoseconds = (started - point_.started).count(),
                            .source = std::move(source)},
                           request.keys);

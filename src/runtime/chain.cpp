@@ -1,21 +1,28 @@
 #include "runtime/chain.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "base/probe.h"
-#include "runtime/float_sum.h"
-#include "runtime/group_index.h"
+#include "runtime/rough_links.h"
 
 namespace chunkwise {
 namespace {
 
 // Repairing every seam at once pays while forecasts hold. If they do not, each round undoes the
-// last, so only the first broken seam is repaired: after the first number of rounds if no rule
-// explains the carry, and after the second in any case.
-constexpr int kUnexplainedRepairs = 3;
-constexpr int kParallelRepairs = 16;
+// last: they are given up after the first number of rounds if no rule explains the carry, and after
+// the second in any case.
+constexpr int kUnexplainedForecasts = 2;
+constexpr int kMostForecasts = 15;
+// Most state has forgotten its start after this many records.
+constexpr uint64_t kSliver = 2048;
+// A lane is this many times as long as what has been seen to be too short.
+constexpr uint64_t kLaneGrowth = 8;
+// Longer lanes are tried only so often, and only while there are this many side by side.
+constexpr int kMostLengthenings = 2;
+constexpr uint64_t kFewestLanes = 6;
+// After that one lane goes on alone, through about this many pieces in a round.
+constexpr uint64_t kSerialPieces = 64;
 
 bool ends_by(const KeyInterval& interval, const Key& key) {
   return interval.end && *interval.end <= key;
@@ -24,51 +31,6 @@ bool ends_by(const KeyInterval& interval, const Key& key) {
 const Key& begin_of(const Link& link) {
   return link.interval.begin;
 }
-
-// Then it is worth running the other links again too, so that the results can merge on the way
-// back.
-bool is_mostly_rough(std::span<const Link> links) {
-  constexpr uint64_t kRoughPerOther = 10;
-  std::array<uint64_t, 2> counts{};
-  std::array<uint64_t, 2> records{};
-  for (const Link& link : links) {
-    ++counts[link.rough() ? 1 : 0];
-    records[link.rough() ? 1 : 0] += link.records;
-  }
-  return counts[1] > counts[0] && records[1] >= kRoughPerOther * records[0];
-}
-
-// The rough sums of one sink's groups, as the links go by.
-class RunningSums {
- public:
-  RunningSums(const Program& program, SinkIndex sink, const Chain::Peek& peek)
-      : sink_(sink), peek_(peek), groups_(program.sinks[sink].keys, program.classes) {}
-
-  // Returns the sums of `table`'s groups before it, and adds it.
-  std::vector<double> advance(const CallTable& table) {
-    const std::vector<uint32_t> groups = groups_.insert_all(table);
-    while (sums_.size() < groups_.size()) {
-      std::vector<Value> keys;
-      for (const ValueColumn& column : groups_.keys()) {
-        keys.push_back(column.at(sums_.size()));
-      }
-      sums_.push_back(peek_(sink_, keys));
-    }
-    std::vector<double> before;
-    for (size_t row = 0; row < table.rough.size(); ++row) {
-      before.push_back(sums_[groups[row]]);
-      sums_[groups[row]] += table.rough[row];
-    }
-    add_roughly(table, groups, sums_);
-    return before;
-  }
-
- private:
-  SinkIndex sink_;
-  const Chain::Peek& peek_;
-  GroupIndex groups_;
-  std::vector<double> sums_;
-};
 
 }  // namespace
 
@@ -90,18 +52,6 @@ std::vector<size_t> Chain::broken_seams() {
     if (broken.empty() && links_[i].end == LinkEnd::kStop) links_.resize(i + 1);
   }
   return broken;
-}
-
-Rerun Chain::repair(size_t first, size_t end) const {
-  const auto carry = carry_before(first);
-  Rerun rerun{links_[first].interval, {.carry = {carry.begin(), carry.end()}}};
-  for (size_t i = first + 1; i < end; ++i) {
-    rerun.seed.targets.push_back({links_[i].interval.begin, links_[i].carry_in});
-    // Only the links before the last checkpoint are sure to be one piece's.
-    rerun.interval.end = links_[i].interval.begin;
-    if (links_[i].end != LinkEnd::kCheckpoint) break;
-  }
-  return rerun;
 }
 
 std::vector<CarrySample> Chain::samples_of(const Link& link) const {
@@ -140,51 +90,85 @@ std::vector<Rerun> Chain::repair_by_forecast(size_t first) {
 }
 
 std::vector<Rerun> Chain::next_round(const Peek& peek) {
+  relaying_ = false;
   const std::vector<size_t> broken = broken_seams();
-  if (broken.empty()) return second_round(peek);
+  return broken.empty() ? second_round(peek) : repair(broken);
+}
+
+std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
   CW_PROBE("a guessed carry was wrong");
-  if (++repairs_ > 1 && !serial_) {
+  const size_t before = std::exchange(last_broken_, broken.size());
+  const bool gets_on = ++repairs_ == 1 || 2 * broken.size() <= before;
+  const BrokenSeams seams(program_, entry_, links_, broken);
+  if (way_ == Way::kLanes) {
+    std::vector<Rerun> lanes = repair_in_lanes(seams);
+    // A window that is still filling makes its lanes longer by itself.
+    const bool are_long = seams.window() > 0 && std::ranges::any_of(lanes, &Rerun::passes_seams);
+    had_long_lanes_ = had_long_lanes_ || are_long;
+    if (gets_on || (are_long && repairs_ <= kMostForecasts)) return lanes;
+    relaying_ = false;
+    way_ = Way::kForecasts;
+  }
+  if (way_ == Way::kForecasts) {
     std::vector<Rerun> reruns = repair_by_forecast(broken.front());
-    serial_ = repairs_ > (explained_ ? kParallelRepairs : kUnexplainedRepairs);
-    if (!serial_) return reruns;
+    if (++forecasts_ <= (explained_ ? kMostForecasts : kUnexplainedForecasts)) return reruns;
+    lengthen_lanes(seams);
+  } else if (way_ == Way::kLongerLanes && !gets_on) {
+    lengthen_lanes(seams);
   }
-  std::vector<Rerun> reruns;
-  for (size_t i = 0; i < broken.size(); ++i) {
-    const size_t first = broken[i];
-    if (first > 0 && links_[first - 1].end >= LinkEnd::kStop) continue;
-    reruns.push_back(repair(first, i + 1 < broken.size() ? broken[i + 1] : links_.size()));
-    if (serial_) break;
+  return repair_in_lanes(seams);
+}
+
+// The state may only be slow to forget.
+void Chain::lengthen_lanes(const BrokenSeams& seams) {
+  const uint64_t usual = seams.usual_distance();
+  least_lane_ = std::min(kLaneGrowth * usual, seams.records() / kFewestLanes);
+  if (++lengthenings_ > kMostLengthenings || least_lane_ <= usual + usual / 2) {
+    way_ = Way::kSerial;
+    return;
   }
-  return reruns;
+  CW_PROBE("lanes were made longer");
+  way_ = Way::kLongerLanes;
+}
+
+std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
+  const uint64_t usual = seams.usual_distance();
+  const uint64_t filled = seams.window() + seams.window() / 4;
+  const uint64_t trusted = std::max(filled, std::min(kSliver, usual / 8));
+  std::vector<Rerun> lanes;
+  if (way_ == Way::kSerial) {
+    lanes = seams.lanes({kLaneGrowth * (usual + 1), kSerialPieces * (usual + 1), true});
+    lanes.resize(1);
+  } else {
+    lanes =
+        seams.lanes({std::max(trusted, least_lane_), std::max(kLaneGrowth * trusted, least_lane_)});
+  }
+  // Unread keys may be most of the table.
+  relaying_ =
+      std::ranges::none_of(links_, [](const Link& link) { return link.end == LinkEnd::kUnread; });
+  return lanes;
 }
 
 std::vector<Rerun> Chain::second_round(const Peek& peek) {
+  if (std::ranges::none_of(links_, &Link::rough)) return {};
   rerunning_all_ = is_mostly_rough(links_);
-  const auto is_rerun = [&](const Link& link) { return rerunning_all_ || link.rough(); };
+  auto starts = guess_starts(program_, links_,
+                             [&](SinkIndex sink, size_t, auto keys) { return peek(sink, keys); });
   std::vector<Rerun> reruns;
   for (size_t i = 0; i < links_.size(); ++i) {
-    if (!is_rerun(links_[i])) continue;
+    if (!rerunning_all_ && !links_[i].rough()) continue;
     const auto carry = carry_before(i);
     reruns.push_back({links_[i].interval,
-                      {.carry = {carry.begin(), carry.end()},
-                       .starts = std::vector<std::vector<double>>(program_.sinks.size())}});
-  }
-  for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
-    const auto is_rough = [&](const Link& link) { return !link.calls[sink].rough.empty(); };
-    if (std::ranges::none_of(links_, is_rough)) continue;
-    RunningSums sums(program_, sink, peek);
-    auto rerun = reruns.begin();
-    for (const Link& link : links_) {
-      std::vector<double> before = sums.advance(link.calls[sink]);
-      if (is_rerun(link)) (rerun++)->seed.starts[sink] = std::move(before);
-    }
+                      {.carry = {carry.begin(), carry.end()}, .starts = std::move(starts[i])}});
   }
   return reruns;
 }
 
 uint64_t Chain::serial_records() const {
   // Guesses that end in the true carry need one round to rejoin, or two if they forget slowly.
-  return repairs_ > 2 ? repaired_records_ : 0;
+  return had_long_lanes_ || (repairs_ > 2 && (way_ > Way::kForecasts || !explained_))
+             ? waited_records_
+             : 0;
 }
 
 void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
@@ -194,6 +178,7 @@ void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
     return;
   }
   std::vector<Link> fresh;
+  std::vector<uint64_t> records(reruns.size() + 1);
   auto rerun = reruns.begin();
   for (Link& link : links) {
     while (rerun != reruns.end() && ends_by(rerun->interval, link.interval.begin)) {
@@ -203,9 +188,10 @@ void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
     // A piece may reach into the gaps between reruns, where it read nothing.
     if (!rerun->interval.contains(link.interval.begin)) continue;
     link.interval = link.interval.intersect(rerun->interval);
-    if (rerun->seed.starts.empty() && (serial_ || !explained_)) repaired_records_ += link.records;
+    if (rerun->seed.starts.empty()) records[rerun - reruns.begin()] += link.records;
     fresh.push_back(std::move(link));
   }
+  waited_records_ += std::ranges::max(records);
 
   std::vector<Link> kept;
   auto next = fresh.begin();

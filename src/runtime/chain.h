@@ -7,15 +7,9 @@
 #include <optional>
 
 #include "runtime/forecast.h"
-#include "runtime/link.h"
+#include "runtime/lanes.h"
 
 namespace chunkwise {
-
-// A stretch of keys to run again, from a seed.
-struct Rerun {
-  KeyInterval interval;
-  Seed seed;
-};
 
 class Chain {
  public:
@@ -32,6 +26,9 @@ class Chain {
   // Whether the last reruns are of every link, so that neighbouring results may be merged.
   bool reruns_all() const { return rerunning_all_; }
 
+  // Whether they are lanes, whose pieces must hand their carries on.
+  bool relays() const { return relaying_; }
+
   // Puts a round's links, in key order, in place of the ones that they overlap.
   void accept(std::span<const Rerun> reruns, std::vector<Link> links);
 
@@ -41,9 +38,14 @@ class Chain {
   std::vector<Link> take_links() { return std::move(links_); }
 
  private:
+  // How seams are repaired. Each way is tried for as long as it gets on.
+  enum class Way : uint8_t { kLanes, kForecasts, kLongerLanes, kSerial };
+
   std::span<const Value> carry_before(size_t link) const;
   std::vector<size_t> broken_seams();
-  Rerun repair(size_t first, size_t end) const;
+  std::vector<Rerun> repair(std::span<const size_t> broken);
+  std::vector<Rerun> repair_in_lanes(const BrokenSeams& seams);
+  void lengthen_lanes(const BrokenSeams& seams);
   std::vector<CarrySample> samples_of(const Link& link) const;
   std::vector<Rerun> repair_by_forecast(size_t first);
   std::vector<Rerun> second_round(const Peek& peek);
@@ -53,11 +55,17 @@ class Chain {
   std::vector<Value> entry_;
   std::vector<Link> links_;
   std::map<Key, std::vector<CarrySample>> earlier_;  // Replaced runs, by where their link begins.
+  Way way_ = Way::kLanes;
   int repairs_ = 0;
+  int forecasts_ = 0;
+  int lengthenings_ = 0;
+  size_t last_broken_ = 0;
+  uint64_t least_lane_ = 0;
   bool explained_ = true;  // Rules fitted most of the last round's forecasts.
-  bool serial_ = false;
   bool rerunning_all_ = false;
-  uint64_t repaired_records_ = 0;
+  bool relaying_ = false;
+  bool had_long_lanes_ = false;
+  uint64_t waited_records_ = 0;  // Of the longest repair in each round.
 };
 
 }  // namespace chunkwise

@@ -109,13 +109,17 @@ Value apply(Rule rule, Samples samples, const Value& in, int64_t modulus) {
 
 bool fits(Rule rule, Samples samples, int64_t modulus = 0) {
   constexpr double kRounding = 1e-9;
+  constexpr double kLeastRounding = 1e-13;
   return std::ranges::all_of(samples, [&](const CarrySample& sample) {
     if (rule != Rule::kAdds || sample.out.kind() != Kind::kFloat) {
       return apply(rule, samples, sample.in, modulus) == sample.out;
     }
     const double out = sample.out.as_float();
     const double error = apply(rule, samples.last(1), sample.in, 0).as_float() - out;
-    return std::abs(error) <= kRounding * (std::abs(out) + std::abs(samples.back().out.as_float()));
+    const double size = std::abs(out) + std::abs(samples.back().out.as_float());
+    // Two starts that are close already still show whether the state draws them together.
+    const double apart = std::abs(sample.in.as_float() - samples.back().in.as_float());
+    return std::abs(error) <= std::clamp(apart / 2, kLeastRounding * size, kRounding * size);
   });
 }
 

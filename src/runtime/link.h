@@ -29,22 +29,24 @@ struct RoundArguments {
 
 struct Checkpoint {
   Key at;
-  std::vector<Value> carry;
+  uint64_t digest = 0;  // Of the carry there.
 
-  CW_FIELDS(at, carry)
+  CW_FIELDS(at, digest)
 };
 
 struct Seed {
   std::vector<Value> carry;
   // The carry is a guess, so the piece leaves checkpoints from which a repair can rejoin it.
   bool guessed = false;
-  // For a repair: it ends at the first of these where its carry is the same.
+  // For a repair: it ends at the first of these where its carry seems to be the same.
   std::vector<Checkpoint> targets;
+  // If the piece ends inside these keys, it makes the seed of the next.
+  std::optional<KeyInterval> lane;
   // By sink, for the second round of a float sum: each group's rough sum so far, in the order
   // of the link's first calls.
   std::vector<std::vector<double>> starts;
 
-  CW_FIELDS(carry, guessed, targets, starts)
+  CW_FIELDS(carry, guessed, targets, lane, starts)
 };
 
 enum class LinkEnd : uint8_t {
@@ -65,6 +67,7 @@ struct Link {
   std::vector<Value> carry_out;
   std::vector<CallTable> calls;  // By sink.
   std::vector<WrittenRun> runs;  // The calls that became rows.
+  uint64_t condensed = 1;        // How many links it stands for (runtime/rough_links.h).
 
   // An empty link hands on whatever carry it is given.
   bool empty() const { return records == 0 && end < LinkEnd::kStop; }
@@ -72,7 +75,7 @@ struct Link {
   bool rough() const;
 
   CW_FIELDS(interval, end, stop, records, native_records, first_key, carry_in, carry_out, calls,
-            runs)
+            runs, condensed)
 };
 
 struct FoldFailure {
@@ -100,12 +103,13 @@ Links load_links(std::string_view bytes, const Program& program);
 // Whether `link` did what it would have done had it started from `carry`.
 bool follows(const Program& program, std::span<const Value> carry, const Link& link);
 
+// Whether all of the carry is per-key state, and `link` began without any for its first key.
+bool starts_afresh(const Program& program, const Link& link);
+
+// One link for a chain of them, without any calls.
+Link span_of(std::span<const Link> chain);
+
 // One link for a chain of them, none rough. Throws FoldFailed and Misfit.
 Link fuse(const Program& program, std::span<const SinkOptions> options, std::span<Link> chain);
-
-// `links` have no records between them. Fuses neighbours wherever that loses nothing that a repair
-// or a second round needs.
-std::vector<Link> fuse_where_possible(const Program& program, std::span<const SinkOptions> options,
-                                      std::vector<Link> links);
 
 }  // namespace chunkwise

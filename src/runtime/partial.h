@@ -8,8 +8,15 @@
 
 namespace chunkwise {
 
-// Joins the bodies of neighbouring results, given in key order, into one. Throws kCorrupt.
-Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies);
+// Joins the bodies of neighbouring results, given in key order, into one. Given `withheld`, it may
+// leave out what only the next round's seeds depend on, and add that there. Throws kCorrupt.
+Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies,
+                     std::vector<Withheld>* withheld = nullptr);
+
+// The seeds of the pieces whose `details` were withheld, from the one for them all. None if that is
+// not for a second round. Throws kCorrupt.
+std::vector<PlacedSeed> divide_seed(const PieceCode& code, std::string_view details,
+                                    std::string_view seed);
 
 // Whether the driver will run the round again, or give it up, whatever the other results are.
 // Throws kCorrupt.

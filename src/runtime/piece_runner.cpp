@@ -32,6 +32,7 @@ class PieceRunner {
         position_(piece.interval.begin),
         seed_(piece.seed ? decode<Seed>(*piece.seed) : guess()),
         carry_(unseal(seed_.carry)),
+        sealed_(seal(seed_.carry)),
         kept_(arguments.outputs.empty() ? keeping : Keeping(), piece.keys) {}
 
   std::vector<Link> run() {
@@ -41,9 +42,10 @@ class PieceRunner {
     }
     if (seed_.guessed) leave_checkpoints();
     for (const Checkpoint& target : seed_.targets) {
-      if (done() || !piece_.interval.contains(target.at)) break;
+      if (done() || !piece_.interval.contains(target.at)) continue;
       run_section(target.at, kUnlimited);
-      if (!stopped_ && carry_ == unseal(target.carry)) {
+      rejoined_ = !stopped_ && digest_of(sealed_) == target.digest;
+      if (rejoined_) {
         CW_PROBE("repair rejoined a guess");
         return finish();
       }
@@ -54,6 +56,14 @@ class PieceRunner {
       links_.back().interval.end = piece_.interval.end;
     }
     return finish();
+  }
+
+  std::optional<Bytes> next_seed() const {
+    const std::optional<Key>& end = piece_.interval.end;
+    if (stopped_ || rejoined_ || !end || !seed_.lane || !seed_.lane->contains(*end)) {
+      return std::nullopt;
+    }
+    return encode(Seed{.carry = sealed_, .targets = seed_.targets, .lane = seed_.lane});
   }
 
   bool surely_stopped() const { return stopped_ && !seed_.guessed; }
@@ -86,16 +96,16 @@ class PieceRunner {
   }
 
   void leave_checkpoints() {
-    const std::vector<VariableIndex> carried = program_.carry();
-    for (uint64_t length = kCheckpointGrowth; !done(); length *= kCheckpointGrowth) {
-      run_section(piece_.interval.end, length);
-      if (done()) return;
-      links_.back().end = LinkEnd::kCheckpoint;
-      if (program_.current_key && !carries_across_keys()) {
-        const auto slot = std::ranges::find(carried, *program_.current_key) - carried.begin();
-        // From the second key on, per-key state owes nothing to the guess.
-        if (carry_[slot] != links_.front().first_key) return;
-      }
+    KeyInterval touched = piece_.interval;
+    // From the second key on, per-key state owes nothing to the guess.
+    if (program_.current_key && !carries_across_keys()) {
+      const Key first{Bytes(leading_prefix(program_.schema, touched.begin.bytes))};
+      touched = touched.intersect(KeyInterval::with_prefix(first));
+    }
+    for (uint64_t length = kCheckpointGrowth; !stopped_ && position_ != touched.end;
+         length *= kCheckpointGrowth) {
+      run_section(touched.end, length);
+      if (!done()) links_.back().end = LinkEnd::kCheckpoint;
     }
   }
 
@@ -109,7 +119,9 @@ class PieceRunner {
       carry_ = parts.back().carry_out;
       stopped_ = parts.back().end == LinkEnd::kStop;
     } while (!stopped_ && position_ != until && limit > 0);
-    links_.push_back(fuse(program_, arguments_.inputs.sinks, parts));
+    Link& link = links_.emplace_back(fuse(program_, arguments_.inputs.sinks, parts));
+    link.carry_in = std::exchange(sealed_, seal(carry_));
+    link.carry_out = sealed_;
   }
 
   Link run_stretch(const std::optional<Key>& until, uint64_t limit, bool begins_link) {
@@ -281,16 +293,7 @@ class PieceRunner {
       drop_stragglers(arguments_.inputs.sinks, link.calls);
       check_sizes(arguments_.inputs.sinks, link.calls);
     }
-    seal_carries();
     return std::move(links_);
-  }
-
-  void seal_carries() {
-    std::vector<Value> carry = seal(seed_.carry);
-    for (Link& link : links_) {
-      link.carry_in = std::move(carry);
-      carry = link.carry_out = seal(std::move(link.carry_out));
-    }
   }
 
   // Null if the second round has no guesses for this sum, which then stays listed.
@@ -311,12 +314,14 @@ class PieceRunner {
   std::optional<Key> position_;  // None: past every key.
   const Seed seed_;
   std::vector<Value> carry_;
+  std::vector<Value> sealed_;  // The carry where the last link ended.
   KeptAddends kept_;
   std::vector<Link> links_;
   std::vector<SinkOptions> early_limits_ = find_early_limits();
   std::map<SinkIndex, std::unique_ptr<AddendStream>> streams_;  // Of the stretch being run.
   bool streaming_ = false;
   bool stopped_ = false;
+  bool rejoined_ = false;
   bool python_next_ = false;
   uint64_t python_budget_ = 1;
   uint64_t records_read_ = 0;
@@ -330,15 +335,17 @@ PartialResult run_piece(const Program& program, const RoundArguments& arguments,
   CW_CHECK(writer != nullptr || arguments.outputs.empty());
   PieceRunner runner(program, arguments, engines, piece, source, writer, keeping);
   Links body;
+  std::optional<Bytes> next_seed;
   try {
     body.links = runner.run();
     body.stops = runner.surely_stopped();
+    next_seed = runner.next_seed();
   } catch (const FoldFailed& failed) {
     body.failure = FoldFailure{failed.sink, failed.what()};
   } catch (Misfit& misfit) {
     body.misfit = std::move(misfit);
   }
-  return {piece.interval, runner.records_read(), encode(body)};
+  return {piece.interval, runner.records_read(), encode(body), std::move(next_seed)};
 }
 
 }  // namespace chunkwise

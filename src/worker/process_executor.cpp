@@ -123,8 +123,14 @@ class ProcessExecutor final : public Executor {
     return {cpu_level_, std::move(compiled.object), std::move(compiled.reason)};
   }
 
-  Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies) const override {
-    return merge_partials(code, bodies);
+  Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies,
+              std::vector<Withheld>* withheld) const override {
+    return merge_partials(code, bodies, withheld);
+  }
+
+  std::vector<PlacedSeed> divide_seed(const PieceCode& code, std::string_view details,
+                                      std::string_view seed) const override {
+    return chunkwise::divide_seed(code, details, seed);
   }
 
   bool ends_round(std::string_view body) const override { return chunkwise::ends_round(body); }

@@ -8,7 +8,8 @@
 
 namespace chunkwise {
 
-RoundResult RandomLink::run_round(const RoundRequest& request) {
+RoundResult RandomLink::run_round(const RoundRequest& asked) {
+  const RoundRequest request = with_seeds_divided(asked);
   const std::string text = to_string(load_program(request.code.program));
   if (std::ranges::find(programs_, text) == programs_.end()) programs_.push_back(text);
   const CompiledProgram& machine_code = compiled(request.code.program);
@@ -22,6 +23,7 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
   RoundResult result{.statistics = {.nodes = {1}, .not_native = machine_code.reason}};
   const MemoryScratch::Opened opened = scratch_.open(request.source);
   const std::set<Key> cuts = choose_cuts(request, opened);
+  if (!request.keep_cuts) first_cuts_ = cuts;
   std::vector<ColumnBounds> bounds = request.bounds;
   std::erase_if(bounds, [&](const ColumnBounds& each) {
     return each.column >= opened.table.schema().columns.size() || !request.source.places.empty();
@@ -33,15 +35,39 @@ RoundResult RandomLink::run_round(const RoundRequest& request) {
     if (std::next(cut) != cuts.end()) piece.interval.end = *std::next(cut);
     piece.keys = request.keys.intersect(piece.interval);
     if (piece.keys.empty()) continue;
-    if (request.seeds.contains(*cut)) piece.seed = request.seeds.at(*cut);
+    if (request.seeds.contains(*cut)) {
+      piece.seed = request.seeds.at(*cut);
+    } else if (request.relay && !result.partials.empty() && !one_in(1000)) {
+      piece.seed = result.partials.back().next_seed;
+      if (!piece.seed) {
+        result.partials.push_back({piece.interval});
+        continue;
+      }
+    }
     result.partials.push_back(
         worker_.run(code, machine_code.object, piece, opened.source(), &scratch_, keeping));
   }
   opened.table.skip_outside({});
   result.statistics.pieces = result.partials.size();
   result.table_records = 1000 * table_.rows_in(KeySet::all()).size();  // As if it were large.
-  if (request.merge) merge_at_random(code, result.partials);
+  if (request.merge) merge_at_random(code, result.partials, !request.keep_cuts);
   return result;
+}
+
+RoundRequest RandomLink::with_seeds_divided(RoundRequest request) {
+  const bool is_same = std::exchange(last_code_, encode(request.code)) == encode(request.code);
+  if (!request.keep_cuts || !is_same) withheld_.clear();
+  for (const Withheld& each : withheld_) {
+    const KeySet keys = request.keys.intersect(each.keys);
+    // Now and then a head has been replaced.
+    if (keys.empty() || !request.seeds.contains(keys.intervals()[0].begin) || one_in(8)) continue;
+    const Bytes whole = request.seeds.at(keys.intervals()[0].begin);
+    for (PlacedSeed& placed : divide_seed(request.code, each.details, whole)) {
+      const KeySet own = request.keys.intersect(placed.keys);
+      if (!own.empty()) request.seeds[own.intervals()[0].begin] = std::move(placed.seed);
+    }
+  }
+  return request;
 }
 
 std::set<Key> RandomLink::choose_cuts(const RoundRequest& request,
@@ -50,6 +76,9 @@ std::set<Key> RandomLink::choose_cuts(const RoundRequest& request,
   std::set<Key> cuts{Key{}};
   for (const auto& [key, seed] : request.seeds) {
     cuts.insert(key);
+  }
+  for (const Key& cut : request.relay && !opened.one_part ? first_cuts_ : std::set<Key>()) {
+    if (one_in(2)) cuts.insert(cut);
   }
   // Now and then a range splits between two rounds.
   if (opened.one_part || (request.keep_cuts && !one_in(8))) return cuts;
@@ -62,7 +91,8 @@ std::set<Key> RandomLink::choose_cuts(const RoundRequest& request,
   return cuts;
 }
 
-void RandomLink::merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials) {
+void RandomLink::merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials,
+                                 bool may_withhold) {
   for (size_t level = table_.random() % 4; level > 0; --level) {
     std::vector<PartialResult> merged;
     for (size_t next = 0; next < partials.size();) {
@@ -73,7 +103,7 @@ void RandomLink::merge_at_random(const PieceCode& code, std::vector<PartialResul
         group.records += partials[next].records;
         bodies.emplace_back(partials[next++].body);
       } while (next < partials.size() && !one_in(4));
-      group.body = merge_partials(code, bodies);
+      group.body = merge_partials(code, bodies, may_withhold && level == 1 ? &withheld_ : nullptr);
     }
     partials = std::move(merged);
   }

@@ -31,8 +31,10 @@ class RandomLink : public TableLink {
 
  private:
   bool one_in(size_t odds) { return table_.random() % odds == 0; }
+  RoundRequest with_seeds_divided(RoundRequest request);
   std::set<Key> choose_cuts(const RoundRequest& request, const MemoryScratch::Opened& opened);
-  void merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials);
+  void merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials,
+                       bool may_withhold);
   const CompiledProgram& compiled(const Bytes& program);
 
   MemoryTable& table_;
@@ -40,6 +42,9 @@ class RandomLink : public TableLink {
   PieceWorker& worker_;
   CutOptions options_;
   std::vector<std::string> programs_;
+  std::vector<Withheld> withheld_;
+  Bytes last_code_;
+  std::set<Key> first_cuts_;  // A relay meets half of them again, as the ends of ranges.
   std::vector<char> shelf_memory_ = std::vector<char>(64 << 10);
   Shelf shelf_{shelf_memory_, {.chunk_bytes = 512}};
 };

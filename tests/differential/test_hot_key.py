@@ -78,7 +78,7 @@ SPLITTABLE = {
 }
 
 
-def run_body(body):
+def run_body(body, cut=1000):
     source = f"""
 from collections import deque
 from datetime import timedelta
@@ -88,13 +88,48 @@ def job(txns):
     for t in txns:{textwrap.indent(textwrap.dedent(body), " " * 8)}
     return n
 """
-    return check(source, TABLE, cuts=[1000])
+    return check(source, TABLE, cuts=[cut])
 
 
 @pytest.mark.parametrize("name", SPLITTABLE)
 def test_state_that_forgets_or_composes_takes_few_rounds(name):
     (only,) = run_body(SPLITTABLE[name]).passes
     assert only["mode"] == "parallel" and only["rounds"] <= 10, only
+
+
+LONG_MEMORIES = {
+    "sliding window": SPLITTABLE["sliding window"],
+    "two windows": SPLITTABLE["two long windows, one of them bounded"],
+    "window of some records, with their sum": """
+        window = state.setdefault(t.k, deque())
+        if t.declined:
+            window.append((t.ts, t.cents))
+        while window and window[0][0] < t.ts - 900:
+            window.popleft()
+        n += sum(cents for _, cents in window) > t.cents""",
+    "last few, in a list": """
+        state[t.k] = (state.get(t.k, []) + [t.cents])[-210:]
+        n += state[t.k][0] > t.cents""",
+    "smoothed average": SPLITTABLE["smoothed average"],
+}
+
+
+@pytest.mark.parametrize("cut", [20, 150])
+@pytest.mark.parametrize("name", LONG_MEMORIES)
+def test_state_that_remembers_more_than_a_piece_takes_few_rounds(name, cut):
+    (only,) = run_body(LONG_MEMORIES[name], cut).passes
+    assert only["mode"] == "parallel" and only["rounds"] <= 8, only
+
+
+def test_a_window_beside_a_running_balance_takes_few_rounds():
+    body = """
+        window = state.setdefault(t.k, deque(maxlen=500))
+        window.append(t.cents)
+        run = (run if t.k == previous else 0) + t.cents
+        previous = t.k
+        n += run > window[0]"""
+    (only,) = run_body(body, 150).passes
+    assert only["mode"] == "parallel" and only["rounds"] <= 8, only
 
 
 def test_state_that_does_neither_is_reported_as_partly_parallel():

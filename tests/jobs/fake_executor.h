@@ -48,6 +48,7 @@ class FakeExecutor final : public Executor {
     for (const View& view : task.views) {
       list_records(view, task.piece.keys.intersect(view.keys), task.round->code.columns, result);
     }
+    if (amend) amend(task.piece, result);
     const auto time = time_per_record * result.records;
     co_await env_.sleep(time);
     if (before_result) co_await before_result(task.piece);
@@ -59,8 +60,16 @@ class FakeExecutor final : public Executor {
     return {processor, processor};
   }
 
-  Bytes merge(const PieceCode& /*code*/, std::span<const std::string_view> bodies) const override {
+  Bytes merge(const PieceCode& /*code*/, std::span<const std::string_view> bodies,
+              std::vector<Withheld>* withheld) const override {
+    if (withheld != nullptr) *withheld = to_withhold;
     return fmt::format("{}", fmt::join(bodies, ""));
+  }
+
+  // The details are more keys that get the same seed.
+  std::vector<PlacedSeed> divide_seed(const PieceCode& /*code*/, std::string_view details,
+                                      std::string_view seed) const override {
+    return {{decode<KeyInterval>(details), Bytes(seed)}};
   }
 
   bool ends_round(std::string_view body) const override {
@@ -76,6 +85,8 @@ class FakeExecutor final : public Executor {
   std::function<Task<>(const Piece&)> before_result;  // May delay a piece, or fail it.
   std::function<Task<>(JobLink&)> before_rounds;
   std::function<Task<PieceResult>(PieceTask)> instead;  // Of listing the records.
+  std::function<void(const Piece&, PartialResult&)> amend;
+  std::vector<Withheld> to_withhold;
   uint64_t pieces_started = 0;
   mutable uint64_t compilations = 0;
 

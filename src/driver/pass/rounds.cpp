@@ -142,7 +142,8 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
 
   const Chain::Peek peeker = [this](SinkIndex sink, auto keys) { return peek(sink, keys); };
   for (auto reruns = chain.next_round(peeker); !reruns.empty(); reruns = chain.next_round(peeker)) {
-    RoundRequest request{.keep_cuts = true, .merge = merge && chain.reruns_all()};
+    RoundRequest request{
+        .keep_cuts = true, .merge = merge && chain.reruns_all(), .relay = chain.relays()};
     std::vector<KeyInterval> intervals;
     for (const Rerun& rerun : reruns) {
       intervals.push_back(rerun.interval);
@@ -171,6 +172,7 @@ std::vector<Link> Rounds::run_round(RoundRequest request) {
   std::vector<Link> links;
   Misfit misfit;
   for (const PartialResult& partial : result.partials) {
+    if (request.relay && partial.body.empty()) continue;
     receipt_.result_bytes += partial.body.size();
     Links body = load_links(partial.body, program_);
     if (body.failure) throw FoldFailed(body.failure->sink, body.failure->why.c_str());
