@@ -119,6 +119,9 @@ class ValueReader {
       return built(py::make_tuple(object.attr("pattern"), object.attr("flags")), "re.compile");
     }
     if (type == "zoneinfo.ZoneInfo") return built(py::make_tuple(object.attr("key")), type);
+    if (type == "statistics.NormalDist") {
+      return built(py::make_tuple(object.attr("mean"), object.attr("stdev")), type);
+    }
     if (type == "builtins.complex") {
       return built(py::make_tuple(object.attr("real"), object.attr("imag")), type);
     }

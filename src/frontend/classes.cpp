@@ -56,10 +56,13 @@ std::string role_of(py::handle field) {
 }
 
 std::string why_not_plain_enum(py::handle type) {
-  if (is_job_class(find_member(type, "__init__")->owner)) return "which defines __init__";
   for (py::handle member : type) {
     for (py::handle name : member.attr("__dict__")) {
-      if (!name.cast<std::string>().starts_with('_')) return "whose members have attributes";
+      static const Names own = {"_name_", "_value_", "_sort_order_", "__objclass__"};
+      const auto word = name.cast<std::string>();
+      if (word.starts_with('_') ? !own.contains(word) : !is_literal(member.attr(name))) {
+        return "whose members have private or changeable attributes";
+      }
     }
     if (PyObject_Hash(member.attr("value").ptr()) != -1) continue;
     PyErr_Clear();
@@ -74,12 +77,8 @@ std::string why_not_plain_dataclass(py::handle type) {
   const py::object options = type.attr("__dataclass_params__");
   if (options.attr("unsafe_hash").cast<bool>()) return "which has unsafe_hash";
   if (!options.attr("init").cast<bool>()) return "which has no generated __init__";
-  if (!options.attr("repr").cast<bool>()) return "which has no repr";
   for (py::handle field : type.attr("__dataclass_fields__").attr("values")()) {
-    const auto role = role_of(field);
-    const bool usual = field.attr("compare").cast<bool>() && field.attr("repr").cast<bool>() &&
-                       field.attr("hash").is_none() && role != "_FIELD_INITVAR";
-    if (!usual)
+    if (!field.attr("hash").is_none() || role_of(field) == "_FIELD_INITVAR")
       return fmt::format("whose field {} is special", field.attr("name").cast<std::string>());
   }
   return "";
@@ -99,8 +98,24 @@ bool is_job_class(py::handle type) {
 
 bool is_code(py::handle object) {
   PyObject* const raw = object.ptr();
-  if (PyModule_Check(raw) || PyType_Check(raw)) return true;
+  if (PyModule_Check(raw) || PyType_Check(raw) || is_list_of_names(object)) return true;
   return PyCallable_Check(raw) != 0 && !is_job_class(py::type::handle_of(object));
+}
+
+bool is_list_of_names(py::handle object) {
+  return std::string_view(Py_TYPE(object.ptr())->tp_name).starts_with("_localized_") &&
+         !is_job_class(py::type::handle_of(object));
+}
+
+bool is_job_enum(py::handle type) {
+  return is_job_class(type) && kind_of_class(type) == ClassKind::kEnum &&
+         !is_job_class(py::type::handle_of(type));
+}
+
+bool has_member_attribute(py::handle type, const std::string& name) {
+  return is_job_enum(type) && !name.starts_with('_') &&
+         std::any_of(type.begin(), type.end(),
+                     [&](py::handle member) { return member.attr("__dict__").contains(name); });
 }
 
 ClassKind kind_of_class(py::handle type) {
@@ -191,7 +206,7 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
       const bool passed = field.attr("init").cast<bool>();
       fields.push_back({field.attr("name").cast<std::string>(),
                         passed && field.attr("kw_only").ptr() != Py_True, passed, given("default"),
-                        given("default_factory")});
+                        given("default_factory"), field.attr("compare").cast<bool>()});
     }
   }
   return fields;
@@ -202,7 +217,7 @@ Class outline_of(py::handle type) {
                 .qualified_name = type.attr("__qualname__").cast<std::string>(),
                 .kind = kind_of_class(type)};
   for (const FieldOfClass& field : fields_of(type)) {
-    outline.fields.push_back(field.name);
+    if (field.is_compared) outline.fields.push_back(field.name);
   }
   if (outline.kind == ClassKind::kDataclass) {
     const py::object options = type.attr("__dataclass_params__");

@@ -14,6 +14,14 @@ bool is_job_class(py::handle type);
 // Whether the object is a function, class or module rather than data.
 bool is_code(py::handle object);
 
+// Whether it is calendar.day_name or the like, which computes its items.
+bool is_list_of_names(py::handle object);
+
+bool is_job_enum(py::handle type);
+
+// Whether `type` is an enum whose members have an attribute of this name, beside name and value.
+bool has_member_attribute(py::handle type, const std::string& name);
+
 ClassKind kind_of_class(py::handle type);
 
 // What a class, or a base after `after` in its order, defines under `name`.
@@ -46,6 +54,7 @@ struct FieldOfClass {
   bool by_name = true;
   py::object value;    // Its default, if any,
   py::object factory;  // or what makes that.
+  bool is_compared = true;
 };
 std::vector<FieldOfClass> fields_of(py::handle type);
 

@@ -87,7 +87,7 @@ struct Class {
   std::string qualified_name;
   ClassKind kind = ClassKind::kPlain;
   std::vector<Value> bases;         // Library names, or classes of the program as kInt.
-  std::vector<std::string> fields;  // Of a dataclass or named tuple, in order.
+  std::vector<std::string> fields;  // A named tuple's, or those that a dataclass compares.
   bool equality = false;            // A dataclass's eq,
   bool order = false;               // order
   bool frozen = false;              // and frozen.

@@ -146,7 +146,7 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
         (type.kind == ClassKind::kPlain || (type.kind == ClassKind::kDataclass && !type.equality));
     const Op op = instruction_->op;
     if (by_identity && op != Op::kIf && op != Op::kUnary && op != Op::kBinary &&
-        op != Op::kInPlace && op != Op::kFormat && !type.methods.contains("__lt__")) {
+        op != Op::kInPlace && op != Op::kFormat && instruction_->name != "builtins.bool" && !type.methods.contains("__lt__")) {
       refuse(fmt::format("it compares or hashes `{}` objects by their identity", type.name));
     }
     for (const auto& [name, method] : type.methods) {
@@ -433,6 +433,7 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
   if (is_among(name, "statistics.median_low statistics.median_high statistics.mode")) {
     return in_order(first);
   }
+  if (name == "statistics.multimode") return holding(Kind::kList, in_order(first));
   if (name == "statistics.quantiles") {
     return holding(Kind::kList, {numeric_result(in_order(first).kinds) | kFloat});
   }
@@ -494,8 +495,22 @@ std::optional<Abstract> Inferrer::transform(const std::string& name, const Call&
   if (is_among(name, "builtins.filter itertools.takewhile itertools.dropwhile")) {
     return apply_key(call.at(0), in_order(call.at(1))), iterator(in_order(call.at(1)));
   }
+  if (name == "re.finditer" && call.all().objects.empty()) return iterator({kForeign});
+  if (name == "heapq.merge") {
+    const Abstract items = in_order(Call{.positional = call.positional}.all());
+    return apply_key(call.at(SIZE_MAX, "key"), items), iterator(items);
+  }
+  if (name == "itertools.zip_longest") {
+    std::vector<Abstract> items = columns(0);
+    for (Abstract& item : items) {
+      item.merge(call.keywords.empty() ? Abstract{kNone} : call.at(SIZE_MAX, "fillvalue"));
+    }
+    return iterator(tuple_of(items));
+  }
   if (name == "itertools.chain") return iterator(in_order(call.all()));
-  if (is_among(name, "itertools.pairwise itertools.combinations itertools.permutations")) {
+  if (is_among(name,
+               "itertools.pairwise itertools.combinations itertools.permutations "
+               "itertools.combinations_with_replacement")) {
     return iterator(holding(Kind::kTuple, in_order(call.at(0))));
   }
   if (name == "itertools.product") return iterator(holding(Kind::kTuple, in_order(call.all())));

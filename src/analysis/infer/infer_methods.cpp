@@ -12,6 +12,7 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
   const auto unknown = [&] {
     refuse(fmt::format("it calls `.{}()`, which is not known to be pure", name));
   };
+  if (name == "finditer" && receiver.only(kBuilt)) return call_library("re.finditer", call);
   Abstract result;
   // On a scalar, a container's method can only raise.
   const bool is_of_container =

@@ -217,6 +217,10 @@ Abstract Inferrer::get_item(const Call& call) {
       heap_.put(id, constant, call_value(Abstract(object.factory), {}));
     }
     if (object.kind == Kind::kObject) result.merge(run_special_methods({0, {id}}));
+    if (object.kind == Kind::kObject &&
+        loop_.program.classes[object.index].methods.contains("__getitem__")) {
+      refuse("it subscripts one of the job's objects in a way that could not be followed");
+    }
     if (is_slice(key) && !object.is(kDicts)) {
       result.merge(holding(object.kind != Kind::kObject ? object.kind : Kind::kTuple,
                            heap_.item(object, nullptr)));

@@ -84,6 +84,14 @@ std::optional<char> pure_function(std::string_view name) {
       {'y', "",
        "binascii.hexlify binascii.unhexlify base64.b64encode base64.b64decode struct.pack"},
       {'t', "", "struct.unpack"},
+      {'i', "", "unicodedata.combining"},
+      {'s', "",
+       "textwrap.shorten html.escape html.unescape urllib.parse.quote urllib.parse.unquote"},
+      {'y', "base64.", "urlsafe_b64encode urlsafe_b64decode b32encode b16encode"},
+      {'l', "", "difflib.get_close_matches textwrap.wrap"},
+      {'u', "", "statistics.NormalDist"},
+      {'o', "", "statistics.linear_regression urllib.parse.urlsplit"},
+      {'h', "", "difflib.SequenceMatcher"},
       {'s', "", "unicodedata.normalize unicodedata.category string.capwords"},
       {'b', "", "fnmatch.fnmatch fnmatch.fnmatchcase"},
       {'o', "", "ipaddress.ip_address ipaddress.ip_network urllib.parse.urlparse"},
@@ -100,7 +108,7 @@ std::optional<char> scalar_method(std::string_view name) {
       {'i', "",
        "count find rfind index rindex bit_length bit_count weekday isoweekday toordinal adjusted "
        "start end"},
-      {'f', "", "total_seconds timestamp"},
+      {'f', "", "total_seconds timestamp cdf pdf inv_cdf zscore ratio quick_ratio"},
       {'s', "", "format format_map decode hex hexdigest strftime isoformat ctime sub expand"},
       // 'r': of the receiver's own kind.
       {'r', "",
@@ -126,7 +134,9 @@ std::optional<char> scalar_attribute(std::string_view name) {
   static const Table kTable{
       {'i', "", "year month day hour minute second microsecond days seconds microseconds week"},
       {'I', "", "numerator denominator"},
-      {'x', "", "real imag tzinfo pattern hostname netloc path scheme is_private version"},
+      {'x', "",
+       "real imag tzinfo pattern hostname netloc path scheme is_private version slope intercept "
+       "lastgroup query port"},
   };
   return kTable.find(name);
 }

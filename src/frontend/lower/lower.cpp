@@ -184,7 +184,8 @@ void Lowerer::check_receivers() {
     for (const uint32_t index : classes) {
       const py::object& type = result_.definitions.classes[index];
       const auto member = find_member(type, site.member);
-      if (!member || !is_job_class(member->owner) || !needs_class(*member)) {
+      const bool is_of_class = member && is_job_class(member->owner) && needs_class(*member);
+      if (!is_of_class && !has_member_attribute(type, site.member)) {
         rest.other = true;
       } else if (std::ranges::none_of(types,
                                       [&](const py::object& each) { return each.is(type); })) {

@@ -62,61 +62,29 @@ Operand Lowerer::call_expression(const Node& node) {
   const Scoped site(call_site_, &node);
   if (is_drain(&node)) return call_helper("drained", {expression(node.at("args"))});
   const Node& function = node.at("func");
+  const auto call_here = [&](const Operand& callee) {
+    if (auto result = call_with_star(callee, node)) return *result;
+    return with_arguments(node, callee,
+                          [&](Arguments given) { return call(callee, std::move(given)); });
+  };
   if (function.kind != Syntax::kAttribute) {
     const Operand callee = expression(function);
-    if (callee.form == Form::kRegister && function.kind == Syntax::kCall) {
+    if (callee.form == Form::kRegister && function.kind == Syntax::kCall &&
+        last_name(function.at("func")) != "get") {
       throw Unsupported{"a call of what a call returns"};
     }
-    if (auto result = call_with_star(callee, node)) return *result;
-    return call(callee, arguments_of(node, &callee));
+    return call_here(callee);
   }
   const std::string& name = function.word("attr");
-  if (is_bare_super(function.at("value"))) {
-    const Operand callee = super_member(name);
-    return call(callee, arguments_of(node, nullptr));
-  }
+  if (is_bare_super(function.at("value"))) return call_here(super_member(name));
   if (auto result = append_to_shortlist(node)) return *result;
   const Operand receiver = expression(function.at("value"));
   if (auto view = known_view(receiver, node)) return *view;
-  const bool known = receiver.form == Form::kLive || receiver.form == Form::kInstance;
-  if (!known) return call_method(node, receiver, arguments_of(node, nullptr));
-  const Operand callee = attribute(receiver, name, &function);
-  if (auto result = call_with_star(callee, node)) return *result;
-  return call(callee, arguments_of(node, &callee));
-}
-
-Arguments Lowerer::arguments_of(const Node& call, const Operand* callee) {
-  Arguments arguments;
-  for (const Node* argument : call.list("args")) {
-    if (argument->kind != Syntax::kStarred) {
-      arguments.positional.push_back(expression(*argument));
-      continue;
-    }
-    Operand many = expression(argument->at("value"));
-    if (many.form != Form::kTuple) {
-      // The callee says how many there must be. If there are not, the driver raises.
-      const Node* function = callee != nullptr ? definition(*callee) : nullptr;
-      const size_t wanted = function != nullptr ? signature_of(*function).positional : 0;
-      if (wanted <= arguments.positional.size() || argument != call.list("args").back() ||
-          out_->try_depth() > 0) {
-        throw Unsupported{"a call with *arguments"};
-      }
-      many.items = unpack(many, static_cast<uint32_t>(wanted - arguments.positional.size()));
-    }
-    arguments.positional.insert(arguments.positional.end(), many.items.begin(), many.items.end());
+  if (receiver.form == Form::kLive || receiver.form == Form::kInstance) {
+    return call_here(attribute(receiver, name, &function));
   }
-  for (const Node* keyword : call.list("keywords")) {
-    const Node& given = keyword->at("value");
-    const std::string& name = keyword->word("arg");
-    Operand value = name.empty()    ? keywords_in(given)
-                    : name == "key" ? key_function(given)
-                                    : expression(given);
-    if (!name.empty()) value = {.form = Form::kKeywords, .items = {value}, .names = {name}};
-    if (value.form != Form::kKeywords) throw Unsupported{"a call with **keywords"};
-    arguments.names.insert(arguments.names.end(), value.names.begin(), value.names.end());
-    arguments.values.insert(arguments.values.end(), value.items.begin(), value.items.end());
-  }
-  return arguments;
+  return with_arguments(
+      node, {}, [&](Arguments given) { return call_method(node, receiver, std::move(given)); });
 }
 
 Operand Lowerer::call(const Operand& callee, Arguments arguments) {
@@ -141,6 +109,7 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (const auto name = library_name(callee)) {
     return call_library(*name, callee, std::move(arguments));
   }
+  if (auto result = call_of_time(callee, arguments)) return *result;
   const py::object self = py::getattr(callee, "__self__", py::none());
   if (self.is_none()) return call_adapter(callee, std::move(arguments));
   const Operand receiver = read_object(self, "self");
@@ -162,6 +131,10 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
     const auto member = find_member(object.object, name);
     if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple)
       return replace_fields(object, arguments);
+    if (name == "_asdict" && kind_of_class(object.object) == ClassKind::kNamedTuple &&
+        definition(Operand::live(member->value)) == nullptr && call_node.fields.size() == 1) {
+      return fields_as_dict(object, false);
+    }
     if (member && !is_job_class(member->owner)) return call_builtin_method(object, name, arguments);
 
     return call(attribute(object, name, nullptr), arguments);
@@ -199,6 +172,7 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
   };
   if (arguments.positional.empty() || call_node.list("args").empty()) {
     return dispatch(receiver, name, &function, typed, [&](const Operand& object) {
+      if (name == "timetuple" && arguments.names.empty()) return time_tuple(object);
       return call_builtin_method(object, name, arguments);
     });
   }

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 
+#include "frontend/classes.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
@@ -200,6 +201,7 @@ Operand Lowerer::compare(const std::string& relation, const Operand& left, const
       return Operand::constant(py::bool_(*same == (relation == "is")));
     }
   }
+  if (relation.ends_with("in")) return membership(relation, left, right);
   return emit(Op::kCompare, {left, right}, relation);
 }
 
@@ -210,8 +212,12 @@ Operand Lowerer::subscript(const Operand& container, const Operand& index) {
     if (position >= -size && position < size) return container.items[(position + size) % size];
   }
   if (auto item = known_item(container, index)) return *item;
-  if (container.form == Form::kLive) throw Unsupported{"a subscript of a class"};
-  return emit(Op::kGetItem, {container, index});
+  if (container.form != Form::kLive) return get_item(container, index);
+  const py::object& live = container.object;
+  if (!is_list_of_names(live) && !is_job_enum(live)) throw Unsupported{"a subscript of a class"};
+  const py::object items =
+      is_job_enum(live) ? py::object(live.attr("_member_map_")) : py::list(live);
+  return emit(Op::kGetItem, {read_object(items, name_for_people(live)), index});
 }
 
 Operand Lowerer::sequence(const Node& node) {

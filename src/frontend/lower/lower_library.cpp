@@ -62,8 +62,14 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
   if (auto result = call_intrinsic(name, arguments)) return *result;
   if (auto result = call_model(name, callee, arguments)) return *result;
   if (name.starts_with('<')) throw Unsupported{"a call with the wrong arguments"};
-  if (name == "dataclasses.replace" && arguments.positional.size() == 1)
-    return replace_dataclass(std::move(arguments));
+  if (name == "dataclasses.replace" && arguments.positional.size() == 1) {
+    return of_dataclass(std::exchange(arguments.positional, {}).front(),
+                        [&](const Operand& object) { return replace_fields(object, arguments); });
+  }
+  if (name == "dataclasses.asdict" && arguments.positional.size() == 1 && arguments.names.empty()) {
+    return of_dataclass(arguments.positional.front(),
+                        [&](const Operand& object) { return fields_as_dict(object, true); });
+  }
   if (name == "builtins.print") return print(arguments);
   if (name == "collections.defaultdict" && !arguments.positional.empty()) {
     arguments.positional.front() = factory(arguments.positional.front());
@@ -71,14 +77,12 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
   return emit_call(Op::kCallLibrary, name, arguments);
 }
 
-Operand Lowerer::replace_dataclass(Arguments arguments) {
-  Operand object = arguments.positional.front();
+Operand Lowerer::of_dataclass(Operand object, const Typed& use) {
   if (object.form != Form::kRegister) object = Operand::in(reg(object));
-  arguments.positional.clear();
   const auto typed = [&](const Operand& instance) {
     if (kind_of_class(instance.object) != ClassKind::kDataclass)
-      throw Unsupported{"replace on what is no dataclass"};
-    return replace_fields(instance, arguments);
+      throw Unsupported{"replace or asdict on what is no dataclass"};
+    return use(instance);
   };
   // Until the object's class is known, the result is taken to be like it.
   return dispatch(object, "__dataclass_fields__", nullptr, typed, [&](const Operand& unknown) {
@@ -218,6 +222,7 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   if (name == "builtins.len" && given.size() == 1 && first.form == Form::kContainer) {
     return Operand::constant(py::int_(py::len(first.object)));
   }
+  if (name == "builtins.len" && given.size() == 1) return length(first);
   if (name == "operator.attrgetter" && std::ranges::all_of(given, is_constant_text)) {
     py::list names;
     for (const Operand& each : given) {
@@ -233,6 +238,7 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const bool getting = name == "builtins.getattr" && (given.size() == 2 || given.size() == 3);
   if (!getting && !(name == "builtins.hasattr" && given.size() == 2)) return std::nullopt;
   const auto field = settled_value(given[1]);
+  if (!field && getting && first.form == Form::kRecord) return field_by_name(given[1]);
   if (!field || !PyUnicode_Check(field->ptr())) return std::nullopt;
   const auto attribute_name = field->cast<std::string>();
   if (getting && given.size() == 2) return attribute(first, attribute_name, call_site_);
@@ -240,6 +246,19 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const bool present = program_.schema.find(attribute_name).has_value();
   if (!getting) return Operand::constant(py::bool_(present));
   return present ? attribute(first, attribute_name, nullptr) : given[2];
+}
+
+// The name is taken to be that of a column which the job or its parameters spell out.
+Operand Lowerer::field_by_name(const Operand& name) {
+  const std::function<Operand(size_t)> from = [&](size_t i) {
+    if (i == program_.record_columns.size()) return out_->stop(""), Operand::none();
+    const ColumnIndex column = program_.record_columns[i];
+    return choose(
+        compare("==", name, Operand::constant(py::str(program_.schema.columns[column].name))),
+        [&] { return Operand::in(out_->value({.op = Op::kField, .index = column})); },
+        [&] { return from(i + 1); });
+  };
+  return from(0);
 }
 
 // Without its cache a function gives the same results if it is pure, and if no two arguments are

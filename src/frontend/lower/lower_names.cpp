@@ -264,6 +264,8 @@ Register Lowerer::reg(const Operand& operand) {
     case Form::kGenerator:
       reconsider(operand);
       throw Unsupported{"a generator that is stored, or passed to this function"};
+    case Form::kStructTime:
+      throw Unsupported{"a struct_time that is kept, or used as a tuple"};
     default:
       throw Unsupported{"a method or **keywords used as a value"};
   }

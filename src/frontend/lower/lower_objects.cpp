@@ -71,12 +71,14 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
     if (column) return Operand::in(out_->value({.op = Op::kField, .index = *column}));
     if (out_->try_depth() == 0) throw Unsupported{"a read of " + name + ", which is not a column"};
   }
+  if (object.form == Form::kStructTime) return field_of_struct_time(object, name);
   if (object.form == Form::kLive) return live_attribute(object.object, name);
   if (object.form == Form::kInstance) return instance_attribute(object, name);
   const auto plain = [&](const Operand& value) { return emit(Op::kGetAttribute, {value}, name); };
   const auto typed = [&](const Operand& value) {
     const auto member = find_member(value.object, name);
     if (name == "__class__") return Operand::live(value.object);
+    if (has_member_attribute(value.object, name)) return enum_attribute(value, name);
     if (!member || !is_job_class(member->owner) || !needs_class(*member)) return plain(value);
     if (!is_property(member->value) && source_.assigns_attribute(value.object, name)) {
       throw Unsupported{name + ", which both a class and its instances may have"};
@@ -87,10 +89,18 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
 }
 
 Operand Lowerer::live_attribute(const py::object& object, const std::string& name) {
+  if (PyFunction_Check(object.ptr()) || PyType_Check(object.ptr())) {
+    if (name == "__name__" || name == "__qualname__" || name == "__doc__") {
+      if (py::object text = object.attr(name.c_str()); is_literal(text))
+        return Operand::constant(std::move(text));
+    } else if (PyFunction_Check(object.ptr()) && object.attr("__dict__").contains(name)) {
+      return read_place(Place::in_dict(object.attr("__dict__"), name), name);
+    }
+  }
   if (is_job_class(object)) {
     const auto member = find_member(object, name);
     if (kind_of_class(object) == ClassKind::kEnum && object.attr("__members__").contains(name)) {
-      return Operand::in(out_->constant(plain_value(object[name.c_str()])), object);
+      return enum_member(object[name.c_str()]);
     }
     if (!member || !is_job_class(member->owner) || is_property(member->value)) {
       throw Unsupported{fmt::format("{}.{}", name_for_people(object), name)};
@@ -220,11 +230,17 @@ Operand Lowerer::super_member(const std::string& name) {
 }
 
 Operand Lowerer::construct(const py::object& type, Arguments arguments) {
+  if (library_name(py::type::handle_of(type)) == "typing._TypedDictMeta") {
+    return call_live(library_object("builtins.dict"), std::move(arguments));
+  }
   const ClassKind kind = kind_of_class(type);
   const Operand initialiser = Operand::live(find_member(type, "__init__")->value);
   const Node* node = definition(initialiser);
   if (kind == ClassKind::kEnum || (kind == ClassKind::kException && node == nullptr)) {
     if (!arguments.names.empty()) throw Unsupported{"keywords for " + name_for_people(type)};
+    if (is_job_enum(type) && arguments.positional.size() == 1) {
+      return enum_by_value(type, arguments.positional.front());
+    }
     arguments.prepend(class_test(Operand::live(type)));
     return Operand::in(emit(Op::kCall, arguments.positional).reg, type);
   }

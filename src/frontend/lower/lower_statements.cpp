@@ -132,7 +132,7 @@ void Lowerer::assign(const Node& target, const Operand& value) {
   if (target.kind == Syntax::kSubscript) {
     const Operand container = expression(target.at("value"));
     const Operand index = expression(target.at("slice"));
-    return out_->effect({.op = Op::kSetItem, .arguments = regs({container, index, value})});
+    return set_item(container, index, value);
   }
   const Nodes targets = target.list("elts");
   const std::vector<Operand> parts = unpack(value, targets);
@@ -151,10 +151,8 @@ std::vector<Operand> Lowerer::unpack(const Operand& value, Nodes targets) {
     if (known && std::ssize(*known) == count) return *known;
     return unpack(value, static_cast<uint32_t>(count));
   }
-  Operand all;
-  stop_on("builtins.TypeError", [&] { all = call_helper("to_list", {value}); });
-  const Operand length = emit(Op::kCallLibrary, {all}, "builtins.len");
-  when(compare("<", length, number(count - 1)), [&] { out_->stop(""); });
+  const Operand all = listed(value);
+  when(compare("<", length(all), number(count - 1)), [&] { out_->stop(""); });
   for (ptrdiff_t i = 0; i < count; ++i) {
     const Operand end = i + 1 == count ? Operand::none() : number(i + 1 - count);
     parts.push_back(subscript(all, i == star
@@ -190,8 +188,7 @@ void Lowerer::augmented_assignment(const Node& node) {
     return set_attribute(object, name, combined(attribute(object, name, &target)), &target);
   }
   const Operand index = Operand::in(reg(expression(target.at("slice"))));
-  const Operand after = combined(emit(Op::kGetItem, {object, index}));
-  out_->effect({.op = Op::kSetItem, .arguments = regs({object, index, after})});
+  set_item(object, index, combined(get_item(object, index)));
 }
 
 void Lowerer::delete_target(const Node& target) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 
 namespace chunkwise {
@@ -50,6 +51,13 @@ std::optional<std::vector<Operand>> Lowerer::unrolled(const Operand& iterable) {
       names_columns(iterable.object)) {
     for (py::handle name : iterable.object) {
       items.push_back(Operand::constant(borrowed(name)));
+    }
+    return items;
+  }
+  if (iterable.form == Form::kLive && is_job_enum(iterable.object) &&
+      py::len(iterable.object) <= kMaxUnrolledItems) {
+    for (py::handle member : iterable.object) {
+      items.push_back(enum_member(member));
     }
     return items;
   }

@@ -58,8 +58,8 @@ void Lowerer::with_statement(const Node& node) {
     throw Unsupported{"a with statement"};
   }
   out_->try_except(
-      exception_classes(arguments_of(manager, nullptr).positional),
-      [&] { statements(node.list("body")); }, [](Register) {});
+      exception_classes(arguments_of(manager).positional), [&] { statements(node.list("body")); },
+      [](Register) {});
 }
 
 // `error` is known to match one of `handlers`.

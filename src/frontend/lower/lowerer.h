@@ -38,6 +38,7 @@ class Lowerer {
  private:
   using Body = Emitter::Body;
   using Captures = std::vector<std::pair<std::string, Operand>>;
+  using Caller = std::function<Operand(Arguments)>;
   using Typed = std::function<Operand(const Operand&)>;
 
   struct VariableOrigin {
@@ -172,7 +173,6 @@ class Lowerer {
 
   // lower_calls.cpp
   Operand call_expression(const Node& node);
-  Arguments arguments_of(const Node& call, const Operand* callee);
   Operand call(const Operand& callee, Arguments arguments);
   Operand call_live(const py::object& callee, Arguments arguments);
   Operand call_method(const Node& call, const Operand& receiver, Arguments arguments);
@@ -190,6 +190,30 @@ class Lowerer {
 
   const Node* definition(const Operand& function) const;
 
+  // lower_stars.cpp
+  Arguments arguments_of(const Node& call);
+  Operand listed(const Operand& starred);
+  std::optional<std::pair<size_t, size_t>> arity_of(const Operand& callee) const;
+  Operand with_arguments(const Node& call, const Operand& callee, const Caller& caller);
+
+  // lower_protocols.cpp
+  Operand special_method(const Operand& receiver, const std::string& name,
+                         const std::vector<Operand>& rest, const Typed& finish,
+                         const Typed& otherwise);
+  Operand length(const Operand& container);
+  Operand membership(const std::string& relation, const Operand& item, const Operand& container);
+  Operand get_item(const Operand& container, const Operand& index);
+  void set_item(const Operand& container, const Operand& index, const Operand& value);
+  Operand enum_member(py::handle member);
+  Operand enum_by_value(const py::object& type, const Operand& value);
+  Operand enum_attribute(const Operand& member, const std::string& name);
+  Operand fields_as_dict(const Operand& object, bool flat);
+
+  // lower_calendars.cpp
+  std::optional<Operand> call_of_time(const py::object& callee, const Arguments& arguments);
+  Operand time_tuple(const Operand& moment);
+  Operand field_of_struct_time(const Operand& parts, const std::string& name);
+
   // lower_library.cpp
   Operand call_library(const std::string& name, const py::object& callee, Arguments arguments);
   std::optional<Operand> call_model(const std::string& name, const py::object& callee,
@@ -200,7 +224,8 @@ class Lowerer {
   std::optional<Operand> call_with_star(const Operand& callee, const Node& call);
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
   Operand call_cached(const py::object& callee, Arguments arguments);
-  Operand replace_dataclass(Arguments arguments);
+  Operand field_by_name(const Operand& name);
+  Operand of_dataclass(Operand object, const Typed& use);
   bool may_read_ahead(const Operand& generator) const;
   bool may_group_ahead(const Arguments& arguments) const;
   Operand print(const Arguments& arguments);

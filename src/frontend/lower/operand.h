@@ -32,7 +32,8 @@ enum class Form : uint8_t {
   kKeywords,   // A function's **keywords: `names` and `items`.
   kClosure,    // `node`, defined in `activation`, with `items` as the defaults of `names`.
   kGenerator,  // `activation`, not yet started.
-  kBound,      // Function items[1], with items[0] as its first argument.
+  kStructTime,  // A time.struct_time, as the datetime items[0].
+  kBound,       // Function items[1], with items[0] as its first argument.
 };
 
 struct Operand {
@@ -64,6 +65,7 @@ struct Arguments {
   std::vector<Operand> positional;
   std::vector<std::string> names;
   std::vector<Operand> values;  // Of `names`.
+  std::vector<size_t> starred;  // Those of `positional` that have yet to be spread.
 
   void prepend(Operand first) { positional.insert(positional.begin(), std::move(first)); }
 };

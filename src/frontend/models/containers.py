@@ -47,6 +47,13 @@ def require_fixed(value: Any) -> None:
         require_fixed_part(value)
 
 
+def checked_length(result: Any) -> Any:
+    """What len() makes of the result of `__len__`."""
+    if not isinstance(result, int) or isinstance(result, bool) or not 0 <= result < 1 << 62:
+        unfaithful()
+    return result
+
+
 def model(
     *names: str, lazy: bool = False, errors_differ: bool = False, only: str = ""
 ) -> Callable[[F], F]:

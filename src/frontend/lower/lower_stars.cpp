@@ -1,0 +1,140 @@
+// A call's arguments. The length of a starred one is not known, so the call is lowered for each
+// length that could fit, and the driver runs a record that has another.
+#include <algorithm>
+
+#include "frontend/classes.h"
+#include "frontend/lower/lowerer.h"
+#include "frontend/source/scopes.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMostStarredItems = 6;  // Where the callee sets no limit.
+
+// Whether evaluating what follows `argument` might change a list.
+bool is_followed_by_a_call(const Node& argument) {
+  const Nodes all = argument.parent->list("args");
+  bool calls = false;
+  std::for_each(std::ranges::find(all, &argument) + 1, all.end(), [&](const Node* later) {
+    walk(*later, [&](const Node& node) { return !(calls |= node.kind == Syntax::kCall); });
+  });
+  return calls;
+}
+
+}  // namespace
+
+Arguments Lowerer::arguments_of(const Node& call) {
+  Arguments arguments;
+  for (const Node* argument : call.list("args")) {
+    if (argument->kind != Syntax::kStarred) {
+      arguments.positional.push_back(expression(*argument));
+      continue;
+    }
+    Operand many = expression(argument->at("value"));
+    if (many.form == Form::kTuple) {
+      std::ranges::copy(many.items, std::back_inserter(arguments.positional));
+      continue;
+    }
+    if (many.form == Form::kGenerator || is_followed_by_a_call(*argument)) many = listed(many);
+    arguments.starred.push_back(arguments.positional.size());
+    arguments.positional.push_back(std::move(many));
+  }
+  for (const Node* keyword : call.list("keywords")) {
+    const Node& given = keyword->at("value");
+    const std::string& name = keyword->word("arg");
+    Operand value = name.empty()    ? keywords_in(given)
+                    : name == "key" ? key_function(given)
+                                    : expression(given);
+    if (!name.empty()) value = {.form = Form::kKeywords, .items = {value}, .names = {name}};
+    if (value.form != Form::kKeywords) throw Unsupported{"a call with **keywords"};
+    arguments.names.insert(arguments.names.end(), value.names.begin(), value.names.end());
+    arguments.values.insert(arguments.values.end(), value.items.begin(), value.items.end());
+  }
+  return arguments;
+}
+
+Operand Lowerer::listed(const Operand& starred) {
+  Operand items;
+  stop_on("builtins.TypeError", [&] { items = call_helper("to_list", {starred}); });
+  return items;
+}
+
+// How many arguments it may take by position, at least and at most, if that is known.
+std::optional<std::pair<size_t, size_t>> Lowerer::arity_of(const Operand& callee) const {
+  const auto without_self = [&](const Operand& method) {
+    auto arity = arity_of(method);
+    if (arity)
+      arity = {std::max<size_t>(arity->first, 1) - 1, std::max<size_t>(arity->second, 1) - 1};
+    return arity;
+  };
+  if (callee.form == Form::kBound) return without_self(callee.items[1]);
+  if (const Node* function = definition(callee)) {
+    const Signature signature = signature_of(*function);
+    return std::pair(signature.positional - function->at("args").list("defaults").size(),
+                     signature.positional + (signature.rest.empty() ? 0 : kMostStarredItems));
+  }
+  if (callee.form != Form::kLive || !is_job_class(callee.object)) return std::nullopt;
+  const std::vector<FieldOfClass> fields = fields_of(callee.object);
+  if (fields.empty()) return without_self(Operand::live(callee.object.attr("__init__")));
+  const auto is_needed = [](const FieldOfClass& field) {
+    return field.by_position && !field.value && !field.factory;
+  };
+  return std::pair(std::ranges::count_if(fields, is_needed),
+                   std::ranges::count(fields, true, &FieldOfClass::by_position));
+}
+
+// Several starred arguments are taken to be equally long, as two points are.
+Operand Lowerer::with_arguments(const Node& call, const Operand& callee, const Caller& caller) {
+  Arguments given = arguments_of(call);
+  const std::vector<size_t> starred = std::exchange(given.starred, {});
+  if (starred.empty()) return caller(std::move(given));
+
+  const size_t plain = given.positional.size() - starred.size();
+  const auto [least, most] = arity_of(callee).value_or(std::pair(0, plain + kMostStarredItems));
+  std::vector<uint32_t> lengths;
+  for (uint32_t length = 1; plain + length * starred.size() <= most; ++length) {
+    if (plain + length * starred.size() + given.names.size() >= least) lengths.push_back(length);
+  }
+  const auto call_with = [&](uint32_t length) {
+    Arguments spread = given;
+    spread.positional.clear();
+    for (size_t i = 0; i < given.positional.size(); ++i) {
+      std::vector<Operand> items = {given.positional[i]};
+      if (std::ranges::count(starred, i) > 0) {
+        stop_on("builtins.Exception", [&] { items = unpack(given.positional[i], length); });
+      }
+      std::ranges::move(items, std::back_inserter(spread.positional));
+    }
+    return caller(std::move(spread));
+  };
+  if (lengths.size() == 1) return call_with(lengths.front());
+
+  Operand& first = given.positional[starred.front()];
+  stop_on("builtins.TypeError", [&] {
+    if (first.form != Form::kRegister) first = Operand::in(reg(first));
+    first = emit(Op::kCallLibrary, {first}, "builtins.tuple");
+  });
+  const Operand actual = emit(Op::kCallLibrary, {first}, "builtins.len");
+  const Register result = out_->new_register();
+  const Label whole = out_->new_label();
+  bool fits = false;
+  out_->block(whole, [&] {
+    for (const uint32_t length : lengths) {
+      try {
+        out_->atomically([&] {
+          when(compare("==", actual, Operand::constant(py::int_(length))), [&] {
+            out_->move(result, reg(call_with(length)));
+            out_->jump(out_->exit(Op::kLeave, whole));
+          });
+        });
+        fits = true;
+      } catch (const Unsupported&) {  // NOLINT(bugprone-empty-catch): another length may do.
+      }
+    }
+    out_->stop("");
+  });
+  if (!fits) throw Unsupported{"a call with these *arguments"};
+  return Operand::in(result);
+}
+
+}  // namespace chunkwise
