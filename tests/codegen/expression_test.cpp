@@ -156,10 +156,11 @@ TEST(NativeExpressions, NumberFunctions) {
         "isnan", "isinf", "isfinite", "radians", "degrees", "lgamma"}) {
     check(fmt::format("math.{}(x if b else i)", name));
   }
+  check("math.copysign(x, y if y == y else -1.0)");
+  check("math.copysign(x, y)", 22);  // The rows in which y is a NaN.
   check_all({"math.atan2(x, y)",
              "math.fmod(x, y)",
              "math.pow(x, y)",
-             "math.copysign(x, y)",
              "math.log(x, y)",
              "math.log(i, 2)",
              "math.hypot(x, y)",

@@ -146,11 +146,16 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
         (type.kind == ClassKind::kPlain || (type.kind == ClassKind::kDataclass && !type.equality));
     const Op op = instruction_->op;
     if (by_identity && op != Op::kIf && op != Op::kUnary && op != Op::kBinary &&
-        op != Op::kInPlace && op != Op::kFormat && instruction_->name != "builtins.bool" && !type.methods.contains("__lt__")) {
+        op != Op::kInPlace && op != Op::kFormat && instruction_->name != "builtins.bool" &&
+        !type.methods.contains("__lt__")) {
       refuse(fmt::format("it compares or hashes `{}` objects by their identity", type.name));
     }
     for (const auto& [name, method] : type.methods) {
       if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
+      // The front end inlines these.
+      if (is_among(name, "__getitem__ __setitem__") ||
+          (name == "__contains__" && op != Op::kCompare))
+        continue;
       const Function& function = loop_.program.functions[method];
       std::vector<Abstract> arguments(function.captures + function.parameters, operands);
       for (size_t i = 0; i < arguments.size(); ++i) {
