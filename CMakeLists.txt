@@ -12,9 +12,7 @@ set(CHUNKWISE_FOLDERS
     program runtime cpython analysis frontend codegen driver
     exchange jobs worker server cli)
 foreach(folder IN LISTS CHUNKWISE_FOLDERS)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
-    add_subdirectory(src/${folder})
-  endif()
+  add_subdirectory(src/${folder})
 endforeach()
 
 file(GLOB extra_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt)

@@ -1,6 +1,3 @@
-find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
-
 add_library(txns STATIC generator/txns.cpp)
 target_include_directories(txns PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(txns PUBLIC cw_base)
@@ -16,7 +13,9 @@ target_link_libraries(storage_bench PRIVATE txns cw_storage cw_sim)
 
 add_executable(log_bench log_bench.cpp)
 target_link_libraries(log_bench PRIVATE cw_log)
-if(TARGET cw_driver)
-  add_executable(native_bench native_bench.cpp generator/stored_pieces.cpp)
-  target_link_libraries(native_bench PRIVATE txns cw_worker CLI11::CLI11)
-endif()
+
+add_executable(planner_bench planner_bench.cpp)
+target_link_libraries(planner_bench PRIVATE cw_catalog)
+
+add_executable(native_bench native_bench.cpp generator/stored_pieces.cpp)
+target_link_libraries(native_bench PRIVATE txns cw_worker CLI11::CLI11)

@@ -89,10 +89,12 @@ class Database:
             loading.load_text_files(self._transport, name, files, reading)
             return self.table(name)
         table = next((table for table in self.tables() if table.name == name), None)
+        key = [key] if isinstance(key, str) else list(key)
         if table is not None:
+            if key and key != list(table.key):
+                raise InvalidInput(f"the table '{name}' exists with the key {list(table.key)}")
             table.load(source, **reading)
             return table
-        key = [key] if isinstance(key, str) else list(key)
         table = self.create_table(name, infer_columns(source, key, types or {}), key)
         shown = ", ".join(f"{column}: {kind}" for column, kind in table.columns.items())
         print(f"created {name} ({shown})", file=sys.stderr)

@@ -1,1 +1,1 @@
-chunkwise_library(base fmt::fmt spdlog::spdlog xxhash zstd)
+chunkwise_library(base fmt::fmt simdjson::simdjson spdlog::spdlog xxhash zstd)

@@ -1,29 +1,11 @@
 #include "base/text.h"
 
-#include <algorithm>
-#include <array>
+#include <simdjson.h>
 
 namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxExponentDigits = 6;
-
-// The length of the character that starts `text`, or 0 if it is malformed.
-size_t character_length(std::string_view text) {
-  constexpr std::array<uint32_t, 5> kLeastCodePoint = {0, 0, 0x80, 0x800, 0x10000};
-  const auto lead = static_cast<uint8_t>(text.front());
-  if (lead < 0x80) return 1;
-  if (lead < 0xc0 || lead >= 0xf8) return 0;
-  const size_t length = 2 + size_t{lead >= 0xe0} + size_t{lead >= 0xf0};
-  if (length > text.size()) return 0;
-  uint32_t point = lead & (0x7fU >> length);
-  for (const char c : text.substr(1, length - 1)) {
-    if ((c & 0xc0) != 0x80) return 0;
-    point = point << 6 | (c & 0x3f);
-  }
-  const bool surrogate = point >= 0xd800 && point <= 0xdfff;
-  return point < kLeastCodePoint[length] || point > 0x10ffff || surrogate ? 0 : length;
-}
 
 // Removes a leading sign and says whether it was a minus.
 bool take_sign(std::string_view& text) {
@@ -50,13 +32,8 @@ bool is_utf8(std::string_view text) {
   for (const char c : text) {
     all_bits = static_cast<char>(all_bits | c);
   }
-  if ((all_bits & 0x80) == 0) return true;
-  while (!text.empty()) {
-    const size_t length = character_length(text);
-    if (length == 0) return false;
-    text.remove_prefix(length);
-  }
-  return true;
+  // Most texts are short and ASCII, and not worth the library's call.
+  return (all_bits & 0x80) == 0 || simdjson::validate_utf8(text.data(), text.size());
 }
 
 std::optional<DecimalValue> parse_decimal(std::string_view text) {

@@ -1,5 +1,3 @@
-find_package(CLI11 REQUIRED)
-
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(chunkwise ${sources})
 target_link_libraries(chunkwise PRIVATE cw_server CLI11::CLI11 csv z zstd)

@@ -1,6 +1,3 @@
-find_package(nlohmann_json REQUIRED)
-find_package(simdjson REQUIRED)
-
 # What both sides of the HTTP API share, and a client of it.
 file(GLOB sources CONFIGURE_DEPENDS api/*.cpp)
 add_library(cw_api STATIC ${sources})

@@ -189,8 +189,10 @@ def test_the_client_counts_repeated_keys_in_a_frame(db, capsys):
     frame = pandas.DataFrame({"who": ["ann", "bob", "ann"], "n": [1, 2, 3]})
     db.load(next(_names), frame, "who")
     assert "1 of 3 records have the key (who)" in capsys.readouterr().err
-    db.load(next(_names), frame, "n")
+    made = db.load(next(_names), frame, "n")
     assert "note" not in capsys.readouterr().err
+    with pytest.raises(chunkwise.InvalidInput, match="exists with the key"):
+        db.load(made.name, frame, ("n", "who"))
 
 
 @pytest.mark.parametrize(
