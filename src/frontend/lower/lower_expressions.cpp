@@ -95,6 +95,7 @@ Operand Lowerer::expression(const Node& node) {
     case Syntax::kAttribute:
       return attribute(expression(node.at("value")), node.word("attr"), &node);
     case Syntax::kSubscript: {
+      const Scoped site(call_site_, &node);
       const Operand container = expression(node.at("value"));
       return subscript(container, expression(node.at("slice")));
     }
@@ -189,6 +190,7 @@ Operand Lowerer::unary(const Node& node) {
 
 Operand Lowerer::comparisons(const Node& node, const Operand& left, size_t first) {
   const Operand right = expression(*node.list("comparators")[first]);
+  const Scoped site(call_site_, node.list("comparators")[first]);
   Operand result = compare(symbol_of(node.words("ops")[first]), left, right);
   if (first + 1 == node.words("ops").size()) return result;
   return choose(

@@ -22,6 +22,8 @@ Operand Lowerer::special_method(const Operand& receiver, const std::string& name
 }
 
 Operand Lowerer::length(const Operand& container) {
+  // The check of the result may stop, which only the loop's body can.
+  if (function_ != program_.body) return emit(Op::kCallLibrary, {container}, "builtins.len");
   return special_method(
       container, "__len__", {},
       [&](const Operand& result) { return call_helper("checked_length", {result}); },

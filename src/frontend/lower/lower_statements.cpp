@@ -132,6 +132,7 @@ void Lowerer::assign(const Node& target, const Operand& value) {
   if (target.kind == Syntax::kSubscript) {
     const Operand container = expression(target.at("value"));
     const Operand index = expression(target.at("slice"));
+    const Scoped site(call_site_, &target);
     return set_item(container, index, value);
   }
   const Nodes targets = target.list("elts");
@@ -188,6 +189,7 @@ void Lowerer::augmented_assignment(const Node& node) {
     return set_attribute(object, name, combined(attribute(object, name, &target)), &target);
   }
   const Operand index = Operand::in(reg(expression(target.at("slice"))));
+  const Scoped site(call_site_, &target);
   set_item(object, index, combined(get_item(object, index)));
 }
 
