@@ -10,8 +10,10 @@ endif()
 add_executable(simulate runner/main.cpp)
 target_link_libraries(simulate PRIVATE simulated_world)
 
-add_executable(simulate_scale scale/main.cpp scale/meter.cpp scale/traffic.cpp)
+add_executable(simulate_scale scale/ballast.cpp scale/main.cpp scale/meter.cpp scale/traffic.cpp
+               scale/trial.cpp)
 target_link_libraries(simulate_scale PRIVATE simulated_world)
 
 chunkwise_test(simulation simulated_world)
-add_test(NAME simulate_scale COMMAND simulate_scale 80 --grow)
+add_test(NAME simulate_scale COMMAND simulate_scale 80 load rest jobs writes kill-relay kill-leader grow
+                                     --ranges-per-node 4 --range-bytes 1000000)

@@ -1,6 +1,7 @@
 #include "io/sim/simulator.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <set>
 
@@ -25,13 +26,16 @@ class World {
 
   sim::EventQueue events;
   NetworkFaults faults;
+  NetworkCosts costs;
   std::set<std::pair<Address, Address>> cuts;
   std::map<Address, std::unique_ptr<Machine>> machines;
 
  private:
   Duration draw_delay();
   sim::Process* process_at(const Address& address);
-  void deliver(const Address& from, const Address& to, Bytes message);
+  void deliver(const Address& from, const Address& to, Bytes message, Duration queued);
+  void receive(const Address& from, const Address& to, Bytes message);
+  Duration charge(const Address& machine, const Address& peer, size_t bytes);
   void disconnect(const Address& from, const Address& to, const std::string& reason);
 };
 
@@ -89,7 +93,21 @@ class Machine final : public SimNode {
     if (running_) process().jump_clock(ahead);
   }
 
-  size_t take_peer_count() override { return std::exchange(peers_, {}).size(); }
+  NetworkLoad take_load() override {
+    load_.peers = std::exchange(peers_, {}).size();
+    return std::exchange(load_, {});
+  }
+  // Queues a message to or from `peer`, and gives the time until it is through.
+  Duration charge(const sim::Process* peer, size_t bytes) {
+    const NetworkCosts& costs = world_.costs;
+    Duration cost = costs.message + costs.megabyte * static_cast<int64_t>(bytes) / 1'000'000;
+    if (peer != nullptr && connected_.insert(peer).second) cost += costs.connection;
+    const Time now = world_.events.now();
+    busy_until_ = std::max(busy_until_, now) + cost;
+    load_.busy += cost;
+    load_.longest_queue = std::max(load_.longest_queue, busy_until_ - now);
+    return busy_until_ - now;
+  }
 
   DiskFaults& disk_faults() override { return hardware_.drive.faults(); }
   DiskCopy copy_disk() const override { return hardware_.drive.copy(); }
@@ -102,6 +120,8 @@ class Machine final : public SimNode {
   bool stop() {
     if (!std::exchange(running_, false)) return false;
     processes_.back()->die();
+    connected_.clear();
+    busy_until_ = {};
     return true;
   }
 
@@ -114,14 +134,23 @@ class Machine final : public SimNode {
   bool running_ = false;
   std::string halt_reason_;
   std::set<size_t> peers_;  // Hashes of their addresses.
+  absl::flat_hash_set<const sim::Process*> connected_;
+  Time busy_until_;
+  NetworkLoad load_;
   std::vector<std::unique_ptr<sim::Process>> processes_;
 };
 
 void World::transmit(const Address& from, const Address& to, Bytes message) {
   events.mix(checksum(message));
+  const Duration queued = charge(from, to, message.size());
   if (events.random().chance(faults.drop)) return;
-  if (events.random().chance(faults.duplicate)) deliver(from, to, message);
-  deliver(from, to, std::move(message));
+  if (events.random().chance(faults.duplicate)) deliver(from, to, message, queued);
+  deliver(from, to, std::move(message), queued);
+}
+
+Duration World::charge(const Address& machine, const Address& peer, size_t bytes) {
+  if (costs == NetworkCosts{}) return {};
+  return machines.at(machine)->charge(process_at(peer), bytes);
 }
 
 void World::announce_death(const Address& dead) {
@@ -143,14 +172,20 @@ sim::Process* World::process_at(const Address& address) {
   return &machine->second->process();
 }
 
-void World::deliver(const Address& from, const Address& to, Bytes message) {
+void World::deliver(const Address& from, const Address& to, Bytes message, Duration queued) {
   if (cuts.contains({from, to})) return;
-  events.after(draw_delay(), [this, from, to, message = std::move(message)]() mutable {
-    if (sim::Process* process = process_at(to)) {
-      process->receive(from, std::move(message));
-    } else {
-      disconnect(to, from, "Connection refused");
-    }
+  events.after(queued + draw_delay(), [this, from, to, message = std::move(message)]() mutable {
+    receive(from, to, std::move(message));
+  });
+}
+
+void World::receive(const Address& from, const Address& to, Bytes message) {
+  sim::Process* process = process_at(to);
+  if (process == nullptr) return disconnect(to, from, "Connection refused");
+  const Duration queued = charge(to, from, message.size());
+  if (queued == Duration{}) return process->receive(from, std::move(message));
+  events.after(queued, [process, from, message = std::move(message)]() mutable {
+    process->receive(from, std::move(message));
   });
 }
 
@@ -206,6 +241,10 @@ Time Simulator::now() const {
 
 NetworkFaults& Simulator::network_faults() {
   return impl_->faults;
+}
+
+NetworkCosts& Simulator::network_costs() {
+  return impl_->costs;
 }
 
 void Simulator::cut(const Address& from, const Address& to) {

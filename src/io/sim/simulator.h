@@ -27,6 +27,23 @@ struct NetworkFaults {
   Duration straggle_delay = 2s;
 };
 
+// What the network costs a machine, which works off all that it sends and receives in one queue.
+// Nothing overtakes there, so a machine that is sent too much is late with everything.
+struct NetworkCosts {
+  Duration message{};
+  Duration megabyte{};
+  Duration connection{};  // For the first message between two processes, to each of them.
+
+  bool operator==(const NetworkCosts&) const = default;
+};
+
+// A machine's use of that queue.
+struct NetworkLoad {
+  Duration busy{};
+  Duration longest_queue{};
+  size_t peers = 0;  // To which it has sent. Each would take a connection.
+};
+
 struct DiskFaults {
   Duration min_delay = 50us;
   Duration max_delay = 2ms;
@@ -66,8 +83,8 @@ class SimNode {
   virtual void resume() = 0;
   virtual void jump_clock(Duration ahead) = 0;
 
-  // To how many others it has sent since the last call. Each would take a connection.
-  virtual size_t take_peer_count() = 0;
+  // Since the last call.
+  virtual NetworkLoad take_load() = 0;
 
   virtual DiskFaults& disk_faults() = 0;
   virtual DiskCopy copy_disk() const = 0;
@@ -98,6 +115,7 @@ class Simulator {
   Time now() const;
 
   NetworkFaults& network_faults();
+  NetworkCosts& network_costs();  // None at first.
   // Silently drops what `from` sends to `to`.
   void cut(const Address& from, const Address& to);
   // Cuts both ways between `side` and every other node but "test".

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/probe.h"
+
 namespace chunkwise::simulation {
 namespace {
 
@@ -9,6 +11,8 @@ struct Role {
   std::vector<double> messages;  // A second, for each node.
   std::vector<double> kilobytes;
   std::vector<double> peers;
+  std::vector<double> busy;  // In percent.
+  Duration longest_queue{};
   std::map<std::string_view, MethodStatistics> methods;  // Of all its nodes.
 };
 
@@ -31,38 +35,52 @@ void print_methods(const Role& role, double seconds) {
 }  // namespace
 
 void Meter::measure(std::string_view name, const std::function<void()>& phase) {
-  std::map<const Machine*, RpcStatistics> before;
+  std::map<const Env*, RpcStatistics> before;
   for (const Machine& machine : world_.machines) {
-    if (machine.node.running()) before[&machine] = machine.node.env().rpc().statistics();
-    machine.node.take_peer_count();
+    if (machine.node.running()) before[&machine.node.env()] = machine.node.env().rpc().statistics();
+    machine.node.take_load();
   }
   const Time began = world_.simulator.now();
-  phase();
+  const auto probes = probe_counts();
+  const Result<> outcome = capture(phase);
   const double seconds = to_seconds(world_.simulator.now() - began);
 
   std::map<std::string, Role> roles;
   for (const Machine& machine : world_.machines) {
     if (!machine.node.running()) continue;
-    RpcStatistics& old = before[&machine];
+    RpcStatistics& old = before[&machine.node.env()];
     const RpcStatistics& now = machine.node.env().rpc().statistics();
     Role& role = roles[role_of(machine)];
     role.messages.push_back(static_cast<double>(now.messages_sent - old.messages_sent) / seconds);
     role.kilobytes.push_back(static_cast<double>(now.bytes_sent - old.bytes_sent) / 1e3 / seconds);
-    role.peers.push_back(static_cast<double>(machine.node.take_peer_count()));
+    const NetworkLoad load = machine.node.take_load();
+    role.peers.push_back(static_cast<double>(load.peers));
+    role.busy.push_back(100 * to_seconds(load.busy) / seconds);
+    role.longest_queue = std::max(role.longest_queue, load.longest_queue);
     for (const auto& [method, sent] : now.methods) {
       role.methods[method].messages_sent += sent.messages_sent - old.methods[method].messages_sent;
       role.methods[method].bytes_sent += sent.bytes_sent - old.methods[method].bytes_sent;
     }
   }
-  fmt::print("{:<32}{:>20}{:>21}{:>21}\n", fmt::format("{}, {:.1f} s", name, seconds),
-             "messages a second", "kB a second", "peers");
+  fmt::print("{:<32}{:>20}{:>21}{:>21}{:>21}{:>10}\n", fmt::format("{}, {:.1f} s", name, seconds),
+             "messages a second", "kB a second", "peers", "% of a core", "queue ms");
   for (const auto& [title, role] : roles) {
-    fmt::print("  {:<30}{} {} {}\n", fmt::format("{} ({})", title, role.peers.size()),
+    fmt::print("  {:<30}{} {} {} {}{:10.0f}\n", fmt::format("{} ({})", title, role.peers.size()),
                mean_and_most(role.messages), mean_and_most(role.kilobytes),
-               mean_and_most(role.peers));
+               mean_and_most(role.peers), mean_and_most(role.busy),
+               1e3 * to_seconds(role.longest_queue));
     if (by_method_) print_methods(role, seconds);
   }
+  if (Server* leader = world_.leader()) {
+    fmt::print("  the log is in term {}\n", leader->store.member().status().term);
+  }
+  for (const auto& [probe, hits] : probe_counts()) {
+    const auto old = probes.find(probe);
+    const uint64_t more = hits - (old == probes.end() ? 0 : old->second);
+    if (by_method_ && more > 0) fmt::print("{:>12} {}\n", more, probe);
+  }
   std::fflush(stdout);
+  if (!outcome) std::rethrow_exception(outcome.failure());
 }
 
 std::string Meter::role_of(const Machine& machine) const {

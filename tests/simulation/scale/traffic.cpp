@@ -7,6 +7,8 @@ namespace chunkwise::simulation {
 namespace {
 
 constexpr size_t kBatchRecords = 50;
+// Every job lists all that these wrote.
+constexpr double kCheckedBatches = 5;
 constexpr Duration kFirstPatience = 600ms;
 constexpr Duration kLongestWait = 60s;
 
@@ -23,16 +25,18 @@ Rows rows_of(const JobOutcome& outcome) {
 
 }  // namespace
 
-Duration Traffic::run(Rates rates, Duration length) {
-  longest_wait_ = {};
+Traffic::Waits Traffic::run(Rates rates, Duration length) {
+  batch_bytes_ = rates.batch_bytes;
+  const double checked = std::min(rates.batches, kCheckedBatches);
   const Time end = world_.simulator.now() + length;
   world_.simulator.run([&]() -> Task<> {
-    requests_.spawn(arrive(rates.batches, end, &Traffic::write));
+    requests_.spawn(arrive(checked, end, &Traffic::write));
+    requests_.spawn(arrive(rates.batches - checked, end, &Traffic::write_ballast));
     requests_.spawn(arrive(rates.jobs, end, &Traffic::run_job));
     co_await world_.env().sleep(length);
     co_await requests_.join();
   });
-  return longest_wait_;
+  return std::exchange(waits_, {});
 }
 
 Task<> Traffic::arrive(double rate, Time end, Task<> (Traffic::*request)()) {
@@ -46,16 +50,19 @@ Task<> Traffic::arrive(double rate, Time end, Task<> (Traffic::*request)()) {
 }
 
 template <class Request>
-auto Traffic::insist(Request request)
+auto Traffic::insist(Request request, std::vector<Duration>& waits)
     -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value> {
   const Time began = world_.env().now();
   for (Duration patience = kFirstPatience;;) {
     const Time sent = world_.env().now();
     Machine& machine = world_.machines[world_.random().below(world_.machines.size())];
     auto answer = co_await attempt(world_.call(machine, patience, request));
-    longest_wait_ = std::max(longest_wait_, world_.env().now() - began);
-    if (answer) co_return answer.take();
-    if (longest_wait_ > kLongestWait) throw Violation("no answer: {}", answer.error().what());
+    const Duration wait = world_.env().now() - began;
+    if (answer) {
+      waits.push_back(wait);
+      co_return answer.take();
+    }
+    if (wait > kLongestWait) throw Violation("no answer: {}", answer.error().what());
     if (world_.env().now() - sent > patience / 2) patience *= 2;
   }
 }
@@ -70,22 +77,35 @@ Task<> Traffic::write() {
   const WriteRequest request{
       world_.table, {WriterId{++writers_}, 1, floor}, world_.write_batch(batch)};
   const Epoch epoch = co_await insist(
-      [request](Server& server, Time deadline) { return server.store.write(request, deadline); });
+      [request](Server& server, Time deadline) { return server.store.write(request, deadline); },
+      waits_.writes);
   world_.model.acknowledge(batch, epoch, floor);
+}
+
+Task<> Traffic::write_ballast() {
+  const WriteRequest request{ballast_.table(),
+                             {WriterId{++writers_}, 1, world_.model.newest()},
+                             ballast_.scattered_batch(batch_bytes_)};
+  co_await insist(
+      [request](Server& server, Time deadline) { return server.store.write(request, deadline); },
+      waits_.writes);
 }
 
 Task<> Traffic::run_job() {
   const Epoch floor = world_.model.newest();
   const RoundRequest round{{.program = "list", .columns = {0, 1, 2}}, KeySet(KeyInterval{})};
-  const Reading reading = co_await insist([round](Server& server, Time deadline) -> Task<Reading> {
-    const ReadPoint point = co_await server.jobs.open(
-        std::string(World::kTable), {.timeout = 30s, .start_timeout = deadline - server.env.now()});
-    const JobReport report =
-        co_await server.jobs.run(point, "analyst", FakeExecutor::job_of({round}));
-    co_return Reading{.source = "a job on " + server.env.address(),
-                      .snapshot = point.snapshot.epoch,
-                      .rows = rows_of(report.outcome)};
-  });
+  const Reading reading = co_await insist(
+      [round](Server& server, Time deadline) -> Task<Reading> {
+        const ReadPoint point = co_await server.jobs.open(
+            std::string(World::kTable),
+            {.timeout = 30s, .start_timeout = deadline - server.env.now()});
+        const JobReport report =
+            co_await server.jobs.run(point, "analyst", FakeExecutor::job_of({round}));
+        co_return Reading{.source = "a job on " + server.env.address(),
+                          .snapshot = point.snapshot.epoch,
+                          .rows = rows_of(report.outcome)};
+      },
+      waits_.jobs);
   world_.model.note_snapshot(reading.snapshot, floor);
   world_.model.add_reading(reading);
 }

@@ -2,7 +2,7 @@
 // are, and each is retried elsewhere as the Python client would.
 #pragma once
 
-#include "simulation/world/world.h"
+#include "simulation/scale/ballast.h"
 
 namespace chunkwise::simulation {
 
@@ -11,26 +11,36 @@ class Traffic {
   struct Rates {
     double batches = 0;  // A second.
     double jobs = 0;
+    size_t batch_bytes = 0;  // Of those that go to the ballast, as most do.
   };
 
-  Traffic(World& world, int64_t keys) : world_(world), keys_(keys) {}
+  struct Waits {
+    std::vector<Duration> writes;
+    std::vector<Duration> jobs;
+  };
 
-  // Ends when every request has been answered. Returns the longest wait.
-  Duration run(Rates rates, Duration length);
+  Traffic(World& world, Ballast& ballast, int64_t keys)
+      : world_(world), ballast_(ballast), keys_(keys) {}
+
+  // Ends when every request has been answered.
+  Waits run(Rates rates, Duration length);
 
  private:
   Task<> arrive(double rate, Time end, Task<> (Traffic::*request)());
   Task<> write();
+  Task<> write_ballast();
   Task<> run_job();
   template <class Request>
-  auto insist(Request request)
+  auto insist(Request request, std::vector<Duration>& waits)
       -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value>;
 
   World& world_;
+  Ballast& ballast_;
   int64_t keys_;
   uint64_t writers_ = 0;
   std::set<int64_t> used_keys_;
-  Duration longest_wait_{};
+  size_t batch_bytes_ = 0;
+  Waits waits_;
   TaskGroup requests_;
 };
 

@@ -5,8 +5,6 @@
 namespace chunkwise::simulation {
 namespace {
 
-constexpr size_t kMostSeeds = 16;
-
 Address address_of(size_t index) {
   return fmt::format("n{}", index + 1);
 }
@@ -30,17 +28,20 @@ void World::start() {
                leader()->store.member().voters().size() == (scenario.nodes >= 5 ? 5 : 3);
       },
       30s);
-  founded_ = true;
+  note_founded();
 
-  std::vector<Key> cuts(random().below(4));
-  std::ranges::generate(cuts, [&] { return key(static_cast<int64_t>(random().below(kKeys))); });
-  table = simulator
-              .run(call(machines[0], 10s,
-                        [&](Server& server, Time deadline) {
-                          return server.store.client().create_table(std::string(kTable), schema,
-                                                                    deadline, cuts);
-                        }))
-              .id;
+  std::vector<int64_t> cuts(random().below(4));
+  std::ranges::generate(cuts, [&] { return static_cast<int64_t>(random().below(kKeys)); });
+  table = create_table(kTable, cuts);
+}
+
+TableId World::create_table(std::string_view name, const std::vector<int64_t>& cuts) {
+  std::vector<Key> keys(cuts.size());
+  std::ranges::transform(cuts, keys.begin(), [&](int64_t cut) { return key(cut); });
+  const auto create = [&](Server& server, Time deadline) {
+    return server.store.client().create_table(std::string(name), schema, deadline, keys);
+  };
+  return simulator.run(call(machines[0], 10s, create)).id;
 }
 
 Machine& World::add_machine() {
@@ -51,7 +52,7 @@ Machine& World::add_machine() {
   }
   SimNode& node = simulator.add_node(address_of(index), [this, index, settings](Env& env) {
     std::vector<Address> seeds;
-    const size_t known = std::min(std::max(machines.size(), scenario.nodes), kMostSeeds);
+    const size_t known = std::min(std::max(machines.size(), scenario.nodes), scenario.seeds);
     for (size_t seed = 0; seed < known; ++seed) {
       seeds.push_back(address_of(seed));
     }

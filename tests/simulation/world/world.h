@@ -51,6 +51,9 @@ class World {
   // Starts the nodes, waits for the log's full membership and creates the table.
   void start();
   Machine& add_machine();
+  TableId create_table(std::string_view name, const std::vector<int64_t>& cuts);
+  // From now on the first node does not create a cluster when it starts.
+  void note_founded() { founded_ = true; }
 
   Env& env() { return simulator.env(); }
   Random& random() { return simulator.random(); }

@@ -1,0 +1,253 @@
+#include "simulation/scale/trial.h"
+
+#include <fmt/ranges.h>
+
+namespace chunkwise::simulation {
+namespace {
+
+constexpr int64_t kKeysPerRange = 100 * World::kSerials;
+constexpr Duration kBetweenStarts = 1ms;
+constexpr Duration kBeforeFault = 500ms;
+
+// The costs of a one-core virtual machine whose traffic goes through a tunnel on that core.
+NetworkCosts costs_at(double slowness) {
+  const auto scaled = [&](Duration cost) {
+    return std::chrono::duration_cast<Duration>(cost * slowness);
+  };
+  return {.message = scaled(320us), .megabyte = scaled(15ms), .connection = scaled(4ms)};
+}
+
+// Returns the longest, in seconds.
+double print_waits(std::string_view what, std::vector<Duration> waits) {
+  if (waits.empty()) return 0;
+  std::ranges::sort(waits);
+  const auto ms = [&](size_t percent) {
+    return 1e3 * to_seconds(waits[(waits.size() - 1) * percent / 100]);
+  };
+  fmt::print("  {} {} waited: p50 {:.0f}, p99 {:.0f}, longest {:.0f} ms\n", waits.size(), what,
+             ms(50), ms(99), ms(100));
+  return to_seconds(waits.back());
+}
+
+}  // namespace
+
+const std::map<std::string, Trial::Phase>& Trial::phases() {
+  static const std::map<std::string, Phase> kPhases{{"load", &Trial::load},
+                                                    {"rest", &Trial::rest},
+                                                    {"jobs", &Trial::run_jobs},
+                                                    {"writes", &Trial::write},
+                                                    {"both", &Trial::run_both},
+                                                    {"kill-leader", &Trial::kill_leader},
+                                                    {"kill-relay", &Trial::kill_relay},
+                                                    {"pause-relay", &Trial::pause_relay},
+                                                    {"pause-gate", &Trial::pause_gate},
+                                                    {"lose-node", &Trial::lose_data_node},
+                                                    {"kill-domain", &Trial::kill_domain},
+                                                    {"restart", &Trial::restart_all},
+                                                    {"grow", &Trial::grow}};
+  return kPhases;
+}
+
+Trial::Trial(const TrialOptions& options)
+    : options_(options),
+      world_(options.seed, {.nodes = options.nodes,
+                            .domains = options.domains,
+                            .seeds = options.seeds,
+                            .slow_nodes = 0}),
+      traffic_(world_, ballast_, static_cast<int64_t>(options.nodes) * kKeysPerRange) {
+  world_.simulator.network_costs() = costs_at(options.slowness);
+}
+
+void Trial::run(const std::vector<std::string>& names) {
+  measure("all join", [&] { add_machines(options_.nodes); });
+  world_.note_founded();
+  measure("tables are made", [&] {
+    world_.await(
+        "the log has five voters",
+        [&] { return world_.log_is_sound() && world_.log_has_recovered(); }, 1min);
+    world_.simulator.run_for(3s);
+    std::vector<int64_t> cuts;
+    for (size_t range = 1; range < options_.nodes; ++range) {
+      cuts.push_back(static_cast<int64_t>(range) * kKeysPerRange);
+    }
+    world_.table = world_.create_table(World::kTable, cuts);
+    ballast_.create();
+    await_all_up();
+  });
+  for (const std::string& name : names) {
+    (this->*phases().at(name))();
+  }
+  world_.model.check();
+  fmt::print("all {} jobs were exact\n", world_.model.readings());
+}
+
+void Trial::load() {
+  measure("all stage a load", [&] {
+    ballast_.load(options_.range_bytes);
+    await_all_up();
+  });
+}
+
+void Trial::rest() {
+  world_.simulator.run_for(3s);
+  measure("at rest", [&] { world_.simulator.run_for(2s); });
+}
+
+void Trial::run_jobs() {
+  measure_traffic("jobs", {.jobs = options_.rates.jobs}, 3s);
+}
+
+void Trial::write() {
+  Traffic::Rates rates = options_.rates;
+  rates.jobs = 0;
+  measure_traffic("writes", rates, 3s);
+}
+
+void Trial::run_both() {
+  measure_traffic("jobs and writes", options_.rates, 4s);
+}
+
+void Trial::kill_leader() {
+  layout();
+  measure_fault("the leader is killed", {world_.leader()->env.address()}, false, 3s, 2s);
+}
+
+void Trial::kill_relay() {
+  measure_fault("a relay is killed", {some_cell().back()}, false, 4s, 3s);
+}
+
+void Trial::pause_relay() {
+  measure_fault("a relay is paused", {some_cell().back()}, true, 5s, 3s);
+}
+
+void Trial::pause_gate() {
+  measure_fault("a gate is paused", {some_cell().front()}, true, 5s, 3s);
+}
+
+void Trial::lose_data_node() {
+  const std::vector<Address> cell = some_cell();
+  measure_fault("a node is lost", {cell[cell.size() / 3]}, false, 25s, 3s);
+}
+
+void Trial::kill_domain() {
+  std::vector<Address> victims;
+  for (const auto& [id, node] : layout().nodes()) {
+    if (node.domain == "rack1") victims.push_back(node.address);
+  }
+  measure_fault("a domain is killed", victims, false, 8s, 8s);
+}
+
+void Trial::restart_all() {
+  for (const Machine& machine : world_.machines) {
+    machine.node.reboot();
+  }
+  measure("all restart", [&] {
+    for (const Machine& machine : world_.machines) {
+      machine.node.start();
+      world_.simulator.run_for(kBetweenStarts);
+    }
+    await_all_up();
+  });
+}
+
+void Trial::grow() {
+  measure("a quarter more join", [&] { add_machines(options_.nodes / 4); });
+  for (int stretch = 1; stretch <= 5; ++stretch) {
+    measure_traffic(fmt::format("rebalancing {}", stretch), {5, 0.5}, 8s);
+    print_spread();
+  }
+}
+
+void Trial::add_machines(size_t count) {
+  for (size_t added = 0; added < count; ++added) {
+    world_.add_machine();
+    world_.simulator.run_for(kBetweenStarts);
+  }
+  await_all_up();
+}
+
+// Every node has joined, and the leader hears that it has all its ranges as of one of its epochs.
+void Trial::await_all_up() {
+  std::optional<Epoch> wanted;
+  const auto all_up = [&] {
+    Server* leader = world_.leader();
+    if (leader == nullptr) return false;
+    const auto& nodes = leader->store.leader_layout().nodes();
+    const bool all_joined = std::ranges::all_of(world_.machines, [](const Machine& machine) {
+      return static_cast<bool>(machine.server().store.view().self());
+    });
+    if (!all_joined) return false;
+    if (!wanted) wanted = leader->store.member().applied().epoch;
+    return std::ranges::all_of(nodes, [&](const auto& node) {
+      const NodeReport* report = leader->store.census().report(node.second);
+      return report != nullptr && report->has_all && report->epoch >= *wanted;
+    });
+  };
+  world_.await("every node is up", all_up,
+               std::chrono::duration_cast<Duration>(options_.longest_phase * 1s));
+}
+
+void Trial::measure(std::string_view name, const std::function<void()>& phase) {
+  const Time began = world_.simulator.now();
+  meter_.measure(name, phase);
+  const double seconds = to_seconds(world_.simulator.now() - began);
+  if (seconds > options_.longest_phase) throw Violation("'{}' took {:.1f} s", name, seconds);
+}
+
+void Trial::measure_traffic(std::string_view name, Traffic::Rates rates, Duration length) {
+  Traffic::Waits waits;
+  meter_.measure(name, [&] { waits = traffic_.run(rates, length); });
+  const double write = print_waits("writes", waits.writes);
+  const double longest = std::max(write, print_waits("jobs", waits.jobs));
+  if (longest > options_.longest_wait) throw Violation("a request waited {:.2f} s", longest);
+}
+
+void Trial::measure_fault(std::string_view name, const std::vector<Address>& victims, bool pause,
+                          Duration down, Duration after) {
+  const auto set_down = [&](bool is_down) {
+    for (Machine& machine : world_.machines) {
+      if (std::ranges::count(victims, machine.node.address()) == 0) continue;
+      machine.paused = pause && is_down;
+      if (pause) {
+        is_down ? machine.node.pause() : machine.node.resume();
+      } else {
+        is_down ? machine.node.kill() : machine.node.start();
+      }
+    }
+  };
+  world_.simulator.spawn_on(world_.simulator.node("test"), [&]() -> Task<> {
+    co_await world_.env().sleep(kBeforeFault);
+    set_down(true);
+    co_await world_.env().sleep(down);
+    set_down(false);
+  });
+  measure_traffic(name, options_.rates, kBeforeFault + down + after);
+  await_all_up();
+}
+
+const Layout& Trial::layout() {
+  world_.await("the log has a leader", [&] { return world_.leader() != nullptr; }, 1min);
+  return world_.leader()->store.leader_layout();
+}
+
+// Its nodes that hold data, from the oldest to its relay.
+std::vector<Address> Trial::some_cell() {
+  const auto& [cell, nodes] = *layout().cells().begin();
+  const NodeId relay = world_.leader()->store.view().monitor_of(cell);
+  std::vector<Address> addresses;
+  for (const NodeId id : nodes) {
+    const NodeInfo& node = *layout().node(id);
+    if (id <= relay && !node.dedicated) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
+void Trial::print_spread() {
+  std::map<size_t, size_t> nodes;
+  for (const auto& [id, node] : layout().nodes()) {
+    ++nodes[std::ranges::count(layout().ranges_on(id), ballast_.table(), &Range::table)];
+  }
+  fmt::print("  nodes by ranges held: {}\n", nodes);
+}
+
+}  // namespace chunkwise::simulation

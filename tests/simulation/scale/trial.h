@@ -1,0 +1,69 @@
+// The real store on thousands of simulated one-core nodes, with the default settings. Each phase
+// prints what every role sent and how long requests waited, and every job's answer is checked.
+#pragma once
+
+#include "simulation/scale/meter.h"
+#include "simulation/scale/traffic.h"
+
+namespace chunkwise::simulation {
+
+struct TrialOptions {
+  size_t nodes = 0;
+  uint64_t seed = 1;
+  size_t seeds = 3;
+  size_t domains = 8;
+  double slowness = 1;  // Of the machines, against those of docs/scale.md.
+  double ranges_per_node = 2;
+  size_t range_bytes = 16 << 10;
+  Traffic::Rates rates{.batches = 200, .jobs = 10, .batch_bytes = 4096};
+  // It fails if a request waits longer, or if a phase without requests takes longer.
+  double longest_wait = 60;
+  double longest_phase = 120;
+  bool by_method = false;
+};
+
+class Trial {
+ public:
+  using Phase = void (Trial::*)();
+  static const std::map<std::string, Phase>& phases();
+
+  explicit Trial(const TrialOptions& options);
+
+  // All nodes join at once, and then go through the phases. Throws Violation.
+  void run(const std::vector<std::string>& names);
+
+ private:
+  void load();
+  void rest();
+  void run_jobs();
+  void write();
+  void run_both();
+  void kill_leader();
+  void kill_relay();
+  void pause_relay();
+  void pause_gate();
+  void lose_data_node();
+  void kill_domain();
+  void restart_all();
+  void grow();
+
+  void add_machines(size_t count);
+  void await_all_up();
+  void measure(std::string_view name, const std::function<void()>& phase);
+  void measure_traffic(std::string_view name, Traffic::Rates rates, Duration length);
+  // With full traffic from before the fault until `after` has passed since it was undone.
+  void measure_fault(std::string_view name, const std::vector<Address>& victims, bool pause,
+                     Duration down, Duration after);
+  const Layout& layout();
+  std::vector<Address> some_cell();
+  void print_spread();
+
+  TrialOptions options_;
+  World world_;
+  int64_t ranges_ = std::llround(options_.ranges_per_node * static_cast<double>(options_.nodes));
+  Meter meter_{world_, options_.by_method};
+  Ballast ballast_{world_, ranges_};
+  Traffic traffic_;
+};
+
+}  // namespace chunkwise::simulation
