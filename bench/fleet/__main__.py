@@ -70,6 +70,7 @@ def print_report(entries: logbook.Entries, detailed: list[str]) -> None:
         if phase.name in detailed:
             report.print_jobs(entries, phase)
             costs.print_methods(entries, number)
+    report.print_hot_range(entries)
     report.print_failures(entries)
 
 

@@ -37,7 +37,7 @@ class Crew:
     """Writers that take turns to keep up one of a phase's rates."""
 
     numbers: range
-    rate: Callable[[Phase], float]
+    rate: Callable[[Phase], float]  # Records a second.
     one_account: bool
 
 
@@ -107,16 +107,20 @@ class Driver:
 
     def _crews(self) -> list[Crew]:
         crews, first = [], 0
-        for name in ("writes", "hot_writes"):
-            peak = max(map(attrgetter(name), self._plan.phases)) * self._nodes
+        rates: dict[bool, Callable[[Phase], float]] = {
+            False: lambda phase: phase.writes * self._nodes,
+            True: attrgetter("hot_writes"),
+        }
+        for one_account, rate in rates.items():
+            peak = max(map(rate, self._plan.phases))
             count = math.ceil(peak * BATCH_INTERVAL / self._plan.batch_records)
-            crews.append(Crew(range(first, first + count), attrgetter(name), name != "writes"))
+            crews.append(Crew(range(first, first + count), rate, one_account))
             first += count
         return crews
 
     def _turns(self, crew: Crew, writer: int) -> Iterator[float]:
         for phase in self._plan.phases:
-            batches = crew.rate(phase) * self._nodes / self._plan.batch_records
+            batches = crew.rate(phase) / self._plan.batch_records
             turns = math.ceil(batches * phase.seconds)
             for turn in range(crew.numbers.index(writer), turns, len(crew.numbers)):
                 yield phase.begin + turn / batches

@@ -17,7 +17,7 @@ class Phase:
     arrivals: float = 0.0  # Jobs a second, at random times.
     jobs: Sequence[str] = tuple(JOBS)
     writes: float = 0.0  # Records a second for each node.
-    hot_writes: float = 0.0  # The same, but all to one account.
+    hot_writes: float = 0.0  # Records a second in all, to one account.
     slow_every: int = 0  # Every Nth machine gives half of a core to a busy loop.
     fault: str = ""  # "kill" or "pause", and then a role of tend.py.
     calm: float = 8.0  # Seconds before the fault,

@@ -133,6 +133,21 @@ def _whole_again(statuses: Sequence[Entry], begin: float, end: float) -> str:
     return whole[0] if whole else "not yet" if since_short else "-"
 
 
+def print_hot_range(entries: Entries) -> None:
+    """What one account was sent, in ranges of the size that the table's had before."""
+    hot = {one["writer"] for one in entries["writer"] if one["one_account"]}
+    writes = [one for one in entries["write"] if one["writer"] in hot and "error" not in one]
+    if not writes or not entries["status"]:
+        return
+    run, first, last = entries["run"][0], entries["status"][0], entries["status"][-1]
+    records = len(writes) * run["batch_records"]
+    times = records * first["ranges"] / run["records"]
+    print(
+        f"one account took {records:,} records, {times:.1f} times the mean range, with a p50 / p99"
+        f" of {_spread(writes)} ms; {first['ranges']} ranges became {last['ranges']}"
+    )
+
+
 def print_failures(entries: Entries) -> None:
     failed = [one for one in (*entries["job"], *entries["write"]) if "error" in one]
     errors = Counter(f"{one.get('job', 'write')}: {one['error']}" for one in failed)

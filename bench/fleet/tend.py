@@ -18,6 +18,7 @@ from chunkwise.transport import Transport
 from .logbook import Entry, Logbook
 from .plan import Phase, Plan, sleep_until
 
+LASTING_ROLES = ("leader", "relay", "gate")
 ROLE_PATIENCE = 10.0  # How long a chosen node waits to be caught in a passing role.
 WORKER_NICENESS = 6  # A busy loop at the workers' priority takes half of their time.
 
@@ -33,7 +34,8 @@ def roles_of(counters: Entry) -> set[str]:
     has = {
         "leader": counters["leads_log"],
         "relay": counters["is_relay"],
-        "intake": count("log.propose", "calling"),
+        "gate": counters["is_gate"],
+        "intake": count("ingest.store_chunk", "calling") + count("ingest.forward_write", "calling"),
         "head": heading,
         "driver": count("jobs.run_in_cell", "calling") or for_itself,
     }
@@ -78,7 +80,7 @@ class Tender:
             phase=number,
             time=time.time(),
             pid=pid,
-            roles=sorted(roles_of(counters) & {"leader", "relay"}),
+            roles=sorted(roles_of(counters) & set(LASTING_ROLES)),
             cell=counters["cell"],
             connections=counters["peer_connections"],
             sent={
@@ -129,7 +131,7 @@ class Tender:
     def _is_chosen(self, role: str, number: int) -> bool:
         if role == "domain":
             return self.domain == 0
-        if role not in ("leader", "relay"):
+        if role not in LASTING_ROLES:
             return self.part == (self.parts // 2 + 3 * number) % self.parts
         counters = self._counters()
         if counters is None or role not in roles_of(counters):

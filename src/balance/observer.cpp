@@ -14,12 +14,12 @@ constexpr double kReadMemorySeconds = 60;
 }  // namespace
 
 Health Observer::health(const NodeInfo& node, const Census& census, Time now) const {
-  const Duration silence = census.silence(node.id, now);
-  if (silence >= std::max(settings_.forget_after, settings_.give_up_after())) {
+  const Duration absence = census.absence(node.id, now);
+  if (absence >= std::max(settings_.forget_after, settings_.give_up_after())) {
     return Health::kForgotten;
   }
-  if (silence >= settings_.give_up_after()) return Health::kLongLost;
-  if (silence >= settings_.replace_after) return Health::kLost;
+  if (absence >= settings_.give_up_after()) return Health::kLongLost;
+  if (absence >= settings_.replace_after) return Health::kLost;
   const bool heard = census.report(node) != nullptr && !view_.is_suspect(node.id);
   return heard ? Health::kUp : Health::kSilent;
 }

@@ -12,6 +12,7 @@ void Census::restart(Time now) {
 void Census::record(NodeReport report, Time heard) {
   Entry& entry = entries_.try_emplace(report.node, Entry{started_}).first->second;
   if (entry.report && heard < entry.heard) return;
+  if (!entry.report) last_arrival_ = std::max(last_arrival_, heard);
   entry = {std::max(heard, entry.heard), std::move(report)};
 }
 
@@ -25,6 +26,12 @@ void Census::follow(const Layout& layout, Time now) {
 Duration Census::silence(NodeId node, Time now) const {
   auto found = entries_.find(node);
   return found == entries_.end() ? Duration{} : now - found->second.heard;
+}
+
+Duration Census::absence(NodeId node, Time now) const {
+  const auto found = entries_.find(node);
+  if (found == entries_.end() || found->second.report) return silence(node, now);
+  return now - std::max(found->second.heard, last_arrival_);
 }
 
 const NodeReport* Census::report(const NodeInfo& node) const {

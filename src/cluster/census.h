@@ -53,6 +53,9 @@ class Census {
 
   // Since any monitor last heard from the node.
   Duration silence(NodeId node, Time now) const;
+  // The same, to judge whether it is gone. For a node that has yet to report, it starts again
+  // whenever another first does, as they do for a long while after a large cluster's power cut.
+  Duration absence(NodeId node, Time now) const;
   // Null unless this incarnation of the node has reported.
   const NodeReport* report(const NodeInfo& node) const;
   // Null unless the node has reported a whole copy of the range.
@@ -72,6 +75,7 @@ class Census {
   };
 
   Time started_;
+  Time last_arrival_;
   std::map<NodeId, Entry> entries_;
 };
 

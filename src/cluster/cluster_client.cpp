@@ -1,17 +1,9 @@
 #include "cluster/cluster_client.h"
 
-#include "base/probe.h"
-
 namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxCuts = 100'000;
-constexpr Duration kPatience = 200ms;
-
-struct ReadIndex : Empty {
-  static constexpr std::string_view kMethod = "cluster.read_index";
-  using Reply = Stamp;
-};
 
 std::vector<Key> checked_cuts(std::vector<Key> cuts) {
   if (cuts.size() > kMaxCuts) {
@@ -26,29 +18,6 @@ std::vector<Key> checked_cuts(std::vector<Key> cuts) {
 
 }  // namespace
 
-ClusterClient::ClusterClient(Env& env, LogClient& log, ClusterView& view,
-                             const ClusterSettings& settings)
-    : env_(env), log_(log), view_(view), settings_(settings), service_(env.rpc()) {
-  service_.serve<ReadIndex>([this](ReadIndex) { return log_.read_index(env_.now() + kPatience); });
-}
-
-Task<Stamp> ClusterClient::read_index(Time deadline) {
-  const NodeId monitor = is_funnelled() && view_.self() ? view_.monitor_of(view_.cell()) : NodeId{};
-  if (monitor && monitor != view_.self() && env_.now() >= monitor_shunned_until_) {
-    const Stamp seen = log_.seen();
-    auto stamp =
-        co_await attempt(env_.rpc().call(view_.address_of(monitor), ReadIndex{}, kPatience));
-    // Otherwise only the leader can say whether the log still has what this node has seen.
-    if (stamp && stamp->epoch >= seen.epoch && log_.shares_leader(*stamp)) {
-      CW_PROBE("cluster.read_funnelled");
-      log_.note(*stamp);
-      co_return *stamp;
-    }
-    if (!stamp) monitor_shunned_until_ = env_.now() + settings_.suspect_after();
-  }
-  co_return co_await log_.read_index(deadline);
-}
-
 Task<CommandResult> ClusterClient::submit(Command command, Time deadline) {
   LogReply reply = co_await log_.propose(encode_command(command), deadline);
   auto result = decode<CommandResult>(reply.bytes);
@@ -57,7 +26,7 @@ Task<CommandResult> ClusterClient::submit(Command command, Time deadline) {
 }
 
 Task<Epoch> ClusterClient::refresh(Time deadline) {
-  const Stamp stamp = co_await read_index(deadline);
+  const Stamp stamp = co_await log_.read_index(deadline);
   co_await reach(stamp.epoch, deadline);
   co_return stamp.epoch;
 }

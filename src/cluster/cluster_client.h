@@ -11,12 +11,7 @@ namespace chunkwise {
 
 class ClusterClient {
  public:
-  ClusterClient(Env& env, LogClient& log, ClusterView& view, const ClusterSettings& settings);
-
-  // Whether the cluster is so large that the leader must not have a connection to every node.
-  bool is_funnelled() const { return view_.layout().nodes().size() > settings_.funnel_nodes; }
-  // As LogClient's, but then through the cell's monitor if that one answers.
-  Task<Stamp> read_index(Time deadline);
+  ClusterClient(Env& env, LogClient& log, ClusterView& view) : env_(env), log_(log), view_(view) {}
 
   // Throws the command's refusal (kStale when its condition failed, which a repeat of a command
   // that succeeded may also get), or what LogClient::propose throws.
@@ -47,9 +42,6 @@ class ClusterClient {
   Env& env_;
   LogClient& log_;
   ClusterView& view_;
-  const ClusterSettings& settings_;
-  Time monitor_shunned_until_;
-  Service service_;
 };
 
 }  // namespace chunkwise

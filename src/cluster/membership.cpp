@@ -7,26 +7,40 @@ namespace chunkwise {
 
 Task<> Membership::join() {
   while (true) {
-    auto joined = co_await attempt(try_join());
-    if (joined) co_return co_await reload_layout(*joined);
+    const Result<> joined = co_await attempt([&]() -> Task<> {
+      // A node that has had a layout may be somebody's sponsor already.
+      const bool knows_its_way = node_.view.epoch() || !node_.member.voters().empty();
+      const Address sponsor = knows_its_way ? Address() : co_await usher_.find_sponsor();
+      if (!sponsor.empty()) co_return co_await join_by(sponsor);
+      co_await reload_layout(co_await try_join());
+    });
+    if (joined) co_return;
     co_await env_.sleep(env_.random().between(20ms, 200ms));
   }
+}
+
+Task<> Membership::join_by(Address sponsor) {
+  node_.gate.set_sponsor(sponsor);
+  Result<Epoch> joined = co_await attempt(try_join());
+  node_.gate.set_sponsor({});
+  const WholeLayout whole = co_await usher_.read_layout(sponsor, joined.take());
+  node_.view.reset(whole.layout, whole.horizon);
 }
 
 Task<Epoch> Membership::try_join() {
   const Time deadline = env_.now() + 10s;
   const LogReply known =
-      co_await log_.query(encode(Question(AskIncarnation{env_.address()})), deadline);
-  const JoinNode join{env_.address(), settings_.failure_domain, view_.incarnation(),
+      co_await node_.log.query(encode(Question(AskIncarnation{env_.address()})), deadline);
+  const JoinNode join{env_.address(), settings_.failure_domain, node_.view.incarnation(),
                       decode<Incarnation>(known.bytes), settings_.cell_size};
-  co_return (co_await client_.submit(join, deadline)).epoch;
+  co_return (co_await node_.client.submit(join, deadline)).epoch;
 }
 
 Task<> Membership::reload_layout(Epoch at_least) {
-  while (view_.epoch() < at_least) {
-    auto whole = co_await attempt(members_.call(ReadLayout{at_least}, 5s));
+  while (node_.view.epoch() < at_least) {
+    auto whole = co_await attempt(node_.members.call(ReadLayout{at_least}, 5s));
     if (whole) {
-      view_.reset(whole->layout, whole->horizon);
+      node_.view.reset(whole->layout, whole->horizon);
     } else {
       co_await env_.sleep(env_.random().between(20ms, 200ms));
     }
@@ -36,12 +50,13 @@ Task<> Membership::reload_layout(Epoch at_least) {
 Task<> Membership::stay_joined() {
   Signal changed;
   bool drained = false;
-  auto listening = view_.listen([&](const LayoutChange*) {
-    if (const NodeInfo* node = view_.layout().node_at(env_.address())) drained = node->draining;
+  auto listening = node_.view.listen([&](const LayoutChange*) {
+    if (const NodeInfo* node = node_.view.layout().node_at(env_.address()))
+      drained = node->draining;
     changed.notify();
   });
   while (true) {
-    if (!view_.self() && !drained) {
+    if (!node_.view.self() && !drained) {
       CW_PROBE("cluster.rejoined");
       co_await join();
     } else {

@@ -3,21 +3,25 @@
 #pragma once
 
 #include "cluster/cluster_client.h"
-#include "cluster/member_link.h"
-#include "cluster/settings.h"
+#include "cluster/gate.h"
+#include "cluster/usher.h"
 
 namespace chunkwise {
 
 class Membership {
  public:
-  Membership(Env& env, LogClient& log, MemberLink& members, ClusterClient& client,
-             ClusterView& view, const ClusterSettings& settings)
-      : env_(env),
-        log_(log),
-        members_(members),
-        client_(client),
-        view_(view),
-        settings_(settings) {}
+  struct Neighbours {
+    LogClient& log;
+    const LogMember& member;
+    MemberLink& members;
+    Gate& gate;
+    Vigil& vigil;
+    ClusterClient& client;
+    ClusterView& view;
+  };
+
+  Membership(Env& env, Neighbours neighbours, const ClusterSettings& settings)
+      : env_(env), node_(neighbours), settings_(settings) {}
 
   // These try until they succeed.
   Task<> join();
@@ -29,13 +33,12 @@ class Membership {
 
  private:
   Task<Epoch> try_join();
+  Task<> join_by(Address sponsor);
 
   Env& env_;
-  LogClient& log_;
-  MemberLink& members_;
-  ClusterClient& client_;
-  ClusterView& view_;
+  Neighbours node_;
   const ClusterSettings& settings_;
+  Usher usher_{env_, node_.view, node_.log, node_.vigil};
 };
 
 }  // namespace chunkwise

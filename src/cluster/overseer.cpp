@@ -6,6 +6,13 @@ namespace chunkwise {
 namespace {
 
 constexpr int kSamplesEachRetention = 8;
+constexpr size_t kFewItems = 256;
+// An item is about 100 bytes, so large replies take at most half of a small machine's core.
+constexpr Duration kPausePerItem = 3us;
+
+size_t count_items(const LayoutChange& change) {
+  return change.nodes.size() + change.ranges.size();
+}
 
 }  // namespace
 
@@ -36,7 +43,13 @@ Task<Feed> Overseer::on_read_feed(ReadFeed request) {
     throw Error(ErrorCode::kUnreachable, "{} knows of no epoch after {}", env_.address(),
                 request.after);
   }
-  co_return state_.read_feed(request);
+  Feed feed = state_.read_feed(request);
+  size_t items = feed.chunks.size();
+  for (const LayoutChange& change : feed.changes) {
+    items += count_items(change);
+  }
+  co_await wait_to_send(items);
+  co_return feed;
 }
 
 Task<WholeLayout> Overseer::on_read_layout(ReadLayout request) {
@@ -44,7 +57,16 @@ Task<WholeLayout> Overseer::on_read_layout(ReadLayout request) {
     throw Error(ErrorCode::kUnreachable, "{} has not reached epoch {}", env_.address(),
                 request.at_least);
   }
+  co_await wait_to_send(state_.layout().nodes().size() + state_.layout().ranges().size());
   co_return WholeLayout{state_.horizon(), state_.layout().as_change()};
+}
+
+// Every cell asks for a large epoch at the same moment, and the log's heartbeats must get through.
+Task<> Overseer::wait_to_send(size_t items) {
+  if (items <= kFewItems) co_return;
+  const Semaphore::Permit turn = co_await large_replies_.acquire();
+  co_await env_.sleep_until(next_large_reply_);
+  next_large_reply_ = env_.now() + static_cast<int64_t>(items) * kPausePerItem;
 }
 
 Health Overseer::on_report(ReportCell request) {

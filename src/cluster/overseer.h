@@ -26,6 +26,7 @@ class Overseer {
 
   Task<Feed> on_read_feed(ReadFeed request);
   Task<WholeLayout> on_read_layout(ReadLayout request);
+  Task<> wait_to_send(size_t items);
   Health on_report(ReportCell request);
 
   Task<> watch_forever();
@@ -46,6 +47,9 @@ class Overseer {
   std::set<NodeId> suspects_;
   RelayWatch relays_;
   std::deque<Sample> samples_;
+
+  Semaphore large_replies_{1};
+  Time next_large_reply_;
 
   Service service_;
   Service reports_;

@@ -52,10 +52,6 @@ Task<> Pulse::beat_forever() {
 // False if the monitor did not answer.
 Task<bool> Pulse::beat() {
   const NodeId monitor = choose_monitor();
-  if (monitor_ != view_.address_of(monitor)) {
-    monitor_ = view_.address_of(monitor);
-    monitor_changed_.wake_all();
-  }
   auto reply = co_await attempt(
       env_.rpc().call(monitor_, Heartbeat{make_report_()}, settings_.heartbeat_interval));
   if (reply && *reply) {
@@ -63,8 +59,7 @@ Task<bool> Pulse::beat() {
     if (monitor != view_.self()) view_.set_health(std::move(**reply));
     if (shunned_until_.empty()) monitors_without_leader_ = 0;
   } else if (!reply || ++monitors_without_leader_ <= kMonitorsTriedForLeader) {
-    CW_PROBE("cluster.monitor_failed_over");
-    shunned_until_[monitor] = env_.now() + kBeatsShunned * settings_.heartbeat_interval;
+    shun(monitor);
   }
   co_return reply.ok();
 }
@@ -72,7 +67,25 @@ Task<bool> Pulse::beat() {
 NodeId Pulse::choose_monitor() {
   std::erase_if(shunned_until_, [&](const auto& entry) { return entry.second <= env_.now(); });
   const NodeId usable = view_.monitor_of(view_.cell(), shunned_until_);
-  return usable ? usable : view_.self();
+  const NodeId monitor = usable ? usable : view_.self();
+  if (monitor_ != view_.address_of(monitor)) {
+    monitor_ = view_.address_of(monitor);
+    monitor_since_ = env_.now();
+    monitor_changed_.wake_all();
+  }
+  return monitor;
+}
+
+void Pulse::shun(NodeId monitor) {
+  CW_PROBE("cluster.monitor_failed_over");
+  shunned_until_[monitor] = env_.now() + kBeatsShunned * settings_.heartbeat_interval;
+}
+
+void Pulse::leave_monitor() {
+  const NodeInfo* monitor = view_.layout().node_at(monitor_);
+  if (monitor == nullptr || !view_.self()) return;
+  shun(monitor->id);
+  choose_monitor();
 }
 
 std::optional<Health> Pulse::on_heartbeat(NodeReport report) {

@@ -35,7 +35,10 @@ class Pulse {
 
   // It is also the node's relay.
   const Address& monitor() const { return monitor_; }
+  Time monitor_since() const { return monitor_since_; }
   WaitList& monitor_changed() { return monitor_changed_; }
+  // Takes the next one now, without waiting for a heartbeat to fail.
+  void leave_monitor();
 
  private:
   struct Heard {
@@ -47,6 +50,7 @@ class Pulse {
   Task<> beat_forever();
   Task<bool> beat();
   NodeId choose_monitor();
+  void shun(NodeId monitor);
   std::optional<Health> on_heartbeat(NodeReport report);
   Task<> report_forever();
 
@@ -57,6 +61,7 @@ class Pulse {
   std::function<NodeReport()> make_report_;
 
   Address monitor_;
+  Time monitor_since_;
   WaitList monitor_changed_;
   std::map<NodeId, Time> shunned_until_;
   int monitors_without_leader_ = 0;  // In a row.

@@ -10,8 +10,8 @@ void ClusterSettings::declare(Settings& settings) {
                "is its own.");
   settings.add("cell_size", cell_size, "How many nodes make a cell.", 3);
   settings.add("funnel_nodes", funnel_nodes,
-               "Above this many nodes, small writes and requests for snapshots always pass through "
-               "one node in each cell.");
+               "Above this many nodes, writes and calls to the commit log pass through one "
+               "node in each cell.");
   settings.add("heartbeat_interval", heartbeat_interval,
                "How often a node reports to its cell. Five missed reports make it suspect.");
   settings.add("flush_interval", flush_interval,

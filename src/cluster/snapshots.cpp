@@ -12,12 +12,12 @@ Snapshots::Snapshots(Env& env, LogClient& log, ClusterClient& client, const Clus
 }
 
 Task<Snapshot> Snapshots::latest(Time deadline) {
-  const Stamp stamp = co_await client_.read_index(deadline);
+  const Stamp stamp = co_await log_.read_index(deadline);
   co_return pin(stamp, stamp.epoch);
 }
 
 Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline) {
-  const Stamp stamp = co_await client_.read_index(deadline);
+  const Stamp stamp = co_await log_.read_index(deadline);
   if (epoch > stamp.epoch) {
     throw Error(ErrorCode::kInvalidInput, "there is no snapshot {} yet; the newest is {}", epoch,
                 stamp.epoch);

@@ -8,6 +8,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kChunksAtOnce = 1024;
+constexpr int kHoldersAtOnce = 24;
 
 }  // namespace
 
@@ -36,8 +37,14 @@ Task<> ChunkKeeper::keep_forever() {
       confirmed_.clear();
       continue;
     }
-    for (auto& [holder, chunks] : doubtful_chunks(settled)) {
-      if (busy_.insert(holder).second) tasks_.spawn(tend(holder, std::move(chunks)));
+    std::map<NodeId, Chunks> doubtful = doubtful_chunks(settled);
+    // Holders take turns, since all are doubtful during a bulk load or after a power cut.
+    for (int tended = 0; tended < kHoldersAtOnce && !doubtful.empty(); ++tended) {
+      auto next = doubtful.upper_bound(last_tended_);
+      auto entry = doubtful.extract(next == doubtful.end() ? doubtful.begin() : next);
+      last_tended_ = entry.key();
+      if (!busy_.insert(last_tended_).second) continue;
+      tasks_.spawn(tend(last_tended_, std::move(entry.mapped())));
     }
   }
 }
@@ -162,7 +169,7 @@ bool ChunkKeeper::is_leaving(NodeId node) const {
   if (info == nullptr || info->draining) return true;
   const NodeReport* report = census_.report(*info);
   return (report != nullptr && report->disk_failing) ||
-         census_.silence(node, env_.now()) > settings_.rehome_after;
+         census_.absence(node, env_.now()) > settings_.rehome_after;
 }
 
 }  // namespace chunkwise

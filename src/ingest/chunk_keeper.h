@@ -51,6 +51,7 @@ class ChunkKeeper {
 
   std::map<NodeId, Confirmed> confirmed_;
   std::set<NodeId> busy_;
+  NodeId last_tended_;
   TaskGroup tasks_;
 };
 

@@ -6,7 +6,7 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kBetweenProposals = 10ms;
-constexpr Duration kPatience = 250ms;
+constexpr Duration kPatience = 1s;  // Most elections take less.
 constexpr uint64_t kMostWaitingBytes = 1 << 20;
 
 }  // namespace
@@ -31,8 +31,14 @@ NodeId choose_pool(const ClusterView& view, const Address& leader, const SlowNod
 }
 
 CommitPool::CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client,
-                       SlowNodes& slow)
-    : env_(env), view_(view), log_(log), client_(client), slow_(slow), service_(env.rpc()) {
+                       Vigil& vigil, SlowNodes& slow)
+    : env_(env),
+      view_(view),
+      log_(log),
+      client_(client),
+      vigil_(vigil),
+      slow_(slow),
+      service_(env.rpc()) {
   service_.serve<PoolCommand>([this](PoolCommand request) { return take(std::move(request)); });
   tasks_.spawn(propose_forever());
 }
@@ -40,7 +46,7 @@ CommitPool::CommitPool(Env& env, const ClusterView& view, LogClient& log, Cluste
 Task<CommandResult> CommitPool::submit(CommitChunk commit, Time deadline) {
   const NodeId pool = choose_pool(view_, log_.leader(), slow_);
   if (!pool || !log_.seems_up()) co_return co_await client_.submit(std::move(commit), deadline);
-  auto pooled = co_await attempt(env_.rpc().call(
+  auto pooled = co_await attempt(vigil_.call(
       view_.address_of(pool), PoolCommand{log_.seen(), encode_command(commit)}, kPatience));
   if (pooled && *pooled) {
     CW_PROBE("ingest.commit_pooled");

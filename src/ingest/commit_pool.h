@@ -6,6 +6,7 @@
 #include "cluster/cluster_client.h"
 #include "ingest/slow_nodes.h"
 #include "io/pacer.h"
+#include "io/vigil.h"
 
 namespace chunkwise {
 
@@ -14,7 +15,7 @@ NodeId choose_pool(const ClusterView& view, const Address& leader, const SlowNod
 
 class CommitPool {
  public:
-  CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client,
+  CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client, Vigil& vigil,
              SlowNodes& slow);
 
   // As ClusterClient::submit.
@@ -35,6 +36,7 @@ class CommitPool {
   const ClusterView& view_;
   LogClient& log_;
   ClusterClient& client_;
+  Vigil& vigil_;
   SlowNodes& slow_;
 
   std::vector<Waiting> waiting_;

@@ -6,6 +6,12 @@
 #include "ingest/offload.h"
 
 namespace chunkwise {
+namespace {
+
+// This node may have to connect to each, and asking more would then only add to its work.
+constexpr Duration kPatiencePerHolder = 8ms;
+
+}  // namespace
 
 // Asks one holder of each chunk, in one message for each holder, and the next if that one is slow
 // or lacks the chunk.
@@ -26,6 +32,7 @@ class Fetcher::Gathering {
     }
     patience_ = 100ms + transfer_allowance(bytes);
     ask_about(still_needed());
+    patience_ += std::ssize(asked_) * kPatiencePerHolder;
     while (!untried_.empty()) {
       if (calls_.pending() == 0) {
         fetcher_.members_.doubt_leader();
@@ -159,12 +166,25 @@ Task<ReadSlices::Reply> Fetcher::read_slices(Address holder, ReadSlices request,
       });
 }
 
+ReadFeed Fetcher::feed_request(Epoch after, Epoch through, Duration wait) const {
+  return {after, through, settings_.delivery_bytes, static_cast<uint32_t>(wait / 1ms)};
+}
+
 Task<Feed> Fetcher::read_feed(Epoch after, Epoch through, Duration wait, TableKeys only) {
-  const ReadFeed request{after, through, settings_.delivery_bytes,
-                         static_cast<uint32_t>(wait / 1ms), std::move(only)};
+  ReadFeed request = feed_request(after, through, wait);
+  request.only = std::move(only);
+  return call_for_feed(std::move(request), /*as_relay=*/false);
+}
+
+Task<Feed> Fetcher::read_feed_as_relay(Epoch after, Duration wait) {
+  return call_for_feed(feed_request(after, kLastEpoch, wait), /*as_relay=*/true);
+}
+
+Task<Feed> Fetcher::call_for_feed(ReadFeed request, bool as_relay) {
   // One epoch can be very large, as that of a bulk load is.
-  auto feed =
-      co_await attempt(members_.call(request, wait + 300ms * (1 << std::min(feeds_timed_out_, 4))));
+  const Duration timeout = request.wait_ms * 1ms + 300ms * (1 << std::min(feeds_timed_out_, 4));
+  auto feed = co_await attempt(as_relay ? members_.call(std::move(request), timeout)
+                                        : gate_.read_feed(std::move(request), timeout));
   if (feed) feeds_timed_out_ = 0;
   if (!feed && feed.error().code() == ErrorCode::kTimeout) ++feeds_timed_out_;
   co_return feed.take();
@@ -182,7 +202,7 @@ Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
     return node == nullptr || node->id == pool || view_.is_suspect(node->id);
   });
   if (followers.empty()) co_return std::nullopt;
-  const ReadFeed request{after, kLastEpoch, settings_.delivery_bytes, kWait / 1ms};
+  const ReadFeed request = feed_request(after, kLastEpoch, kWait);
   auto feed = co_await attempt(
       env_.rpc().call(followers[view_.cell().value % followers.size()], request, 2 * kWait));
   if (feed && feed->horizon.epoch > after) {

@@ -3,7 +3,7 @@
 // node's thread only.
 #pragma once
 
-#include "cluster/member_link.h"
+#include "cluster/gate.h"
 #include "ingest/delivery.h"
 #include "ingest/settings.h"
 #include "ingest/slow_nodes.h"
@@ -14,9 +14,9 @@ class ChunkHolder;
 
 class Fetcher {
  public:
-  Fetcher(Env& env, const ClusterView& view, MemberLink& members, SlowNodes& slow,
+  Fetcher(Env& env, const ClusterView& view, MemberLink& members, Gate& gate, SlowNodes& slow,
           const IngestSettings& settings)
-      : env_(env), view_(view), members_(members), slow_(slow), settings_(settings) {}
+      : env_(env), view_(view), members_(members), gate_(gate), slow_(slow), settings_(settings) {}
 
   // Slices of this node's own chunks are then not encoded as a message.
   void use_own_holder(ChunkHolder& holder) { own_holder_ = &holder; }
@@ -24,6 +24,8 @@ class Fetcher {
   // The next epochs after `after`, up to `through`; none if the log has stayed idle for `wait`.
   // Throws kStale if `after` has been trimmed.
   Task<Feed> read_feed(Epoch after, Epoch through, Duration wait, TableKeys only = {});
+  // The same for a whole cell, so that it does not wait its turn at the gate.
+  Task<Feed> read_feed_as_relay(Epoch after, Duration wait);
   // The same from one of the log's followers, which spares its leader. None if that one has no new
   // epoch at once, and then for a while.
   Task<std::optional<Feed>> read_feed_from_follower(Epoch after);
@@ -37,12 +39,15 @@ class Fetcher {
  private:
   class Gathering;
 
+  ReadFeed feed_request(Epoch after, Epoch through, Duration wait) const;
+  Task<Feed> call_for_feed(ReadFeed request, bool as_relay);
   // Every part of the reply is slices.
   Task<ReadSlices::Reply> read_slices(Address holder, ReadSlices request, Duration timeout);
 
   Env& env_;
   const ClusterView& view_;
   MemberLink& members_;
+  Gate& gate_;
   SlowNodes& slow_;
   const IngestSettings& settings_;
   ChunkHolder* own_holder_ = nullptr;

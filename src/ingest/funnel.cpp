@@ -1,16 +1,60 @@
 #include "ingest/funnel.h"
 
-namespace chunkwise {
+#include "base/probe.h"
+#include "ingest/offload.h"
 
-NodeId Funnel::choose(uint64_t bytes, bool at_any_rate) {
-  constexpr uint64_t kSmallBytes = 256 << 10;
-  if (bytes > kSmallBytes || !view_.self()) return {};
-  if (!is_busy() && !at_any_rate) return {};
-  // The ends of a cell tend to be its log member and its relay.
-  const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
-  const NodeId middle = cell[cell.size() / 2];
-  const bool fit = slow_.rank(middle) == 0 && view_.layout().node(middle)->takes_data();
-  return middle != view_.self() && fit ? middle : NodeId{};
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kSmallBytes = 256 << 10;
+// Long enough for an election.
+constexpr Duration kLongestHold = 2s;
+
+}  // namespace
+
+struct Funnel::ForwardWrite {
+  static constexpr std::string_view kMethod = "ingest.forward_write";
+  using Reply = std::pair<Epoch, Stamp>;  // The batch's epoch, and a stamp at or after it.
+
+  BatchId id;
+  Bytes batch;  // A TableBatch, squeezed.
+  Duration::rep hold = 0;
+
+  CW_FIELDS(id, batch, hold)
+};
+
+Funnel::Funnel(Env& env, const ClusterView& view, LogClient& log, Gate& gate, Packer packer,
+               const IngestSettings& settings)
+    : env_(env), view_(view), log_(log), gate_(gate), settings_(settings), service_(env.rpc()) {
+  service_.serve<ForwardWrite>([this, packer = std::move(packer)](
+                                   ForwardWrite write) -> Task<ForwardWrite::Reply> {
+    if (!view_.self()) throw Error(ErrorCode::kUnreachable, "{} has not joined", env_.address());
+    const Time deadline = env_.now() + Duration(write.hold);
+    const uint64_t bytes = unpacked_size(write.batch);
+    TableBatch batch = co_await offload_if_large(env_, bytes, [packed = std::move(write.batch)] {
+      return decode<TableBatch>(unsqueeze(packed));
+    });
+    const Epoch epoch = co_await packer(write.id, std::move(batch), deadline);
+    co_return std::pair(epoch, log_.seen());
+  });
+}
+
+Address Funnel::choose(uint64_t bytes) {
+  const uint64_t largest = gate_.is_crowded() ? std::max(kSmallBytes, 2 * settings_.chunk_bytes)
+                           : is_busy()        ? kSmallBytes
+                                              : 0;
+  return bytes <= largest ? gate_.choose() : Address();
+}
+
+Task<Epoch> Funnel::forward(Address gate, BatchId id, TableBatch batch, Time deadline) {
+  CW_PROBE("ingest.write_forwarded");
+  Bytes packed = co_await offload_if_large(env_, batch.batch->byte_size(),
+                                           [batch] { return squeeze(encode(batch)); });
+  const Duration hold = std::min(deadline - env_.now(), kLongestHold);
+  const auto [epoch, stamp] =
+      co_await gate_.call(std::move(gate), ForwardWrite{id, std::move(packed), hold.count()}, hold);
+  log_.note(stamp);
+  co_return epoch;
 }
 
 bool Funnel::is_busy() {

@@ -7,6 +7,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxChunksInFlight = 64;
+constexpr int kGatesTried = 3;
 constexpr size_t kMaxWaitingWrites = 10'000;
 constexpr size_t kMaxBatchesInChunk = 4096;
 constexpr uint64_t kBytesChargedPerWrite = 1024;
@@ -15,46 +16,43 @@ constexpr Duration kLeastTimeForChunk = 500ms;
 
 }  // namespace
 
-Intake::Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, SlowNodes& slow,
-               Offers& offers, const ClusterSettings& cluster_settings,
+Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_settings,
                const IngestSettings& settings)
     : env_(env),
-      view_(view),
-      log_(log),
-      client_(client),
-      slow_(slow),
-      offers_(offers),
+      view_(node.view),
+      log_(node.log),
+      slow_(node.slow),
+      offers_(node.offers),
       cluster_settings_(cluster_settings),
       settings_(settings),
       memory_(settings.intake_bytes),
       chunk_slots_(kMaxChunksInFlight),
-      funnel_(env, view, slow, settings),
-      service_(env.rpc()) {
-  service_.serve<ForwardWrite>([this](ForwardWrite write) -> Task<ForwardWrite::Reply> {
-    const Epoch epoch =
-        co_await write_here(write.id, std::move(write.batch), env_.now() + kForwardTimeout, false);
-    co_return std::pair(epoch, log_.seen());
-  });
+      funnel_(
+          env, node.view, node.log, node.gate,
+          [this](BatchId id, TableBatch batch, Time deadline) {
+            return write_here(id, std::move(batch), deadline, false);
+          },
+          settings),
+      pool_(env, node.view, node.log, node.client, node.vigil, node.slow) {
   tasks_.spawn(seal_forever());
 }
 
 Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
-  co_await throttle_.pass(batch.batch->byte_size(), deadline);
+  const uint64_t bytes = batch.batch->byte_size();
+  co_await throttle_.pass(bytes, deadline);
   if (!id.first_tried_after) id.first_tried_after = known_epoch();
-  const NodeId packer = funnel_.choose(batch.batch->byte_size(), client_.is_funnelled());
-  const bool forward = packer && !log_in_doubt_ && !obstacle(batch);
-  if (forward) {
-    CW_PROBE("ingest.write_forwarded");
-    auto reply = co_await attempt(
-        env_.rpc().call(view_.address_of(packer), ForwardWrite{id, batch}, kForwardTimeout));
-    if (reply) {
-      log_.note(reply->second);
-      co_return reply->first;
-    }
-    slow_.add(packer);
+  int forwards = 0;
+  // A gate fails when the log does, and that is no reason for every node to pack for itself.
+  while (forwards < kGatesTried && !funnel_.choose(bytes).empty() &&
+         co_await attempt(wait_until_writable(batch, deadline)) && env_.now() < deadline) {
+    const Address gate = funnel_.choose(bytes);
+    if (gate.empty()) break;
+    ++forwards;
+    if (auto epoch = co_await attempt(funnel_.forward(gate, id, batch, deadline))) co_return *epoch;
+    log_in_doubt_ = true;
   }
   // Even a refusal does not rule out a commit, as the message may arrive again.
-  co_return co_await write_here(id, std::move(batch), deadline, forward);
+  co_return co_await write_here(id, std::move(batch), deadline, forwards > 0);
 }
 
 Task<Epoch> Intake::write_here(BatchId id, TableBatch batch, Time deadline,

@@ -17,8 +17,18 @@ namespace chunkwise {
 
 class Intake {
  public:
-  Intake(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, SlowNodes& slow,
-         Offers& offers, const ClusterSettings& cluster_settings, const IngestSettings& settings);
+  struct Neighbours {
+    ClusterView& view;
+    LogClient& log;
+    ClusterClient& client;
+    Gate& gate;
+    Vigil& vigil;
+    SlowNodes& slow;
+    Offers& offers;
+  };
+
+  Intake(Env& env, Neighbours node, const ClusterSettings& cluster_settings,
+         const IngestSettings& settings);
 
   Task<Epoch> write(BatchId id, TableBatch batch, Time deadline);
 
@@ -48,7 +58,6 @@ class Intake {
   Env& env_;
   ClusterView& view_;
   LogClient& log_;
-  ClusterClient& client_;
   SlowNodes& slow_;
   Offers& offers_;
   const ClusterSettings& cluster_settings_;
@@ -63,10 +72,9 @@ class Intake {
   bool log_in_doubt_ = false;  // The last commit failed.
 
   Funnel funnel_;
-  CommitPool pool_{env_, view_, log_, client_, slow_};
+  CommitPool pool_;
   Throttle throttle_{env_, view_};
 
-  Service service_;
   TaskGroup tasks_;
 };
 

@@ -42,7 +42,7 @@ Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, Offers& offers,
 }
 
 Task<Pull::Reply> Relay::on_pull(Pull pull) {
-  if (!position_) restart();
+  if (!position_) take_over();
   furthest_puller_ = std::max(furthest_puller_, pull.after);
   ++open_pulls_;
   const absl::Cleanup close = [this] {
@@ -119,7 +119,7 @@ Task<> Relay::follow_forever() {
     // When the log is slow its nodes wait, since asking it themselves would only make it slower.
     Result<Feed> feed = co_await attempt([&]() -> Task<Feed> {
       if (spared) co_return std::move(*spared);
-      co_return co_await fetcher_.read_feed(position_, kLastEpoch, kFeedWait);
+      co_return co_await fetcher_.read_feed_as_relay(position_, kFeedWait);
     });
     busy = feed && feed->horizon.epoch > position_;
     if (feed) {
@@ -179,6 +179,14 @@ size_t Relay::take_offers(Delivery& delivery, const CellKeys::Held& cell) {
     }
   }
   return sources.size();
+}
+
+// The nodes of a large cell are a few epochs apart, and each that it missed would fetch for itself.
+void Relay::take_over() {
+  restart();
+  if (view_.cell_size() <= kSmallCell) return;
+  const Epoch earlier{position_.value - std::min(position_.value - 1, kFarBehind / 2)};
+  position_ = std::min(position_, std::max(earlier, view_.trim()));
 }
 
 void Relay::restart() {

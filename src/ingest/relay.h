@@ -58,6 +58,7 @@ class Relay {
   Task<> fetch_round(Feed feed, bool from_leader);
   // Gives the number of nodes from which the rest must be fetched.
   size_t take_offers(Delivery& delivery, const CellKeys::Held& cell);
+  void take_over();
   void restart();
 
   Env& env_;

@@ -72,16 +72,19 @@ struct StoreNode::Parts {
   LogMember member;
   ClusterView view{env};
   MemberLink members{env, log};
-  ClusterClient client{env, log, view, settings.cluster};
+  Vigil vigil{env};
+  Gate gate{env, view, log, member, members, vigil, settings.cluster};
+  ClusterClient client{env, log, view};
   Snapshots snapshots{env, log, client, view, settings.cluster};
-  Membership membership{env, log, members, client, view, settings.cluster};
+  Membership membership{env, {log, member, members, gate, vigil, client, view}, settings.cluster};
   Overseer overseer{env, member, state, view, client, settings.cluster};
   Beacon beacon;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
   SlowNodes slow{env, view};
-  Fetcher fetcher{env, view, members, slow, settings.ingest};
+  Fetcher fetcher{env, view, members, gate, slow, settings.ingest};
   Offers offers{env, view, settings.ingest};
-  Intake intake{env, view, log, client, slow, offers, settings.cluster, settings.ingest};
+  Intake intake{
+      env, {view, log, client, gate, vigil, slow, offers}, settings.cluster, settings.ingest};
   BulkLoader loader{env, view, client, intake, slow, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
@@ -194,6 +197,10 @@ LogMember& StoreNode::member() {
 
 const ReplicaStore& StoreNode::replicas() const {
   return *parts_->store;
+}
+
+bool StoreNode::is_gate() const {
+  return parts_->view.self() && parts_->gate.is_crowded() && parts_->gate.choose().empty();
 }
 
 const Layout& StoreNode::leader_layout() const {

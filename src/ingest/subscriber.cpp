@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kReaderPatience = 50ms;
 constexpr Duration kPingTimeout = 150ms;
+constexpr Duration kNewRelayFor = 1s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr int kRelayFailuresTolerated = 5;
 
@@ -104,6 +105,10 @@ Task<Subscriber::Arrival> Subscriber::from_relay(const Position& position) {
       // The chunks may have moved or gone since the relay heard of them.
       co_return co_await from_sources(position, 0s);
     }
+    if (reply.error().code() == ErrorCode::kUnreachable && leaves_silent_relay()) {
+      node_.pulse.leave_monitor();
+      co_return Arrival{};
+    }
     if (reply.error().code() == ErrorCode::kStale || reply.error().code() == ErrorCode::kTimeout ||
         ++relay_failures_ > kRelayFailuresTolerated) {
       co_return co_await from_sources(position, 1s);
@@ -122,6 +127,18 @@ Task<Subscriber::Arrival> Subscriber::hedge(const Position& position) {
   while (true) {
     co_await env_.sleep(kReaderPatience);
     const Address relay = node_.pulse.monitor();
+    if (leaves_silent_relay()) {
+      // A new relay is busy making its connections.
+      const bool is_new = env_.now() - node_.pulse.monitor_since() < kNewRelayFor;
+      const Duration timeout = (is_new ? 6 : 2) * kPingTimeout;
+      if (!co_await attempt(env_.rpc().call(relay, PingRelay{}, timeout))) {
+        CW_PROBE("ingest.relay_left");
+        node_.pulse.leave_monitor();
+        co_return Arrival{};
+      }
+      co_await env_.sleep(kReaderPatience);
+      continue;
+    }
     if (relay_failures_ == 0 &&
         co_await attempt(env_.rpc().call(relay, PingRelay{}, kPingTimeout))) {
       co_await env_.sleep(kPingTimeout);
@@ -133,6 +150,12 @@ Task<Subscriber::Arrival> Subscriber::hedge(const Position& position) {
       co_return arrival.take();
     }
   }
+}
+
+// If all nodes of a large cell went to the sources, they would cost more than a new relay does.
+bool Subscriber::leaves_silent_relay() const {
+  return node_.view.self() && node_.view.cell_size() > kSmallCell &&
+         node_.pulse.monitor() != env_.address();
 }
 
 Task<Subscriber::Arrival> Subscriber::until_relay_changes() {

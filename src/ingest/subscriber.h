@@ -1,7 +1,8 @@
 // Keeps this node's view and replicas following the log, and serves reads from them.
 //
 // The stream pulls from the cell's relay, one delivery at a time, so a slow node slows nobody else.
-// It goes to the sources itself when the relay cannot help, or is silent while a reader waits.
+// It goes to the sources itself when the relay cannot help, or in a small cell is silent while a
+// reader waits.
 // Replicas that are behind the view (new, restarted, or short of a load's part) catch up from the
 // sources on the side, and then join the stream. For the node's thread only.
 #pragma once
@@ -49,6 +50,7 @@ class Subscriber {
   Task<Arrival> from_relay(const Position& position);
   Task<Arrival> from_sources(const Position& position, Duration wait);
   Task<Arrival> hedge(const Position& position);
+  bool leaves_silent_relay() const;
   Task<Arrival> until_relay_changes();
 
   Task<> catch_up_forever();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "log/detour.h"
 #include "log/entry.h"
 #include "log/leader_finder.h"
 
@@ -11,6 +12,18 @@ namespace chunkwise {
 using raft::Answer;
 
 namespace {
+
+// So the leader's queue stays short however much is asked: the rest waits on the nodes that ask.
+constexpr size_t kCallsInCrowd = 4;
+constexpr int kLongestHold = 16;  // Election timeouts.
+
+// These do not wait behind commands.
+bool is_bare_read(const raft::Read& read) {
+  return !read.question;
+}
+bool is_bare_read(const raft::Propose& /*propose*/) {
+  return false;
+}
 
 Error lost_history(const Answer& answer) {
   return {ErrorCode::kInternal,
@@ -32,6 +45,7 @@ class LogClient::Impl {
   }
 
   raft::LeaderFinder& finder() { return finder_; }
+  void take_detour(raft::Detour& detour) { detour_ = &detour; }
   Stamp seen() const { return seen_; }
   bool shares_leader(Stamp stamp) const { return raft::tag_of(stamp) == raft::tag_of(seen_); }
 
@@ -92,6 +106,28 @@ class LogClient::Impl {
     if (answer->missing) throw lost_history(*answer);
   }
 
+  Task<raft::PassedAnswer> pass_on(raft::Call call, bool may_detour, Time deadline) {
+    const auto* read = std::get_if<raft::Read>(&call.request);
+    if (read != nullptr && !read->question && (may_detour || !has_next_hop())) {
+      auto shared = co_await attempt(read_index(deadline));
+      if (!shared) throw failure_to_pass();
+      const Stamp stamp = *shared;
+      // Otherwise only the leader can say whether the log still has what the caller has seen.
+      if (read->seen.epoch <= stamp.epoch && shares_leader(read->seen)) {
+        CW_PROBE("log.read_shared");
+        co_return passed({{stamp}, finder_.members()});
+      }
+    }
+    auto answer = co_await until(deadline, std::visit(
+                                               [&](auto& request) {
+                                                 return may_detour ? ask(std::move(request))
+                                                                   : ask_leader(std::move(request));
+                                               },
+                                               call.request));
+    if (!answer) throw failure_to_pass();
+    co_return passed(std::move(*answer));
+  }
+
   Task<std::vector<LogStatus>> survey() {
     // The first round may only find out who the members are.
     for (const auto& reply : co_await ask_contacts()) {
@@ -142,9 +178,48 @@ class LogClient::Impl {
     return std::move(answer.reply);
   }
 
-  // Tries leader after leader, until one answers.
+  bool is_crowded() const { return detour_ != nullptr && detour_->is_crowded(); }
+  bool has_next_hop() const { return detour_ != nullptr && !detour_->next_hop().empty(); }
+
+  Error failure_to_pass() const {
+    const bool is_slow = env_.now() - last_answer_ < settings_.election_timeout;
+    return {is_slow ? ErrorCode::kOverloaded : ErrorCode::kUnavailable, "{}", finder_.trouble()};
+  }
+
+  raft::PassedAnswer passed(Answer answer) const {
+    return {std::move(answer), finder_.leader(), finder_.term()};
+  }
+
   template <class Request>
   Task<Answer> ask(Request request, bool* sent = nullptr) {
+    // A command that is given up and sent again costs the leader twice.
+    int hold = is_bare_read(request) ? 2 : kLongestHold / 2;
+    for (; has_next_hop(); hold = std::min(2 * hold, kLongestHold)) {
+      if (sent != nullptr) *sent = true;
+      const Time asked = env_.now();
+      auto reply = co_await attempt(
+          detour_->send(detour_->next_hop(), {request}, hold * settings_.election_timeout));
+      if (reply) {
+        finder_.learn({{.leader = reply->leader, .term = reply->term}});
+        co_return std::move(reply->answer);
+      }
+      answered_.reset();
+      if (reply.error().code() == ErrorCode::kUnavailable) {
+        finder_.learn({{.waiting = reply.error().what()}});
+      }
+      // A failure may come at once, and the next hop be the same.
+      co_await env_.sleep_until(asked + settings_.heartbeat());
+    }
+    co_return co_await ask_leader(std::move(request), sent);
+  }
+
+  // Tries leader after leader, until one answers.
+  template <class Request>
+  Task<Answer> ask_leader(Request request, bool* sent = nullptr) {
+    Semaphore::Permit slot;
+    if (is_crowded() && !is_bare_read(request)) {
+      slot = co_await slots_.acquire();
+    }
     while (true) {
       co_await finder_.wait_for_leader();
       if (sent != nullptr) *sent = true;
@@ -157,18 +232,22 @@ class LogClient::Impl {
         co_return std::nullopt;
       });
       std::optional<Answer> answer = (co_await race.next()).result.take();
-      if (answer) co_return std::move(*answer);
+      if (answer) {
+        last_answer_ = env_.now();
+        co_return std::move(*answer);
+      }
       finder_.forget(term);
     }
   }
 
-  // None if it fails. A message may be lost, so the call is repeated, ever more slowly.
+  // None if it fails. A message may be lost, so the call is repeated, ever more slowly. In a
+  // crowd the leader is more likely busy, and repeats would keep it so.
   template <class Request>
   Task<std::optional<Answer>> call_leader(Address leader, const Request& request) {
     constexpr int kRepeats = 5;
     const Duration longest = settings_.election_timeout * (1 << kRepeats);
     Completions<Answer> calls;
-    for (int repeat = 0; repeat < kRepeats; ++repeat) {
+    for (int repeat = is_crowded() ? 2 : 0; repeat < kRepeats; ++repeat) {
       calls.add(env_.rpc().call(leader, request, longest));
       auto done = co_await calls.next_within(settings_.election_timeout * (1 << repeat));
       if (!done) continue;
@@ -194,8 +273,11 @@ class LogClient::Impl {
   Env& env_;
   LogSettings settings_;
   raft::LeaderFinder finder_;
+  raft::Detour* detour_ = nullptr;
+  Semaphore slots_{kCallsInCrowd};
   Stamp seen_;
   std::optional<Time> answered_;
+  Time last_answer_;  // From the leader itself, to any call.
 
   Signal read_wanted_;
   Time read_deadline_;
@@ -228,6 +310,15 @@ Task<Stamp> LogClient::read_index(Time deadline) {
 }
 Task<> LogClient::verify(Stamp seen, Time deadline) {
   return impl_->verify(seen, deadline);
+}
+void LogClient::take_detour(raft::Detour& detour) {
+  impl_->take_detour(detour);
+}
+Task<raft::PassedAnswer> LogClient::pass_on(raft::Call call, bool may_detour, Time deadline) {
+  return impl_->pass_on(std::move(call), may_detour, deadline);
+}
+std::vector<Address> LogClient::contacts() const {
+  return impl_->finder().contacts();
 }
 Stamp LogClient::seen() const {
   return impl_->seen();

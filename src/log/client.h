@@ -13,6 +13,12 @@
 
 namespace chunkwise {
 
+namespace raft {
+struct Call;
+struct PassedAnswer;
+class Detour;
+}  // namespace raft
+
 // The state machine's reply, and the epoch at which it gave it.
 struct LogReply {
   Stamp stamp;
@@ -45,6 +51,13 @@ class LogClient {
   // in the same way, and halt the node if it fails.
   Task<> verify(Stamp seen, Time deadline);
 
+  // From now on the calls above go where `detour` says. It must live for as long as any is made.
+  void take_detour(raft::Detour& detour);
+  // Makes another client's call. Only with `may_detour` can it pass through a further node. At the
+  // deadline, whatever has become of the call, it throws kOverloaded if the log is answering
+  // others, and otherwise kUnavailable.
+  Task<raft::PassedAnswer> pass_on(raft::Call call, bool may_detour, Time deadline);
+
   // The newest stamp that this client has seen, and a way to tell it of one that another node has.
   Stamp seen() const;
   void note(Stamp stamp);
@@ -59,6 +72,8 @@ class LogClient {
   // members are the seeds until one has answered.
   const Address& leader() const;
   const std::vector<Address>& members() const;
+  // The members, and every other node that may know of one.
+  std::vector<Address> contacts() const;
   // Why the log does not answer, as far as it has heard.
   std::string trouble() const;
   // Tells it of members that the node has learnt of elsewhere.

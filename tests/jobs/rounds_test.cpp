@@ -238,16 +238,27 @@ void keep_busy(JobCluster& cluster, size_t clients) {
   cluster.simulator.run_for(1s);
 }
 
+// The median, as one job's wait depends on where in the queues' cycle it arrives.
+Duration usual_wait(JobCluster& cluster, const std::vector<RoundRequest>& rounds) {
+  std::array<Duration, 7> waits{};
+  for (Duration& wait : waits) {
+    cluster.simulator.run_for(cluster.simulator.random().between(0ms, 100ms));
+    wait = cluster.wait(cluster.start(0, rounds)).time;
+  }
+  std::ranges::sort(waits);
+  return waits[waits.size() / 2];
+}
+
 TEST(Scheduling, BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce) {
   JobCluster cluster({.nodes = 3, .ranges = 30});
   cluster.set_time_per_record(3us);
   scan_twice(cluster);
   const KeySet one(KeyInterval::with_prefix(cluster.key(7)));
   keep_busy(cluster, 60);
-  const Duration scan = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
+  const Duration scan = usual_wait(cluster, {JobCluster::round()});
   EXPECT_GT(scan, 200ms);
-  EXPECT_LT(cluster.wait(cluster.start(0, std::vector(3, JobCluster::round(one)))).time, scan / 3);
-  EXPECT_LT(cluster.wait(cluster.start(0, std::vector(3, JobCluster::round()))).time, 1.5 * scan);
+  EXPECT_LT(usual_wait(cluster, std::vector(3, JobCluster::round(one))), scan / 3);
+  EXPECT_LT(usual_wait(cluster, std::vector(3, JobCluster::round())), 1.5 * scan);
 }
 
 TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
@@ -255,14 +266,14 @@ TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
   cluster.set_time_per_record(3us);
   scan_twice(cluster);
   keep_busy(cluster, 60);
-  const Duration scan = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
-  EXPECT_LT(cluster.wait(cluster.start(0, std::vector(16, JobCluster::round()))).time, 3 * scan);
+  const Duration scan = usual_wait(cluster, {JobCluster::round()});
+  EXPECT_LT(usual_wait(cluster, std::vector(16, JobCluster::round())), 3 * scan);
 
   for (size_t i = 0; i < 30; ++i) {
-    cluster.start(i % 3, std::vector(100, JobCluster::round()));
+    cluster.start(i % 3, std::vector(1000, JobCluster::round()));
   }
   cluster.simulator.run_for(10 * scan);
-  EXPECT_LT(cluster.wait(cluster.start(0, {JobCluster::round()})).time, 1.75 * scan);
+  EXPECT_LT(usual_wait(cluster, {JobCluster::round()}), 1.75 * scan);
 }
 
 TEST(Scheduling, ARoundWaitsForNoPiecePastAStop) {

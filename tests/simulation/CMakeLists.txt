@@ -16,4 +16,4 @@ target_link_libraries(simulate_scale PRIVATE simulated_world)
 
 chunkwise_test(simulation simulated_world)
 add_test(NAME simulate_scale COMMAND simulate_scale 80 load rest jobs writes kill-relay kill-leader grow
-                                     --ranges-per-node 4 --range-bytes 1000000)
+                                     --ranges-per-node 4 --range-bytes 2000000)

@@ -18,7 +18,7 @@ PLAN = """
 batch_records = 50
 clients = 4
 phases = [
-  { name = "open", seconds = 3, arrivals = 5, writes = 200, hot_writes = 100 },
+  { name = "open", seconds = 3, arrivals = 5, writes = 200, hot_writes = 300 },
   { name = "closed", seconds = 5, in_flight = 3, writes = 200, fault = "pause leader" },
 ]
 defaults = { calm = 2, down = 1 }
@@ -84,6 +84,7 @@ def test_a_plan_runs_and_its_answers_are_checked(start_cluster, tmp_path):
 
     report = finish(fleet("report", logs=logs, phases="closed"))
     assert "pause leader" in report and "open: leader" in report and "\n0 of " in report, report
+    assert "one account took 900 records" in report, report
     entries = logbook.read(logs)
     assert verify.verify(entries, each=2)
     for write in entries["write"]:

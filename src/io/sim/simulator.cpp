@@ -1,9 +1,9 @@
 #include "io/sim/simulator.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <set>
+#include <unordered_set>
 
 #include "base/checksum.h"
 #include "io/sim/process.h"
@@ -134,7 +134,7 @@ class Machine final : public SimNode {
   bool running_ = false;
   std::string halt_reason_;
   std::set<size_t> peers_;  // Hashes of their addresses.
-  absl::flat_hash_set<const sim::Process*> connected_;
+  std::unordered_set<const sim::Process*> connected_;
   Time busy_until_;
   NetworkLoad load_;
   std::vector<std::unique_ptr<sim::Process>> processes_;

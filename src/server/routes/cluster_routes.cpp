@@ -132,6 +132,7 @@ Task<HttpResponse> node_counters(ApiCall& call) {
                            {"leads_log", call.context.store.member().is_leader()},
                            {"is_relay", view.layout().cells().contains(view.cell()) &&
                                             view.monitor_of(view.cell()) == view.self()},
+                           {"is_gate", call.context.store.is_gate()},
                            {"peer_connections", env.peer_connections()},
                            {"messages_sent", rpc.messages_sent},
                            {"messages_received", rpc.messages_received},

@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kBatchRecords = 50;
 // Every job lists all that these wrote.
 constexpr double kCheckedBatches = 5;
-constexpr Duration kFirstPatience = 600ms;
+constexpr Duration kFirstPatience = 2s;
+constexpr Duration kLongestSilence = 850ms;
 constexpr Duration kLongestWait = 60s;
 
 Rows rows_of(const JobOutcome& outcome) {
@@ -49,14 +50,37 @@ Task<> Traffic::arrive(double rate, Time end, Task<> (Traffic::*request)()) {
   }
 }
 
+// Clients are not told of spared nodes.
+Machine& Traffic::pick_machine() {
+  while (true) {
+    Machine& machine = world_.machines[world_.random().below(world_.machines.size())];
+    if (!machine.node.running()) return machine;
+    const ClusterView& view = machine.server().store.view();
+    if (!view.self() || !view.is_spared(*view.layout().node(view.self()))) return machine;
+  }
+}
+
+Task<> Traffic::until_silent(const Machine& machine) {
+  do {
+    co_await world_.env().sleep(kLongestSilence);
+  } while (machine.node.running() && !machine.paused);
+}
+
 template <class Request>
 auto Traffic::insist(Request request, std::vector<Duration>& waits)
     -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value> {
   const Time began = world_.env().now();
   for (Duration patience = kFirstPatience;;) {
     const Time sent = world_.env().now();
-    Machine& machine = world_.machines[world_.random().below(world_.machines.size())];
-    auto answer = co_await attempt(world_.call(machine, patience, request));
+    Machine& machine = pick_machine();
+    using T = typename std::invoke_result_t<Request, Server&, Time>::Value;
+    Completions<T> race;
+    race.add(world_.call(machine, patience, request));
+    race.add([&]() -> Task<T> {
+      co_await until_silent(machine);
+      throw Error(ErrorCode::kTimeout, "{} is silent", machine.node.address());
+    });
+    Result<T> answer = (co_await race.next()).result;
     const Duration wait = world_.env().now() - began;
     if (answer) {
       waits.push_back(wait);

@@ -27,6 +27,8 @@ class Traffic {
 
  private:
   Task<> arrive(double rate, Time end, Task<> (Traffic::*request)());
+  Machine& pick_machine();
+  Task<> until_silent(const Machine& machine);
   Task<> write();
   Task<> write_ballast();
   Task<> run_job();

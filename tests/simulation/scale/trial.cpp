@@ -26,6 +26,7 @@ double print_waits(std::string_view what, std::vector<Duration> waits) {
   };
   fmt::print("  {} {} waited: p50 {:.0f}, p99 {:.0f}, longest {:.0f} ms\n", waits.size(), what,
              ms(50), ms(99), ms(100));
+  std::fflush(stdout);
   return to_seconds(waits.back());
 }
 
@@ -121,12 +122,16 @@ void Trial::pause_relay() {
 }
 
 void Trial::pause_gate() {
-  measure_fault("a gate is paused", {some_cell().front()}, true, 5s, 3s);
+  std::vector<Address> gates = some_cell();
+  std::erase_if(gates, [&](const Address& address) {
+    return !world_.simulator.node(address).program<Server>().store.is_gate();
+  });
+  measure_fault("a gate is paused", gates, true, 5s, 3s);
 }
 
 void Trial::lose_data_node() {
   const std::vector<Address> cell = some_cell();
-  measure_fault("a node is lost", {cell[cell.size() / 3]}, false, 25s, 3s);
+  measure_fault("a node is lost", {cell[cell.size() / 2]}, false, 25s, 3s);
 }
 
 void Trial::kill_domain() {

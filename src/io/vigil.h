@@ -1,0 +1,38 @@
+// Calls that may rightly take long, because the peer waits for somebody else. A timeout would have
+// every caller give up at once, so a slow peer is pinged instead, and only silence ends the call.
+// For the node's thread only.
+#pragma once
+
+#include <map>
+
+#include "io/env.h"
+
+namespace chunkwise {
+
+class Vigil {
+ public:
+  // One for each node, since it also answers the pings.
+  explicit Vigil(Env& env);
+
+  // As Rpc::call, but it also throws kTimeout within 0.65 s of the peer's falling
+  // silent.
+  template <class Request>
+  Task<typename Request::Reply> call(Address to, Request request, Duration timeout) {
+    using Reply = typename Request::Reply;
+    Completions<Reply> race;
+    race.add(env_.rpc().call(to, request, timeout));
+    race.add([&]() -> Task<Reply> { throw co_await until_silent(to); });
+    co_return (co_await race.next()).result.take();
+  }
+
+ private:
+  Task<Error> until_silent(Address peer);
+  Future<> ping(const Address& peer);
+
+  Env& env_;
+  std::map<Address, Future<>> pings_;  // Calls to one peer share them.
+  Service service_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise
