@@ -15,9 +15,9 @@ from pathlib import Path
 import chunkwise
 from peers.remote import DEFAULT_ENVIRONMENT, MixResult, Peer, install
 from rig import cold, report, scorecard, small_table
-from rig.alone import cluster_cpu_seconds
 from rig.dataset import Dataset
 from rig.ingest import Ingest, WriteLog
+from rig.processes import cluster_cpu_seconds
 from rig.reference import wrong_answers
 from rig.scorecard import US, Rounds
 from rig.target import Target

@@ -17,10 +17,11 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
-from large_state import JOBS, PASS_FIELDS, cluster, family_of, nodes_of
+from large_state import JOBS, PASS_FIELDS, cluster
 
 from rig import narrow
 from rig.dataset import Dataset
+from rig.processes import family_of, nodes_of
 from rig.reference import identical
 
 RECORDS_PER_NODE = 250_000
@@ -39,7 +40,9 @@ def read_node(folder: Path, node: Any) -> Counter[str]:
         connection.request("GET", "/v1/node", headers=headers)
         own = json.load(connection.getresponse())
     counts: Any = Counter()
-    counts["event loop, ms"] = int(Path(f"/proc/{node['pid']}/schedstat").read_text().split()[0]) / 1e6
+    counts["event loop, ms"] = (
+        int(Path(f"/proc/{node['pid']}/schedstat").read_text().split()[0]) / 1e6
+    )
     for pid in family_of(node["pid"]):
         with suppress(OSError):
             counts["all processes, ms"] += cpu_milliseconds_of(pid)

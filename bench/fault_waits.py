@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import itertools
-import json
 import os
 import random
 import signal
@@ -21,6 +20,7 @@ from chunkwise.command import run_program
 from chunkwise.transport import Transport
 from rig.dataset import Dataset
 from rig.ingest import Ingest
+from rig.processes import nodes_of
 from rig.reference import wrong_answers
 from rig.traffic import Run, draw_params, run_job
 
@@ -85,7 +85,7 @@ class Nodes:
                 os.kill(process, signal.SIGCONT)
 
     def _processes(self) -> dict[str, int]:
-        nodes = json.loads((self._folder / "cluster.json").read_text())["nodes"]
+        nodes = nodes_of(self._folder)
         return {node["address"]: node["pid"] for node in nodes}
 
     def _relays(self) -> list[str]:

@@ -4,8 +4,6 @@
 """
 
 import argparse
-import json
-import os
 import statistics
 import subprocess
 import sys
@@ -23,6 +21,7 @@ import chunkwise  # noqa: E402
 from chunkwise.command import find_program  # noqa: E402
 from rig import narrow  # noqa: E402
 from rig.dataset import Dataset  # noqa: E402
+from rig.processes import cluster_cpu_seconds, family_of, kibibytes_of, nodes_of  # noqa: E402
 from rig.reference import identical  # noqa: E402
 from workload import jobs, large_jobs  # noqa: E402
 
@@ -34,35 +33,10 @@ JOBS: list[Any] = [
 ]
 
 
-def nodes_of(folder: Path) -> Any:
-    return json.loads((folder / "cluster.json").read_text())["nodes"]
-
-
 def start(folder: Path, options: argparse.Namespace) -> None:
     """Starts every node that is not running."""
     up = ["up", f"--nodes={options.nodes}", *(f"--set={each}" for each in options.set)]
     subprocess.run([find_program(), *up, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
-
-
-def family_of(pid: int) -> Iterator[int]:
-    yield pid
-    with suppress(OSError):
-        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
-            yield from family_of(int(child))
-
-
-def kibibytes_of(pid: int, field: str) -> int:
-    return int(Path(f"/proc/{pid}/status").read_text().split(field + ":")[1].split()[0])
-
-
-def cpu_seconds_of(folder: Path) -> float:
-    """Of the nodes and their processes, ended ones included."""
-    ticks = 0
-    for node in nodes_of(folder):
-        for pid in family_of(node["pid"]):
-            with suppress(OSError):
-                ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().split()[13:17]))
-    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 class Peaks(threading.Thread):
@@ -108,7 +82,7 @@ def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Na
     seconds: list[float] = []
     peaks = Peaks(folder)
     peaks.start()
-    cpu_before = cpu_seconds_of(folder)
+    cpu_before = cluster_cpu_seconds(folder)
     try:
         for _ in range(options.runs):
             started = time.perf_counter()
@@ -121,7 +95,7 @@ def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Na
         return
     finally:
         peaks.done.set()
-    cpu = (cpu_seconds_of(folder) - cpu_before) / options.runs
+    cpu = (cluster_cpu_seconds(folder) - cpu_before) / options.runs
     if options.check and not identical(value, function(narrow.Records(dataset), **parameters)):
         raise SystemExit(f"{function.__name__} gave a wrong answer")
     passes = (run.receipt or {})["passes"]

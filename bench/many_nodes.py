@@ -6,7 +6,6 @@
 import argparse
 import http.client
 import json
-import os
 import random
 import statistics
 import sys
@@ -19,9 +18,12 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python"))
 
 import chunkwise  # noqa: E402
+from rig.processes import kibibytes_of, nodes_of, own_cpu_seconds  # noqa: E402
 
 RECORDS_PER_NODE = 200
 BATCH_RECORDS = 1000
@@ -39,7 +41,7 @@ class Meter:
     """Reads every node's own counters, and the kernel's about it."""
 
     def __init__(self, folder: Path):
-        self._nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+        self._nodes = nodes_of(folder)
         self._headers = {"Authorization": "Bearer " + (folder / "token").read_text().strip()}
 
     def read(self) -> list[Counters]:
@@ -50,16 +52,13 @@ class Meter:
         with closing(http.client.HTTPConnection(node["address"], timeout=60)) as connection:
             connection.request("GET", "/v1/node", headers=self._headers)
             own = json.load(connection.getresponse())
-        process = Path(f"/proc/{node['pid']}")
-        status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
-        user, system = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
         return {
             "messages": own["messages_sent"],
             "kilobytes": own["bytes_sent"] / 1e3,
-            "cpu ms": (int(user) + int(system)) * 1000 / os.sysconf("SC_CLK_TCK"),
+            "cpu ms": 1000 * own_cpu_seconds(node["pid"]),
             "connections": own["peer_connections"],
-            "threads": int(status["Threads"]),
-            "private MiB": int(status["RssAnon"].split()[0]) / 1024,
+            "threads": psutil.Process(node["pid"]).num_threads(),
+            "private MiB": kibibytes_of(node["pid"], "RssAnon") / 1024,
         }
 
     @contextmanager

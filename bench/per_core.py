@@ -14,9 +14,9 @@ from pathlib import Path
 from typing import Any
 
 import chunkwise
-from rig.alone import cluster_cpu_seconds
 from rig.dataset import Dataset
 from rig.ingest import WriteLog
+from rig.processes import cluster_cpu_seconds
 from rig.reference import Snapshot
 from rig.report import print_table
 from workload import data, more_jobs, uncompiled_jobs

@@ -18,11 +18,12 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from large_state import JOBS, Peaks, cluster, kibibytes_of, nodes_of, start
+from large_state import JOBS, Peaks, cluster, start
 
 import chunkwise
 from rig import narrow
 from rig.dataset import Dataset
+from rig.processes import kibibytes_of, nodes_of
 from rig.reference import identical
 
 THINNING = 50  # About four records for each account.

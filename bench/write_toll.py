@@ -4,16 +4,17 @@ Needs a core for each node, and one or two for the clients.
 """
 
 import argparse
-import json
 import os
 import time
 from collections import Counter
 from pathlib import Path
 
+import psutil
+
 import chunkwise
-from rig.alone import cluster_processes
 from rig.dataset import Dataset
 from rig.ingest import Ingest
+from rig.processes import cluster_processes, cpu_seconds_with_ended_children, family_of, nodes_of
 from rig.target import Target
 from rig.traffic import JOBS, Mix
 
@@ -25,26 +26,20 @@ MIX = [job for job in JOBS if job != "account_rank"]
 def pin(folder: Path) -> None:
     """Processes that the nodes start later inherit it."""
     cores = sorted(os.sched_getaffinity(0))
-    nodes = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
-    cores_of = {node: {core} for node, core in zip(nodes, cores)}
-    for process in cluster_processes(folder):  # Parents come first.
-        parent = int(Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[1])
-        for thread in Path(f"/proc/{process}/task").iterdir():
-            os.sched_setaffinity(
-                int(thread.name),
-                cores_of.get(process) or cores_of.setdefault(process, cores_of[parent]),
-            )
+    nodes = nodes_of(folder)
+    for node, core in zip(nodes, cores):
+        for pid in family_of(node["pid"]):
+            for thread in psutil.Process(pid).threads():
+                os.sched_setaffinity(thread.id, {core})
     os.sched_setaffinity(0, cores[len(nodes) :])
 
 
 def milliseconds_by_program(folder: Path) -> Counter[str]:
     spent: Counter[str] = Counter()
-    for process, ticks in cluster_processes(folder).items():
-        name = Path(f"/proc/{process}/comm").read_text().strip()
-        spent["workers" if name == "cw-worker" else "others"] += ticks
-    return Counter(
-        {name: ticks * 1000 // os.sysconf("SC_CLK_TCK") for name, ticks in spent.items()}
-    )
+    for process in cluster_processes(folder):
+        milliseconds = round(1000 * cpu_seconds_with_ended_children(process))
+        spent["workers" if process.name() == "cw-worker" else "others"] += milliseconds
+    return spent
 
 
 def measure(name: str, mix: Mix, nodes: int) -> None:

@@ -3,36 +3,32 @@
 import argparse
 import contextlib
 import itertools
-import json
 import os
 import signal
 import time
-from pathlib import Path
 
 import chunkwise
 from chunkwise.records import unpack
 from rig import report
 from rig.dataset import Dataset
 from rig.ingest import Ingest
+from rig.processes import nodes_of, own_cpu_seconds
 
 FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 FRAMES = 50
 FRAME_RECORDS = 10_000
 
 
-def cpu_seconds(pid: int) -> float:
-    user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
-
-
 def write(
     table: chunkwise.Table, dataset: Dataset, pids: list[int], options: argparse.Namespace
 ) -> None:
-    before = [cpu_seconds(pid) for pid in pids]
+    before = [own_cpu_seconds(pid) for pid in pids]
     started = time.monotonic()
     with Ingest(table, dataset, options.rate) as ingest:
         time.sleep(options.seconds / 2)
-        cores = [(cpu_seconds(pid) - old) / (options.seconds / 2) for pid, old in zip(pids, before)]
+        cores = [
+            (own_cpu_seconds(pid) - old) / (options.seconds / 2) for pid, old in zip(pids, before)
+        ]
         if options.fault:
             os.kill(pids[options.victim], FAULTS[options.fault])
         time.sleep(options.seconds / 2)
@@ -87,7 +83,7 @@ def main() -> None:
         print(f"loaded {dataset.records / (time.monotonic() - started):,.0f} records a second")
         if options.frames:
             return write_frames(table, dataset)
-        nodes = json.loads((db.folder / "cluster.json").read_text())["nodes"]
+        nodes = nodes_of(db.folder)
         write(table, dataset, [node["pid"] for node in nodes], options)
 
 

@@ -28,7 +28,7 @@ such as `heap`, `term` and `gate` that say nothing alone. They now have a subfol
 
 The guess had been that 110,000 lines hide thousands of dead ones. Under 100 were dead. The largest was
 `View::extend`, an earlier way to complete a lagging replica, which only a test still called. The check for UTF-8 was written
-by hand, and is now simdjson's.
+by hand, and is now simdjson's. Six benchmarks each read `/proc` in their own way; they now share `bench/rig/processes.py`, on psutil.
 
 All 65 settings stay. Many exist so that the simulator can make caches and timers tiny, and `cut_ranges` is needed for a figure.
 

@@ -2,12 +2,9 @@
 
 import dataclasses
 import itertools
-import json
-import os
 import random
 import statistics
 import time
-from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -16,6 +13,7 @@ from workload import data
 
 from .dataset import Dataset
 from .ingest import WriteLog
+from .processes import cluster_cpu_seconds
 from .reference import Snapshot
 from .traffic import JOBS, Run, draw_params, run_job
 
@@ -32,27 +30,6 @@ class Timing:
     cluster_ns: float  # Processor time of all the cluster's processes, for each record.
     background_ns: float  # The part of that which it would have spent with no job running.
     cpython_ns: float
-
-
-def cluster_processes(folder: Path) -> dict[int, int]:
-    """The nodes and their descendants, each with its clock ticks and those that it waited for."""
-    children = defaultdict(list)
-    ticks = {}
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        try:
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        except OSError:
-            continue  # It has ended.
-        children[int(fields[1])].append(pid)
-        ticks[pid] = sum(map(int, fields[11:15]))
-    family = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
-    for process in family:
-        family += children[process]
-    return {process: ticks.get(process, 0) for process in family}
-
-
-def cluster_cpu_seconds(folder: Path) -> float:
-    return sum(cluster_processes(folder).values()) / os.sysconf("SC_CLK_TCK")
 
 
 def time_cpython(seed: int, records: int, jobs: Sequence[str]) -> dict[str, float]:

@@ -2,11 +2,14 @@
 
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+
+import psutil
 
 from chunkwise.command import run_program
 
-from .alone import cluster_processes
+from .processes import cluster_processes
 from .report import print_table
 from .scorecard import spread
 from .traffic import Run
@@ -27,11 +30,8 @@ def _bytes_read(folder: Path) -> int:
     """From the disk, by the processes that are running."""
     total = 0
     for process in cluster_processes(folder):
-        try:
-            lines = Path(f"/proc/{process}/io").read_text().splitlines()
-        except OSError:
-            continue  # It has ended.
-        total += int(dict(line.split(": ") for line in lines)["read_bytes"])
+        with suppress(psutil.Error):
+            total += process.io_counters().read_bytes
     return total
 
 

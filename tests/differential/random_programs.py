@@ -4,8 +4,6 @@
     random_programs.py SEED                            prints one
 """
 
-import collections
-import multiprocessing
 import random
 import sys
 import textwrap
@@ -13,6 +11,7 @@ import warnings
 
 import harness
 import random_state
+import soak
 import tables
 from random_expressions import Expressions
 
@@ -166,9 +165,10 @@ def check_seed(seed):
 
 def outcome(seed):
     try:
-        return seed, check_seed(seed)
+        return check_seed(seed)
     except AssertionError:
-        return seed, "WRONG"
+        print("wrong answer for seed", seed, flush=True)
+        return "WRONG"
 
 
 def main(first, count=None, processes=1):
@@ -176,15 +176,7 @@ def main(first, count=None, processes=1):
         print(generate(first)[0])
         check_seed(first)
         return 0
-    tally = collections.Counter()
-    with multiprocessing.Pool(processes) as pool:
-        for seed, kind in pool.imap_unordered(outcome, range(first, first + count), 50):
-            tally[kind] += 1
-            if kind == "WRONG":
-                print("wrong answer for seed", seed, flush=True)
-    for kind, number in sorted(tally.items()):
-        print(f"{number:9} {number / count:6.1%}  {kind}")
-    return 1 if tally["WRONG"] else 0
+    return soak.tally_seeds(outcome, first, count, processes)
 
 
 if __name__ == "__main__":

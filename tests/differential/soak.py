@@ -60,9 +60,13 @@ def main(write, check, first, count=None, processes=4):
     if count is None:
         print(write(first))
         count = 1
+    return tally_seeds(functools.partial(outcome_of, write, check), first, count, processes)
+
+
+def tally_seeds(outcome, first, count, processes):
+    """Prints how often `outcome(seed)` gave each word. Returns an exit status."""
     with multiprocessing.Pool(processes) as pool:
-        work = functools.partial(outcome_of, write, check)
-        tally = collections.Counter(pool.imap_unordered(work, range(first, first + count), 10))
+        tally = collections.Counter(pool.imap_unordered(outcome, range(first, first + count), 10))
     for kind, number in sorted(tally.items()):
         print(f"{number:9} {number / count:6.1%}  {kind}")
     return 1 if tally["WRONG"] else 0

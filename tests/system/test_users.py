@@ -35,11 +35,6 @@ def user(shared_cluster, db):
     return add
 
 
-@pytest.fixture
-def numbers(table):
-    return table({"n": "int"}, "n", [{"n": 1}, {"n": 2}])
-
-
 def test_each_right_allows_its_own_and_no_more(db, user, numbers):
     name, theirs = user()
     db.users.grant(name, "read", numbers.name)
