@@ -27,6 +27,7 @@ from rig.reference import identical
 RECORDS_PER_NODE = 250_000
 THINNING = 5
 FLOOR = 200.0
+TIMEOUT = 30
 COLUMNS = ["account", "ts", "txn_id", "counterparty", "amount_usd"]
 
 
@@ -58,13 +59,13 @@ def read_node(folder: Path, node: Any) -> Counter[str]:
 def measure(folder: Path, table: Any, dataset: Dataset, options: argparse.Namespace) -> None:
     job, draw = next(each for each in JOBS if each[0].__name__ == options.job)
     parameters = {**draw(dataset.accounts), "floor": FLOOR}
-    table.run(job, **parameters)
+    table.submit(job, parameters, timeout=TIMEOUT).result()
     nodes = nodes_of(folder)
     before = [read_node(folder, node) for node in nodes]
     waits = []
     for _ in range(options.runs):
         started = time.monotonic()
-        run = table.submit(job, parameters)
+        run = table.submit(job, parameters, timeout=TIMEOUT)
         value = run.result()
         waits.append(time.monotonic() - started)
     used = [read_node(folder, node) - old for node, old in zip(nodes, before)]

@@ -6,6 +6,14 @@
 
 namespace chunkwise {
 
+uint64_t bytes_of(std::span<const RowRun> runs) {
+  uint64_t bytes = 0;
+  for (const RowRun& run : runs) {
+    bytes += run.bytes;
+  }
+  return bytes;
+}
+
 RunRows RunRows::of(const Schema& schema, RecordBatch rows) {
   constexpr size_t kBatchBytes = 1 << 20;
   RunRows run{schema};

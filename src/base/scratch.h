@@ -40,6 +40,8 @@ struct RowRun {
   CW_FIELDS(id, rows, bytes, first_position, ends)
 };
 
+uint64_t bytes_of(std::span<const RowRun> runs);
+
 // A run's rows on their way to a node, in batches that are small enough to handle at once.
 struct RunRows {
   Schema schema;

@@ -36,15 +36,16 @@ struct Step {
   Inventory inventory;
   ScratchId table;
   Schema schema;
-  uint64_t id = 0;  // Drawn by the sender.
+  uint64_t id = 0;  // Drawn by the sender, but zero for the sort.
 
   CW_FIELDS(inventory, table, schema, id)
 };
 
-// A node keeps the rows that it is sent in numbered inboxes. One is for its own keys, and one
-// for those of its whole cell.
+// A node keeps the rows that it is sent in numbered inboxes: one for its own keys, one for those of
+// its whole cell, and one for any keys from its neighbours.
 inline constexpr uint32_t kOwnInbox = 0;
 inline constexpr uint32_t kRelayInbox = 1;
+inline constexpr uint32_t kCollectorInbox = 2;
 
 // The rows that a step reads.
 struct Input {
@@ -55,18 +56,6 @@ struct Input {
   CW_FIELDS(runs, position, inbox)
 };
 
-struct TakeSample {
-  static constexpr std::string_view kMethod = "exchange.take_sample";
-  static constexpr std::string_view kMailMethod = "exchange.take_sample_in_cell";
-  using Reply = rows::Sample;
-
-  Step step;
-  Input input;
-  uint32_t most_keys = 0;
-
-  CW_FIELDS(step, input, most_keys)
-};
-
 struct Target {
   NodeId node;
   uint32_t inbox = kOwnInbox;
@@ -74,18 +63,27 @@ struct Target {
   CW_FIELDS(node, inbox)
 };
 
-// Uses up the input, and sends each row to the target for its keys.
+struct Dealt {
+  rows::Sample sample;
+  std::map<NodeId, uint64_t> rows;  // By the target that got them.
+
+  CW_FIELDS(sample, rows)
+};
+
+// Samples the input. If there are targets it then uses it up, and sends each row to the one for its
+// keys.
 struct Deal {
   static constexpr std::string_view kMethod = "exchange.deal";
   static constexpr std::string_view kMailMethod = "exchange.deal_in_cell";
-  using Reply = uint64_t;  // Bytes.
+  using Reply = Dealt;
 
   Step step;
   Input input;
   std::vector<Key> cuts;
   std::vector<Target> targets;  // One more.
+  uint32_t sampled_keys = 0;    // At most.
 
-  CW_FIELDS(step, input, cuts, targets)
+  CW_FIELDS(step, input, cuts, targets, sampled_keys)
 };
 
 struct Deliver {
@@ -99,18 +97,26 @@ struct Deliver {
   CW_FIELDS(step, inbox, rows)
 };
 
-// Uses up the input, and makes the node's parts of the table.
+// Makes the node's parts of the table, unless it has.
 struct Sort {
   static constexpr std::string_view kMethod = "exchange.sort";
   static constexpr std::string_view kMailMethod = "exchange.sort_in_cell";
   using Reply = uint64_t;  // Rows.
 
   Step step;
-  Input input;
-  std::vector<KeyInterval> keys;  // Rising.
+  Unsorted unsorted;
+  std::optional<ColumnIndex> position;
   uint64_t joined_bytes = 0;
 
-  CW_FIELDS(step, input, keys, joined_bytes)
+  // None if `node` is known to have its parts.
+  static std::optional<Sort> on(NodeId node, const Inventory& inventory, const Placement& table) {
+    const auto found = table.unsorted.find(node);
+    if (found == table.unsorted.end()) return std::nullopt;
+    return Sort{
+        {inventory, table.table, table.schema}, found->second, table.position, table.joined_bytes};
+  }
+
+  CW_FIELDS(step, unsorted, position, joined_bytes)
 };
 
 // The segment of the part that has `key`. A node other than its owner fetches and keeps a copy.
@@ -122,8 +128,9 @@ struct FetchPart {
   ScratchId table;
   NodeId owner;
   Key key;
+  std::optional<Sort> sort;  // The owner's.
 
-  CW_FIELDS(inventory, table, owner, key)
+  CW_FIELDS(inventory, table, owner, key, sort)
 };
 
 // For the driver's node.

@@ -38,6 +38,11 @@ NodeId Courier::counterpart(NodeId node, CellId cell) const {
   return last_resort;
 }
 
+bool Courier::may_keep_rows(NodeId node) const {
+  const NodeInfo* info = view_.layout().node(node);
+  return info != nullptr && !info->draining && !view_.is_spared(*info) && !seems_down(node);
+}
+
 NodeId Courier::hop_to(NodeId to) const {
   const NodeInfo* info = view_.layout().node(to);
   const NodeId hop = info == nullptr ? to : counterpart(view_.self(), info->cell);
@@ -89,8 +94,7 @@ Task<> Courier::watch(std::vector<NodeId> nodes) {
   while (true) {
     co_await env_.sleep(check_interval());
     for (Watch& watch : watches) {
-      const NodeInfo* info = view_.layout().node(watch.node);
-      if (info != nullptr && info->cell != view_.cell()) watch.since = env_.now();
+      watch.since = env_.now();
       if (is_lost(watch)) throw lost_on(watch.node, "it is silent");
     }
   }

@@ -83,11 +83,13 @@ class Courier {
   // `to` itself if it is in this cell.
   NodeId hop_to(NodeId to) const;
 
-  // Throws kScratchLost once one of `nodes` is given up on. Only those in this cell are pinged.
+  // Throws kScratchLost once one of `nodes` is given up on. Whoever waits for them must ping them.
   Task<> watch(std::vector<NodeId> nodes);
 
   // For a node in another cell, this is only what the cluster's heartbeats say.
   bool seems_down(NodeId node) const { return is_down_(node, env_.now()); }
+  // Whether a job should give it more work.
+  bool may_keep_rows(NodeId node) const;
 
  private:
   struct Watch {

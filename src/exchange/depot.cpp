@@ -37,7 +37,6 @@ Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptio
       // So that a run from before a restart is never taken for a new one.
       last_piece_(env.random().next() >> 1),
       courier_(env, view, std::move(is_down), options.patience) {
-  courier_.serve<TakeSample>([this](TakeSample call) { return take_sample(std::move(call)); });
   courier_.serve<Deal>([this](Deal call) { return deal(std::move(call)); });
   courier_.serve<Deliver>([this](Deliver call) { return deliver(std::move(call)); });
   courier_.serve<Sort>([this](Sort call) { return sort(std::move(call)); });
@@ -107,6 +106,20 @@ Task<> Depot::keep_runs(Inventory inventory, RunId first, std::vector<RunRows> r
   }
 }
 
+Task<> Depot::prepare(const PlacedSource& source) {
+  std::vector<Task<uint64_t>> sorts;
+  const auto add = [&](const Placement& table) {
+    if (auto call = Sort::on(view_.self(), source.inventory, table)) {
+      sorts.push_back(sort(std::move(*call)));
+    }
+  };
+  if (source.table) add(*source.table);
+  for (const PlacedSide& side : source.sides) {
+    add(side.placement);
+  }
+  if (!sorts.empty()) co_await when_all(std::move(sorts));
+}
+
 std::vector<View> Depot::open(const Inventory& inventory, ScratchId table,
                               const KeyInterval& keys) {
   const Stock::Table& kept = *stock_of(inventory)->table(table);
@@ -131,7 +144,7 @@ Task<std::vector<View>> Depot::open_side(const Inventory& inventory, const Place
       }
       if (interval.end && next >= *interval.end) break;
       const NodeId owner = side.nodes[side.index_at(next)];
-      FetchPart call{inventory, side.table, owner, next};
+      FetchPart call{inventory, side.table, owner, next, Sort::on(owner, inventory, side)};
       views.push_back(view_of(co_await fetch(std::move(call), courier_.hop_to(owner))));
     }
   }
@@ -141,6 +154,7 @@ Task<std::vector<View>> Depot::open_side(const Inventory& inventory, const Place
 Task<SegmentPtr> Depot::fetch(FetchPart call, NodeId from) {
   const Account account = stock_of(call.inventory)->account();
   const std::shared_ptr<Stock::Table> table = stock_of(call.inventory)->table(call.table);
+  if (call.owner == view_.self() && call.sort) co_await sort(std::move(*call.sort));
   if (SegmentPtr part = table->part_at(call.key)) co_return part;
   if (call.owner == view_.self()) throw lost_on(call.owner, "it does not have its part of a table");
   const Semaphore::Permit turn =
@@ -153,44 +167,45 @@ Task<SegmentPtr> Depot::fetch(FetchPart call, NodeId from) {
 }
 
 template <class Begin>
-Task<uint64_t> Depot::once(Step step, Begin begin) {
+Task<Dealt> Depot::once(Step step, Begin begin) {
   Stock& stock = *stock_of(step.inventory);
   Stock::Table& table = *stock.table(step.table);
   const auto [entry, is_new] = table.steps.try_emplace(step.id);
-  Promise<uint64_t>& done = entry->second;
+  Promise<Dealt>& done = entry->second;
   if (is_new) {
     // The step belongs to the table, and goes on if the caller is cut off and asks again.
     table.tasks.spawn([&done, &stock, &table, begin = std::move(begin)]() mutable -> Task<> {
       done.resolve(co_await attempt(begin(stock, table)));
     });
-  } else {
+  } else if (step.id != 0) {
     CW_PROBE("exchange.step_asked_again");
   }
   co_return co_await done.future();
 }
 
-Task<rows::Sample> Depot::take_sample(TakeSample call) {
-  co_return co_await shuffler_.sample(
-      call.step.schema, stock_of(call.step.inventory)->look(call.step, call.input), call.most_keys);
-}
-
-Task<uint64_t> Depot::deal(Deal call) {
-  return once(call.step, [this, call](Stock& stock, Stock::Table&) -> Task<uint64_t> {
-    std::vector<Bundle> bundles = co_await take_input(stock, call.step, call.input);
-    const uint64_t bytes = bytes_of(bundles);
-    co_await shuffler_.deal(call.step.schema, std::move(bundles), call.cuts,
-                            [&](size_t, auto hands) { return send_hands(call, std::move(hands)); });
-    co_return bytes;
+Task<Dealt> Depot::deal(Deal call) {
+  return once(call.step, [this, call](Stock& stock, Stock::Table&) -> Task<Dealt> {
+    Dealt dealt;
+    if (call.sampled_keys > 0) {
+      dealt.sample = co_await shuffler_.sample(call.step.schema, stock.look(call.step, call.input),
+                                               call.sampled_keys);
+    }
+    if (call.targets.empty()) co_return dealt;
+    co_await shuffler_.deal(
+        call.step.schema, co_await take_input(stock, call.step, call.input), call.cuts,
+        [&](size_t, auto hands) { return send_hands(call, std::move(hands), dealt); });
+    co_return dealt;
   });
 }
 
-Task<> Depot::send_hands(const Deal& call, std::vector<RecordBatch> hands) {
+Task<> Depot::send_hands(const Deal& call, std::vector<RecordBatch> hands, Dealt& dealt) {
   std::vector<Task<Empty>> deliveries;
   for (size_t i = 0; i < hands.size(); ++i) {
     if (hands[i].size == 0) continue;
     const auto [node, inbox] = call.targets[i];
+    dealt.rows[node] += hands[i].size;
     Deliver delivery{call.step, inbox, std::move(hands[i])};
-    delivery.step.id = env_.random().next();
+    delivery.step.id = env_.random().nonzero();
     deliveries.push_back(node == view_.self() ? deliver(std::move(delivery))
                                               : courier_.call(node, std::move(delivery)));
   }
@@ -200,13 +215,14 @@ Task<> Depot::send_hands(const Deal& call, std::vector<RecordBatch> hands) {
 Task<Empty> Depot::deliver(Deliver call) {
   const Step step = call.step;
   auto take_in = [this, call = std::move(call)](Stock& stock,
-                                                Stock::Table& table) mutable -> Task<uint64_t> {
+                                                Stock::Table& table) mutable -> Task<Dealt> {
     Stock::Inbox& inbox = table.inboxes[call.inbox];
     inbox.loose_bytes += inbox.loose.emplace_back(std::move(call.rows)).byte_size();
-    if (inbox.loose_bytes >= most_loose_bytes_) {
+    if (inbox.loose_bytes >= most_loose_bytes_ ||
+        shelf_.has_room(stock.account(), inbox.loose_bytes)) {
       co_await shelve(stock.account(), call.step.schema, inbox);
     }
-    co_return 0;
+    co_return {};
   };
   co_await once(step, std::move(take_in));
   co_return {};
@@ -227,16 +243,29 @@ Task<std::vector<Bundle>> Depot::take_input(Stock& stock, const Step& step, cons
 }
 
 Task<uint64_t> Depot::sort(Sort call) {
-  return once(call.step, [this, call](Stock& stock, Stock::Table& table) -> Task<uint64_t> {
+  const uint64_t expected = call.unsorted.rows;
+  const Step step = call.step;
+  auto make_parts = [this, call = std::move(call)](Stock& stock,
+                                                   Stock::Table& table) -> Task<Dealt> {
+    const Input input{call.unsorted.runs, call.position, kOwnInbox};
+    const std::vector<SegmentPtr> parts = co_await shuffler_.sort(
+        stock.account(), call.step.schema, co_await take_input(stock, call.step, input),
+        call.unsorted.keys, call.joined_bytes);
     uint64_t rows = 0;
-    for (const SegmentPtr& part : co_await shuffler_.sort(
-             stock.account(), call.step.schema, co_await take_input(stock, call.step, call.input),
-             call.keys, call.joined_bytes)) {
-      table.parts[part->label().keys.begin] = part;
+    for (const SegmentPtr& part : parts) {
       rows += part->records();
     }
-    co_return rows;
-  });
+    if (rows != call.unsorted.rows) {
+      CW_PROBE("exchange.rows_missing");
+      throw lost_on(view_.self(), "it does not have the rows that it was sent");
+    }
+    for (const SegmentPtr& part : parts) {
+      table.parts[part->label().keys.begin] = part;
+    }
+    co_return {};
+  };
+  co_await once(step, std::move(make_parts));
+  co_return expected;
 }
 
 }  // namespace chunkwise::exchange

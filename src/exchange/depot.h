@@ -27,6 +27,9 @@ class Depot {
   // Frees what the job has dropped.
   void follow(const Inventory& inventory);
 
+  // Makes this node's parts of the source's tables, unless it has. Throws kScratchLost.
+  Task<> prepare(const PlacedSource& source);
+
   // Views that tile `keys`, which are this node's. Throws kScratchLost.
   std::vector<View> open(const Inventory& inventory, ScratchId table, const KeyInterval& keys);
   // Views in key order with every row of `side` that a record in `keys` may join. Parts that lie
@@ -44,11 +47,10 @@ class Depot {
   Task<> keep_while_needed(SpaceId space);
   // Calls `begin` unless this step has been taken, and waits for the task that it gave.
   template <class Begin>
-  Task<uint64_t> once(Step step, Begin begin);
+  Task<Dealt> once(Step step, Begin begin);
 
-  Task<rows::Sample> take_sample(TakeSample call);
-  Task<uint64_t> deal(Deal call);
-  Task<> send_hands(const Deal& call, std::vector<RecordBatch> hands);
+  Task<Dealt> deal(Deal call);
+  Task<> send_hands(const Deal& call, std::vector<RecordBatch> hands, Dealt& dealt);
   Task<Empty> deliver(Deliver call);
   Task<> shelve(Account job, Schema schema, Stock::Inbox& inbox);
   Task<std::vector<Bundle>> take_input(Stock& stock, const Step& step, const Input& input);

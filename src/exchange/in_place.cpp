@@ -27,11 +27,28 @@ Key leading_of(const GatherRequest& request, const Key& key) {
   return {Bytes(leading_prefix(request.schema, key.bytes))};
 }
 
-KeyInterval keys_of(const GatherRequest& request, const RowRun& run) {
+// The run's keys, and then those without the groups at its ends, which neighbours may share.
+std::vector<KeyInterval> claims_of(const GatherRequest& request, const RowRun& run) {
+  if (!run.ends) return {};
   const Key first = moved(request, run.ends->first, run.first_position);
   const Key last = moved(request, run.ends->second, run.first_position);
-  if (!request.whole_keys) return {first, last.successor()};
-  return {leading_of(request, first), KeyInterval::with_prefix(leading_of(request, last)).end};
+  if (!request.whole_keys) return {{first, last.successor()}};
+  const auto low = KeyInterval::with_prefix(leading_of(request, first));
+  const auto high = KeyInterval::with_prefix(leading_of(request, last));
+  if (low == high || !low.end) return {{low.begin, high.end}};
+  return {
+      {low.begin, high.end}, {*low.end, high.end}, {low.begin, high.begin}, {*low.end, high.begin}};
+}
+
+// A cut from `least` to `most`.
+Key cut_between(const GatherRequest& request, std::span<const Placement* const> others,
+                const Key& least, const Key& most) {
+  for (const Placement* other : others) {
+    const auto cut = std::ranges::lower_bound(other->cuts, least);
+    if (cut != other->cuts.end() && *cut <= most && !may_straddle(other->schema, *cut)) return *cut;
+  }
+  const Key leading = leading_of(request, most);
+  return least <= leading ? leading : most;
 }
 
 // Disjoint intervals of keys, each with its node.
@@ -51,13 +68,13 @@ class Claims {
     return true;
   }
 
-  void place(const GatherRequest& request, InPlace& found) const {
+  void place(const GatherRequest& request, std::span<const Placement* const> others,
+             InPlace& found) const {
     const Claim* last = nullptr;
     for (const auto& [begin, claim] : claims_) {
       if (last == nullptr || last->node != claim.node) found.nodes.push_back(claim.node);
       if (last != nullptr && last->node != claim.node) {
-        const Key leading = leading_of(request, begin);
-        found.cuts.push_back(last->keys.end <= leading ? leading : begin);
+        found.cuts.push_back(cut_between(request, others, last->keys.end.value(), begin));
       }
       last = &claim;
     }
@@ -74,7 +91,8 @@ class Claims {
 
 }  // namespace
 
-std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted) {
+std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted,
+                                     std::span<const Placement* const> others) {
   const std::vector<RowRun>& runs = request.runs;
   std::vector<size_t> largest_first(runs.size());
   std::iota(largest_first.begin(), largest_first.end(), 0);
@@ -88,9 +106,12 @@ std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted
   uint64_t moving = 0;
   for (const size_t i : largest_first) {
     const RowRun& run = runs[i];
-    const KeyInterval keys = run.ends ? keys_of(request, run) : KeyInterval{{}, Key()};
-    found.stays[i] = !keys.empty() && claims.add(keys, run.id.node);
-    (found.stays[i] ? staying[run.id.node] : moving) += run.bytes;
+    const std::vector<KeyInterval> wishes = claims_of(request, run);
+    const auto granted = std::ranges::find_if(wishes, [&](const KeyInterval& keys) {
+      return !keys.empty() && claims.add(keys, run.id.node);
+    });
+    found.stays[i] = granted != wishes.end() && granted == wishes.begin();
+    (granted != wishes.end() ? staying[run.id.node] : moving) += run.bytes;
     total += run.bytes;
   }
   if (staying.empty() || staying.size() > kMostScatter * wanted) return std::nullopt;
@@ -102,7 +123,7 @@ std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted
       heaviest > total / wanted * kMostImbalance + std::min(undivided, total / 2)) {
     return std::nullopt;
   }
-  claims.place(request, found);
+  claims.place(request, others, found);
   return found;
 }
 

@@ -14,7 +14,9 @@ struct InPlace {
 };
 
 // `wanted` is the number of nodes that the table would otherwise be spread over. None if the table
-// would be much more uneven, or much more scattered, than it would be then.
-std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted);
+// would be much more uneven, or much more scattered, than it would be then. Where it can, it cuts
+// where one of `others` does, so that joining them moves nothing.
+std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted,
+                                     std::span<const Placement* const> others = {});
 
 }  // namespace chunkwise::exchange

@@ -6,6 +6,10 @@
 
 namespace chunkwise::exchange {
 
+bool Inventory::keeps_runs_of(uint64_t generation) const {
+  return generation >= run_generation || std::ranges::count(waiting_generations, generation) > 0;
+}
+
 size_t Placement::index_at(const Key& key) const {
   return std::ranges::upper_bound(cuts, key) - cuts.begin();
 }
@@ -29,8 +33,14 @@ std::vector<std::pair<NodeId, KeyInterval>> Placement::divide(std::span<const Ke
   return parts;
 }
 
-Placement Placement::narrow(std::span<const KeyInterval> runs) const {
-  Placement kept{.table = table, .schema = schema, .whole_keys = whole_keys, .one_part = one_part};
+Placement Placement::narrow(std::span<const KeyInterval> runs,
+                            std::span<const NodeId> readers) const {
+  Placement kept{.table = table,
+                 .schema = schema,
+                 .whole_keys = whole_keys,
+                 .one_part = one_part,
+                 .position = position,
+                 .joined_bytes = joined_bytes};
   size_t next = 0;
   for (const KeyInterval& run : runs) {
     next = std::max(next, index_at({Bytes(key_prefix(schema, run.begin.bytes))}));
@@ -39,14 +49,23 @@ Placement Placement::narrow(std::span<const KeyInterval> runs) const {
       kept.nodes.push_back(nodes[next]);
     }
   }
-  return kept.nodes.empty() ? *this : kept;
+  if (kept.nodes.empty()) return *this;
+  for (const auto some : {std::span<const NodeId>(kept.nodes), readers}) {
+    for (const NodeId node : some) {
+      if (const auto found = unsorted.find(node); found != unsorted.end()) {
+        kept.unsorted.insert(*found);
+      }
+    }
+  }
+  return kept;
 }
 
 PlacedSource PlacedSource::narrow(std::span<const KeyInterval> runs) const {
   PlacedSource kept{.inventory = inventory, .own_columns = own_columns, .places = places};
   if (table) kept.table = table->narrow(runs);
+  const auto readers = table ? std::span<const NodeId>(kept.table->nodes) : std::span<NodeId>();
   for (const PlacedSide& side : sides) {
-    kept.sides.push_back({side.placement.narrow(runs), side.columns});
+    kept.sides.push_back({side.placement.narrow(runs, readers), side.columns});
   }
   return kept;
 }

@@ -23,9 +23,23 @@ struct Inventory {
   SpaceId space;
   uint64_t version = 0;
   std::vector<ScratchId> tables;  // Rising.
-  uint64_t run_generation = 0;    // Runs that were written in an earlier one have been dropped.
+  // Runs that were written in an earlier one have been dropped, unless a table still waits for
+  // them.
+  uint64_t run_generation = 0;
+  std::vector<uint64_t> waiting_generations;
 
-  CW_FIELDS(space, version, tables, run_generation)
+  bool keeps_runs_of(uint64_t generation) const;
+
+  CW_FIELDS(space, version, tables, run_generation, waiting_generations)
+};
+
+// What a node has yet to sort into its parts of a table, along with the rows that it was sent.
+struct Unsorted {
+  std::vector<RowRun> runs;
+  std::vector<KeyInterval> keys;  // Rising.
+  uint64_t rows = 0;              // In all.
+
+  CW_FIELDS(runs, keys, rows)
 };
 
 // A table's keys in intervals, each on one node. A node may have several.
@@ -36,16 +50,21 @@ struct Placement {
   std::vector<Key> cuts;      // One fewer.
   bool whole_keys = false;
   bool one_part = false;
+  // A node sorts when the table is first read, which saves asking it to. These may not have yet.
+  std::map<NodeId, Unsorted> unsorted;
+  std::optional<ColumnIndex> position;  // As in the GatherRequest.
+  uint64_t joined_bytes = 0;
 
   size_t index_at(const Key& key) const;
   KeyInterval interval(size_t index) const;
   // `runs` cut where the node changes and trimmed to `keys`, with each one's node, in key order.
   std::vector<std::pair<NodeId, KeyInterval>> divide(std::span<const KeyInterval> runs,
                                                      const KeySet& keys) const;
-  // A shorter placement, which is right for `runs` and for the rows that they join.
-  Placement narrow(std::span<const KeyInterval> runs) const;
+  // A shorter placement, which is right for `runs` and for the rows that they join, and has what
+  // `readers` must sort.
+  Placement narrow(std::span<const KeyInterval> runs, std::span<const NodeId> readers = {}) const;
 
-  CW_FIELDS(table, schema, nodes, cuts, whole_keys, one_part)
+  CW_FIELDS(table, schema, nodes, cuts, whole_keys, one_part, unsorted, position, joined_bytes)
 };
 
 struct PlacedSide {

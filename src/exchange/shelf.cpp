@@ -63,8 +63,12 @@ Task<> Shelf::remove_leftovers() {
   }
 }
 
+bool Shelf::has_room(const Account& job, uint64_t bytes) const {
+  return *job + bytes <= job_allowance_ && *resident_ + bytes <= node_allowance_;
+}
+
 std::shared_ptr<void> Shelf::charge(const Account& job, uint64_t bytes) {
-  if (*job + bytes > job_allowance_ || *resident_ + bytes > node_allowance_) return nullptr;
+  if (!has_room(job, bytes)) return nullptr;
   return std::make_shared<std::pair<Charge, Charge>>(
       std::piecewise_construct, std::tuple(job, bytes), std::tuple(resident_, bytes));
 }
@@ -75,7 +79,7 @@ Task<std::vector<Parcel>> Shelf::keep(Account job, std::vector<RecordBatch> batc
   for (size_t i = 0; i < batches.size(); ++i) {
     total += parcels[i].bytes_ = batches[i].byte_size();
   }
-  if (*job + total <= job_allowance_ && *resident_ + total <= node_allowance_) {
+  if (has_room(job, total)) {
     for (size_t i = 0; i < batches.size(); ++i) {
       parcels[i].charge_ = charge(job, parcels[i].bytes_);
       parcels[i].rows_ = std::move(batches[i]);

@@ -37,6 +37,9 @@ class Shelf {
  public:
   Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance);
 
+  // In memory.
+  bool has_room(const Account& job, uint64_t bytes) const;
+
   // These throw kLimitExceeded if the disk has no room.
   Task<std::vector<Parcel>> keep(Account job, std::vector<RecordBatch> batches);
   // The image can be handed to a worker.

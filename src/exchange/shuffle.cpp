@@ -190,12 +190,13 @@ Task<rows::Sample> Shuffler::sample(Schema schema, std::span<const Bundle* const
     keys += rows.size;
   }
   return compute(keys * sizeof(rows::SampledKey),
-                 [most, schema = std::move(schema), sampled = std::move(sampled)] {
+                 [most, phase = env_.random().fraction(), schema = std::move(schema),
+                  sampled = std::move(sampled)] {
                    rows::Sample sample;
                    for (const auto& [rows, bytes] : sampled) {
                      rows::add_keys(sample, schema, rows, bytes);
                    }
-                   return rows::thin(std::move(sample), most);
+                   return rows::thin(std::move(sample), most, phase);
                  });
 }
 

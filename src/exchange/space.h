@@ -1,10 +1,6 @@
 // One attempt at a job, on its driver's node: it directs the gathering of the job's scratch tables,
 // and knows where they lie. Destroying it frees them everywhere. Every request is checked, as it
 // comes from job code. For the node's thread only.
-//
-// A gather has up to four steps, and each ends everywhere before the next begins: sample the runs,
-// deal them to one node in each cell, deal those to the cell's nodes, and sort. Runs that lie where
-// they belong need only the last.
 #pragma once
 
 #include <set>
@@ -28,6 +24,12 @@ class Space {
   void drop(ScratchId table);
   void drop_runs();
 
+  // A node sorts its rows of a table when a round first reads there. This has the others sort: all
+  // of them, unless a round on `source` comes next. Throws kScratchLost.
+  Task<> prepare(Source source, bool for_round);
+  // These nodes have run pieces of `source`.
+  void note_readers(const Source& source, std::span<const uint32_t> nodes);
+
   PlacedSource place(const Source& source) const;
   Schema schema_of(const PlacedSource& source) const;
 
@@ -35,30 +37,21 @@ class Space {
   Task<> watch(const PlacedSource& source);
 
  private:
-  struct Gathering {
-    GatherRequest request;
-    Step step;
-    std::map<NodeId, Input> inputs;  // The runs that may have to move.
-    std::map<NodeId, Input> staying;
-    ScratchTable made;
+  struct Table {
+    Placement placement;
+    uint64_t run_generation = 0;
   };
 
   const Placement& placement_of(ScratchId table) const;
+  std::vector<const Placement*> neighbours_of(const GatherRequest& request) const;
   void announce();
-  std::vector<NodeId> choose_nodes(const Gathering& gathering) const;
-  Task<Placement> choose_placement(Gathering& gathering);
-  Task<> choose_cuts(const Gathering& gathering, Placement& placement);
-  Task<> move_rows(const Gathering& gathering, const Placement& placement);
-  Task<> sort_rows(Gathering& gathering, const Placement& placement);
-  template <class Call>
-  Task<std::vector<typename Call::Reply>> ask(std::vector<Letter<Call>> letters);
 
   Depot& depot_;
   const ClusterView& view_;
   Schema schema_;
   Inventory inventory_;
   ScratchId last_table_;
-  std::map<ScratchId, Placement> tables_;
+  std::map<ScratchId, Table> tables_;
   std::set<NodeId> involved_;
 };
 

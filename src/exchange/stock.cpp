@@ -22,11 +22,9 @@ SegmentPtr Stock::Table::part_at(const Key& key) const {
 
 void Stock::follow(const Inventory& inventory) {
   if (inventory.version <= inventory_.version) return;
-  if (inventory.run_generation != inventory_.run_generation) {
-    std::erase_if(
-        runs_, [&](const auto& run) { return run.second.generation < inventory.run_generation; });
-  }
   inventory_ = inventory;
+  std::erase_if(runs_,
+                [&](const auto& run) { return !inventory_.keeps_runs_of(run.second.generation); });
   std::erase_if(tables_, [&](const auto& table) {
     return !std::ranges::binary_search(inventory_.tables, table.first);
   });
@@ -40,7 +38,7 @@ const std::shared_ptr<Stock::Table>& Stock::table(ScratchId id) {
 }
 
 void Stock::add_run(RunId id, uint64_t generation, Schema schema, std::vector<Bundle> bundles) {
-  if (generation < inventory_.run_generation) return;
+  if (!inventory_.keeps_runs_of(generation)) return;
   runs_[id] = {generation, std::move(schema), std::move(bundles)};
 }
 

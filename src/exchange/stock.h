@@ -12,7 +12,7 @@ class Stock {
  public:
   struct Inbox {
     std::vector<Bundle> shelved;
-    // Deliveries are small, and go on the shelf together so that they can share a file.
+    // Deliveries are small, so those that must spill wait until they can share a file.
     std::vector<RecordBatch> loose;
     uint64_t loose_bytes = 0;
   };
@@ -21,7 +21,7 @@ class Stock {
     std::map<uint32_t, Inbox> inboxes;
     std::map<Key, SegmentPtr> parts;  // Its own, and copies of other nodes'; by their first key.
     std::map<NodeId, Semaphore> fetching;
-    std::map<uint64_t, Promise<uint64_t>> steps;
+    std::map<uint64_t, Promise<Dealt>> steps;
     TaskGroup tasks;
 
     // Null if no part here has the key.

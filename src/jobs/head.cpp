@@ -70,8 +70,18 @@ Assignments assign(const catalog::Cover& cover, const std::vector<KeyInterval>& 
 Assignments assign(const exchange::Placement& table, const std::vector<KeyInterval>& runs,
                    const KeySet& keys, const std::function<NodeId(NodeId)>& node_to_ask) {
   Assignments assignments;
-  for (auto& [holder, part] : table.divide(runs, keys)) {
-    if (const NodeId node = node_to_ask(holder)) assignments[node].push_back(std::move(part));
+  for (const KeyInterval& run : runs) {
+    NodeId last;
+    for (auto& [holder, part] : table.divide({&run, 1}, keys)) {
+      const NodeId node = node_to_ask(holder);
+      // A head merges results only within a run.
+      if (node && node == last) {
+        assignments[node].back().end = std::move(part.end);
+      } else if (node) {
+        assignments[node].push_back(std::move(part));
+      }
+      last = node;
+    }
   }
   return assignments;
 }

@@ -157,6 +157,7 @@ Task<Answer> HolderRole::run(Order order) {
   context_.depot.follow(order.round->source.inventory);
   std::vector<LocalPart> parts;
   if (order.round->source.table) {
+    co_await context_.depot.prepare(order.round->source);
     for (LocalPart& part : open_scratch(context_, order)) {
       add_cut_at_seeds(parts, std::move(part), order.share);
     }

@@ -75,6 +75,7 @@ Reader::Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, 
 }
 
 Task<RoundResult> Reader::run_round(RoundRequest request) {
+  co_await space_->prepare(request.source, /*for_round=*/true);
   exchange::PlacedSource source = space_->place(request.source);
   const Schema joined = space_->schema_of(source);
   check_columns(joined, request.code.columns);
@@ -103,6 +104,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                           request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
   RoundResult result = result_of(co_await gather_all(order, route_to_heads(order)));
+  space_->note_readers(request.source, result.statistics.nodes);
   result.table_records = head_.estimate_records(point_.table.id);
   result.statistics.compile_seconds = compile_seconds;
   result.statistics.not_native = order.round->machine_code.reason;
@@ -130,6 +132,7 @@ KeyInterval Reader::first_holding(const exchange::PlacedSource& source, const Ke
 
 Task<Page> Reader::read_page(PageRequest request) {
   request.source.places.clear();
+  co_await space_->prepare(request.source, /*for_round=*/false);
   exchange::PlacedSource source = space_->place(request.source);
   const Schema joined = space_->schema_of(source);
   check_columns(joined, request.columns);

@@ -14,6 +14,8 @@ namespace chunkwise::rows {
 namespace {
 
 constexpr size_t kRowsPerSampledRow = 1024;
+constexpr size_t kRowsPerFirstSampledRow = 128;
+constexpr size_t kFirstSampledRows = 32;
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
 double weight_of(std::span<const SampledKey> sample) {
@@ -197,7 +199,9 @@ class Router {
 }  // namespace
 
 RecordBatch sample_rows(const Schema& schema, const RecordBatch& rows) {
-  const size_t count = (rows.size + kRowsPerSampledRow - 1) / kRowsPerSampledRow;
+  const auto one_in = [&](size_t step) { return (rows.size + step - 1) / step; };
+  const size_t count = std::max(one_in(kRowsPerSampledRow),
+                                std::min(one_in(kRowsPerFirstSampledRow), kFirstSampledRows));
   std::vector<uint32_t> chosen;
   // Even steps could keep time with a pattern in the rows.
   for (uint64_t i = 0, noise = rows.size; i < count; ++i) {
@@ -221,12 +225,12 @@ void add_keys(Sample& sample, const Schema& schema, const RecordBatch& sampled, 
   }
 }
 
-Sample thin(Sample sample, size_t most) {
+Sample thin(Sample sample, size_t most, double phase) {
   std::ranges::sort(sample, {}, &SampledKey::key);
   if (sample.size() <= most) return sample;
   const double step = weight_of(sample) / static_cast<double>(most);
   Sample kept;
-  double passed = step / 2;
+  double passed = step * phase;
   for (SampledKey& each : sample) {
     passed += each.weight;
     if (passed < step) continue;

@@ -17,14 +17,15 @@ struct SampledKey {
 
 using Sample = std::vector<SampledKey>;
 
-// The key columns of about one row in a thousand, and of at least one unless there is none.
+// The key columns of about one row in a thousand, or of more in a small batch.
 RecordBatch sample_rows(const Schema& schema, const RecordBatch& rows);
 
 // Adds the keys of `sampled`, which stand for `bytes` in all.
 void add_keys(Sample& sample, const Schema& schema, const RecordBatch& sampled, uint64_t bytes);
 
-// A sorted sample of the same weight, with at most `most` keys.
-Sample thin(Sample sample, size_t most);
+// A sorted sample of the same weight, with at most `most` keys. Samples that will be put together
+// need different values of `phase`, from 0 up to 1, or they would all keep the same quantiles.
+Sample thin(Sample sample, size_t most, double phase = 0.5);
 
 // Up to `parts` - 1 rising keys that divide the sample evenly. A cut falls inside a value of the
 // leading key only if that value is over half a part, and never if `whole_keys`.

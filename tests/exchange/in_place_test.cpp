@@ -56,6 +56,27 @@ TEST(InPlace, RunsThatStayBelongToTheirOwnNodes) {
   EXPECT_GT(placed, 400);
 }
 
+// Each of 1,000 nodes has ten groups, and the first of its neighbour's.
+TEST(InPlace, SharedEndsDoNotMoveALargeTableAndItCutsWhereOthersDo) {
+  GatherRequest request{.schema = {.columns = {{"group"}, {"position"}}, .key = {0, 1}},
+                        .whole_keys = true};
+  const auto key = [&](std::vector<Field> fields) { return make_key(request.schema, fields); };
+  Placement other{.schema = request.schema};
+  for (int64_t i = 0; i < 1000; ++i) {
+    const int64_t last = i % 2 == 0 ? 100 * i + 100 : 100 * i + 10;
+    request.runs.push_back({.id = {NodeId{static_cast<uint32_t>(i + 1)}},
+                            .bytes = 1000,
+                            .ends = std::pair(key({100 * i, i}), key({last, i}))});
+    if (i % 2 == 1) other.cuts.push_back(key({100 * i + 50}));
+  }
+  const std::optional<InPlace> found = find_in_place(request, 1000, {{&other}});
+  ASSERT_TRUE(found);
+  EXPECT_EQ(found->nodes.size(), 1000);
+  EXPECT_EQ(std::ranges::count(found->stays, true), 500);
+  other.cuts.pop_back();
+  EXPECT_TRUE(std::ranges::includes(found->cuts, other.cuts));
+}
+
 TEST(InPlace, ATableOnTooFewNodesIsSpread) {
   std::mt19937_64 random(1);
   EXPECT_FALSE(find_in_place(random_request(random), 100));

@@ -115,6 +115,15 @@ TEST(Exchange, GoesThroughCellsInTwoHops) {
   expect_all_freed(job);
 }
 
+TEST(Exchange, AFewNodesCollectSmallRuns) {
+  Regrouping job({.nodes = 16, .ranges = 32});
+  const ProbeCount collected("exchange.collected");
+  run_and_check(job);
+  EXPECT_EQ(job.attempts, 1);
+  EXPECT_GT(collected(), 0);
+  expect_all_freed(job);
+}
+
 // The hedge is cut differently and writes other rows, and the paused node's runs arrive as well.
 TEST(Exchange, CountsOnlyTheRunsOfAcceptedPieces) {
   Regrouping job({});

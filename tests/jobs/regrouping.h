@@ -197,6 +197,7 @@ class Regrouping {
       said = co_await run(link, {"copy", "", {0, 2}}, {records});
       records = co_await gather(link, records_schema(), std::move(said));
     }
+    link.space().drop_runs();  // Not those that are yet to be sorted.
     placement = *link.space().place({records}).table;
     co_await reach("gathered");
     const RecordBatch read = co_await read_all(link, records_schema(), records, attempts % 2 == 0);

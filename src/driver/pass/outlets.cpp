@@ -215,9 +215,13 @@ void Outlets::upload_rest(const Outlet& outlet, Link& link) const {
   for (Output& output : outputs) {
     output.keeps_ends = false;
   }
-  std::ranges::move(
-      write_outputs(plan_.program, outputs, link.calls, *context_.holding.job->scratch()),
-      std::back_inserter(link.runs));
+  const bool are_strays = !link.runs.empty();
+  for (WrittenRun& written :
+       write_outputs(plan_.program, outputs, link.calls, *context_.holding.job->scratch())) {
+    // However many pieces there were, the others' runs should be the ones to stay in place.
+    if (are_strays) written.run.ends.reset();
+    link.runs.push_back(std::move(written));
+  }
 }
 
 std::vector<GatheredLog> Outlets::gather(Link& link) {
