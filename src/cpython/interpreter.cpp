@@ -416,6 +416,16 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     switch (step.op) {
       case Op::kRecord:
         return record();
+      case Op::kMakeRecord: {
+        const Schema& schema = program_.record_schema();
+        std::vector<Value> fields(schema.columns.size());
+        size_t next = 0;
+        for (const py::handle name : step.keywords) {
+          fields[schema.index_of(name.cast<std::string>())] =
+              to_value(arguments[next++], definitions_);
+        }
+        return to_python(Value::of_items(Kind::kRecord, std::move(fields)), definitions_);
+      }
       case Op::kUnbox: {
         const auto bytes = py::handle(arguments[0]).cast<std::string_view>();
         const Box& box = program_.boxes[step.index];

@@ -166,7 +166,8 @@ Step resolve(const Instruction& instruction, Definitions& definitions) {
   Step step{instruction.op, instruction.arguments, instruction.index};
   step.growth = growth_of(instruction);
   step.needs_machine = (step.op < Op::kUnary && step.op != Op::kMove) || step.op >= Op::kIf ||
-                       step.op == Op::kUnbox || step.op == Op::kMakeFunction;
+                       step.op == Op::kUnbox || step.op == Op::kMakeRecord ||
+                       step.op == Op::kMakeFunction;
   if (!instruction.keywords.empty()) {
     py::list names;
     for (const std::string& keyword : instruction.keywords) {

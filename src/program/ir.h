@@ -52,6 +52,7 @@ enum class Op : uint8_t {
   kFormat,        // format(a0, a1), after the conversion in `name`: "", "r", "s" or "a".
   kConcatenate,   // Of strs.
   kUnbox,         // A fresh copy of the value that the bytes a0 encode, as box `index` describes.
+  kMakeRecord,    // A record of the job's table, whose columns `keywords` are the arguments.
 
   // The last keywords.size() arguments of a call are passed by keyword.
   kCallLibrary,   // `name`, such as "builtins.max" or "datetime.datetime.fromtimestamp".

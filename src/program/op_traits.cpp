@@ -34,6 +34,7 @@ const OpTraits& traits_of(Op op) {
       {"format", 2, 2, kNone, 0, ",,r,s,a,"},
       {"concatenate", 0, kAny},
       {"unbox", 1, 1, kBox},
+      {"make_record", 0, kAny},
       {"call_library", 0, kAny},
       {"call_method", 1, kAny},
       {"call_function", 0, kAny, kFunction},

@@ -10,6 +10,9 @@
 namespace chunkwise {
 namespace {
 
+// A wider record is boxed, which keeps a scratch table's columns few.
+constexpr size_t kMostRecordColumns = 32;
+
 // By ColumnType.
 constexpr std::array kColumnKinds = {Kind::kInt,   Kind::kFloat,     Kind::kStr,    Kind::kBool,
                                      Kind::kBytes, Kind::kTimestamp, Kind::kDecimal};
@@ -30,19 +33,38 @@ std::optional<Column> column_for(const Type& type) {
   return column;
 }
 
+Type type_of(const Column& column) {
+  Type type{{Shape{.kind = kind_of(column.type)}}};
+  if (column.nullable) widen(type, Value::none());
+  return type;
+}
+
 }  // namespace
+
+RecordFields RecordFields::of(const Program& program) {
+  return {program.record_columns, static_cast<uint32_t>(program.record_schema().columns.size())};
+}
+
+Value RecordFields::make(std::vector<Value> items) const {
+  if (columns.empty()) return Value::tuple(std::move(items));
+  std::vector<Value> fields(width);
+  for (size_t i = 0; i < items.size(); ++i) {
+    fields.at(columns.at(i)) = std::move(items[i]);
+  }
+  return Value::of_items(Kind::kRecord, std::move(fields));
+}
 
 Kind kind_of(ColumnType type) {
   return kColumnKinds.at(static_cast<size_t>(type));
 }
 
 void Packing::save(Encoder& encoder) const {
-  encoder(column, items, boxed);
+  encoder(column, items, boxed, record);
 }
 
 void Packing::load(Decoder& decoder) {
   const Decoder::Nesting nesting(decoder);
-  decoder(column, items, boxed);
+  decoder(column, items, boxed, record);
 }
 
 ColumnIndex add_column(Schema& schema, ColumnType type, bool nullable) {
@@ -50,12 +72,22 @@ ColumnIndex add_column(Schema& schema, ColumnType type, bool nullable) {
   return schema.columns.size() - 1;
 }
 
-Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& spare) {
+Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& spare,
+                    const Program* maker) {
   Packing packing;
+  if (type.shapes.size() == 1 && type.shapes[0].kind == Kind::kRecord && maker != nullptr &&
+      maker->record_columns.size() <= kMostRecordColumns) {
+    packing.record = RecordFields::of(*maker);
+    for (const ColumnIndex column : packing.record.columns) {
+      packing.items.push_back(
+          add_packing(schema, type_of(maker->record_schema().columns[column]), spare));
+    }
+    return packing;
+  }
   if (type.shapes.size() == 1 && type.shapes[0].kind == Kind::kTuple &&
       type.shapes[0].number != kAnyLength) {
     for (const Type& part : type.shapes[0].parts) {
-      packing.items.push_back(add_packing(schema, part, spare));
+      packing.items.push_back(add_packing(schema, part, spare, maker));
     }
     return packing;
   }
@@ -77,6 +109,7 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
 
 Type type_of(const Packing& packing, const Schema& schema) {
   if (packing.boxed) return *packing.boxed;
+  if (!packing.record.columns.empty()) return {{Shape{.kind = Kind::kRecord}}};
   if (!packing.column) {
     Shape tuple{.kind = Kind::kTuple, .number = std::ssize(packing.items)};
     for (const Packing& item : packing.items) {
@@ -84,10 +117,7 @@ Type type_of(const Packing& packing, const Schema& schema) {
     }
     return {{std::move(tuple)}};
   }
-  const Column& column = schema.columns[*packing.column];
-  Type type{{Shape{.kind = kind_of(column.type)}}};
-  if (column.nullable) widen(type, Value::none());
-  return type;
+  return type_of(schema.columns[*packing.column]);
 }
 
 bool append_value(ColumnData& column, const Value& value) {
@@ -108,9 +138,16 @@ bool pack(Packing& packing, const Value& value, RecordBatch& rows) {
     column.append(std::string_view(encode(value)));
     return true;
   }
-  if (value.kind() != Kind::kTuple || value.items().size() != packing.items.size()) return false;
+  const auto& [columns, width] = packing.record;
+  if (value.kind() != (columns.empty() ? Kind::kTuple : Kind::kRecord) ||
+      value.items().size() != (columns.empty() ? packing.items.size() : width)) {
+    return false;
+  }
   for (size_t i = 0; i < packing.items.size(); ++i) {
-    if (!pack(packing.items[i], value.items()[i], rows)) return false;
+    const size_t place = columns.empty() ? i : columns.at(i);
+    if (place >= value.items().size() || !pack(packing.items[i], value.items()[place], rows)) {
+      return false;
+    }
   }
   return true;
 }
@@ -126,7 +163,7 @@ Value unpack(const Packing& packing, const Schema& schema, const ColumnBatch& ba
   for (const Packing& item : packing.items) {
     items.push_back(unpack(item, schema, batch, row));
   }
-  return Value::tuple(std::move(items));
+  return packing.record.make(std::move(items));
 }
 
 Grouping Grouping::for_keys(const Type& type) {

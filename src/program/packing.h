@@ -1,6 +1,6 @@
-// How values lie in the columns of a scratch table. Scalars and short tuples of them get typed
-// columns, which native code reads directly; anything else is *boxed*: encoded, in a bytes column.
-// Pure.
+// How values lie in the columns of a scratch table. Scalars, records and short tuples of them get
+// typed columns, which native code reads directly; anything else is *boxed*: encoded, in a bytes
+// column. Pure.
 #pragma once
 
 #include <optional>
@@ -12,11 +12,26 @@
 
 namespace chunkwise {
 
-// One value is in `column`, or is the tuple of `items`.
+// Which of a record's columns are kept, in rising order, out of how many.
+struct RecordFields {
+  static RecordFields of(const Program& program);
+
+  // Without any columns, this and `items` stand for a tuple.
+  Value make(std::vector<Value> items) const;
+
+  std::vector<ColumnIndex> columns;
+  uint32_t width = 0;
+
+  bool operator==(const RecordFields&) const = default;
+  CW_FIELDS(columns, width)
+};
+
+// One value is in `column`, or is the tuple or record of `items`.
 struct Packing {
   std::optional<ColumnIndex> column;
   std::vector<Packing> items;
   std::optional<Type> boxed;  // What the column's boxes hold.
+  RecordFields record;
 
   bool operator==(const Packing&) const = default;
   void save(Encoder& encoder) const;
@@ -29,7 +44,9 @@ Kind kind_of(ColumnType type);
 ColumnIndex add_column(Schema& schema, ColumnType type, bool nullable = false);
 
 // Packs values of `type`. It takes what it can of the `spare` columns, and adds others to `schema`.
-Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& spare);
+// Records are boxed, unless they are those of the program `maker`.
+Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& spare,
+                    const Program* maker = nullptr);
 
 // Calls `visit` on each part of the packing that is a column.
 template <class PackingType, class Visitor>

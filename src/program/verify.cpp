@@ -101,6 +101,11 @@ class FunctionVerifier {
         return count % 2 == 0;
       case Op::kMakeObject:
         return count == instruction.keywords.size();
+      case Op::kMakeRecord:
+        return count == instruction.keywords.size() &&
+               std::ranges::all_of(instruction.keywords, [&](const std::string& name) {
+                 return program_.record_schema().find(name).has_value();
+               });
       case Op::kMakeFunction:
         return count == program_.functions[instruction.index].captures;
       case Op::kCallFunction: {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/fields.h"
-#include "program/program.h"
+#include "program/packing.h"
 #include "program/value.h"
 
 namespace chunkwise {
@@ -23,8 +23,8 @@ struct EncodedValue {
   CW_FIELDS(bytes, specimen)
 };
 
-// Values, packed while they are all ints or all floats. Tuples may be kept as columns of their
-// items, and containers encoded.
+// Values, packed while they are all ints or all floats. Tuples and records may be kept as columns
+// of their items, and containers encoded.
 class ValueColumn {
  public:
   using Storage = std::variant<std::vector<int64_t>, std::vector<double>, std::vector<Value>,
@@ -33,7 +33,7 @@ class ValueColumn {
   ValueColumn() = default;
   explicit ValueColumn(Storage storage) : storage_(std::move(storage)) {}
   // There is at least one, and they have the same size.
-  static ValueColumn of_items(std::vector<ValueColumn> items);
+  static ValueColumn of_items(std::vector<ValueColumn> items, RecordFields record = {});
 
   size_t size() const;
   Value at(size_t row) const;
@@ -49,6 +49,7 @@ class ValueColumn {
     return items_.empty() ? std::get_if<2>(&storage_) : nullptr;
   }
   const std::vector<ValueColumn>& items() const { return items_; }
+  const RecordFields& record() const { return record_; }
 
   const std::vector<EncodedValue>* encoded() const {
     return std::get_if<std::vector<EncodedValue>>(&storage_);
@@ -66,6 +67,7 @@ class ValueColumn {
 
   Storage storage_;  // No Values, if there are items.
   std::vector<ValueColumn> items_;
+  RecordFields record_;
 };
 
 // Stands for a run of one group's addends over which its sum stays inside one power of two.

@@ -270,6 +270,7 @@ Abstract Inferrer::evaluate(const Instruction& instruction, const Call& call) {
       return cannot_raise(),
              Abstract{kinds_of_column(loop_.program.schema.columns[instruction.index])};
     case Op::kRecord:
+    case Op::kMakeRecord:
       return cannot_raise(), Abstract{kRecord};
     case Op::kLoad:
       return load(instruction.index);

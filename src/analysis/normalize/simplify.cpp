@@ -133,6 +133,11 @@ class Propagator {
         if (maker != nullptr && maker->op == Op::kRecord) {
           become(instruction, {.op = Op::kField,
                                .index = loop_.program.record_schema().index_of(instruction.name)});
+        } else if (maker != nullptr && maker->op == Op::kMakeRecord) {
+          const auto field = std::ranges::find(maker->keywords, instruction.name);
+          if (field == maker->keywords.end()) break;
+          become(instruction, {.op = Op::kMove,
+                               .arguments = {first->arguments[field - maker->keywords.begin()]}});
         }
         break;
       case Op::kUnpack:

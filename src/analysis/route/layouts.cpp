@@ -163,7 +163,7 @@ void Layouts::add_calls(LogRoute& route, const std::vector<Call>& calls) const {
         continue;
       }
       if (i == call.key) output.group = {i, grouping, route.has_strays};
-      packing = add_packing(schema, type, spare);
+      packing = add_packing(schema, type, spare, &loop_.program);
       if (packing->column) schema.columns[*packing->column].name = call.arguments[i].name;
     }
     add_output(route, call, std::move(output));
@@ -205,7 +205,7 @@ LogRoute Layouts::of_items(LogRoute route,
     widen(type, call.arguments[item].type);
   }
   std::vector<ColumnIndex> spare;
-  route.format.value = add_packing(route.format.schema, type, spare);
+  route.format.value = add_packing(route.format.schema, type, spare, &loop_.program);
   for (const auto& [call, item] : calls) {
     Output output{.split_by = call.key};
     output.arguments.resize(call.arguments.size());
@@ -263,7 +263,7 @@ std::optional<LogRoute> Layouts::as_own_entries() const {
   format.schema.key.pop_back();
   std::vector<ColumnIndex> spare;
   format.key = Packing{0};
-  format.value = add_packing(format.schema, call.arguments[1].type, spare);
+  format.value = add_packing(format.schema, call.arguments[1].type, spare, &loop_.program);
   add_output(route, call, {.arguments = {format.key, format.value}});
   share_schema(route);
   return route;
@@ -284,7 +284,7 @@ LogRoute Layouts::as_entries() const {
   const auto add = [&] {
     std::vector<ColumnIndex> spare;
     const Type& type = arguments[output.arguments.size()].type;
-    return *output.arguments.emplace_back(add_packing(format.schema, type, spare));
+    return *output.arguments.emplace_back(add_packing(format.schema, type, spare, &loop_.program));
   };
   format.key = format.grouping.by_identity ? add() : Packing{0};
   if (!is_set(loop_.facts[log_.variables[0]].value)) format.value = add();

@@ -139,7 +139,12 @@ Register read_packed(Loop& loop, const Packing& packing, const Box& model, Build
     for (const Packing& item : packing.items) {
       items.push_back(read_packed(loop, item, model, out));
     }
-    return out.value({.op = Op::kMakeTuple, .arguments = std::move(items)});
+    Instruction make{.op = packing.record.columns.empty() ? Op::kMakeTuple : Op::kMakeRecord,
+                     .arguments = std::move(items)};
+    for (const ColumnIndex column : packing.record.columns) {
+      make.keywords.push_back(loop.program.record_schema().columns[column].name);
+    }
+    return out.value(std::move(make));
   }
   const Register field = out.value({.op = Op::kField, .index = *packing.column});
   if (!packing.boxed) return field;

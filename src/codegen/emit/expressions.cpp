@@ -20,6 +20,16 @@ Ref emit_record(Flow& f) {
   return f.aggregate({Tag::kRecord}, std::move(fields));
 }
 
+Ref emit_made_record(Flow& f, const std::vector<std::string>& names, const Refs& arguments) {
+  Refs fields;
+  for (const ColumnIndex column : f.program.record_columns) {
+    const auto name = std::ranges::find(names, f.program.record_schema().columns[column].name);
+    if (name == names.end()) throw Unsupported("a held record lacks a column");
+    fields.push_back(arguments[name - names.begin()]);
+  }
+  return f.aggregate({Tag::kRecord}, std::move(fields));
+}
+
 }  // namespace
 
 Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& arguments) {
@@ -33,6 +43,8 @@ Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& argumen
       return emit_field(f, instruction.index);
     case Op::kRecord:
       return emit_record(f);
+    case Op::kMakeRecord:
+      return emit_made_record(f, instruction.keywords, arguments);
     case Op::kLoad: {
       Ref& slot = variable(f, instruction.index, false);
       return slot = f.expect(slot, kAnyValue);

@@ -105,10 +105,21 @@ class BoxWriter {
       if (is_object(cell)) return ValueHead{kind, 0, atom_of(cell).text}.append_to(bytes_);
       return ValueHead{kind, 0, to_string(*small_decimal(cell))}.append_to(bytes_);
     }
+    if (cell.tag == Tag::kRecord) return write_record(sequence_of(cell).cells());
     if (cell.tag != Tag::kTuple) return void(write_whole(cell, 0));
     const std::span<const Cell> items = sequence_of(cell).cells();
     ValueHead{kind, 0, {}, static_cast<uint32_t>(items.size())}.append_to(bytes_);
     std::ranges::for_each(items, [&](Cell item) { write_flat(item); });
+  }
+
+  void write_record(std::span<const Cell> fields) {
+    const Program& program = machine_.program();
+    const auto width = static_cast<uint32_t>(program.record_schema().columns.size());
+    ValueHead{Kind::kRecord, 0, {}, width}.append_to(bytes_);
+    for (ColumnIndex column = 0, next = 0; column < width; ++column) {
+      const bool is_kept = next < fields.size() && program.record_columns[next] == column;
+      is_kept ? write_flat(fields[next++]) : ValueHead().append_to(bytes_);
+    }
   }
 
   Value write_whole(Cell cell, int depth) {
@@ -123,6 +134,23 @@ class BoxWriter {
   bool may_share_ = false;  // Some object might be reached twice.
 };
 
+Cell read(Machine& machine, std::string_view& bytes, int depth);
+
+Cell read_record(Machine& machine, std::string_view& bytes, uint32_t width, int depth) {
+  const Program& program = machine.program();
+  if (width != program.record_schema().columns.size()) give_up();
+  const Cell record = machine.heap().blank_sequence(Tag::kRecord, program.record_columns.size(), 0);
+  const std::span<Cell> fields = sequence_of(record).cells();
+  for (ColumnIndex column = 0, next = 0; column < width; ++column) {
+    if (next < fields.size() && program.record_columns[next] == column) {
+      fields[next++] = read(machine, bytes, depth + 1);
+    } else if (ValueHead::take(bytes).items != 0) {
+      give_up();
+    }
+  }
+  return record;
+}
+
 Cell read(Machine& machine, std::string_view& bytes, int depth) {
   if (depth > kMaxNesting) give_up();
   const std::string_view whole = bytes;
@@ -131,6 +159,7 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
   Heap& heap = machine.heap();
   if (kImmediates.has(tag)) return {tag, head.number};
   if (kTexts.has(tag)) return heap.text(tag, head.text);
+  if (tag == Tag::kRecord) return read_record(machine, bytes, head.items, depth);
   if (tag == Tag::kTuple || tag == Tag::kList) {
     // If reading an item fails, nothing reaches the sequence.
     const Cell cell = heap.blank_sequence(tag, head.items, 0);

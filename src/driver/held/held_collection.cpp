@@ -49,7 +49,9 @@ void for_each_page(const HeldCollection& held,
 void append_encoding(Bytes& out, const Packing& packing, const HeldShape& shape,
                      const ColumnBatch& batch, size_t row) {
   const Schema& schema = shape.format.schema;
-  if (!packing.column) {
+  if (!packing.record.columns.empty()) {
+    out += encode(unpack(packing, schema, batch, row));
+  } else if (!packing.column) {
     ValueHead{.kind = Kind::kTuple, .items = static_cast<uint32_t>(packing.items.size())}.append_to(
         out);
     for (const Packing& item : packing.items) {

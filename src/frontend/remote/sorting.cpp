@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cpython/objects.h"
+#include "frontend/hooks/deferred.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
@@ -70,12 +71,13 @@ py::object sort_anywhere(py::handle iterable, py::object key, bool reverse,
   if (key.is_none()) items = in_any_order_if_sortable(items);
   // Keys differ, so the values are never compared.
   if (key.is_none() && is_items_view(items)) key = library_object("operator.itemgetter")(0);
-  // No key is taken until every item has been made.
-  if (key.is_none() ? !is_held_list(items) : !streams_entries(items)) {
+  // No key is taken until every item has been made, as the table's have.
+  const bool is_table = NativeType<Table>::is(items.ptr()) && !is_deferred(items);
+  if (key.is_none() ? !is_held_list(items) : !is_table && !streams_entries(items)) {
     items = gather_held("to_list", name, py::make_tuple(items));
   }
   if (key.is_none()) return sort_gathered(items, false, reverse, name);
-  if (!streams_entries(items)) {
+  if (!is_table && !streams_entries(items)) {
     return library_object("builtins.sorted")(real_object(items, "a sort"), "key"_a = key,
                                              "reverse"_a = reverse);
   }

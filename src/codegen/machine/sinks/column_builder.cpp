@@ -5,15 +5,29 @@
 #include "codegen/machine/boxes.h"
 
 namespace chunkwise::codegen {
+namespace {
+
+// Whether it is a record, or a short tuple of scalars and of such things.
+bool has_plain_items(Cell cell, int depth = 0) {
+  constexpr int kMaxDepth = 3;
+  if (cell.tag != Tag::kTuple) return cell.tag == Tag::kRecord;
+  const Sequence& tuple = sequence_of(cell);
+  return depth < kMaxDepth && tuple.number == 0 && tuple.size > 0 &&
+         std::cmp_less_equal(tuple.size, kMaxTuplePositions) &&
+         std::ranges::all_of(tuple.cells(), [&](Cell item) {
+           return !is(item, kCompounds) || has_plain_items(item, depth + 1);
+         });
+}
+
+}  // namespace
 
 bool ColumnBuilder::push_items(const Machine& machine, Cell cell) {
-  if (cell.tag != Tag::kTuple || !words_.empty() || !values_.empty()) return false;
+  if (!words_.empty() || !values_.empty() || !has_plain_items(cell)) return false;
   const Sequence& tuple = sequence_of(cell);
-  const bool fits = items_.empty()
-                        ? tuple.size > 0 && std::cmp_less_equal(tuple.size, kMaxTuplePositions)
-                        : tuple.size == std::ssize(items_);
-  if (!fits || tuple.number != 0 ||
-      std::ranges::any_of(tuple.cells(), [](Cell item) { return is(item, kCompounds); })) {
+  const bool is_record = cell.tag == Tag::kRecord;
+  if (items_.empty()) {
+    record_ = is_record ? RecordFields::of(machine.program()) : RecordFields();
+  } else if (tuple.size != std::ssize(items_) || is_record == record_.columns.empty()) {
     return false;
   }
   packed_ = Tag::kFailed;
@@ -54,7 +68,7 @@ ValueColumn ColumnBuilder::take() {
     for (ColumnBuilder& item : std::exchange(items_, {}))
       items.push_back(item.take());
     packed_ = Tag::kInt;
-    return ValueColumn::of_items(std::move(items));
+    return ValueColumn::of_items(std::move(items), record_);
   }
   ValueColumn::Storage storage;
   if (packed_ == Tag::kInt) {

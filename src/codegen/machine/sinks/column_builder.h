@@ -1,4 +1,4 @@
-// Builds a ValueColumn from cells, without making Values of ints, floats and flat tuples.
+// Builds a ValueColumn from cells, without making Values of ints, floats, records and tuples.
 #pragma once
 
 #include <utility>
@@ -28,6 +28,7 @@ class ColumnBuilder {
 
   Tag packed_ = Tag::kInt;  // Of all of words_; kFailed once values_ or items_ is in use.
   std::vector<ColumnBuilder> items_;
+  RecordFields record_;  // Of items_.
   std::vector<int64_t> words_;
   std::vector<Value> values_;
   std::vector<EncodedValue> boxes_;  // In place of values_, if the first was a container.
