@@ -48,9 +48,11 @@ struct Output {
   uint64_t least_rows = 0;
   // A link keeps its first and last call, whose groups may go on in its neighbours.
   bool keeps_ends = false;
+  // Its arguments are the columns of rows, so a NaN among them is a record's field.
+  bool copies_rows = false;
 
   CW_FIELDS(sink, schema, arguments, group, order, ticks, tag_column, tag, condition, split_by,
-            least_rows, keeps_ends)
+            least_rows, keeps_ends, copies_rows)
 };
 
 // A run as a link names it. Its `first_position` moves with the link's ticks when links are fused.

@@ -51,7 +51,8 @@ class RowMaker {
   std::optional<RecordBatch> make() && {
     for (size_t i = 0; i < output_.arguments.size(); ++i) {
       if (!output_.arguments[i]) continue;
-      if (has_nan(argument_of(calls_, i))) throw FoldFailed(output_.sink, "it keeps a NaN");
+      if (!output_.copies_rows && has_nan(argument_of(calls_, i)))
+        throw FoldFailed(output_.sink, "it keeps a NaN");
       if (!fill(*output_.arguments[i], argument_of(calls_, i))) return std::nullopt;
     }
     if (output_.group && !fill_groups(*output_.group)) return std::nullopt;

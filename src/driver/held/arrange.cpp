@@ -14,7 +14,7 @@ constexpr uint64_t kRowsPerUpload = 100'000;
 // Copies some columns of a list's rows into a new table, whose column 0 counts them from zero.
 class Copier {
  public:
-  explicit Copier(const HeldCollection& list) : list_(list) {
+  explicit Copier(const HeldCollection& list) : list_(list), table_(list.table) {
     program_.schema = list.table->schema();
     program_.files.emplace_back();
     program_.job_schema = list.job->schema();
@@ -33,6 +33,20 @@ class Copier {
     return packing;
   }
 
+  // The items of a list with the same positions.
+  Packing copy_beside(const HeldCollection& other) {
+    Packing items = *other.format.value;
+    std::vector<ColumnIndex> columns;
+    for_each_leaf(items, [&](Packing& leaf) {
+      columns.push_back(*leaf.column);
+      leaf.column = program_.schema.columns.size();
+      program_.schema.columns.push_back(other.format.schema.columns[columns.back()]);
+    });
+    table_ = table_->join(*other.table, columns);
+    program_.schema.columns.push_back(table_->schema().columns.back());
+    return copy(std::move(items));
+  }
+
   void sort_by(const Packing& key, bool reverse) {
     const Packing copied = copy(key);
     const ColumnIndex column = add_column(output_.schema, sort_column_type(copied, output_.schema));
@@ -49,7 +63,7 @@ class Copier {
     GatherRequest request{.schema = output_.schema, .position = 0};
     uint64_t rows = 0;
     for (const WrittenRun& written :
-         copy_rows(program_, output_, *list_.table, definitions, unused, keys)) {
+         copy_rows(program_, output_, *table_, definitions, unused, keys)) {
       CW_CHECK(written.ticks == written.run.rows &&
                std::cmp_equal(written.run.first_position, rows));
       rows += written.run.rows;
@@ -80,9 +94,10 @@ class Copier {
   }
 
   const HeldCollection& list_;
+  ScratchLink::Ptr table_;
   Program program_;
   Instruction emit_{.op = Op::kEmit};
-  Output output_;
+  Output output_{.copies_rows = true};
   std::map<ColumnIndex, ColumnIndex> copied_;
 };
 
@@ -193,6 +208,22 @@ HeldCollection::Ptr sorted_list(const HeldCollection& list, const KeySet& keys, 
     list.job->scratch()->drop_runs();
     return nullptr;
   }
+}
+
+HeldCollection::Ptr reversed_list(const HeldCollection& list, const KeySet& keys) {
+  Copier copier(list);
+  Packing items = copier.copy(*list.format.value);
+  copier.sort_by({list.format.position}, true);
+  return copier.run(keys, std::move(items));
+}
+
+HeldCollection::Ptr zipped_lists(std::span<const HeldCollection::Ptr> lists, const KeySet& keys) {
+  Copier copier(*lists.front());
+  Packing tuple{.items = {copier.copy(*lists.front()->format.value)}};
+  for (const HeldCollection::Ptr& other : lists.subspan(1)) {
+    tuple.items.push_back(copier.copy_beside(*other));
+  }
+  return copier.run(keys, std::move(tuple));
 }
 
 HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys) {

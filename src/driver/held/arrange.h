@@ -15,6 +15,13 @@ HeldCollection::Ptr ranked(const HeldCollection& list, const KeySet& keys);
 HeldCollection::Ptr sorted_list(const HeldCollection& list, const KeySet& keys, bool paired,
                                 bool reverse);
 
+// The items in `keys`, last first. The key of `list` is its position, and that of the result is
+// not.
+HeldCollection::Ptr reversed_list(const HeldCollection& list, const KeySet& keys);
+
+// A tuple for each position in `keys`, at which every list has an item. None is a job's object.
+HeldCollection::Ptr zipped_lists(std::span<const HeldCollection::Ptr> lists, const KeySet& keys);
+
 // The list of a set's members in CPython's order, if its rows are as they were added to a new set,
 // and its members are plain. The driver reads their columns, but keeps no object.
 HeldCollection::Ptr in_set_order(const HeldCollection::Ptr& set);

@@ -123,7 +123,7 @@ HeldShape shape_of(const HeldCollection& held, Definitions& definitions) {
 }
 
 GatherRequest copy_of_rows(const HeldCollection& held, const Schema& schema, const KeySet& keys) {
-  Output output{.schema = schema};
+  Output output{.schema = schema, .copies_rows = true};
   for (const ColumnIndex column : schema.all_columns()) {
     output.arguments.emplace_back(Packing{column});
   }

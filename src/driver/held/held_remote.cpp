@@ -119,7 +119,8 @@ bool HeldRemote::order_fits_in_driver() const {
 }
 
 bool HeldRemote::is_tiny() const {
-  return bytes() < kTinyBytesPerEntry * Holding::threshold;
+  // To fill a set that operators made, the driver would build their operands.
+  return !build_ && bytes() < kTinyBytesPerEntry * Holding::threshold;
 }
 
 uint64_t HeldRemote::weight() const {
@@ -159,7 +160,11 @@ py::object HeldRemote::fill(py::handle collection) {
 }
 
 void HeldRemote::rank() {
-  if (first_rank_) return;
+  if (!first_rank_) rank_from_zero();
+}
+
+void HeldRemote::rank_from_zero() {
+  if (first_rank_ == 0) return;
   rows_ = {ranked(*rows_.held, rows_.keys)};
   first_rank_ = 0;
 }
@@ -319,6 +324,29 @@ HeldEntries::Ptr HeldRemote::slice(uint64_t begin, uint64_t end) {
 HeldEntries::Ptr HeldRemote::sorted(bool paired, bool reverse) {
   HeldCollection::Ptr held = sorted_list(*rows_.held, rows_.keys, paired, reverse);
   return held ? relative(std::move(held)) : nullptr;
+}
+
+HeldEntries::Ptr HeldRemote::reversed() {
+  const RowFormat& format = rows_.held->format;
+  if (format.schema.key != std::vector{format.position}) rank();
+  return relative(reversed_list(*rows_.held, rows_.keys));
+}
+
+HeldEntries::Ptr HeldRemote::zipped(std::span<const HeldEntries::Ptr> others) {
+  std::vector<HeldRemote*> all = {this};
+  for (const HeldEntries::Ptr& other : others) {
+    all.push_back(static_cast<HeldRemote*>(other.get()));
+  }
+  if (std::ranges::any_of(all, holds_mutables, &HeldRemote::value_type)) return nullptr;
+  std::vector<HeldCollection::Ptr> lists;
+  uint64_t shortest = size_;
+  for (HeldRemote* list : all) {
+    list->rank_from_zero();
+    lists.push_back(list->rows_.held);
+    shortest = std::min(shortest, list->size_);
+  }
+  const Key end = key_of_rank(*rows_.held, static_cast<int64_t>(shortest));
+  return relative(zipped_lists(lists, KeySet({{}, end})));
 }
 
 }  // namespace chunkwise

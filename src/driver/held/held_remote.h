@@ -61,6 +61,8 @@ class HeldRemote final : public HeldEntries {
   HeldEntries::Ptr as_set(std::function<py::object()> build) override;
   HeldEntries::Ptr slice(uint64_t begin, uint64_t end) override;
   HeldEntries::Ptr sorted(bool paired, bool reverse) override;
+  HeldEntries::Ptr reversed() override;
+  HeldEntries::Ptr zipped(std::span<const HeldEntries::Ptr> others) override;
 
  private:
   HeldRemote(const StreamContext& context, HeldCollection::Ptr held);
@@ -76,6 +78,7 @@ class HeldRemote final : public HeldEntries {
   uint64_t bytes() const;
   bool rows_give_order() const;
   void rank();
+  void rank_from_zero();
   std::optional<std::vector<std::optional<Key>>> row_keys(std::span<const py::object> keys);
   std::vector<py::object> fetch_head(std::span<const py::object> indexes, uint64_t end);
   py::object lent(py::object value);

@@ -13,6 +13,7 @@
 #include "frontend/hooks/shell.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
+#include "frontend/remote/by_position.h"
 #include "frontend/remote/hooks.h"
 #include "frontend/remote/spread.h"
 #include "frontend/scoped.h"
@@ -289,6 +290,8 @@ PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count,
   return for_python([&] {
     if (py::object pairs = PyBytes_Check(all[0]) ? zip_neighbours(all[1], arguments) : py::object())
       return pairs;
+    if (py::object result = call_by_position(all[1], arguments, names, PyUnicode_Check(all[0])))
+      return result;
     if (std::ranges::any_of(arguments, involves_table) && !current_run().rare_feature) {
       return HookedCall(all[1], arguments, names, held_as).run(all[0]);
     }

@@ -123,3 +123,16 @@ class IndexNoter:
     def __getitem__(self, index: int) -> int:
         self.indexes.append(index % self.size)
         return 0
+
+
+class Indexed:
+    """A held list, for C code that only measures and indexes it."""
+
+    def __init__(self, held: Any) -> None:
+        self.held = held
+
+    def __len__(self) -> int:
+        return len(self.held)
+
+    def __getitem__(self, index: int) -> Any:
+        return self.held[index]

@@ -28,8 +28,12 @@ py::object slice_of(py::handle list, py::handle slice) {
   const Py_ssize_t count =
       PySlice_AdjustIndices(static_cast<Py_ssize_t>(*self.size()), &start, &stop, step);
   if (count > std::min<Py_ssize_t>(kLongestFetchedSlice, JobTable::longest_built_list)) {
-    const HeldEntries::Ptr entries = step == 1 ? HeldEntries::of(list) : nullptr;
-    if (entries) return StandIn::make(py::list(), entries->slice(start, stop), self.name());
+    if (const HeldEntries::Ptr entries = std::abs(step) == 1 ? HeldEntries::of(list) : nullptr) {
+      return StandIn::make(
+          py::list(),
+          step == 1 ? entries->slice(start, stop) : entries->slice(stop + 1, start + 1)->reversed(),
+          self.name());
+    }
   }
   py::list items;
   for (Py_ssize_t i = 0; i < count; ++i) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "frontend/remote/by_position.h"
 #include "frontend/remote/operators.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/sequence_uses.h"
@@ -282,7 +283,7 @@ class CollectionFlow::Tracer {
     if (has_star(call.list("args")) || compares) return false;
     if (name == "len" || name == "bool") {
       hooks.try_emplace(&call.at("func"), FlowHook::kCallee);
-    } else if (unit_.modelled_->contains(name) || set_operator_of(name)) {
+    } else if (unit_.modelled_->contains(name) || set_operator_of(name) || goes_by_position(name)) {
       takers.insert(&call);
       if (collects(name) || set_operator_of(name)) reach(call, kStandIn);
     } else {

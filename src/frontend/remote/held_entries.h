@@ -36,6 +36,9 @@ class HeldEntries : public Remote {
   // are totally ordered.
   virtual Ptr slice(uint64_t begin, uint64_t end) = 0;
   virtual Ptr sorted(bool paired, bool reverse) = 0;
+  virtual Ptr reversed() = 0;
+  // The tuples that zip() gives. Null unless all items are immutable.
+  virtual Ptr zipped(std::span<const Ptr> others) = 0;
 
  protected:
   // Whether the values that it gave the driver are as they were.

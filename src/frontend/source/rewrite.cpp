@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "frontend/remote/by_position.h"
 #include "frontend/remote/operators.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
@@ -246,12 +247,14 @@ class Rewriter {
 
   // `...` for a list that is only read as a sequence; n for one that is cut to [:n]; bytes for
   // a zip of neighbours, where x[1:] is left to the hook; True if the function has passed
-  // <callee>; else None.
+  // <callee>; a str for an iterator that is started at once; else None.
   py::object use_of(py::handle object, const Node& call) {
     const std::string_view name = last_name(call.at("func"));
     if (neighbours_zipped(call) != Neighbours::kNo)
       return make("Constant", object, py::bytes("neighbours"));
     if (flow_.hook_of(call.at("func")) == FlowHook::kCallee) return make("Constant", object, true);
+    if (goes_by_position(name) && is_started_at_once(call))
+      return make("Constant", object, "started");
     if (name != "sorted" && name != "list") return make("Constant", object, py::none());
     const Node& result = only_use_of(call);
     const Node* slice = result.role == "value" && result.parent->word("ctx") == "Load"

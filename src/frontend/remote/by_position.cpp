@@ -1,0 +1,101 @@
+#include "frontend/remote/by_position.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "cpython/objects.h"
+#include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/remote/held_entries.h"
+#include "frontend/remote/stand_in.h"
+#include "program/sort_key.h"
+
+namespace chunkwise {
+namespace {
+
+// The name under which rearranged copies are banned, like a model.
+constexpr const char* kRearranged = "<rearranged lists>";
+
+// Goes through a rearranged copy of some lists. CPython's iterator would see a change to them.
+class CopyStream : public RecordStream {
+ public:
+  CopyStream(HeldEntries::Ptr copy, std::span<PyObject* const> lists) {
+    for (const py::handle list : lists) {
+      originals_.emplace_back(py::reinterpret_borrow<py::object>(list),
+                              StandIn::of(list)->remote());
+    }
+    const std::string& name = StandIn::of(lists.front())->name();
+    items_ = copy->open({StandIn::make(py::list(), copy, name)});
+  }
+
+  py::object next(const Asker& asker) override {
+    require_unchanged();
+    py::object item = items_->next(asker);
+    require_unchanged();
+    if (!item) originals_.clear();
+    return item;
+  }
+
+ private:
+  void require_unchanged() const {
+    for (const auto& [list, entries] : originals_) {
+      const StandIn* now = StandIn::of(list);
+      if (now == nullptr || now->is_written() || now->remote() != entries) {
+        give_up_model(kRearranged);
+      }
+    }
+  }
+
+  std::vector<std::pair<py::object, std::shared_ptr<Remote>>> originals_;
+  std::unique_ptr<RecordStream> items_;
+};
+
+py::object rearranged(bool zips, std::span<PyObject* const> lists) {
+  if (current_run().banned.contains(kRearranged) || (lists.size() > 1) != zips ||
+      !std::ranges::all_of(lists, is_held_list)) {
+    return {};
+  }
+  std::vector<HeldEntries::Ptr> entries;
+  for (const py::handle list : lists) {
+    if (!entries.emplace_back(HeldEntries::of(list))) return {};
+  }
+  // An item of a reversed list may be changed, which its copy would hide.
+  if (holds_mutables(entries[0]->value_type())) return {};
+  HeldEntries::Ptr copy =
+      zips ? entries[0]->zipped(std::span(entries).subspan(1)) : entries[0]->reversed();
+  if (!copy) return {};
+  CW_PROBE("frontend.held_rearranged");
+  return iterator_over(std::make_unique<CopyStream>(std::move(copy), lists));
+}
+
+// The library's own search, which reads a few ranks.
+py::object search(py::handle function, std::span<PyObject* const> arguments, PyObject* names) {
+  const size_t keywords = names != nullptr ? PyTuple_GET_SIZE(names) : 0;
+  std::vector<PyObject*> all(arguments.data(), arguments.data() + arguments.size() + keywords);
+  if (std::any_of(all.begin() + 1, all.end(), is_stand_in)) return {};
+  const py::object list = is_held_list(all[0]) ? Models::get().helper("Indexed")(py::handle(all[0]))
+                                               : real_object(all[0], "a search");
+  all[0] = list.ptr();
+  return owned(PyObject_Vectorcall(function.ptr(), all.data(), arguments.size(), names));
+}
+
+}  // namespace
+
+bool goes_by_position(std::string_view name) {
+  return name == "reversed" || name == "zip" || name == "bisect" || name == "bisect_left" ||
+         name == "bisect_right";
+}
+
+py::object call_by_position(py::handle function, std::span<PyObject* const> arguments,
+                            PyObject* names, bool is_started) {
+  static const py::handle left = for_ever(library_object("bisect.bisect_left"));
+  static const py::handle right = for_ever(library_object("bisect.bisect_right"));
+  if (arguments.empty() || !is_stand_in(arguments[0])) return {};
+  if (function.is(left) || function.is(right)) return search(function, arguments, names);
+  const bool zips = function.ptr() == reinterpret_cast<PyObject*>(&PyZip_Type);
+  const bool reverses = function.ptr() == reinterpret_cast<PyObject*>(&PyReversed_Type);
+  return (zips || reverses) && is_started && names == nullptr ? rearranged(zips, arguments)
+                                                              : py::object();
+}
+
+}  // namespace chunkwise

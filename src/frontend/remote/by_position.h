@@ -1,0 +1,19 @@
+// reversed(), zip() and the bisect module's searches, on held lists. For the driver's thread only.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "cpython/convert.h"
+
+namespace chunkwise {
+
+// Whether a function of this last name may be one of those.
+bool goes_by_position(std::string_view name);
+
+// The result of a call with a stand-in among its `arguments`, which are as for a vectorcall. Null
+// unless it is served here. With `is_started`, a loop takes the result at once.
+py::object call_by_position(py::handle function, std::span<PyObject* const> arguments,
+                            PyObject* names, bool is_started);
+
+}  // namespace chunkwise
