@@ -76,7 +76,7 @@ py::object search(py::handle function, std::span<PyObject* const> arguments, PyO
   const py::object list = is_held_list(all[0]) ? Models::get().helper("Indexed")(py::handle(all[0]))
                                                : real_object(all[0], "a search");
   all[0] = list.ptr();
-  return owned(PyObject_Vectorcall(function.ptr(), all.data(), arguments.size(), names));
+  return checked(PyObject_Vectorcall(function.ptr(), all.data(), arguments.size(), names));
 }
 
 }  // namespace
