@@ -76,8 +76,9 @@ struct VariableFacts {
   std::optional<HeldShape> held;
   std::optional<HeldCopy> sent;  // Likewise, but it is a constant.
   bool may_hold = false;  // The pass may leave it held, and nothing in it has another holder.
-  bool may_hold_values = false;  // It stays in the driver, but the lists in it may be left held.
-  bool is_large = false;         // It is held afterwards, whatever its size.
+  // It may stay in the driver while the values that up to this many keys lead to are left held.
+  size_t held_depth = 0;
+  bool is_large = false;  // It is held afterwards, whatever its size.
   // Of a defaultdict: later code may notice the entries that this loop's lookups insert.
   bool keys_seen = true;
 

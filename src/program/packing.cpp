@@ -134,7 +134,7 @@ bool pack(Packing& packing, const Value& value, RecordBatch& rows) {
   if (packing.column) {
     ColumnData& column = rows.columns.at(*packing.column);
     if (!packing.boxed) return append_value(column, value);
-    widen(*packing.boxed, value);
+    widen_box(*packing.boxed, value);
     column.append(std::string_view(encode(value)));
     return true;
   }

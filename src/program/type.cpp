@@ -133,12 +133,42 @@ std::string describe(const Shape& shape) {
   return shape.parts.empty() ? text : text + "]";
 }
 
+void add_mutable_key(Shape& shape, const Value& key) {
+  constexpr size_t kMostKeys = 8;
+  std::optional<std::vector<Value>>& keys = shape.mutable_keys;
+  if (!keys || std::ranges::count(*keys, key) != 0) return;
+  const bool is_name = key.kind() == (shape.kind == Kind::kDict ? Kind::kStr : Kind::kInt);
+  is_name && keys->size() < kMostKeys ? keys->push_back(key) : keys.reset();
+}
+
+void note_mutable_keys(Shape& shape, const Value& value) {
+  const size_t stride = shape.kind == Kind::kDict ? 2 : 1;
+  const auto items = value.items();
+  for (size_t i = 0; shape.mutable_keys && i < items.size(); i += stride) {
+    if (!is_mutable_container(items[i + stride - 1].kind())) continue;
+    add_mutable_key(shape, stride == 2 ? items[i] : Value::integer(static_cast<int64_t>(i)));
+  }
+}
+
+void widen(Type& type, const Value& value, bool notes_keys) {
+  const auto known = std::ranges::find_if(
+      type.shapes, [&](const Shape& shape) { return is_outline(shape, value); });
+  const bool is_new = known == type.shapes.end();
+  Shape& shape = is_new ? place_of(type, outline(value)) : *known;
+  if (shape.kind == Kind::kDict || shape.kind == Kind::kList) {
+    if (is_new) shape.mutable_keys.emplace();
+    notes_keys ? note_mutable_keys(shape, value) : shape.mutable_keys.reset();
+  }
+  for_each_part(shape, value,
+                [=](Type& part, const Value& item) { widen(part, item, notes_keys); });
+}
+
 }  // namespace
 
 void Type::save(Encoder& encoder) const {
   encoder(static_cast<uint32_t>(shapes.size()));
   for (const Shape& shape : shapes)
-    encoder(shape.kind, shape.number, shape.names, shape.parts);
+    encoder(shape.kind, shape.number, shape.names, shape.parts, shape.mutable_keys);
 }
 
 void Type::load(Decoder& decoder) {
@@ -148,21 +178,29 @@ void Type::load(Decoder& decoder) {
   shapes.clear();
   for (uint32_t i = 0; i < count; ++i) {
     Shape& shape = shapes.emplace_back();
-    decoder(shape.kind, shape.number, shape.names, shape.parts);
+    decoder(shape.kind, shape.number, shape.names, shape.parts, shape.mutable_keys);
     if (shape.kind > Kind::kBuilt) throw Error(ErrorCode::kCorrupt, "a type has an unknown kind");
   }
 }
 
 void widen(Type& type, const Value& value) {
-  const auto known = std::ranges::find_if(
-      type.shapes, [&](const Shape& shape) { return is_outline(shape, value); });
-  for_each_part(known != type.shapes.end() ? *known : place_of(type, outline(value)), value,
-                [](Type& part, const Value& item) { widen(part, item); });
+  widen(type, value, false);
+}
+
+bool is_mutable_container(Kind kind) {
+  return kind > Kind::kTuple && kind < Kind::kRecord && kind != Kind::kFrozenSet;
+}
+
+void widen_box(Type& type, const Value& value) {
+  widen(type, value, true);
 }
 
 void widen(Type& type, const Type& other) {
   for (const Shape& shape : other.shapes) {
     Shape& place = place_of(type, shape);
+    if (!shape.mutable_keys) place.mutable_keys.reset();
+    for (const Value& key : shape.mutable_keys.value_or(std::vector<Value>()))
+      add_mutable_key(place, key);
     for (size_t i = 0; i < shape.parts.size(); ++i)
       widen(place.parts[i], shape.parts[i]);
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -26,6 +27,9 @@ struct Shape {
   // A tuple's positions, an object's attributes or a function's captures; the items of a sequence
   // or set; the keys and the values of a dict, and then a defaultdict's factory.
   std::vector<Type> parts;
+  // kDict and kList, in a box: the only keys or indexes at which it has containers, if they are
+  // few.
+  std::optional<std::vector<Value>> mutable_keys;
 
   bool operator==(const Shape&) const = default;
 };
@@ -45,6 +49,11 @@ Type type_of(const Value& value);
 // Makes `type` cover `value` too.
 void widen(Type& type, const Value& value);
 void widen(Type& type, const Type& other);
+// The same, but it also notes Shape::mutable_keys, which tell `row["count"]` from `row["seen"]`.
+void widen_box(Type& type, const Value& value);
+
+// Whether it is a list, set, deque or dict.
+bool is_mutable_container(Kind kind);
 
 // Whether `test` holds of a shape in `type`, at any depth.
 bool has_shape(const Type& type, const std::function<bool(const Shape&)>& test);

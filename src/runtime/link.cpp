@@ -18,7 +18,7 @@ Links load_links(std::string_view bytes, const Program& program) {
   bool sound = !body.failure || body.failure->sink < program.sinks.size();
   for (const CallSighting& sighting : body.misfit.sightings) {
     sound = sound && sighting.sink < program.sinks.size() &&
-            sighting.is_varied.size() == sighting.arguments.size() &&
+            sighting.values.size() == sighting.arguments.size() &&
             sighting.arguments.size() ==
                 program.sinks[sighting.sink].keys + program.sinks[sighting.sink].operands;
   }

@@ -58,31 +58,52 @@ Type type_of(const ValueColumn& column) {
   return type;
 }
 
-// The rows with each value. None if there are more than a few values, or they are no keys.
-std::optional<std::vector<std::vector<uint32_t>>> few_groups(const ValueColumn& column) {
+// The number of each row's value, and how many values there are: more than kFewGroups if they are
+// too many to number, or no keys.
+std::pair<std::vector<uint32_t>, uint32_t> number_values(const ValueColumn& column) {
   GroupIndex index(1, {});
-  std::vector<std::vector<uint32_t>> groups;
+  std::vector<uint32_t> numbers;
   try {
     SeenTexts seen;
-    for (uint32_t row = 0; row < column.size(); ++row) {
+    for (uint32_t row = 0; row < column.size() && index.size() <= kFewGroups; ++row) {
       const Value key = column.at(row);
       const auto insert = [&] { return index.insert({&key, 1}); };
-      const uint32_t group = key.kind() == Kind::kStr ? seen.number_of(key, insert) : insert();
-      if (group == kFewGroups) return std::nullopt;
-      if (group == groups.size()) groups.emplace_back();
-      groups[group].push_back(row);
+      numbers.push_back(key.kind() == Kind::kStr ? seen.number_of(key, insert) : insert());
     }
   } catch (const CannotFold&) {
-    return std::nullopt;
+    return {{}, kFewGroups + 1};
   }
-  return groups;
+  return {std::move(numbers), index.size()};
+}
+
+// The rows of each group. Empty if there are more than a few.
+std::vector<std::vector<uint32_t>> few_groups(const CallTable& calls,
+                                              std::span<const uint32_t> arguments) {
+  std::vector<uint32_t> groups(calls.size());
+  uint32_t count = 1;
+  for (const uint32_t argument : arguments) {
+    const auto [numbers, values] = number_values(argument_of(calls, argument));
+    if (values > kFewGroups) return {};
+    std::vector<uint32_t> pairs(size_t{std::exchange(count, 0)} * values, UINT32_MAX);
+    for (size_t row = 0; row < groups.size(); ++row) {
+      uint32_t& pair = pairs[groups[row] * values + numbers[row]];
+      if (pair == UINT32_MAX) pair = count++;
+      groups[row] = pair;
+    }
+    if (count > kFewGroups) return {};
+  }
+  std::vector<std::vector<uint32_t>> rows(count);
+  for (uint32_t row = 0; row < groups.size(); ++row) {
+    rows[groups[row]].push_back(row);
+  }
+  return rows;
 }
 
 CallSighting sighting_of(SinkIndex sink, const CallTable& table) {
   CallSighting sighting{sink};
   for (size_t i = 0; i < table.keys.size() + table.operands.size(); ++i) {
     sighting.arguments.push_back(type_of(argument_of(table, i)));
-    sighting.is_varied.push_back(!few_groups(argument_of(table, i)));
+    sighting.values.push_back(number_values(argument_of(table, i)).second);
   }
   if (!table.addend_rows.empty() || !table.rough.empty()) {
     sighting.arguments[table.keys.size()] =
@@ -118,12 +139,15 @@ uint64_t rows_of(const CallTable& table) {
 // Returns the first call of each group.
 template <class Write>
 CallTable write_apart(const Output& output, const CallTable& calls, const Write& write) {
-  const ValueColumn& keys = argument_of(calls, *output.split_by);
-  const auto groups = few_groups(keys);
-  if (!groups) throw Misfit{{sighting_of(output.sink, calls)}};
+  const auto groups = few_groups(calls, output.split_by);
+  if (groups.empty()) throw Misfit{{sighting_of(output.sink, calls)}};
   std::vector<uint32_t> firsts;
-  for (const std::vector<uint32_t>& rows : *groups) {
-    write(pick(calls, rows), keys.at(rows.front()));
+  for (const std::vector<uint32_t>& rows : groups) {
+    std::vector<Value> keys;
+    for (const uint32_t argument : output.split_by) {
+      keys.push_back(argument_of(calls, argument).at(rows.front()));
+    }
+    write(pick(calls, rows), Value::tuple(std::move(keys)));
     firsts.push_back(rows.front());
   }
   return pick(calls, firsts);
@@ -131,12 +155,16 @@ CallTable write_apart(const Output& output, const CallTable& calls, const Write&
 
 }  // namespace
 
+CallSighting CallSighting::of_varied(SinkIndex sink, size_t arguments) {
+  return {sink, std::vector<Type>(arguments), std::vector<uint32_t>(arguments, kFewGroups + 1)};
+}
+
 void Misfit::add(const CallSighting& sighting) {
   const auto known = std::ranges::find(sightings, sighting.sink, &CallSighting::sink);
   if (known == sightings.end()) return sightings.push_back(sighting);
   for (size_t i = 0; i < sighting.arguments.size(); ++i) {
     widen(known->arguments.at(i), sighting.arguments[i]);
-    known->is_varied.at(i) = known->is_varied.at(i) || sighting.is_varied.at(i);
+    known->values.at(i) = std::max(known->values.at(i), sighting.values.at(i));
   }
 }
 
@@ -164,7 +192,14 @@ std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Ou
       runs.push_back(std::move(written));
     };
     try {
-      output.split_by ? void(table = write_apart(output, taken, write)) : write(taken, {});
+      if (output.split_by.empty()) {
+        write(taken, {});
+        continue;
+      }
+      table = write_apart(output, taken, write);
+      if (program.sinks[output.sink].fold == Fold::kSum) {
+        table.operands[0] = ValueColumn(std::vector<int64_t>(table.size()));
+      }
     } catch (const Misfit& found) {
       misfit.add(found.sightings.front());
     }

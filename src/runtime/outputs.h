@@ -39,9 +39,9 @@ struct Output {
   std::optional<ColumnIndex> tag_column;
   int64_t tag = 0;
   std::optional<uint32_t> condition;  // An argument, without whose truth a call has no row.
-  // An argument with at most kFewGroups values, each of which gets a run of its own. A link also
-  // keeps a copy of the first call with each.
-  std::optional<uint32_t> split_by;
+  // Arguments that together take at most kFewGroups values, each of which gets a run of its own. A
+  // link also keeps a copy of the first call with each, which adds nothing to a sum.
+  std::vector<uint32_t> split_by;
 
   // A link with fewer calls of the sink than this keeps them, and writes no run. Only for kAll,
   // since a fold would join calls across the runs between them.
@@ -61,7 +61,7 @@ struct WrittenRun {
   RowRun run;
   uint64_t ticks = 0;  // Above every tick in the run, before `first_position` is added.
   std::map<ColumnIndex, Type> boxes;  // What its boxed columns hold.
-  Value group;                        // Its value of Output::split_by.
+  Value group;                        // The tuple of its Output::split_by.
 
   CW_FIELDS(sink, run, ticks, boxes, group)
 };
@@ -70,9 +70,12 @@ struct WrittenRun {
 struct CallSighting {
   SinkIndex sink = 0;
   std::vector<Type> arguments;
-  std::vector<bool> is_varied;  // By argument: it takes more than kFewGroups values.
+  std::vector<uint32_t> values;  // By argument: how many it takes, up to kFewGroups + 1.
 
-  CW_FIELDS(sink, arguments, is_varied)
+  // That of a sink whose calls fall in too many groups.
+  static CallSighting of_varied(SinkIndex sink, size_t arguments);
+
+  CW_FIELDS(sink, arguments, values)
 };
 
 // These sinks have more calls than may go to the driver, or calls that do not fit their columns.

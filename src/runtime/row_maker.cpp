@@ -110,7 +110,7 @@ class RowMaker {
   void fill_boxes(ColumnIndex column, std::span<const EncodedValue> values) {
     for (const auto& [bytes, specimen] : values) {
       rows_.columns.at(column).append(std::string_view(bytes));
-      widen(boxes_[column], specimen);
+      widen_box(boxes_[column], specimen);
     }
   }
 

@@ -40,6 +40,8 @@ VALUES = dict(
     floats=(["t.x"], "[] [0.5]"),
     set=(["t.other", "t.small"], "set() {1} {2,9}"),
     dict=(["t.other", "t.small"], "{} {1:2}"),
+    nested=(["t.other", "t.x", "t"], "{} {1:[2]}"),
+    card=(["t.other", "t.small"], "[0,0,set()] {'n':set(),'s':1}"),
 )
 NUMBERS = ("int", "float")
 FLAT = (*NUMBERS, "tuple", "wild", "row")  # Placed whole, and not built up.
@@ -68,6 +70,7 @@ APPENDS = [
     ("{{}}", "{c}[{key}] = {c}.get({key}, [])[-1:] + [{value}]"),
     ("defaultdict(list)", "if len({c}[{key}]) < 2:\n    {c}[{key}].append({value})"),
 ]
+CARD = "{{c}}[{{key}}][{0}] += 1\n{{c}}[{{key}}][{1}].add({{value}})"
 DICTS = dict(
     int=SUMS + PLACEMENTS,
     float=SUMS + PLACEMENTS,
@@ -85,6 +88,20 @@ DICTS = dict(
         ("defaultdict(Counter)", "{c}[{key}][{value}] += 1"),
         ("defaultdict(dict)", "{c}[{key}][{value}] = t.x"),
         ("defaultdict(lambda: defaultdict(float))", "{c}[{key}][{value}] += t.x"),
+        ("{{}}", "{c}.setdefault({key}, Counter())[{value}] -= t.small"),
+        ("defaultdict(dict)", "{c}[{key}][{value}] = max({c}[{key}].get({value}, 0), t.seq)"),
+        ("{{}}", "if t.flag and {key} not in {c}:\n    {c}[{key}] = {{}}\n{c}[{key}][{value}] = 1"),
+    ],
+    nested=[
+        ("defaultdict(lambda: defaultdict(list))", "{c}[{key}][t.flag].append({value})"),
+        ("{{}}", "{c}.setdefault({key}, {{}}).setdefault(t.small % 3, []).append({value})"),
+        ("defaultdict(dict)", "{c}[{key}].setdefault(t.flag, []).append({value})"),
+        ("defaultdict(lambda: defaultdict(list))", "{c}[{key}][t.seq // 2].append({value})"),
+    ],
+    card=[
+        ("defaultdict(lambda: {{'n': 0, 's': set()}})", CARD.format("'n'", "'s'")),
+        ("defaultdict(lambda: [0, 0, set()])", CARD.format(0, 2)),
+        ("defaultdict(lambda: [0, set(), 0])", CARD.format(2, 1)),
     ],
 )
 SETS = [
@@ -258,6 +275,13 @@ WHOLE = dict(
         "see(sum(1 for a, b in zip({c}, {c}[1:]) if a == b))",
         "see([(k, len(list(g))) for k, g in itertools.groupby({c})])",
         "see(bisect.bisect({c}, {v}))",
+        "see([bisect.bisect_left({c}, x, {n}) for x in ({v}, {v})])",
+        "see([x for x in reversed({c})])",
+        "see(sum(i for i, x in enumerate(reversed({c})) if x == {v}))",
+        "for x in reversed({c}):\n    see(x)\n    {c}[0] = {v}",
+        "see([x for x, y in zip({c}, {d}) if x != y])",
+        "see(list(zip({c}[{n}:], {d}, {c}[::-1])))",
+        "for x, y in zip({c}, {d}):\n    if len({c}) < 80:\n        {c}.append(y)",
         "see({c} < {d})",
         "{c}.sort()",
         "{c}.sort(key=repr, reverse=True)",
@@ -340,7 +364,21 @@ WHOLE_BY_VALUE = dict(
         "see([x for t in txns if t.flag for j in {c}.get(t.k, ()) for x in {c}.get(j, ())])",
         "see(sum(1 for t in txns if t.small in {c}.get({key}, ())))",
     ],
-    dict=["see([(k, j, x) for k, v in {c}.items() for j, x in v.items()][:20])"],
+    dict=[
+        "see([(k, j, x) for k, v in {c}.items() for j, x in v.items()][:20])",
+        "for k, v in {c}.items():\n    v[k] = len(v)\n    see(max(v.values()))",
+    ],
+    nested=[
+        "see({{k: {{j: len(x) for j, x in v.items()}} for k, v in {c}.items()}})",
+        "for v in {c}.values():\n    for j, x in sorted(v.items()):\n        see(x[-2:])",
+        "for k in {c}:\n    for j in {c}[k]:\n        {c}[k][j].append(j)",
+        "see([(len(v), list(v), v.get(1), v[0]) for v in {c}.values()])",
+    ],
+    card=[
+        f"kept = [(k, v[{part}]) for k, v in {{c}}.items()]\nsee(kept)\n{change}"
+        for part in ("'n'", "'s'", 0, 1, 2, -1)
+        for change in ("", "kept[0][1].add(99)", "for _, x in kept:\n    x.add(99)")
+    ],
     record=["see([t.seq for t in {c}.values() if t.flag])"],
 )
 
@@ -385,6 +423,7 @@ DERIVED = dict(
     list=[
         ("{c}", "list"),
         ("{c}[:]", "list"),
+        ("{c}[-{n}::-1]", "list"),
         ("{c}[{n}:]", "list"),
         ("{c} + {d}", "list"),
         ("sorted({c})", "list"),

@@ -24,7 +24,7 @@ CASES = {
         ("transfers between two keys", "partly", "a log was replayed"),
         ("a join at keys of other types", "parallel", "a held collection was joined"),
         ("lookups from an inner loop", "parallel", "entries were fetched for each row"),
-        ("a few long lists", "parallel", "a list in a dict was held"),
+        ("a few long lists", "parallel", "a value in a dict was held"),
         ("pairs that hold the leading key", "parallel", "a collection was held"),
         ("large constants at the leading key", "parallel", "a constant was uploaded"),
     ],

@@ -76,6 +76,18 @@ Abstract Heap::describe(const Type& type, bool at_entry) {
         (!object.is(kDicts) || i == 1 ? object.rest : i == 0 ? object.keys : object.factory) = part;
       }
     }
+    if (shape.mutable_keys && !shape.mutable_keys->empty()) {
+      Type immutable = shape.parts.back();
+      const auto is_mutable = [](const Shape& each) { return is_mutable_container(each.kind); };
+      // Where no value is immutable, naming the keys would tell nothing.
+      if (std::erase_if(immutable.shapes, is_mutable) == 0 || immutable.shapes.empty()) continue;
+      const Abstract rest = describe(immutable, at_entry);
+      Object& named = objects_[id];
+      for (const Value& key : *shape.mutable_keys) {
+        named.parts.push_back({key, named.rest, false});
+      }
+      named.rest = rest;
+    }
   }
   return result;
 }

@@ -55,7 +55,8 @@ VariableIndex add_part(Loop& loop, VariableIndex parent, size_t position) {
                                   : fmt::format("{}[{}]", loop.name_of(parent), to_string(key)),
                         {});
   facts.value = whole.items()[position];
-  facts.may_hold = facts.may_hold_values = false;
+  facts.may_hold = false;
+  facts.held_depth = 0;
   loop.facts[part] = std::move(facts);
   loop.homes[part] = Home{parent, key, attribute};
   return part;

@@ -70,10 +70,11 @@ Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
     Call& call = calls_.emplace_back(Call{sink, basis.arguments[sink]});
     const auto sighting = std::ranges::find(seen.sightings, sink, &CallSighting::sink);
     const bool is_seen = sighting != seen.sightings.end();
-    if (is_seen) call.is_varied = sighting->is_varied;
+    if (is_seen) call.values = sighting->values;
     for (size_t i = 0; i < call.arguments.size(); ++i) {
       Type& type = call.arguments[i].type;
       type = is_seen ? sighting->arguments.at(i) : likely(type);
+      if (call.arguments[i].is_unused) call.unused.push_back(i);
     }
     if (!basis.in_order) {
       call.position = loop_.program.functions[loop_.program.sinks[sink].handler].parameters;
@@ -92,10 +93,14 @@ bool Layouts::is_possible() const {
   });
 }
 
-bool Layouts::has_few(SinkIndex sink, uint32_t argument) const {
+size_t Layouts::count_values(SinkIndex sink, std::span<const uint32_t> arguments) const {
   const Call& call = *std::ranges::find(calls_, sink, &Call::sink);
-  return !call.arguments[argument].is_leading_key &&
-         (call.is_varied.empty() || !call.is_varied.at(argument));
+  size_t count = 1;
+  for (const uint32_t argument : arguments) {
+    if (call.arguments[argument].is_leading_key) return SIZE_MAX;
+    if (!call.values.empty()) count *= call.values.at(argument);
+  }
+  return count;
 }
 
 std::optional<Layouts::Call> Layouts::base_of(VariableIndex variable) const {
@@ -184,21 +189,7 @@ LogRoute Layouts::as_list(const std::vector<uint32_t>& items) const {
     calls.emplace_back(calls_[i], items[i]);
   }
   if (auto base = base_of(log_.variables[0])) calls.emplace_back(std::move(*base), kBaseValue);
-  return of_items({LogRoute::Way::kHeld}, calls);
-}
-
-LogRoute Layouts::as_lists(const std::vector<std::optional<Appending>>& appends) const {
-  std::vector<std::pair<Call, uint32_t>> calls;
-  for (size_t i = 0; i < calls_.size(); ++i) {
-    if (!appends[i]) continue;
-    calls.emplace_back(calls_[i], *appends[i]->item).first.key = appends[i]->key;
-  }
-  return of_items({LogRoute::Way::kLists}, calls);
-}
-
-LogRoute Layouts::of_items(LogRoute route,
-                           const std::vector<std::pair<Call, uint32_t>>& calls) const {
-  route.empty = Value::of_items(Kind::kList, {});
+  LogRoute route{.way = LogRoute::Way::kHeld, .empty = Value::of_items(Kind::kList, {})};
   add_position(route.format);
   Type type;
   for (const auto& [call, item] : calls) {
@@ -207,7 +198,7 @@ LogRoute Layouts::of_items(LogRoute route,
   std::vector<ColumnIndex> spare;
   route.format.value = add_packing(route.format.schema, type, spare, &loop_.program);
   for (const auto& [call, item] : calls) {
-    Output output{.split_by = call.key};
+    Output output;
     output.arguments.resize(call.arguments.size());
     output.arguments[item] = route.format.value;
     add_output(route, call, std::move(output));

@@ -13,15 +13,13 @@ class Layouts {
   // Whether rows can stand for the calls at all.
   bool is_possible() const;
 
-  // Whether the argument has not been seen to take many values.
-  bool has_few(SinkIndex sink, uint32_t argument) const;
+  // How many values the arguments may take together, by what has been seen, if those are few.
+  size_t count_values(SinkIndex sink, std::span<const uint32_t> arguments) const;
 
   // For the ways whose rows are keyed by position.
   LogRoute by_position(LogRoute::Way way) const;
   // `items` are the appended arguments, by the log's sinks.
   LogRoute as_list(const std::vector<uint32_t>& items) const;
-  // By the log's sinks; none for one that only makes empty lists.
-  LogRoute as_lists(const std::vector<std::optional<Appending>>& appends) const;
   // `route` has its keys and cells. With `joined`, the rows are grouped as that side is.
   LogRoute by_key(LogRoute route, std::optional<Grouping> joined) const;
   LogRoute as_entries() const;
@@ -37,11 +35,10 @@ class Layouts {
     std::optional<uint32_t> key;
     std::optional<VariableIndex> base;
     std::vector<uint32_t> unused;
-    std::vector<bool> is_varied;  // As in a CallSighting; empty if there is none.
+    std::vector<uint32_t> values;  // As in a CallSighting; empty if there is none.
   };
 
   std::optional<Call> base_of(VariableIndex variable) const;
-  LogRoute of_items(LogRoute route, const std::vector<std::pair<Call, uint32_t>>& calls) const;
   void add_calls(LogRoute& route, const std::vector<Call>& calls) const;
   void add_output(LogRoute& route, const Call& call, Output output) const;
 

@@ -71,12 +71,6 @@ class Origins {
     return definition != nullptr && definition->op == Op::kLoad && definition->index == variable;
   }
 
-  bool is_empty_list(Register source) const {
-    const Instruction* maker = source == kNoRegister ? nullptr : definitions_[origin(source)];
-    return maker != nullptr && maker->arguments.empty() &&
-           (maker->op == Op::kMakeList || maker->name == "builtins.list");
-  }
-
  private:
   Register origin(Register source) const {
     while (definitions_[source] != nullptr && definitions_[source]->op == Op::kMove) {
@@ -89,7 +83,8 @@ class Origins {
   std::vector<const Instruction*> definitions_;
 };
 
-// The state that the job's own functions use, which a handler may reach without naming it.
+}  // namespace
+
 IndexSet hidden_state(const Loop& loop, const IndexSet& state) {
   IndexSet hidden;
   for (FunctionIndex index = 0; index < loop.given_functions; ++index) {
@@ -97,8 +92,6 @@ IndexSet hidden_state(const Loop& loop, const IndexSet& state) {
   }
   return hidden & state;
 }
-
-}  // namespace
 
 Arguments describe_arguments(const Loop& loop, const Inference& inference) {
   Arguments arguments;
@@ -185,7 +178,7 @@ std::vector<Log> find_logs(const Split& split, const IndexSet& state, const Inde
     const auto is_held = [&](VariableIndex index) { return loop.facts[index].held.has_value(); };
     const auto may_hold = [&](VariableIndex index) {
       const VariableFacts& facts = loop.facts[index];
-      return facts.may_hold || facts.may_hold_values || !facts.used_after;
+      return facts.may_hold || facts.held_depth > 0 || !facts.used_after;
     };
     Log log{.sinks = {sinks.begin(), sinks.end()},
             .variables = {variables.begin(), variables.end()},
@@ -241,32 +234,6 @@ Access access_of(const Function& handler, VariableIndex variable) {
     }
   });
   return access;
-}
-
-std::optional<Appending> appending_of(const Function& handler, VariableIndex dict) {
-  const Access access = access_of(handler, dict);
-  if (access.has_others || !access.items.empty() || access.keys.size() != 1) return std::nullopt;
-  const Origins origins(handler);
-  Appending appending{access.keys[0]};
-  bool fits = true;
-  for_each_instruction(handler.body, [&](const Instruction& step) {
-    const Use use{&step};
-    if (use.calls("append")) {
-      const bool is_certain = &step >= handler.body.data() && &step <= &handler.body.back();
-      fits &= is_certain && !appending.item;
-      appending.item = origins.parameter(use.key());
-      fits &= appending.item.has_value();
-    } else if (step.op == Op::kSetItem || use.calls("setdefault")) {
-      fits &= origins.is_variable(step.arguments[0], dict) && step.arguments.size() == 3 &&
-              origins.is_empty_list(step.arguments[2]);
-    } else if (step.op == Op::kGetItem || Use{&step, 1}.tests_membership()) {
-      fits &= origins.is_variable(step.arguments[step.op == Op::kGetItem ? 0 : 1], dict);
-    } else {
-      fits &= step.op == Op::kMove || step.op == Op::kLoad || step.op == Op::kConstant ||
-              step.op == Op::kIf || origins.is_empty_list(step.result);
-    }
-  });
-  return fits ? std::optional(appending) : std::nullopt;
 }
 
 bool only_assigns(const Function& handler, VariableIndex dict) {

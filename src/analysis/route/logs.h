@@ -12,6 +12,7 @@ struct Argument {
   std::string name = "...";  // Its column's, if it is a field.
   bool holds_loose_set = false;
   bool is_leading_key = true;  // In every call.
+  bool is_unused = false;      // By the handler.
 };
 
 using Arguments = std::vector<std::vector<Argument>>;  // By sink.
@@ -46,6 +47,9 @@ std::vector<Log> find_logs(const Split& split, const IndexSet& state, const Inde
 // Fills in what the log's size can be foreseen by.
 void foresee_size(Log& log, const Program& program, const Arguments& arguments);
 
+// The state that the job's own functions use, which a handler may reach without naming it.
+IndexSet hidden_state(const Loop& loop, const IndexSet& state);
+
 // The variables that a function loads or stores itself.
 IndexSet variables_in(const Function& function);
 
@@ -57,15 +61,6 @@ struct Access {
 };
 
 Access access_of(const Function& handler, VariableIndex variable);
-
-// A handler that makes an empty list at one key of a dict if need be, and may then append an item.
-struct Appending {
-  uint32_t key = 0;
-  std::optional<uint32_t> item;
-};
-
-// Its parameters. None if it does anything else.
-std::optional<Appending> appending_of(const Function& handler, VariableIndex dict);
 
 // Whether all that the handler does is `dict[first parameter] = second parameter`.
 bool only_assigns(const Function& handler, VariableIndex dict);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/classify/cell_writer.h"
+#include "analysis/route/groups.h"
 #include "analysis/route/layouts.h"
 #include "analysis/route/stages.h"
 #include "analysis/write/leaders.h"
@@ -14,6 +15,8 @@ namespace analysis {
 namespace {
 
 constexpr int kMaxStages = 6;
+// A group of any other value than a list takes a stage of its own.
+constexpr size_t kFewRegroupedGroups = 12;
 
 struct Choice {
   LogRoute route;
@@ -27,7 +30,7 @@ struct Choice {
 class Router {
  public:
   Router(const Basis& basis, const Log& log, const Misfit& seen)
-      : basis_(basis), loop_(*basis.split), log_(log), layouts_(basis, log, seen) {}
+      : basis_(basis), loop_(*basis.split), log_(log), seen_(seen), layouts_(basis, log, seen) {}
 
   std::optional<Choice> choose() const {
     if (!layouts_.is_possible()) return std::nullopt;
@@ -55,7 +58,9 @@ class Router {
 
  private:
   std::optional<Choice> for_folds() const {
-    if (auto lists = as_few_lists()) return lists;
+    for (const size_t depth : {2, 1}) {
+      if (auto groups = as_few_groups(depth)) return groups;
+    }
     if (auto entries = as_own_entries()) return entries;
     const auto may_hold = [&](VariableIndex variable) {
       return loop_.facts[variable].may_hold || !loop_.facts[variable].used_after;
@@ -80,30 +85,24 @@ class Router {
     return route ? std::optional(Choice{std::move(*route)}) : std::nullopt;
   }
 
-  // One row for each would be too large, and all the work on it would be in one place.
-  std::optional<Choice> as_few_lists() const {
-    const VariableIndex variable = log_.variables[0];
-    const Value& dict = loop_.facts[variable].value;
-    if (log_.variables.size() > 1 || !loop_.facts[variable].may_hold_values ||
-        !entries_of(dict).empty() ||
-        (dict.kind() == Kind::kDefaultDict &&
-         dict.items().back() != Value::library("builtins.list"))) {
-      return std::nullopt;
-    }
-    std::vector<std::optional<Appending>> appends;
-    for (const SinkIndex sink : log_.sinks) {
-      const Sink& declared = loop_.program.sinks[sink];
-      const auto append = appending_of(handler_of(sink), variable);
-      if (!append || declared.fold != (append->item ? Fold::kAll : Fold::kFirst) ||
-          !layouts_.has_few(sink, append->key)) {
+  std::optional<Choice> as_few_groups(size_t depth) const {
+    std::optional<Groups> found = find_groups(basis_, log_, depth);
+    if (!found) return std::nullopt;
+    const auto groups = std::make_shared<const Groups>(std::move(*found));
+    const Router inner(groups->basis, groups->log, seen_);
+    const bool of_lists = inner.container_of(log_.variables[0]).kind() == Kind::kList;
+    for (const auto& [sink, path] : groups->paths) {
+      if (layouts_.count_values(sink, path) > (of_lists ? kFewGroups : kFewRegroupedGroups)) {
         return std::nullopt;
       }
-      appends.push_back(append->item ? append : std::nullopt);
     }
-    if (std::ranges::none_of(appends, [](auto& append) { return append.has_value(); })) {
-      return std::nullopt;
+    std::optional<Choice> choice = of_lists ? inner.as_list() : inner.by_key();
+    if (!choice) return std::nullopt;
+    choice->route.groups = groups;
+    for (Output& output : choice->route.outputs) {
+      output.split_by = groups->paths.at(output.sink);
     }
-    return Choice{layouts_.as_lists(appends)};
+    return choice;
   }
 
   const Function& handler_of(SinkIndex sink) const {
@@ -224,6 +223,7 @@ class Router {
   const Basis& basis_;
   const Loop& loop_;
   const Log& log_;
+  const Misfit seen_;
   const Layouts layouts_;
 };
 
@@ -330,7 +330,9 @@ void note_boxes(LogRoute& route, std::span<const WrittenRun> runs) {
 std::optional<Plan> plan_stage(const Plan& plan, const Log& log, const LogRoute& route,
                                bool keeps_all) {
   using analysis::Purpose;
-  return try_stage(*plan.basis, log, route, keeps_all ? Purpose::kKeepingAll : Purpose::kRun).plan;
+  const Purpose purpose = keeps_all ? Purpose::kKeepingAll : Purpose::kRun;
+  return route.groups ? try_stage(route.groups->basis, route.groups->log, route, purpose).plan
+                      : try_stage(*plan.basis, log, route, purpose).plan;
 }
 
 }  // namespace chunkwise

@@ -9,6 +9,10 @@
 
 namespace chunkwise {
 
+namespace analysis {
+struct Groups;
+}
+
 struct LogRoute {
   enum class Way : uint8_t {
     kByKey,     // The rows are sorted by a key, then by position, and each key is replayed apart.
@@ -16,7 +20,6 @@ struct LogRoute {
     kOneOwner,  // Likewise, but one piece replays them all.
     kThrough,   // The next stage only works out the items or keys that they stand for.
     kHeld,      // They are the entries of the log's variable, and there is no next stage.
-    kLists,     // They are the items of a few lists, which are the values of the log's variable.
   };
 
   // What a variable holds at loop entry comes before the log, as calls of a key, a value and a
@@ -42,6 +45,9 @@ struct LogRoute {
   std::optional<VariableIndex> beside;        // A held variable with the same keys.
 
   Value empty;  // kHeld: a container of the variable's kind.
+
+  // If set, each of these has a table of its own, and all else here is about one of them.
+  std::shared_ptr<const analysis::Groups> groups;
 };
 
 // None if the log cannot stay in the cluster. `seen` has all that its calls were seen to hold.

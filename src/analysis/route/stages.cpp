@@ -101,7 +101,7 @@ class ReplayWriter {
     const Register first = loop_.body().registers;
     loop_.body().registers += handler.registers;
     for (uint32_t i = 0; i < handler.parameters; ++i) {
-      out_.move(first + i, read(output, i, i == key));
+      if (output.arguments[i]) out_.move(first + i, read(output, i, i == key));
     }
     for_each_instruction(handler.body, [&](Instruction& instruction) {
       std::ranges::for_each(instruction.arguments, [&](Register& source) { source += first; });

@@ -48,10 +48,15 @@ class BoxWriter {
     const auto kind = static_cast<Kind>(cell.tag);
     ValueHead{kind, object.number, {}, static_cast<uint32_t>(object.size * width + has_factory)}
         .append_to(bytes_);
+    // A list's specimen shows at which indexes its mutable items are.
+    const bool may_thin = is_table ? cell.tag != Tag::kObject
+                                   : std::ranges::none_of(sequence_of(cell).cells(), [](Cell item) {
+                                       return is(item, kMutables);
+                                     });
     Sample sample;
     const auto add = [&](Cell first, Cell second) {
       const std::array entry{first, second};
-      write_entry(std::span(entry).first(width), cell.tag != Tag::kObject, sample, depth + 1);
+      write_entry(std::span(entry).first(width), may_thin, sample, depth + 1);
     };
     if (is_table) {
       for_each_entry(table_of(cell), add);

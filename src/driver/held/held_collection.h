@@ -63,14 +63,14 @@ struct Holding {
 
   std::map<VariableIndex, Value> copies;  // Their encodings, once a stage has needed them.
 
-  // Afterwards: the lists that were left held in dicts with VariableFacts::may_hold_values. The
-  // dict has an empty list at the key.
-  struct List {
+  // Afterwards: the values that were left held in dicts with a VariableFacts::held_depth. The
+  // keys lead to an empty container.
+  struct Group {
     VariableIndex variable = 0;
-    py::object key;
-    HeldCollection::Ptr items;
+    py::tuple keys;
+    HeldCollection::Ptr held;
   };
-  std::vector<List> lists;
+  std::vector<Group> groups;
 
   // What the job's earlier passes have found too large, by their programs.
   std::map<Bytes, Misfit>* lessons = nullptr;

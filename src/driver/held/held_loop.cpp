@@ -296,7 +296,7 @@ void HeldLoop::commit(const Holding& holding, bool stopped) {
       install(index, remote);
     }
   }
-  commit_lists(holding, kin);
+  commit_groups(holding, kin);
   if (const auto index = loop_.new_entries) {
     write_back(holding.variables.contains(*index) ? holding.variables.at(*index) : nullptr,
                kin[*index]);
@@ -317,14 +317,26 @@ void HeldLoop::install(VariableIndex index, const HeldRemote::Ptr& remote) {
   }
 }
 
-void HeldLoop::commit_lists(const Holding& holding, std::map<VariableIndex, Kinship>& kin) {
+void HeldLoop::commit_groups(const Holding& holding, std::map<VariableIndex, Kinship>& kin) {
   std::set<VariableIndex> dicts;
-  for (const auto& [variable, key, items] : holding.lists) {
-    const std::string name =
-        fmt::format("{}[{}]", loop_.spots.at(variable).name(), text_of(py::repr(key)));
-    loop_.places[variable].get()[key] =
-        StandIn::make(py::list(), HeldRemote::make(context_, items, name, kin[variable]), name);
-    note_collection(name, fmt::format("stays in the cluster, with {} entries", items->size()));
+  for (const auto& [variable, keys, held] : holding.groups) {
+    std::string name = loop_.spots.at(variable).name();
+    py::object dict = loop_.places[variable].get();
+    for (size_t level = 0; level < keys.size(); ++level) {
+      const py::object key = keys[level];
+      name += fmt::format("[{}]", text_of(py::repr(key)));
+      py::object value = dict[key];
+      if (level + 1 == keys.size()) {
+        dict[key] =
+            StandIn::make(value, HeldRemote::make(context_, held, name, kin[variable]), name);
+      } else if (const StandIn* inner = StandIn::of(value)) {
+        dict = py::reinterpret_borrow<py::object>(inner->original());
+      } else {
+        dict[key] = StandIn::of_groups(value, name);
+        dict = std::move(value);
+      }
+    }
+    note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
     dicts.insert(variable);
   }
   for (const VariableIndex variable : dicts) {

@@ -73,7 +73,7 @@ class HeldLoop {
                        std::map<VariableIndex, Kinship>& kin);
   void lend_new_objects(Kinship& kin, VariableIndex receiver, Kinship::Outlet outlet);
   void install(VariableIndex index, const HeldRemote::Ptr& remote);
-  void commit_lists(const Holding& holding, std::map<VariableIndex, Kinship>& kin);
+  void commit_groups(const Holding& holding, std::map<VariableIndex, Kinship>& kin);
   void write_back(const HeldCollection::Ptr& held, const Kinship& kin);
 
   const StreamContext& context_;

@@ -211,7 +211,7 @@ bool Outlets::keep_leaders(Link& link) {
 // The calls that pieces kept become one more run.
 void Outlets::upload_rest(const Outlet& outlet, Link& link) const {
   std::vector<Output> outputs = outlet.route->outputs;
-  std::erase_if(outputs, [](const Output& output) { return output.split_by.has_value(); });
+  std::erase_if(outputs, [](const Output& output) { return !output.split_by.empty(); });
   for (Output& output : outputs) {
     output.keeps_ends = false;
   }
@@ -260,8 +260,7 @@ std::vector<std::vector<WrittenRun>> Outlets::runs_by_table(const Outlet& outlet
     const size_t table = written.group.bound() ? groups.insert({&written.group, 1}) : 0;
     if (table == most_tables) {
       const Sink& sink = plan_.program.sinks[written.sink];
-      const size_t arguments = sink.keys + sink.operands;
-      throw Misfit{{{written.sink, std::vector<Type>(arguments), std::vector(arguments, true)}}};
+      throw Misfit{{CallSighting::of_varied(written.sink, sink.keys + sink.operands)}};
     }
     tables.resize(std::max(tables.size(), table + 1));
     tables[table].push_back(written);

@@ -32,7 +32,7 @@ struct GatheredLog {
   LogRoute route;
   ScratchLink::Ptr table;
   int64_t position_bound = 0;
-  Value group;                // For LogRoute::Way::kLists: the key of this list.
+  Value group;                // With LogRoute::groups: the tuple of the keys that lead to this one.
   bool in_key_order = false;  // Positions rise with the table's key.
 };
 

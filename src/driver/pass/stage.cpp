@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "analysis/route/groups.h"
 #include "base/codec.h"
 #include "base/probe.h"
 #include "driver/pass/copies.h"
@@ -91,6 +92,7 @@ void PassStage::prepare(const KeySet& keys) {
   std::vector<GatheredLog> logs = run_rounds(keys);
   refuse_logged_copies(plan_, link_);
   for (GatheredLog& gathered : logs) {
+    if (gathered.route.groups) groups_.insert(gathered.route.groups);
     gathered.route.format.key || gathered.route.format.value ? hold(gathered) : follow(gathered);
     gathered.table.reset();
   }
@@ -219,8 +221,15 @@ PassStage& PassStage::run_next(Plan plan, const GatheredLog& gathered) {
   std::map<Bytes, Misfit>* const lessons = fallback ? context_.holding.lessons : nullptr;
   const Bytes program = lessons != nullptr ? encode(plan.program) + "falls back" : Bytes();
   if (lessons != nullptr && lessons->contains(program)) return run_next(*fallback, gathered);
-  next_.push_back({gathered.log, std::make_unique<PassStage>(std::move(plan), *gathered.table,
-                                                             &gathered, variables_, context_)});
+  std::vector<py::object> variables = variables_;
+  if (const auto& groups = gathered.route.groups) {
+    const VariableIndex dict = gathered.log->variables[0];
+    variables[dict] = to_python(groups->basis.split->facts[dict].value, context_.definitions);
+  }
+  next_.push_back({gathered.log,
+                   std::make_unique<PassStage>(std::move(plan), *gathered.table, &gathered,
+                                               std::move(variables), context_),
+                   gathered.group});
   try {
     next_.back().stage->prepare(KeySet::all());
     return *next_.back().stage;
@@ -276,7 +285,12 @@ void PassStage::hand_over(const Made& made) {
   const Log& log = *made.log;
   const VariableIndex variable = log.variables[0];
   auto& held = context_.holding.variables;
-  if (made.key.bound()) return hand_over_list(made);
+  if (made.group.bound()) {
+    py::list items;
+    const bool is_long = made.collection->size() > Holding::threshold / kFewGroups;
+    if (!is_long) fill(*made.collection, items);
+    return hand_over_group(variable, made.group, items, is_long ? made.collection : nullptr);
+  }
   // It is there already, and can be filled at any time. Few entries may hold many items.
   const bool is_large = made.collection->table->table().bytes > Holding::threshold;
   if (held.contains(variable) || log.is_large || (log.may_hold && is_large)) {
@@ -289,16 +303,43 @@ void PassStage::hand_over(const Made& made) {
                              : variables_[variable]);
 }
 
-// The replay has made the list, and appended a few of its items.
-void PassStage::hand_over_list(const Made& made) {
-  const VariableIndex variable = made.log->variables[0];
-  const py::object key = to_python(made.key, context_.definitions);
-  const py::object list = variables_[variable][key];
-  if (made.collection->size() <= Holding::threshold / kFewGroups)
-    return fill(*made.collection, list);
-  CW_PROBE("a list in a dict was held");
-  list.attr("clear")();
-  context_.holding.lists.push_back({variable, key, made.collection});
+// The calls that stayed in the link are each group's first. They give the dicts their order.
+void PassStage::make_groups() {
+  for (const auto& groups : groups_) {
+    std::vector<CallTable> calls(link_.calls.size());
+    for (const auto& [sink, path] : groups->paths) {
+      calls[sink] = std::exchange(link_.calls[sink], {});
+    }
+    Interpreter makers(groups->makers, context_.definitions, variables_);
+    replay(groups->makers, calls, makers, context_.definitions);
+  }
+}
+
+// `value` is empty if it is `held`.
+void PassStage::hand_over_group(VariableIndex variable, const Value& group, const py::object& value,
+                                HeldCollection::Ptr held) {
+  const py::tuple keys = to_python(group, context_.definitions);
+  py::object dict = variables_[variable];
+  for (size_t level = 0; level + 1 < keys.size(); ++level) {
+    dict = dict[keys[level]];
+  }
+  dict[keys[keys.size() - 1]] = value;
+  if (!held) return;
+  CW_PROBE("a value in a dict was held");
+  context_.holding.groups.push_back({variable, keys, std::move(held)});
+}
+
+void PassStage::commit_next(Next& next) {
+  next.stage->commit();
+  for (const VariableIndex variable : next.log->variables) {
+    const py::object& value = next.stage->variables_[variable];
+    if (next.group.bound()) {
+      auto held = context_.holding.variables.extract(variable);
+      hand_over_group(variable, next.group, value, held ? std::move(held.mapped()) : nullptr);
+    } else {
+      variables_[variable] = value;
+    }
+  }
 }
 
 // Most copies are read by pieces alone, and never become objects.
@@ -323,15 +364,12 @@ void PassStage::make_copies_for_handlers() {
 }
 
 void PassStage::commit() {
+  prepare_replay(plan_, link_.calls);
+  make_groups();
   for (; !next_.empty(); next_.pop_back()) {
-    const auto& [log, stage] = next_.back();
-    stage->commit();
-    for (const VariableIndex variable : log->variables) {
-      variables_[variable] = stage->variables_[variable];
-    }
+    commit_next(next_.back());
   }
   if (link_.records == 0) return;
-  prepare_replay(plan_, link_.calls);
   make_copies_for_handlers();
   replay(plan_.program, link_.calls, interpreter_, context_.definitions);
   std::ranges::for_each(made_, [&](const Made& made) { hand_over(made); });

@@ -2,6 +2,8 @@
 // (analysis/route/routes.h). All of them run before any changes the job's objects.
 #pragma once
 
+#include <set>
+
 #include "driver/pass/outlets.h"
 
 namespace chunkwise {
@@ -46,11 +48,12 @@ class PassStage {
   struct Next {
     const Log* log = nullptr;
     std::unique_ptr<PassStage> stage;
+    Value group;  // As in a GatheredLog.
   };
   struct Made {
     const Log* log = nullptr;
     HeldCollection::Ptr collection;
-    Value key;  // Bound if it is the list at this key of the log's variable.
+    Value group;
   };
 
   std::vector<GatheredLog> run_rounds(const KeySet& keys);
@@ -64,7 +67,10 @@ class PassStage {
   Key origin_of(const GatheredLog& gathered, const Key& row) const;
   void hold(const GatheredLog& gathered);
   void hand_over(const Made& made);
-  void hand_over_list(const Made& made);
+  void make_groups();
+  void hand_over_group(VariableIndex variable, const Value& group, const py::object& value,
+                       HeldCollection::Ptr held);
+  void commit_next(Next& next);
   void make_copies_for_handlers();
   void judge(uint64_t serial_records);
 
@@ -83,6 +89,7 @@ class PassStage {
   Verdict verdict_;
   std::vector<Next> next_;
   std::vector<Made> made_;
+  std::set<std::shared_ptr<const analysis::Groups>> groups_;
 };
 
 }  // namespace chunkwise

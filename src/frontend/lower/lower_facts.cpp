@@ -126,7 +126,7 @@ void Lowerer::describe_value(VariableIndex index) {
   if (const auto spot = result_.spots.find(index);
       spot != result_.spots.end() && facts.opaque.empty()) {
     facts.may_hold = !has_other_holders(object.ptr(), spot->second.holders() + 1, mutables);
-    facts.may_hold_values = facts.may_hold && spot->second.may_nest();
+    facts.held_depth = facts.may_hold ? spot->second.depth() : 0;
   }
   mutables_.push_back(std::move(mutables));
 }

@@ -13,7 +13,13 @@ namespace {
 using Marks = CollectionFlow::Marks;
 
 // The value is a new, real collection: it needs no hook, but its variable may be given a stand-in.
-constexpr Marks kFresh = 4;
+constexpr Marks kFresh = 8;
+
+// Those of a value in a dict with these.
+Marks marks_inside(Marks marks) {
+  return CollectionFlow::kStandIn |
+         ((marks & CollectionFlow::kNestsTwice) != 0 ? CollectionFlow::kNests : 0);
+}
 
 // Empty unless the node is a name or an attribute.
 std::string name_of(const Node& node) {
@@ -26,6 +32,22 @@ const Node* receiver_of(const Node& call, std::string_view method) {
   const bool fits = call.kind == Syntax::kCall && call.at("func").kind == Syntax::kAttribute &&
                     call.at("func").word("attr") == method;
   return fits ? call.at("func").child("value") : nullptr;
+}
+
+// Of `dict[key]` and `dict.setdefault(key, ...)`; else null.
+const Node* container_of(const Node* value) {
+  if (value == nullptr) return nullptr;
+  return value->kind == Syntax::kSubscript ? value->child("value")
+                                           : receiver_of(*value, "setdefault");
+}
+
+// A for statement or a comprehension.
+const Node* outermost_loop_around(const Node& node) {
+  const Node* loop = nullptr;
+  for (const Node* above = &node; above != nullptr; above = above->parent) {
+    if (above->kind == Syntax::kFor || above->is_comprehension()) loop = above;
+  }
+  return loop;
 }
 
 size_t position_in(Nodes nodes, const Node& node) {
@@ -84,7 +106,8 @@ class CollectionFlow::Tracer {
   }
 
   void mark(const std::string& name, Marks marks) {
-    marks = (marks & kNests) | kStandIn | (unit_.groupers_.contains(name) ? kNests : 0);
+    const auto grouper = unit_.groupers_.find(name);
+    marks = (marks & ~kFresh) | kStandIn | (grouper != unit_.groupers_.end() ? grouper->second : 0);
     if ((names[name] & marks) == marks) return;
     marks = names[name] |= marks;
     const auto mentions = unit_.mentions_.find(name);
@@ -181,7 +204,7 @@ class CollectionFlow::Tracer {
     const bool sliced = subscript.at("slice").kind == Syntax::kSlice;
     uses.whole |= sliced || subscript.word("ctx") == "Del";
     if (subscript.word("ctx") == "Load" && (sliced || (marks & kNests) != 0)) {
-      reach_element(subscript);
+      reach_element(subscript, marks);
     }
   }
 
@@ -215,9 +238,9 @@ class CollectionFlow::Tracer {
   }
 
   // What is done with an element says nothing of its container.
-  void reach_element(const Node& element) {
+  void reach_element(const Node& element, Marks marks) {
     const CollectionUses outer = uses;
-    reach(element, kStandIn);
+    reach(element, marks_inside(marks));
     uses = outer;
   }
 
@@ -251,14 +274,14 @@ class CollectionFlow::Tracer {
     if (derived.contains(name)) reach(call, kStandIn);
     if ((marks & kNests) == 0) return true;
     if (name == "get" || name == "setdefault" || name == "pop" || name == "__getitem__") {
-      reach_element(call);
+      reach_element(call, marks);
     }
-    if (name == "items" || name == "values") follow_groups(call, name == "items");
+    if (name == "items" || name == "values") follow_groups(call, name == "items", marks);
     return true;
   }
 
   // A loop over a dict's values, with or without their keys, may be given stand-ins for them.
-  void follow_groups(const Node& view, bool with_keys) {
+  void follow_groups(const Node& view, bool with_keys, Marks marks) {
     const Node& call = *view.parent;
     const bool sorted = with_keys && view.role == "args" && call.kind == Syntax::kCall &&
                         call.at("func").is_name("sorted") && call.fields.size() == 2 &&
@@ -274,7 +297,7 @@ class CollectionFlow::Tracer {
       return;
     }
     hooks[&view] = FlowHook::kGroups;
-    mark(target->word("id"), kStandIn);
+    mark(target->word("id"), marks_inside(marks));
   }
 
   bool follow_into_library(const Node& call) {
@@ -403,6 +426,9 @@ CollectionFlow::CollectionFlow(const SyntaxTree& tree, const Names& modelled)
   for (const Node& node : tree.nodes) {
     index(node);
   }
+  for (const Node& node : tree.nodes) {
+    note_grouper(node);
+  }
   if (sees_variables_) return;
   Tracer tracer(*this);
   for (const Node& node : tree.nodes) {
@@ -435,10 +461,28 @@ void CollectionFlow::index(const Node& node) {
                                                                    : node.word("name");
   sees_variables_ |= by_frame.contains(word) || (node.scope && node.scope->introspects);
   sees_attributes_ |= by_attribute.contains(word) || node.kind == Syntax::kMatchClass;
-  if (const Node* group = receiver_of(node, "append")) {
-    const Node* dict = group->kind == Syntax::kSubscript ? group->child("value")
-                                                         : receiver_of(*group, "setdefault");
-    if (dict != nullptr) groupers_.insert(name_of(*dict));
+}
+
+// A later pass over the table would need all the groups in the driver, which only lists are worth.
+void CollectionFlow::note_grouper(const Node& node) {
+  const Node* value = receiver_of(node, "append");
+  const bool appends = value != nullptr;
+  if (!appends) value = receiver_of(node, "add");
+  if (node.kind == Syntax::kSubscript && node.word("ctx") == "Store") value = node.child("value");
+  const Node* dict = container_of(value);
+  if (dict == nullptr) return;
+  const Node* outer = container_of(dict);
+  const std::string name = name_of(outer != nullptr ? *outer : *dict);
+  const auto is_in_other_pass = [&](const Node* mention) {
+    const Node* own = outermost_loop_around(node);
+    const Node* loop = outermost_loop_around(*mention);
+    return own != nullptr && loop != nullptr && loop != own &&
+           name_of(loop->at("iter")) == name_of(own->at("iter")) &&
+           !mention->is_inside(loop->at("iter"));
+  };
+  if (name.empty()) return;
+  if ((appends && outer == nullptr) || std::ranges::none_of(mentions_.at(name), is_in_other_pass)) {
+    groupers_[name] |= kNests | (outer != nullptr ? kNestsTwice : 0);
   }
 }
 

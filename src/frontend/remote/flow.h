@@ -5,6 +5,7 @@
 // served by the stand-in itself gets a hook that fills the original collection first. Immutable.
 #pragma once
 
+#include <bit>
 #include <map>
 #include <set>
 #include <string>
@@ -27,7 +28,12 @@ class CollectionFlow {
   // What an expression or a name may be.
   using Marks = uint8_t;
   static constexpr Marks kStandIn = 1;
-  static constexpr Marks kNests = 2;  // Its values may be stand-ins too.
+  static constexpr Marks kNests = 2;       // Its values may be stand-ins too,
+  static constexpr Marks kNestsTwice = 4;  // and theirs.
+
+  static size_t depth_of(Marks marks) {
+    return std::popcount<Marks>(marks & (kNests | kNestsTwice));
+  }
 
   // One that lets no stand-in in.
   CollectionFlow() = default;
@@ -47,12 +53,13 @@ class CollectionFlow {
   class Tracer;
 
   void index(const Node& node);
+  void note_grouper(const Node& node);
 
   const Names* modelled_ = nullptr;
   std::map<std::string, std::vector<const Node*>> mentions_;
   std::multimap<std::string, const Node*> functions_;
   Names imports_;
-  Names groupers_;  // The names of dicts to whose values something is appended.
+  std::map<std::string, Marks> groupers_;  // Of the dicts whose values are added to.
   bool sees_variables_ = false;
   bool sees_attributes_ = false;
 

@@ -24,8 +24,8 @@ class StandInSpot {
   const CollectionUses& uses() const { return uses_; }
   // A guess, which only chooses how it is kept.
   bool seems_only_looked_up() const { return !seems_whole_; }
-  // Whether its values may be stand-ins too.
-  bool may_nest() const { return may_nest_; }
+  // How many levels of its values may be stand-ins too.
+  size_t depth() const { return depth_; }
 
   // Empties the collection, whose entries are `remote` from now on, and returns its stand-in.
   py::object install(std::shared_ptr<Remote> remote) const;
@@ -39,7 +39,7 @@ class StandInSpot {
   std::string name_;
   CollectionUses uses_;
   bool seems_whole_ = false;
-  bool may_nest_ = true;
+  size_t depth_ = SIZE_MAX;
 };
 
 }  // namespace chunkwise

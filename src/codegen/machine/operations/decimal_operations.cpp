@@ -132,6 +132,7 @@ Cell to_integer(const Call& call) {
 }
 
 Cell make_decimal(const Call& call) {
+  if (call.takes(0)) return pack_decimal(SmallDecimal{0, 0});
   if (call.takes(1) && call[0].tag == Tag::kStr) {
     const int64_t word = parse_plain_decimal(atom_of(call[0]).text);
     return word != 0 ? Cell{Tag::kDecimal, word} : kDeclined;
