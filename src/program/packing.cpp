@@ -33,6 +33,12 @@ std::optional<Column> column_for(const Type& type) {
   return column;
 }
 
+bool is_named_tuple(const Shape& object, const Program& program) {
+  const Class& type = program.classes.at(object.number);
+  return type.kind == ClassKind::kNamedTuple && object.names == type.fields &&
+         !type.fields.empty() && type.fields.size() <= kMaxTuplePositions;
+}
+
 Type type_of(const Column& column) {
   Type type{{Shape{.kind = kind_of(column.type)}}};
   if (column.nullable) widen(type, Value::none());
@@ -41,17 +47,34 @@ Type type_of(const Column& column) {
 
 }  // namespace
 
-RecordFields RecordFields::of(const Program& program) {
-  return {program.record_columns, static_cast<uint32_t>(program.record_schema().columns.size())};
+Whole Whole::record_of(const Program& program) {
+  return {Kind::kRecord, std::ssize(program.record_schema().columns), program.record_columns};
 }
 
-Value RecordFields::make(std::vector<Value> items) const {
-  if (columns.empty()) return Value::tuple(std::move(items));
-  std::vector<Value> fields(width);
+Whole Whole::named_tuple(const Program& program, int64_t number) {
+  return {Kind::kObject, number, {}, program.classes.at(number).fields};
+}
+
+Value Whole::make(std::vector<Value> items) const {
+  if (kind == Kind::kTuple) return Value::tuple(std::move(items));
+  const bool is_record = kind == Kind::kRecord;
+  std::vector<Value> parts(is_record ? number : 2 * items.size());
   for (size_t i = 0; i < items.size(); ++i) {
-    fields.at(columns.at(i)) = std::move(items[i]);
+    if (!is_record) parts[2 * i] = Value::str(names.at(i));
+    parts.at(is_record ? columns.at(i) : 2 * i + 1) = std::move(items[i]);
   }
-  return Value::of_items(Kind::kRecord, std::move(fields));
+  return Value::of_items(is_record ? kind : Kind::kObject, std::move(parts),
+                         is_record ? 0 : number);
+}
+
+const Value* Whole::item_of(const Value& value, size_t index, size_t count) const {
+  const std::span<const Value> items = value.items();
+  if (value.kind() != kind) return nullptr;
+  if (kind == Kind::kTuple) return items.size() == count ? &items[index] : nullptr;
+  if (kind == Kind::kRecord) {
+    return columns.at(index) < items.size() ? &items[columns[index]] : nullptr;
+  }
+  return value.number() == number && items.size() == 2 * count ? &items[2 * index + 1] : nullptr;
 }
 
 Kind kind_of(ColumnType type) {
@@ -59,12 +82,12 @@ Kind kind_of(ColumnType type) {
 }
 
 void Packing::save(Encoder& encoder) const {
-  encoder(column, items, boxed, record);
+  encoder(column, items, boxed, whole);
 }
 
 void Packing::load(Decoder& decoder) {
   const Decoder::Nesting nesting(decoder);
-  decoder(column, items, boxed, record);
+  decoder(column, items, boxed, whole);
 }
 
 ColumnIndex add_column(Schema& schema, ColumnType type, bool nullable) {
@@ -75,18 +98,21 @@ ColumnIndex add_column(Schema& schema, ColumnType type, bool nullable) {
 Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& spare,
                     const Program* maker) {
   Packing packing;
-  if (type.shapes.size() == 1 && type.shapes[0].kind == Kind::kRecord && maker != nullptr &&
+  const Shape* const shape = type.shapes.size() == 1 ? type.shapes.data() : nullptr;
+  const Kind kind = shape != nullptr ? shape->kind : Kind::kUnbound;
+  if (kind == Kind::kRecord && maker != nullptr &&
       maker->record_columns.size() <= kMostRecordColumns) {
-    packing.record = RecordFields::of(*maker);
-    for (const ColumnIndex column : packing.record.columns) {
+    packing.whole = Whole::record_of(*maker);
+    for (const ColumnIndex column : packing.whole.columns) {
       packing.items.push_back(
           add_packing(schema, type_of(maker->record_schema().columns[column]), spare));
     }
     return packing;
   }
-  if (type.shapes.size() == 1 && type.shapes[0].kind == Kind::kTuple &&
-      type.shapes[0].number != kAnyLength) {
-    for (const Type& part : type.shapes[0].parts) {
+  const bool is_named = kind == Kind::kObject && maker != nullptr && is_named_tuple(*shape, *maker);
+  if (is_named) packing.whole = Whole::named_tuple(*maker, shape->number);
+  if (is_named || (kind == Kind::kTuple && shape->number != kAnyLength)) {
+    for (const Type& part : shape->parts) {
       packing.items.push_back(add_packing(schema, part, spare, maker));
     }
     return packing;
@@ -109,9 +135,11 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
 
 Type type_of(const Packing& packing, const Schema& schema) {
   if (packing.boxed) return *packing.boxed;
-  if (!packing.record.columns.empty()) return {{Shape{.kind = Kind::kRecord}}};
+  if (packing.whole.kind == Kind::kRecord) return {{Shape{.kind = Kind::kRecord}}};
   if (!packing.column) {
-    Shape tuple{.kind = Kind::kTuple, .number = std::ssize(packing.items)};
+    const Whole& whole = packing.whole;
+    Shape tuple{whole.kind, whole.kind == Kind::kTuple ? std::ssize(packing.items) : whole.number,
+                whole.names};
     for (const Packing& item : packing.items) {
       tuple.parts.push_back(type_of(item, schema));
     }
@@ -138,18 +166,11 @@ bool pack(Packing& packing, const Value& value, RecordBatch& rows) {
     column.append(std::string_view(encode(value)));
     return true;
   }
-  const auto& [columns, width] = packing.record;
-  if (value.kind() != (columns.empty() ? Kind::kTuple : Kind::kRecord) ||
-      value.items().size() != (columns.empty() ? packing.items.size() : width)) {
-    return false;
-  }
   for (size_t i = 0; i < packing.items.size(); ++i) {
-    const size_t place = columns.empty() ? i : columns.at(i);
-    if (place >= value.items().size() || !pack(packing.items[i], value.items()[place], rows)) {
-      return false;
-    }
+    const Value* item = packing.whole.item_of(value, i, packing.items.size());
+    if (item == nullptr || !pack(packing.items[i], *item, rows)) return false;
   }
-  return true;
+  return !packing.items.empty() || value == Value::tuple({});
 }
 
 Value unpack(const Packing& packing, const Schema& schema, const ColumnBatch& batch, size_t row) {
@@ -163,7 +184,7 @@ Value unpack(const Packing& packing, const Schema& schema, const ColumnBatch& ba
   for (const Packing& item : packing.items) {
     items.push_back(unpack(item, schema, batch, row));
   }
-  return packing.record.make(std::move(items));
+  return packing.whole.make(std::move(items));
 }
 
 Grouping Grouping::for_keys(const Type& type) {

@@ -12,26 +12,30 @@
 
 namespace chunkwise {
 
-// Which of a record's columns are kept, in rising order, out of how many.
-struct RecordFields {
-  static RecordFields of(const Program& program);
+// What a few items make together: a tuple, a record or a named tuple.
+struct Whole {
+  static Whole record_of(const Program& program);
+  static Whole named_tuple(const Program& program, int64_t number);
 
-  // Without any columns, this and `items` stand for a tuple.
   Value make(std::vector<Value> items) const;
+  // Null unless `value` is such a one, of `count` items.
+  const Value* item_of(const Value& value, size_t index, size_t count) const;
 
-  std::vector<ColumnIndex> columns;
-  uint32_t width = 0;
+  Kind kind = Kind::kTuple;
+  int64_t number = 0;                // kRecord: how many columns it has. kObject: its class.
+  std::vector<ColumnIndex> columns;  // kRecord: those that are kept.
+  std::vector<std::string> names;    // kObject.
 
-  bool operator==(const RecordFields&) const = default;
-  CW_FIELDS(columns, width)
+  bool operator==(const Whole&) const = default;
+  CW_FIELDS(kind, number, columns, names)
 };
 
-// One value is in `column`, or is the tuple or record of `items`.
+// One value is in `column`, or is the `whole` of `items`.
 struct Packing {
   std::optional<ColumnIndex> column;
   std::vector<Packing> items;
   std::optional<Type> boxed;  // What the column's boxes hold.
-  RecordFields record;
+  Whole whole;
 
   bool operator==(const Packing&) const = default;
   void save(Encoder& encoder) const;
@@ -44,7 +48,7 @@ Kind kind_of(ColumnType type);
 ColumnIndex add_column(Schema& schema, ColumnType type, bool nullable = false);
 
 // Packs values of `type`. It takes what it can of the `spare` columns, and adds others to `schema`.
-// Records are boxed, unless they are those of the program `maker`.
+// Records and named tuples are boxed, unless they are those of the program `maker`.
 Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& spare,
                     const Program* maker = nullptr);
 

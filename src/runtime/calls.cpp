@@ -6,10 +6,10 @@
 
 namespace chunkwise {
 
-ValueColumn ValueColumn::of_items(std::vector<ValueColumn> items, RecordFields record) {
+ValueColumn ValueColumn::of_items(std::vector<ValueColumn> items, Whole whole) {
   ValueColumn tuples{std::vector<Value>()};
   tuples.items_ = std::move(items);
-  tuples.record_ = std::move(record);
+  tuples.whole_ = std::move(whole);
   return tuples;
 }
 
@@ -22,7 +22,7 @@ void ValueColumn::save(Encoder& encoder) const {
 
 void ValueColumn::load(Decoder& decoder) {
   items_.clear();
-  record_ = {};
+  whole_ = {};
   decoder(storage_);
 }
 
@@ -39,7 +39,7 @@ Value ValueColumn::at(size_t row) const {
   std::vector<Value> tuple(items_.size());
   std::ranges::transform(items_, tuple.begin(),
                          [&](const ValueColumn& item) { return item.at(row); });
-  return record_.make(std::move(tuple));
+  return whole_.make(std::move(tuple));
 }
 
 void ValueColumn::push_back(const Value& value) {
@@ -66,7 +66,7 @@ void ValueColumn::set(size_t row, const Value& value) {
 void ValueColumn::append(const ValueColumn& other) {
   if (size() == 0) {
     *this = other;
-  } else if (!items_.empty() && items_.size() == other.items_.size() && record_ == other.record_) {
+  } else if (!items_.empty() && items_.size() == other.items_.size() && whole_ == other.whole_) {
     for (size_t i = 0; i < items_.size(); ++i) {
       items_[i].append(other.items_[i]);
     }
@@ -92,7 +92,7 @@ std::vector<Value>& ValueColumn::boxed() {
     }
     storage_ = std::move(values);
     items_.clear();
-    record_ = {};
+    whole_ = {};
   }
   return std::get<2>(storage_);
 }
@@ -112,7 +112,7 @@ ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows) {
   for (const ValueColumn& item : column.items()) {
     items.push_back(pick(item, rows));
   }
-  return ValueColumn::of_items(std::move(items), column.record());
+  return ValueColumn::of_items(std::move(items), column.whole());
 }
 
 CallTable pick(const CallTable& table, std::span<const uint32_t> rows) {

@@ -33,7 +33,7 @@ class ValueColumn {
   ValueColumn() = default;
   explicit ValueColumn(Storage storage) : storage_(std::move(storage)) {}
   // There is at least one, and they have the same size.
-  static ValueColumn of_items(std::vector<ValueColumn> items, RecordFields record = {});
+  static ValueColumn of_items(std::vector<ValueColumn> items, Whole whole = {});
 
   size_t size() const;
   Value at(size_t row) const;
@@ -49,7 +49,7 @@ class ValueColumn {
     return items_.empty() ? std::get_if<2>(&storage_) : nullptr;
   }
   const std::vector<ValueColumn>& items() const { return items_; }
-  const RecordFields& record() const { return record_; }
+  const Whole& whole() const { return whole_; }
 
   const std::vector<EncodedValue>* encoded() const {
     return std::get_if<std::vector<EncodedValue>>(&storage_);
@@ -67,7 +67,7 @@ class ValueColumn {
 
   Storage storage_;  // No Values, if there are items.
   std::vector<ValueColumn> items_;
-  RecordFields record_;
+  Whole whole_;
 };
 
 // Stands for a run of one group's addends over which its sum stays inside one power of two.

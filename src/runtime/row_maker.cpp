@@ -24,7 +24,7 @@ bool has_nan(const ValueColumn& column) {
   if (const auto* encoded = column.encoded()) {
     return std::ranges::any_of(*encoded, holds_nan, &EncodedValue::specimen);
   }
-  return column.record().columns.empty() && std::ranges::any_of(column.items(), has_nan);
+  return column.whole().kind != Kind::kRecord && std::ranges::any_of(column.items(), has_nan);
 }
 
 // Adds an entry to the column's dictionary, without a row.
@@ -98,7 +98,7 @@ class RowMaker {
     if (packing.column && values.encoded() != nullptr) {
       return fill_boxes(*packing.column, *values.encoded()), true;
     }
-    if (packing.column || values.items().empty() || values.record() != packing.record)
+    if (packing.column || values.items().empty() || values.whole() != packing.whole)
       return fill_each(packing, values);
     bool fits = packing.items.size() == values.items().size();
     for (size_t i = 0; fits && i < packing.items.size(); ++i) {
@@ -173,7 +173,7 @@ class RowMaker {
   }
 
   void fill_identities(ColumnData& column, const ValueColumn& keys) const {
-    std::vector<Value> items(keys.record().columns.empty() ? keys.items().size() : 0);
+    std::vector<Value> items(keys.whole().kind == Kind::kTuple ? keys.items().size() : 0);
     std::vector<uint32_t> codes(rows_.size);
     Bytes identity;
     for (size_t row = 0; row < rows_.size; ++row) {

@@ -20,11 +20,12 @@ KEYS = dict(
 )
 ODD_KEYS = ["1.0", "True", "None", "'a'", "2**70", "[]", "(1, 2)", "Decimal(2)", "float('nan')"]
 
+NESTED = ["Edge(t.tag, (t.k, t.at))", "(t.small, (t.price, t.k))", "(t.seq % 7, t)", "Edge(t.k, t)"]
 # By the kind of value: the same.
 VALUES = dict(
     int=(["t.small", "t.other", "t.seq", "1"], "0 1 7"),
     float=(["t.x", "t.x / 3", "abs(t.x) * 1e-3"], "0.0 2.5 -1e9"),
-    tuple=(["(t.x, t.other)", "(t.small, t.tag)", "Edge(t.other, t.x)"], "(0,0) (1,1)"),
+    tuple=(["(t.x, t.other)", "(t.small, t.tag)", "Edge(t.other, t.x)"] + NESTED, "(0,0) (1,1)"),
     record=(["t"], "None"),
     wild=(
         ["t.wild", "t.big", "t.maybe", "t.price", "t.at", "t.tag + chr(t.k)", "t.blob", "t.flag"]

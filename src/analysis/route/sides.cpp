@@ -139,9 +139,14 @@ Register read_packed(Loop& loop, const Packing& packing, const Box& model, Build
     for (const Packing& item : packing.items) {
       items.push_back(read_packed(loop, item, model, out));
     }
-    Instruction make{.op = packing.record.columns.empty() ? Op::kMakeTuple : Op::kMakeRecord,
-                     .arguments = std::move(items)};
-    for (const ColumnIndex column : packing.record.columns) {
+    const Whole& whole = packing.whole;
+    Instruction make{.op = Op::kMakeTuple, .arguments = std::move(items), .keywords = whole.names};
+    if (whole.kind == Kind::kObject) {
+      make.op = Op::kMakeObject;
+      make.index = model.classes.empty() ? whole.number : model.classes.at(whole.number);
+    }
+    for (const ColumnIndex column : whole.columns) {
+      make.op = Op::kMakeRecord;
       make.keywords.push_back(loop.program.record_schema().columns[column].name);
     }
     return out.value(std::move(make));

@@ -111,8 +111,16 @@ class BoxWriter {
       return ValueHead{kind, 0, to_string(*small_decimal(cell))}.append_to(bytes_);
     }
     if (cell.tag == Tag::kRecord) return write_record(sequence_of(cell).cells());
-    if (cell.tag != Tag::kTuple) return void(write_whole(cell, 0));
     const std::span<const Cell> items = sequence_of(cell).cells();
+    if (cell.tag == Tag::kNamedTuple) {
+      ValueHead{Kind::kObject, object_of(cell).number, {}, static_cast<uint32_t>(2 * items.size())}
+          .append_to(bytes_);
+      for (size_t i = 0; i < items.size(); ++i) {
+        ValueHead{Kind::kStr, 0, machine_.class_of(cell).fields.at(i)}.append_to(bytes_);
+        write_flat(items[i]);
+      }
+      return;
+    }
     ValueHead{kind, 0, {}, static_cast<uint32_t>(items.size())}.append_to(bytes_);
     std::ranges::for_each(items, [&](Cell item) { write_flat(item); });
   }
@@ -169,6 +177,16 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
     // If reading an item fails, nothing reaches the sequence.
     const Cell cell = heap.blank_sequence(tag, head.items, 0);
     for (Cell& item : sequence_of(cell).cells()) {
+      item = read(machine, bytes, depth + 1);
+    }
+    return cell;
+  }
+  const std::vector<Class>& classes = machine.program().classes;
+  if (tag == Tag::kObject && static_cast<uint64_t>(head.number) < classes.size() &&
+      classes[head.number].kind == ClassKind::kNamedTuple) {
+    const Cell cell = heap.blank_sequence(Tag::kNamedTuple, head.items / 2, head.number);
+    for (Cell& item : sequence_of(cell).cells()) {
+      ValueHead::take(bytes);  // Its name.
       item = read(machine, bytes, depth + 1);
     }
     return cell;

@@ -101,6 +101,22 @@ class Copier {
   std::map<ColumnIndex, ColumnIndex> copied_;
 };
 
+// With plain tuples for the named tuples that compare as those do.
+Packing as_compared(Packing packing, const HeldCollection& held) {
+  const auto is_inherited = [&](const char* method) {
+    return held.classes.at(packing.whole.number)
+        .attr(method)
+        .is(py::type::of(py::tuple()).attr(method));
+  };
+  if (packing.whole.kind == Kind::kObject && is_inherited("__lt__") && is_inherited("__eq__")) {
+    packing.whole = {};
+  }
+  for (Packing& item : packing.items) {
+    item = as_compared(std::move(item), held);
+  }
+  return packing;
+}
+
 HeldCollection::Ptr upload_items(const HeldCollection& like, py::handle items, const Type& type) {
   GatherRequest request;
   Schema& schema = request.schema;
@@ -197,7 +213,7 @@ HeldCollection::Ptr sorted_list(const HeldCollection& list, const KeySet& keys, 
                                 bool reverse) {
   const Packing& whole = *list.format.value;
   if (paired && whole.items.size() != 2) return nullptr;
-  const Packing& key = paired ? whole.items[0] : whole;
+  const Packing key = as_compared(paired ? whole.items[0] : whole, list);
   if (!is_totally_ordered(type_of(key, list.format.schema))) return nullptr;
   Copier copier(list);
   Packing items = copier.copy(paired ? whole.items[1] : whole);

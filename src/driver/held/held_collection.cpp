@@ -49,8 +49,9 @@ void for_each_page(const HeldCollection& held,
 void append_encoding(Bytes& out, const Packing& packing, const HeldShape& shape,
                      const ColumnBatch& batch, size_t row) {
   const Schema& schema = shape.format.schema;
-  if (!packing.record.columns.empty()) {
-    out += encode(unpack(packing, schema, batch, row));
+  if (packing.whole.kind != Kind::kTuple) {
+    const Value whole = unpack(packing, schema, batch, row);
+    out += encode(shape.classes.empty() ? whole : renumber_classes(whole, shape.classes));
   } else if (!packing.column) {
     ValueHead{.kind = Kind::kTuple, .items = static_cast<uint32_t>(packing.items.size())}.append_to(
         out);

@@ -41,11 +41,15 @@ const Node* container_of(const Node* value) {
                                            : receiver_of(*value, "setdefault");
 }
 
-// A for statement or a comprehension.
+bool is_range(const Node& items) {
+  return items.kind == Syntax::kCall && items.at("func").is_name("range");
+}
+
+// A loop or a comprehension.
 const Node* outermost_loop_around(const Node& node) {
   const Node* loop = nullptr;
   for (const Node* above = &node; above != nullptr; above = above->parent) {
-    if (above->kind == Syntax::kFor || above->is_comprehension()) loop = above;
+    if (above->is_loop() || above->is_comprehension()) loop = above;
   }
   return loop;
 }
@@ -463,7 +467,8 @@ void CollectionFlow::index(const Node& node) {
   sees_attributes_ |= by_attribute.contains(word) || node.kind == Syntax::kMatchClass;
 }
 
-// A later pass over the table would need all the groups in the driver, which only lists are worth.
+// A later pass over the table, or a walk's rounds, would need all the groups in the driver. Only
+// lists are worth that.
 void CollectionFlow::note_grouper(const Node& node) {
   const Node* value = receiver_of(node, "append");
   const bool appends = value != nullptr;
@@ -476,9 +481,10 @@ void CollectionFlow::note_grouper(const Node& node) {
   const auto is_in_other_pass = [&](const Node* mention) {
     const Node* own = outermost_loop_around(node);
     const Node* loop = outermost_loop_around(*mention);
-    return own != nullptr && loop != nullptr && loop != own &&
-           name_of(loop->at("iter")) == name_of(own->at("iter")) &&
-           !mention->is_inside(loop->at("iter"));
+    if (own == nullptr || loop == nullptr || loop == own) return false;
+    const Node* items = loop->child("iter");
+    if (items == nullptr || own->child("iter") == nullptr) return true;
+    return name_of(*items) == name_of(own->at("iter")) || is_range(*items);
   };
   if (name.empty()) return;
   if ((appends && outer == nullptr) || std::ranges::none_of(mentions_.at(name), is_in_other_pass)) {

@@ -10,10 +10,10 @@ namespace {
 // Whether it is a record, or a short tuple of scalars and of such things.
 bool has_plain_items(Cell cell, int depth = 0) {
   constexpr int kMaxDepth = 3;
-  if (cell.tag != Tag::kTuple) return cell.tag == Tag::kRecord;
+  if (!is(cell, kTuples)) return cell.tag == Tag::kRecord;
   const Sequence& tuple = sequence_of(cell);
-  return depth < kMaxDepth && tuple.number == 0 && tuple.size > 0 &&
-         std::cmp_less_equal(tuple.size, kMaxTuplePositions) &&
+  return depth < kMaxDepth && (cell.tag == Tag::kNamedTuple || tuple.number == 0) &&
+         tuple.size > 0 && std::cmp_less_equal(tuple.size, kMaxTuplePositions) &&
          std::ranges::all_of(tuple.cells(), [&](Cell item) {
            return !is(item, kCompounds) || has_plain_items(item, depth + 1);
          });
@@ -24,10 +24,14 @@ bool has_plain_items(Cell cell, int depth = 0) {
 bool ColumnBuilder::push_items(const Machine& machine, Cell cell) {
   if (!words_.empty() || !values_.empty() || !has_plain_items(cell)) return false;
   const Sequence& tuple = sequence_of(cell);
-  const bool is_record = cell.tag == Tag::kRecord;
+  const bool is_named = cell.tag == Tag::kNamedTuple;
   if (items_.empty()) {
-    record_ = is_record ? RecordFields::of(machine.program()) : RecordFields();
-  } else if (tuple.size != std::ssize(items_) || is_record == record_.columns.empty()) {
+    whole_ = is_named                   ? Whole::named_tuple(machine.program(), tuple.number)
+             : cell.tag == Tag::kRecord ? Whole::record_of(machine.program())
+                                        : Whole();
+  } else if (tuple.size != std::ssize(items_) ||
+             whole_.kind != (is_named ? Kind::kObject : static_cast<Kind>(cell.tag)) ||
+             (is_named && whole_.number != tuple.number)) {
     return false;
   }
   packed_ = Tag::kFailed;
@@ -68,7 +72,7 @@ ValueColumn ColumnBuilder::take() {
     for (ColumnBuilder& item : std::exchange(items_, {}))
       items.push_back(item.take());
     packed_ = Tag::kInt;
-    return ValueColumn::of_items(std::move(items), record_);
+    return ValueColumn::of_items(std::move(items), whole_);
   }
   ValueColumn::Storage storage;
   if (packed_ == Tag::kInt) {

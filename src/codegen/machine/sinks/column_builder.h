@@ -28,7 +28,7 @@ class ColumnBuilder {
 
   Tag packed_ = Tag::kInt;  // Of all of words_; kFailed once values_ or items_ is in use.
   std::vector<ColumnBuilder> items_;
-  RecordFields record_;  // Of items_.
+  Whole whole_;  // Of items_.
   std::vector<int64_t> words_;
   std::vector<Value> values_;
   std::vector<EncodedValue> boxes_;  // In place of values_, if the first was a container.
