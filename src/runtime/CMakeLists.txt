@@ -1,1 +1,1 @@
-chunkwise_library(runtime cw_program cw_rows)
+chunkwise_library(runtime cw_program cw_rows OpenSSL::Crypto)

@@ -12,7 +12,7 @@ namespace {
 // Repairing every seam at once pays while forecasts hold. If they do not, each round undoes the
 // last: they are given up after the first number of rounds if no rule explains the carry, and after
 // the second in any case.
-constexpr int kUnexplainedForecasts = 2;
+constexpr int kUnexplainedForecasts = 1;
 constexpr int kMostForecasts = 15;
 // Most state has forgotten its start after this many records.
 constexpr uint64_t kSliver = 2048;
@@ -35,8 +35,28 @@ const Key& begin_of(const Link& link) {
 }  // namespace
 
 Chain::Chain(const Program& program, const KeySet& keys, std::vector<Value> entry,
-             std::vector<Link> links)
-    : program_(program), keys_(keys), entry_(std::move(entry)), links_(std::move(links)) {}
+             std::vector<Link> links, bool apart)
+    : program_(program), keys_(keys), apart_(apart), links_(std::move(links)) {
+  const SealedCarry sealed(std::move(entry));
+  entry_ = sealed.values();
+  windows_ = sealed.windows();
+  take_windows(links_);
+}
+
+void Chain::take_windows(std::span<Link> links) {
+  for (Link& link : links) {
+    windows_.merge(std::exchange(link.windows, {}));
+  }
+}
+
+std::vector<Link> Chain::take_links() {
+  for (size_t i = 0; apart_ && i < links_.size(); ++i) {
+    if (window_in(links_[i].carry_in) == 0) continue;
+    links_[i].carry_in = unseal({carry_before(i).begin(), carry_before(i).end()}, windows_);
+  }
+  if (!links_.empty()) links_.back().carry_out = unseal(links_.back().carry_out, windows_);
+  return std::move(links_);
+}
 
 std::span<const Value> Chain::carry_before(size_t link) const {
   return link == 0 ? entry_ : links_[link - 1].carry_out;
@@ -85,35 +105,99 @@ std::vector<Rerun> Chain::repair_by_forecast(size_t first) {
       carry = std::move(forecast.out);
     }
   }
-  explained_ = unexplained * 4 <= reruns.size();
+  tries_.explained = unexplained * 4 <= reruns.size();
   return reruns;
 }
 
 std::vector<Rerun> Chain::next_round(const Peek& peek) {
   relaying_ = false;
   const std::vector<size_t> broken = broken_seams();
-  return broken.empty() ? second_round(peek) : repair(broken);
+  if (broken.empty()) {
+    // A later round that is cut anew breaks seams of its own.
+    is_slow_ = serial_records() > 0;
+    tries_ = {};
+  }
+  std::vector<Rerun> reruns = broken.empty() ? ask_for_windows() : repair(broken);
+  return with_windows(reruns.empty() ? second_round(peek) : std::move(reruns));
+}
+
+bool Chain::can_start_at(size_t link) const {
+  return (link == 0 || links_[link - 1].end != LinkEnd::kUnread) &&
+         windows_of(carry_before(link), windows_);
+}
+
+// Reruns the links that end with a carry which is still to be used, and whose windows never came.
+std::vector<Rerun> Chain::ask_for_windows() const {
+  const bool needs_all = apart_ || is_mostly_rough(links_);
+  std::vector<Rerun> reruns;
+  for (size_t next = 1; next <= links_.size(); ++next) {
+    if (!(needs_all || next == links_.size() || links_[next].rough()) || can_start_at(next))
+      continue;
+    const auto carry = carry_before(next - 1);
+    reruns.push_back({links_[next - 1].interval,
+                      {.carry = {carry.begin(), carry.end()}, .wants_windows = true}});
+  }
+  return reruns;
+}
+
+// A rerun whose windows have not come begins earlier instead, or becomes part of the one before.
+std::vector<Rerun> Chain::with_windows(std::vector<Rerun> reruns) {
+  std::vector<Rerun> startable;
+  for (Rerun& rerun : reruns) {
+    if (std::optional<Windows> windows = windows_of(rerun.seed.carry, windows_)) {
+      startable.emplace_back(std::move(rerun)).seed.windows = std::move(*windows);
+      continue;
+    }
+    CW_PROBE("a repair began earlier for want of a window");
+    std::vector<Checkpoint> cuts = std::move(rerun.seed.targets);
+    size_t first =
+        std::ranges::lower_bound(links_, rerun.interval.begin, {}, begin_of) - links_.begin();
+    const auto is_taken = [&](const Link& link) {
+      return !startable.empty() && startable.back().interval.overlaps(link.interval);
+    };
+    while (true) {
+      cuts.insert(cuts.begin(), {links_[first].interval.begin});
+      if (is_taken(links_[--first])) break;
+      if (!can_start_at(first)) continue;
+      const auto carry = carry_before(first);
+      startable.push_back(
+          {links_[first].interval, {{carry.begin(), carry.end()}, *windows_of(carry, windows_)}});
+      break;
+    }
+    Rerun& lane = startable.back();
+    lane.interval.end = rerun.interval.end;
+    lane.seed.wants_windows = relaying_ = true;
+    for (Checkpoint& earlier : lane.seed.targets) {
+      earlier.digest = 0;
+    }
+    std::ranges::move(cuts, std::back_inserter(lane.seed.targets));
+  }
+  for (Rerun& rerun : startable) {
+    if (relaying_) rerun.seed.lane = rerun.interval;
+  }
+  return startable;
 }
 
 std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
   CW_PROBE("a guessed carry was wrong");
-  const size_t before = std::exchange(last_broken_, broken.size());
-  const bool gets_on = ++repairs_ == 1 || 2 * broken.size() <= before;
+  const size_t before = std::exchange(tries_.last_broken, broken.size());
+  const bool gets_on = ++tries_.repairs == 1 || 2 * broken.size() <= before;
   const BrokenSeams seams(program_, entry_, links_, broken);
-  if (way_ == Way::kLanes) {
+  if (tries_.way == Way::kLanes) {
     std::vector<Rerun> lanes = repair_in_lanes(seams);
     // A window that is still filling makes its lanes longer by itself.
     const bool are_long = seams.window() > 0 && std::ranges::any_of(lanes, &Rerun::passes_seams);
-    had_long_lanes_ = had_long_lanes_ || are_long;
-    if (gets_on || (are_long && repairs_ <= kMostForecasts)) return lanes;
+    is_slow_ = is_slow_ || are_long;
+    if (gets_on || (are_long && tries_.repairs <= kMostForecasts)) return lanes;
     relaying_ = false;
-    way_ = Way::kForecasts;
+    tries_.way = Way::kForecasts;
   }
-  if (way_ == Way::kForecasts) {
+  if (tries_.way == Way::kForecasts) {
     std::vector<Rerun> reruns = repair_by_forecast(broken.front());
-    if (++forecasts_ <= (explained_ ? kMostForecasts : kUnexplainedForecasts)) return reruns;
+    if (++tries_.forecasts <= (tries_.explained ? kMostForecasts : kUnexplainedForecasts))
+      return reruns;
     lengthen_lanes(seams);
-  } else if (way_ == Way::kLongerLanes && !gets_on) {
+  } else if (tries_.way == Way::kLongerLanes && !gets_on) {
     lengthen_lanes(seams);
   }
   return repair_in_lanes(seams);
@@ -122,13 +206,14 @@ std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
 // The state may only be slow to forget.
 void Chain::lengthen_lanes(const BrokenSeams& seams) {
   const uint64_t usual = seams.usual_distance();
-  least_lane_ = std::min(kLaneGrowth * usual, seams.records() / kFewestLanes);
-  if (++lengthenings_ > kMostLengthenings || least_lane_ <= usual + usual / 2) {
-    way_ = Way::kSerial;
+  tries_.least_lane = std::min(kLaneGrowth * usual, seams.records() / kFewestLanes);
+  const bool is_longer = ++tries_.lengthenings == 1 || tries_.least_lane > usual + usual / 2;
+  if (tries_.lengthenings > kMostLengthenings || !is_longer) {
+    tries_.way = Way::kSerial;
     return;
   }
   CW_PROBE("lanes were made longer");
-  way_ = Way::kLongerLanes;
+  tries_.way = Way::kLongerLanes;
 }
 
 std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
@@ -136,16 +221,17 @@ std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
   const uint64_t filled = seams.window() + seams.window() / 4;
   const uint64_t trusted = std::max(filled, std::min(kSliver, usual / 8));
   std::vector<Rerun> lanes;
-  if (way_ == Way::kSerial) {
+  if (tries_.way == Way::kSerial) {
     lanes = seams.lanes({kLaneGrowth * (usual + 1), kSerialPieces * (usual + 1), true});
     lanes.resize(1);
   } else {
-    lanes =
-        seams.lanes({std::max(trusted, least_lane_), std::max(kLaneGrowth * trusted, least_lane_)});
+    lanes = seams.lanes(
+        {std::max(trusted, tries_.least_lane), std::max(kLaneGrowth * trusted, tries_.least_lane)});
   }
-  // Unread keys may be most of the table.
+  // Unread keys may be most of the table, and are better run side by side.
+  const auto is_unread = [](const Link& link) { return link.end == LinkEnd::kUnread; };
   relaying_ =
-      std::ranges::none_of(links_, [](const Link& link) { return link.end == LinkEnd::kUnread; });
+      std::ranges::any_of(lanes, &Rerun::passes_seams) || std::ranges::none_of(links_, is_unread);
   return lanes;
 }
 
@@ -166,12 +252,13 @@ std::vector<Rerun> Chain::second_round(const Peek& peek) {
 
 uint64_t Chain::serial_records() const {
   // Guesses that end in the true carry need one round to rejoin, or two if they forget slowly.
-  return had_long_lanes_ || (repairs_ > 2 && (way_ > Way::kForecasts || !explained_))
+  return is_slow_ || (tries_.repairs > 2 && (tries_.way > Way::kForecasts || !tries_.explained))
              ? waited_records_
              : 0;
 }
 
 void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
+  take_windows(links);
   if (std::exchange(rerunning_all_, false)) {
     links_ = std::move(links);
     earlier_.clear();

@@ -16,9 +16,10 @@ class Chain {
   // A group's sum at loop entry.
   using Peek = std::function<double(SinkIndex, std::span<const Value> keys)>;
 
-  // `links` are the first round's over `keys`, and `entry` is the carry before them.
+  // `links` are the first round's over `keys`, and `entry` is the carry before them. If the links
+  // are to stay `apart`, each must end up able to be a seed.
   Chain(const Program& program, const KeySet& keys, std::vector<Value> entry,
-        std::vector<Link> links);
+        std::vector<Link> links, bool apart);
 
   // Empty once the links chain from the entry to the end or to a stop, and none is rough.
   std::vector<Rerun> next_round(const Peek& peek);
@@ -35,13 +36,29 @@ class Chain {
   // Records that had to wait for the piece before them, so that none ran beside them.
   uint64_t serial_records() const;
 
-  std::vector<Link> take_links() { return std::move(links_); }
+  // The last one's carry out is unsealed and, if they stay apart, each one's carry in.
+  std::vector<Link> take_links();
 
  private:
   // How seams are repaired. Each way is tried for as long as it gets on.
   enum class Way : uint8_t { kLanes, kForecasts, kLongerLanes, kSerial };
 
+  // What has been tried since the links last chained.
+  struct Tries {
+    Way way = Way::kLanes;
+    int repairs = 0;
+    int forecasts = 0;
+    int lengthenings = 0;
+    size_t last_broken = 0;
+    uint64_t least_lane = 0;
+    bool explained = true;  // Rules fitted most of the last round's forecasts.
+  };
+
   std::span<const Value> carry_before(size_t link) const;
+  void take_windows(std::span<Link> links);
+  bool can_start_at(size_t link) const;
+  std::vector<Rerun> with_windows(std::vector<Rerun> reruns);
+  std::vector<Rerun> ask_for_windows() const;
   std::vector<size_t> broken_seams();
   std::vector<Rerun> repair(std::span<const size_t> broken);
   std::vector<Rerun> repair_in_lanes(const BrokenSeams& seams);
@@ -52,19 +69,15 @@ class Chain {
 
   const Program& program_;
   const KeySet& keys_;
+  const bool apart_;
   std::vector<Value> entry_;
+  Windows windows_;  // All that have come.
   std::vector<Link> links_;
   std::map<Key, std::vector<CarrySample>> earlier_;  // Replaced runs, by where their link begins.
-  Way way_ = Way::kLanes;
-  int repairs_ = 0;
-  int forecasts_ = 0;
-  int lengthenings_ = 0;
-  size_t last_broken_ = 0;
-  uint64_t least_lane_ = 0;
-  bool explained_ = true;  // Rules fitted most of the last round's forecasts.
+  Tries tries_;
   bool rerunning_all_ = false;
   bool relaying_ = false;
-  bool had_long_lanes_ = false;
+  bool is_slow_ = false;         // Whether `waited_records_` may be a large part of all.
   uint64_t waited_records_ = 0;  // Of the longest repair in each round.
 };
 

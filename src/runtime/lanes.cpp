@@ -58,25 +58,29 @@ std::vector<Rerun> BrokenSeams::lanes(const Reach& reach) const {
       lane.passes_seams = true;
     }
     end_in(suspects_[i], reach, lane);
-    lane.seed.lane = lane.interval;
   }
   return lanes;
 }
 
 // The lane stops early where it finds the carry that one of these links began with.
 void BrokenSeams::end_in(const Suspect& suspect, const Reach& reach, Rerun& lane) const {
-  lane.interval.end = links_[suspect.first].interval.end;
   uint64_t covered = links_[suspect.first].records;
+  const Link* last = &links_[suspect.first];
   for (const Link& link : links_.subspan(suspect.first + 1, suspect.end - suspect.first - 1)) {
     const bool is_within_reach =
         covered / 2 < reach.trusted && link.records / kLongestLink <= reach.trusted;
-    if (link.end != LinkEnd::kCheckpoint && !is_within_reach) return;
+    if (link.end != LinkEnd::kCheckpoint && !is_within_reach) break;
     // It costs a copy of the window to look, and one that had only begun to fill will not match.
     if (2 * window_in(link.carry_in) >= window_) {
       lane.seed.targets.push_back({link.interval.begin, digest_of(link.carry_in)});
     }
-    lane.interval.end = link.interval.end;
+    last = &link;
     covered += link.records;
+  }
+  lane.interval.end = last->interval.end;
+  // A window that turns out the same need not be sent again.
+  if (window_ > 0 && last->interval.end) {
+    lane.seed.targets.push_back({*last->interval.end, digest_of(last->carry_out)});
   }
 }
 

@@ -69,7 +69,8 @@ Link span_of(std::span<const Link> chain) {
              .end = chain.back().end,
              .stop = chain.back().stop,
              .carry_in = chain.front().carry_in,
-             .carry_out = chain.back().carry_out};
+             .carry_out = chain.back().carry_out,
+             .windows = chain.back().windows};
   for (const Link& link : chain) {
     if (!whole.first_key.bound()) whole.first_key = link.first_key;
     whole.records += link.records;

@@ -13,6 +13,7 @@
 #include "base/key.h"
 #include "runtime/engine.h"
 #include "runtime/outputs.h"
+#include "runtime/sealed_carry.h"
 
 namespace chunkwise {
 
@@ -36,6 +37,9 @@ struct Checkpoint {
 
 struct Seed {
   std::vector<Value> carry;
+  Windows windows;  // Of the carry.
+  // Every link is to have the windows that it ends with, and not only a lane's last.
+  bool wants_windows = false;
   // The carry is a guess, so the piece leaves checkpoints from which a repair can rejoin it.
   bool guessed = false;
   // For a repair: it ends at the first of these where its carry seems to be the same.
@@ -46,7 +50,7 @@ struct Seed {
   // of the link's first calls.
   std::vector<std::vector<double>> starts;
 
-  CW_FIELDS(carry, guessed, targets, lane, starts)
+  CW_FIELDS(carry, windows, wants_windows, guessed, targets, lane, starts)
 };
 
 enum class LinkEnd : uint8_t {
@@ -65,6 +69,7 @@ struct Link {
   Value first_key;  // The first record's leading key, if the program has per-key state.
   std::vector<Value> carry_in;
   std::vector<Value> carry_out;
+  Windows windows;               // Of `carry_out`, or none.
   std::vector<CallTable> calls;  // By sink.
   std::vector<WrittenRun> runs;  // The calls that became rows.
   uint64_t condensed = 1;        // How many links it stands for (runtime/rough_links.h).
@@ -74,8 +79,8 @@ struct Link {
   // Whether it still waits for the second round of a float sum.
   bool rough() const;
 
-  CW_FIELDS(interval, end, stop, records, native_records, first_key, carry_in, carry_out, calls,
-            runs, condensed)
+  CW_FIELDS(interval, end, stop, records, native_records, first_key, carry_in, carry_out, windows,
+            calls, runs, condensed)
 };
 
 struct FoldFailure {

@@ -46,7 +46,11 @@ std::vector<Link> fuse_where_possible(const Program& program, std::span<const Si
 }
 
 std::optional<Link> condense_if_worth_it(const Program& program, std::span<const Link> chain) {
-  if (chain.size() == 1 || !is_mostly_rough(chain)) return std::nullopt;
+  const auto can_seed = [](const Link& link) {
+    return windows_of(link.carry_out, link.windows).has_value();
+  };
+  if (chain.size() == 1 || !is_mostly_rough(chain) || !std::ranges::all_of(chain, can_seed))
+    return std::nullopt;
   try {
     return condense(program, chain);
   } catch (const CannotFold&) {
@@ -136,6 +140,7 @@ std::vector<PlacedSeed> divide_seed(const PieceCode& code, std::string_view deta
   for (size_t i = 0; i < chain.size(); ++i) {
     seeds.push_back(
         {chain[i].interval, encode(Seed{.carry = i == 0 ? seed.carry : chain[i - 1].carry_out,
+                                        .windows = i == 0 ? seed.windows : chain[i - 1].windows,
                                         .starts = std::move(starts[i])})});
   }
   return seeds;

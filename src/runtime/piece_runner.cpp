@@ -31,8 +31,8 @@ class PieceRunner {
         columns_(program.columns()),
         position_(piece.interval.begin),
         seed_(piece.seed ? decode<Seed>(*piece.seed) : guess()),
-        carry_(unseal(seed_.carry)),
-        sealed_(seal(seed_.carry)),
+        carry_(unseal(seed_.carry, seed_.windows)),
+        sealed_(seed_.carry),
         kept_(arguments.outputs.empty() ? keeping : Keeping(), piece.keys) {}
 
   std::vector<Link> run() {
@@ -44,7 +44,7 @@ class PieceRunner {
     for (const Checkpoint& target : seed_.targets) {
       if (done() || !piece_.interval.contains(target.at)) continue;
       run_section(target.at, kUnlimited);
-      rejoined_ = !stopped_ && digest_of(sealed_) == target.digest;
+      rejoined_ = !stopped_ && digest_of(sealed_.values()) == target.digest;
       if (rejoined_) {
         CW_PROBE("repair rejoined a guess");
         return finish();
@@ -55,15 +55,18 @@ class PieceRunner {
       links_.back().stop = *position_;
       links_.back().interval.end = piece_.interval.end;
     }
+    const bool ends_as_before = !stopped_ && !seed_.targets.empty() &&
+                                seed_.targets.back().digest == digest_of(sealed_.values());
+    if (!hands_on() && !ends_as_before) add_last_windows();
     return finish();
   }
 
   std::optional<Bytes> next_seed() const {
-    const std::optional<Key>& end = piece_.interval.end;
-    if (stopped_ || rejoined_ || !end || !seed_.lane || !seed_.lane->contains(*end)) {
-      return std::nullopt;
-    }
-    return encode(Seed{.carry = sealed_, .targets = seed_.targets, .lane = seed_.lane});
+    if (!hands_on()) return std::nullopt;
+    Seed next = seed_;
+    next.carry = sealed_.values();
+    next.windows = sealed_.windows();
+    return encode(next);
   }
 
   bool surely_stopped() const { return stopped_ && !seed_.guessed; }
@@ -79,6 +82,11 @@ class PieceRunner {
   };
 
   bool done() const { return stopped_ || position_ == piece_.interval.end; }
+
+  bool hands_on() const {
+    const std::optional<Key>& end = piece_.interval.end;
+    return !stopped_ && !rejoined_ && end && seed_.lane && seed_.lane->contains(*end);
+  }
 
   Seed guess() const {
     Seed seed{.guessed =
@@ -120,8 +128,15 @@ class PieceRunner {
       stopped_ = parts.back().end == LinkEnd::kStop;
     } while (!stopped_ && position_ != until && limit > 0);
     Link& link = links_.emplace_back(fuse(program_, arguments_.inputs.sinks, parts));
-    link.carry_in = std::exchange(sealed_, seal(carry_));
-    link.carry_out = sealed_;
+    link.carry_in = sealed_.values();
+    sealed_ = SealedCarry(carry_);
+    link.carry_out = sealed_.values();
+    // The second round of a float sum starts at every link.
+    const auto has_addends = [](const CallTable& table) {
+      return !table.addend_rows.empty() || !table.rough.empty();
+    };
+    if (seed_.wants_windows || std::ranges::any_of(link.calls, has_addends))
+      link.windows = sealed_.windows();
   }
 
   Link run_stretch(const std::optional<Key>& until, uint64_t limit, bool begins_link) {
@@ -275,6 +290,13 @@ class PieceRunner {
     if (carry != carry_) CW_CHECK(engine.start(carry));
   }
 
+  // The next piece's repair starts from them. Merges drop empty links.
+  void add_last_windows() {
+    const auto last = std::ranges::find_if_not(links_.rbegin(), links_.rend(), &Link::empty);
+    Link& link = last == links_.rend() ? links_.back() : *last;
+    if (link.windows.empty()) link.windows = sealed_.windows();
+  }
+
   std::vector<Link> finish() {
     for (Link& link : links_) {
       if (arguments_.outputs.empty()) break;
@@ -314,7 +336,7 @@ class PieceRunner {
   std::optional<Key> position_;  // None: past every key.
   const Seed seed_;
   std::vector<Value> carry_;
-  std::vector<Value> sealed_;  // The carry where the last link ended.
+  SealedCarry sealed_;  // The carry where the last link ended.
   KeptAddends kept_;
   std::vector<Link> links_;
   std::vector<SinkOptions> early_limits_ = find_early_limits();

@@ -1,7 +1,10 @@
 #include "runtime/sealed_carry.h"
 
+// OpenSSL's newer interface reads its configuration, and a worker may open no file.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
+
 #include <algorithm>
-#include <optional>
 
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -11,7 +14,7 @@
 namespace chunkwise {
 namespace {
 
-// A kBuilt of this name, which no library object has, holds the bytes and the length.
+// A kBuilt of this name, which no library object has, holds the name and the length.
 constexpr std::string_view kSealed = "<sealed>";
 constexpr size_t kLongDeque = 200;
 constexpr size_t kMostBytes = size_t{1} << 30;
@@ -45,23 +48,58 @@ std::vector<Value> rebuilt(std::vector<Value> carry, const Replace& replace) {
   return carry;
 }
 
-}  // namespace
+Bytes name_of(std::string_view encoding) {
+  Bytes name(SHA256_DIGEST_LENGTH, '\0');
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, encoding.data(), encoding.size());
+  SHA256_Final(reinterpret_cast<unsigned char*>(name.data()), &context);
+  return name;
+}
 
-std::vector<Value> seal(std::vector<Value> carry) {
-  return rebuilt(std::move(carry), [](const Value& value) -> std::optional<Value> {
-    if (value.kind() != Kind::kDeque || value.items().size() < kLongDeque) return std::nullopt;
-    CW_PROBE("a long deque was sealed");
-    return Value::of_text(Kind::kBuilt, std::string(kSealed),
-                          {Value::of_text(Kind::kBytes, compress(encode(value), 1)),
-                           Value::integer(std::ssize(value.items()))});
+bool add_windows(std::span<const Value> values, const Windows& known, Windows& needed) {
+  return std::ranges::all_of(values, [&](const Value& value) {
+    if (!is_sealed(value)) return add_windows(value.items(), known, needed);
+    const auto found = known.find(Bytes(value.items()[0].text()));
+    if (found != known.end()) needed.insert(*found);
+    return found != known.end();
   });
 }
 
-std::vector<Value> unseal(std::vector<Value> carry) {
-  return rebuilt(std::move(carry), [](const Value& value) -> std::optional<Value> {
+}  // namespace
+
+SealedCarry::SealedCarry(std::vector<Value> carry)
+    : values_(rebuilt(std::move(carry), [this](const Value& value) -> std::optional<Value> {
+        if (value.kind() != Kind::kDeque || value.items().size() < kLongDeque) return std::nullopt;
+        CW_PROBE("a long deque was sealed");
+        Bytes encoding = encode(value);
+        const Bytes name = name_of(encoding);
+        encodings_[name] = std::move(encoding);
+        return Value::of_text(
+            Kind::kBuilt, std::string(kSealed),
+            {Value::of_text(Kind::kBytes, name), Value::integer(std::ssize(value.items()))});
+      })) {}
+
+Windows SealedCarry::windows() const {
+  Windows windows;
+  for (const auto& [name, encoding] : encodings_) {
+    windows[name] = compress(encoding, 1);
+  }
+  return windows;
+}
+
+std::vector<Value> unseal(std::vector<Value> carry, const Windows& windows) {
+  return rebuilt(std::move(carry), [&](const Value& value) -> std::optional<Value> {
     if (!is_sealed(value)) return std::nullopt;
-    return decode<Value>(decompress(value.items()[0].text(), kMostBytes));
+    const auto found = windows.find(Bytes(value.items()[0].text()));
+    if (found == windows.end()) throw Error(ErrorCode::kCorrupt, "a carry lacks its window");
+    return decode<Value>(decompress(found->second, kMostBytes));
   });
+}
+
+std::optional<Windows> windows_of(std::span<const Value> carry, const Windows& known) {
+  Windows needed;
+  return add_windows(carry, known, needed) ? std::optional(std::move(needed)) : std::nullopt;
 }
 
 uint64_t window_in(std::span<const Value> carry) {

@@ -4,7 +4,9 @@ import random
 import textwrap
 
 import pytest
+import random_windows
 from harness import check
+from seeds import outcomes_of
 from tables import Table
 
 
@@ -130,6 +132,19 @@ def test_a_window_beside_a_running_balance_takes_few_rounds():
         n += run > window[0]"""
     (only,) = run_body(body, 150).passes
     assert only["mode"] == "parallel" and only["rounds"] <= 8, only
+
+
+def test_random_windows_give_cpythons_answer():
+    assert outcomes_of(random_windows, 60).count("repaired") >= 30
+
+
+def test_a_window_comes_to_the_driver_about_once_for_each_piece():
+    body = """
+        window = state.setdefault(t.k, deque(maxlen=2000))
+        window.append(t.x)
+        n += window[0] > t.x"""
+    (only,) = run_body(body, 3000).passes
+    assert only["result_bytes"] < only["pieces"] * 2000 * 8, only
 
 
 def test_state_that_does_neither_is_reported_as_partly_parallel():

@@ -8,7 +8,6 @@
 #include "cpython/decimal_context.h"
 #include "cpython/objects.h"
 #include "driver/pass/displaced.h"
-#include "runtime/sealed_carry.h"
 
 namespace chunkwise {
 namespace {
@@ -111,7 +110,6 @@ Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
       std::vector<Link> links = run_chain(seeds, true);
       if (links.empty()) return Link{.carry_out = entry_};
       Link link = fuse(program_, arguments_.inputs.sinks, links);
-      link.carry_out = unseal(std::move(link.carry_out));
       if (!keep_displaced_where_needed(link)) return link;
     }
   });
@@ -138,7 +136,7 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
     add_seed(first, key, seed);
   }
   if (seeds.empty() && !entry_.empty()) add_seed(first, {}, Seed{entry_});
-  Chain chain(program_, narrowing_.keys, seal(entry_), run_round(std::move(first)));
+  Chain chain(program_, narrowing_.keys, entry_, run_round(std::move(first)), !merge);
 
   const Chain::Peek peeker = [this](SinkIndex sink, auto keys) { return peek(sink, keys); };
   for (auto reruns = chain.next_round(peeker); !reruns.empty(); reruns = chain.next_round(peeker)) {
