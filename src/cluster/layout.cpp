@@ -125,6 +125,13 @@ void Layout::apply(const LayoutChange& change) {
   for (const TableInfo& table : change.tables) {
     tables_[table.id] = table;
   }
+  const auto changes_cell = [&](const Range& range) {
+    const std::vector<const Range*> before = ranges_in(range.table, range.keys);
+    return before.empty() || std::ranges::any_of(before, [&](const Range* old) {
+             return cell_of(*old) != cell_of(range);
+           });
+  };
+  if (std::ranges::any_of(change.ranges, changes_cell)) spans_version_ = change.epoch;
   for (RangeId id : change.removed_ranges) {
     remove_range(id);
   }

@@ -114,6 +114,8 @@ class Layout {
  public:
   // The epoch of the last change.
   Epoch version() const { return version_; }
+  // That of the last one which put some keys in another cell, or in their first.
+  Epoch spans_version() const { return spans_version_; }
 
   const std::map<NodeId, NodeInfo>& nodes() const { return nodes_; }
   const NodeInfo* node(NodeId id) const;
@@ -159,6 +161,7 @@ class Layout {
   void remove_range(RangeId id);
 
   Epoch version_;
+  Epoch spans_version_;
   std::map<NodeId, NodeInfo> nodes_;
   std::map<TableId, TableInfo> tables_;
   std::map<RangeId, Range> ranges_;

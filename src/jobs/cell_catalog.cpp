@@ -15,6 +15,35 @@ constexpr Duration kLookInterval = 500ms;
 constexpr Duration kOutlineWait = 30ms;
 constexpr Duration kOutlineTimeout = 1s;
 constexpr double kCostOfUnknownRange = 100'000;
+// An outline whose cost has changed by less than this is not worth building the catalog again.
+constexpr double kTellingChange = 0.03;
+// A head needs this many places to cut each node's share, and each range, to deal them out evenly.
+constexpr double kStepsPerNode = 64;
+constexpr double kLeastStepsPerRange = 8;
+
+// In key order. It takes no longer in a larger cluster.
+std::vector<const Range*> ranges_in_cell(const Layout& layout, TableId table, CellId cell) {
+  std::vector<const Range*> ranges;
+  const auto nodes = layout.cells().find(cell);
+  if (nodes == layout.cells().end()) return ranges;
+  for (const NodeId node : nodes->second) {
+    std::ranges::copy_if(layout.ranges_on(node), std::back_inserter(ranges),
+                         [&](const Range* range) {
+                           return range->table == table && range->holders.front().node == node;
+                         });
+  }
+  std::ranges::sort(ranges, {}, [](const Range* range) -> const Key& { return range->keys.begin; });
+  return ranges;
+}
+
+Outline coarsened(const Outline& outline, double least_step) {
+  Outline coarse;
+  for (const auto& [begin, cost] : outline) {
+    if (coarse.empty() || coarse.back().second >= least_step) coarse.emplace_back(begin, 0);
+    coarse.back().second += cost;
+  }
+  return coarse;
+}
 
 }  // namespace
 
@@ -33,12 +62,15 @@ void CellCatalog::follow_layout() {
   if (table != nullptr && std::exchange(last_load_, table->last_load) != table->last_load) {
     known_.clear();
   }
+  std::vector<std::pair<RangeId, Epoch>> order;
+  for (const Range* range : ranges_in_cell(layout, table_, context_.view.cell())) {
+    order.emplace_back(range->id, range->version);
+  }
+  if (order == order_ && known_.size() == order.size()) return;
+  order_ = std::move(order);
   std::map<RangeId, Known> known;
-  order_.clear();
-  for (const Range* range : layout.ranges_in(table_)) {
-    if (layout.cell_of(*range) != context_.view.cell()) continue;
-    order_.push_back(range->id);
-    known[range->id] = std::move(known_[range->id]);
+  for (const auto& [id, version] : order_) {
+    known[id] = std::move(known_[id]);
   }
   known_ = std::move(known);
   catalog_.reset();
@@ -83,7 +115,9 @@ Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRang
   for (size_t i = 0; i < ranges.size(); ++i) {
     const auto known = known_.find(ranges[i]);
     if (known == known_.end() || (*outlines)[i].empty()) continue;
-    if (known->second.outline != (*outlines)[i]) catalog_.reset();
+    const double cost = cost_of(known->second.outline);
+    if (std::abs(cost_of((*outlines)[i]) - cost) < kTellingChange * cost) continue;
+    catalog_.reset();
     known->second.outline = std::move((*outlines)[i]);
   }
 }
@@ -92,7 +126,15 @@ const catalog::Catalog& CellCatalog::get() {
   follow_layout();
   if (catalog_) return *catalog_;
   std::vector<catalog::Chunk> chunks;
-  for (const RangeId id : order_) {
+  double total = 0;
+  std::set<NodeId> nodes;
+  for (const auto& [id, known] : known_) {
+    total += cost_of(known.outline);
+    for (const Holder& holder : context_.view.layout().range(id)->holders) {
+      nodes.insert(holder.node);
+    }
+  }
+  for (const auto& [id, version] : order_) {
     const Range& range = *context_.view.layout().range(id);
     const Outline& outline = known_[id].outline;
     catalog::Chunk chunk{catalog::ChunkSize::kRange, range.keys,
@@ -101,7 +143,9 @@ const catalog::Catalog& CellCatalog::get() {
     if (outline.empty() || !context_.settings.cut_ranges) {
       chunks.push_back(std::move(chunk));
     } else {
-      add_outlined(chunks, std::move(chunk), outline);
+      const double step = std::min(total / static_cast<double>(nodes.size()) / kStepsPerNode,
+                                   chunk.cost / kLeastStepsPerRange);
+      add_outlined(chunks, std::move(chunk), coarsened(outline, step));
     }
   }
   return catalog_.emplace(std::move(chunks));

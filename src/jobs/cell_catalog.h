@@ -32,7 +32,7 @@ class CellCatalog {
   TableId table_;
   std::optional<Epoch> layout_version_;
   Epoch last_load_;
-  std::vector<RangeId> order_;  // By key.
+  std::vector<std::pair<RangeId, Epoch>> order_;  // By key, each with its version.
   std::map<RangeId, Known> known_;
   Time next_look_;
   Time wait_until_;

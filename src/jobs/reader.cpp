@@ -50,7 +50,7 @@ RoundResult result_of(Answer answer) {
 }  // namespace
 
 const catalog::Catalog& Spans::of(const Layout& layout, TableId table) {
-  if (std::exchange(version_, layout.version()) != layout.version()) catalogs_.clear();
+  if (std::exchange(version_, layout.spans_version()) != layout.spans_version()) catalogs_.clear();
   if (const auto found = catalogs_.find(table); found != catalogs_.end()) return found->second;
   std::vector<catalog::Chunk> spans;
   for (const Range* range : layout.ranges_in(table)) {

@@ -50,6 +50,25 @@ TEST_F(State, AChunkDoesNotCommitOnceItsSyncedHolderHasRestarted) {
   EXPECT_EQ(commit(chunk(1)).fate, BatchFate::kExpired);
 }
 
+TEST_F(State, SpansChangeOnlyWhenKeysChangeTheirCell) {
+  Layout layout = state.layout();
+  const Epoch created = layout.spans_version();
+  EXPECT_EQ(created, range().version);
+  Range left = range();
+  Range right = range();
+  left.id = RangeId{100};
+  right.id = RangeId{101};
+  left.keys.end = right.keys.begin = Key{"m"};
+  layout.apply({.epoch = Epoch{50}, .removed_ranges = {range().id}, .ranges = {left, right}});
+  EXPECT_EQ(layout.spans_version(), created);
+  right.holders = {{NodeId{9}}};
+  layout.apply({.epoch = Epoch{51},
+                .nodes = {{NodeId{9}, "n9", CellId{77}}},
+                .removed_ranges = {right.id},
+                .ranges = {right}});
+  EXPECT_EQ(layout.spans_version(), Epoch{51});
+}
+
 TEST_F(State, ALateJoinDoesNotOustANewerOne) {
   run(JoinNode{"n1", "", Incarnation{12}, Incarnation{1}, 32});
   EXPECT_EQ(run(JoinNode{"n1", "", Incarnation{11}, Incarnation{1}, 32}).refusal,
