@@ -130,6 +130,8 @@ class TableLink {
   virtual Page read_page(const PageRequest& request) = 0;
   // About how many records it has; zero if that is not known.
   virtual uint64_t rough_size() const { return 0; }
+  // A piece program's object for this machine. Empty if it does not compile.
+  virtual Bytes machine_code(const Bytes& /*program*/) { return {}; }
   // Null if nothing can be kept in the cluster.
   virtual ScratchSpace* scratch() { return nullptr; }
 };

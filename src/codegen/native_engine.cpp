@@ -37,6 +37,11 @@ class NativeEngine : public Engine {
         .has(session_.variables[variable].tag);
   }
 
+  void prepare_to_run_once(uint64_t room) {
+    runs_once_ = true;
+    session_.machine.heap().allow(room);
+  }
+
   bool start(std::span<const Value> carry) override {
     session_.clear_calls();
     passing_.clear();
@@ -47,7 +52,7 @@ class NativeEngine : public Engine {
         session_.frame.decimal_room = 2 * kMaxCoefficient + 1;
       }
       for (size_t i = 0; i < carry_.size(); ++i) {
-        session_.variables[carry_[i]] = session_.machine.to_cell(carry[i]);
+        session_.set_variable(carry_[i], carry[i], runs_once_);
       }
     } catch (const Raised&) {
       return false;
@@ -176,6 +181,7 @@ class NativeEngine : public Engine {
   Session session_;
   PassingKeys passing_;
   Scouting scouting_{session_, entries_.scout};
+  bool runs_once_ = false;
   size_t busy_rows_ = kBlockRows;  // How many of the last block's rows did anything.
 };
 
@@ -209,6 +215,26 @@ std::unique_ptr<Engine> NativeCode::make_engine(const EngineInputs& inputs,
     return engine;
   } catch (const Raised&) {
     return nullptr;
+  }
+}
+
+std::optional<std::vector<Value>> NativeCode::run_once(const EngineInputs& inputs, Library& library,
+                                                       uint64_t room) const {
+  const Program& program = loaded_->program;
+  std::vector<Value> carry;
+  for (const VariableIndex variable : program.carry()) {
+    carry.push_back(inputs.values.at(variable));
+  }
+  try {
+    const std::unique_ptr<Engine> engine = make_engine(inputs, library);
+    if (!engine) return std::nullopt;
+    static_cast<codegen::NativeEngine&>(*engine).prepare_to_run_once(room);
+    const ColumnBatch nothing{1, std::vector<ColumnView>(program.schema.columns.size())};
+    if (!engine->start(carry) || engine->run(nothing, 0, 1) != 1) return std::nullopt;
+    std::optional<Stretch> stretch = engine->take();
+    return stretch ? std::optional(std::move(stretch->carry)) : std::nullopt;
+  } catch (const std::bad_alloc&) {
+    return std::nullopt;
   }
 }
 

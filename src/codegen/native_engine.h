@@ -19,6 +19,11 @@ class NativeCode {
   // outlive this, `inputs` or `library`. It is reused for all of a round's pieces in this worker.
   std::unique_ptr<Engine> make_engine(const EngineInputs& inputs, Library& library) const;
 
+  // Runs a body that reads no record, and returns the carry. Any variable may come encoded. None if
+  // it cannot finish exactly, or in about `room` bytes: garbage is collected only between records.
+  std::optional<std::vector<Value>> run_once(const EngineInputs& inputs, Library& library,
+                                             uint64_t room) const;
+
  private:
   struct Loaded;
   std::unique_ptr<Loaded> loaded_;

@@ -34,4 +34,18 @@ inline py::handle for_ever(py::object object) {
   return object.release();
 }
 
+// For making many objects, none of them garbage: each collection would go through all of them
+// again.
+class CollectorPaused {
+ public:
+  CollectorPaused() = default;
+  CollectorPaused(const CollectorPaused&) = delete;
+  ~CollectorPaused() {
+    if (was_on_ != 0) PyGC_Enable();
+  }
+
+ private:
+  int was_on_ = PyGC_Disable();
+};
+
 }  // namespace chunkwise

@@ -33,6 +33,7 @@ class InterruptingLink : public TableLink {
   RoundResult run_round(const RoundRequest& request) override { return link_.run_round(request); }
 
   uint64_t rough_size() const override { return link_.rough_size(); }
+  Bytes machine_code(const Bytes& program) override { return link_.machine_code(program); }
   ScratchSpace* scratch() override { return link_.scratch(); }
 
   Page read_page(const PageRequest& request) override {

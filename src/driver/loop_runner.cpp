@@ -7,12 +7,14 @@
 #include "analysis/route/routes.h"
 #include "base/probe.h"
 #include "driver/held/held_loop.h"
+#include "driver/held/solo.h"
 #include "driver/plan_cache.h"
 #include "driver/view.h"
 #include "frontend/hooks/deferred.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/memory_alarm.h"
+#include "frontend/remote/set_algebra.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 
@@ -124,6 +126,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
     if (plan.mode != Mode::kParallel) throw LeftToDriver{plan.reason};
     if (logs_containers_to_driver(plan)) throw LeftToDriver{"it merges whole lists, sets or dicts"};
   }
+  if (plan.mode != Mode::kParallel && runs_alone(nest, plan)) return PassOutcome();
   if (plan.mode == Mode::kSequential && held.fill_variables("a pass (" + plan.reason + ")")) {
     return std::nullopt;
   }
@@ -152,6 +155,20 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
     }
   }
   return setback.reason;
+}
+
+// A partly parallel pass is better where its pieces take the driver's work, but they leave it the
+// inner loops that depend on one another.
+bool LoopRunner::runs_alone(const Nest& nest, const Plan& plan) {
+  if (source_ == nullptr || is_any_set(source_->owner)) return false;
+  bool walks = plan.mode == Mode::kSequential;
+  for (const Sink& sink : plan.program.sinks) {
+    for_each_instruction(plan.program.functions[sink.handler].body, [&](const Instruction& step) {
+      walks |= step.op == Op::kLoop || step.op == Op::kForEach;
+    });
+  }
+  return walks && source_->is_whole &&
+         run_solo(context_, nest, {source_->owner, source_->part}, UINT64_MAX);
 }
 
 PassOutcome LoopRunner::run_plan(const Plan& plan, Caution caution, const KeySet& keys,

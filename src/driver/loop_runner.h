@@ -45,6 +45,7 @@ class LoopRunner {
   std::string unlowered(const Nest& nest, const std::string& reason);
   // None if the nest must be lowered again.
   std::optional<Result> attempt(const Nest& nest, const KeySet& keys, PassFailed& setback);
+  bool runs_alone(const Nest& nest, const Plan& plan);
   PassOutcome run_plan(const Plan& plan, Caution caution, const KeySet& keys, LiveLoop& loop,
                        HeldLoop& held);
 

@@ -25,6 +25,14 @@ struct JobMemory {
   bool scarce = false;  // It has run out once, and now keeps all that it can in the cluster.
 };
 
+struct MachineCode {
+  std::string cpu_level;
+  Bytes object;        // Empty if the program does not compile.
+  std::string reason;  // Then why not.
+
+  CW_FIELDS(cpu_level, object, reason)
+};
+
 // One table at one snapshot, as a node offers it to a driver.
 class JobLink {
  public:
@@ -33,18 +41,11 @@ class JobLink {
   virtual const Schema& schema() const = 0;
   virtual Task<RoundResult> run_round(RoundRequest request) = 0;
   virtual Task<Page> read_page(PageRequest request) = 0;
+  virtual Task<MachineCode> machine_code(Bytes /*program*/) { co_return MachineCode(); }
   virtual exchange::Space& space() = 0;
   virtual JobMemory memory() = 0;
   virtual uint64_t rough_size() { return 0; }  // As a TableLink's.
   virtual Task<> take_result(ResultPart part) = 0;
-};
-
-struct MachineCode {
-  std::string cpu_level;
-  Bytes object;        // Empty if the program does not compile.
-  std::string reason;  // Then why not.
-
-  CW_FIELDS(cpu_level, object, reason)
 };
 
 // What the pieces of one round share on one node.

@@ -16,6 +16,9 @@ class ReadAhead final : public JobLink {
     return link_.run_round(std::move(request));
   }
   Task<Page> read_page(PageRequest request) override;
+  Task<MachineCode> machine_code(Bytes program) override {
+    return link_.machine_code(std::move(program));
+  }
   exchange::Space& space() override { return link_.space(); }
   JobMemory memory() override { return link_.memory(); }
   Task<> take_result(ResultPart part) override { return link_.take_result(std::move(part)); }

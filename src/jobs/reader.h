@@ -27,6 +27,9 @@ class Reader final : public JobLink {
   const Schema& schema() const override { return point_.table.schema; }
   Task<RoundResult> run_round(RoundRequest request) override;
   Task<Page> read_page(PageRequest request) override;
+  Task<MachineCode> machine_code(Bytes program) override {
+    co_return co_await context_.programs.machine_code(program);
+  }
   exchange::Space& space() override { return *space_; }
   JobMemory memory() override {
     return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); },

@@ -34,8 +34,10 @@ struct Variable {
   std::string name;
   Role role = Role::kDriver;
   Type type;
+  // A dict whose values are read only by subscripts and get(), so each can be decoded when it is.
+  bool is_read_by_key = false;
 
-  CW_FIELDS(name, role, type)
+  CW_FIELDS(name, role, type, is_read_by_key)
 };
 
 // A *group* is the calls of one sink whose keys are equal as dict keys. Whatever a fold keeps of a

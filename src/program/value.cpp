@@ -174,6 +174,17 @@ ValueHead ValueHead::take(std::string_view& bytes) {
   return head;
 }
 
+void ValueHead::skip(std::string_view& bytes) {
+  constexpr size_t kIntBytes = 1 + sizeof(int64_t);
+  for (uint64_t left = 1; left > 0; --left) {
+    if (bytes.size() >= kIntBytes && static_cast<Kind>(bytes[0]) == Kind::kInt) {
+      bytes.remove_prefix(kIntBytes);
+    } else {
+      left += take(bytes).items;
+    }
+  }
+}
+
 void Value::save(Encoder& encoder) const {
   static const Body kEmpty;
   const Body& body = body_ ? *body_ : kEmpty;

@@ -17,6 +17,8 @@ struct ValueHead {
   void append_to(Bytes& out) const;
   // Takes it from the front of `bytes`, which `text` then points into. Throws kCorrupt.
   static ValueHead take(std::string_view& bytes);
+  // Takes a whole value, with its items. Throws kCorrupt.
+  static void skip(std::string_view& bytes);
 };
 
 // A large constant may come as the bytes that encode it, in place of the container of its type.

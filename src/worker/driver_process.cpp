@@ -25,6 +25,9 @@ class NodeLink final : public TableLink, public ScratchSpace {
     return result;
   }
   Page read_page(const PageRequest& request) override { return ask<Page>(request); }
+  Bytes machine_code(const Bytes& program) override {
+    return ask<MachineCode>(Compile{program}).object;
+  }
   ScratchSpace* scratch() override { return this; }
 
   RowRun write(const Schema& schema, RecordBatch rows) override {

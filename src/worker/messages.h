@@ -72,9 +72,16 @@ struct Drop {
   CW_FIELDS(table)
 };
 
-using FromDriver =
-    std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart, JobOutcome>;
-using ToDriver = std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure>;
+struct Compile {
+  Bytes program;
+
+  CW_FIELDS(program)
+};
+
+using FromDriver = std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart,
+                                JobOutcome, Compile>;
+using ToDriver =
+    std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure, MachineCode>;
 
 // What a driver says after an outcome, if it can take another job. Otherwise it ends.
 inline constexpr std::string_view kDriverReady = "ready";

@@ -61,6 +61,8 @@ Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
       reply = reply_of(co_await attempt(link.space().write(std::move(*rows))));
     } else if (auto* gather = std::get_if<GatherRequest>(&message)) {
       reply = reply_of(co_await attempt(link.space().gather(std::move(*gather))));
+    } else if (auto* compile = std::get_if<Compile>(&message)) {
+      reply = reply_of(co_await attempt(link.machine_code(std::move(compile->program))));
     } else if (auto* part = std::get_if<ResultPart>(&message)) {
       co_await link.take_result(std::move(*part));
       reply = std::monostate();

@@ -24,6 +24,7 @@ class RandomLink : public TableLink {
   RoundResult run_round(const RoundRequest& request) override;
   Page read_page(const PageRequest& request) override;
   uint64_t rough_size() const override { return table_.size(); }
+  Bytes machine_code(const Bytes& program) override { return compiled(program).object; }
   ScratchSpace* scratch() override { return &scratch_; }
 
   // The text of each distinct program that ran.

@@ -1,6 +1,7 @@
 """A collection that stays in the driver passes trivially, so tests count those that did not."""
 
 import random_collections
+import random_searches
 import random_sets
 import random_sources
 import random_views
@@ -25,6 +26,10 @@ def test_a_loop_over_a_held_collection_has_every_class_of_state():
 
 def test_pieces_go_through_sets_in_cpythons_order():
     assert outcomes_of(random_sets, 60).count("parallel native") >= 20
+
+
+def test_searches_that_cannot_be_split_run_natively_in_the_driver():
+    assert outcomes_of(random_searches, 100).count("natively") >= 15
 
 
 def test_queues_and_frontiers_become_passes():

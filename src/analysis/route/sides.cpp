@@ -103,6 +103,25 @@ bool fix_size(Loop& loop, VariableIndex variable, std::vector<Use> uses) {
   return true;
 }
 
+// As a frontier's loop reads its graph. A join then moves only the rows' scalars, and decodes each
+// entry once.
+bool is_read_once_a_row(const Loop& loop, VariableIndex variable) {
+  const auto is_read = [&](const Instruction& step) {
+    return step.op == Op::kLoad && step.index == variable;
+  };
+  bool is_dear = false;
+  for_each_instruction(loop.body().body, [&](const Instruction& step) {
+    is_dear |= step.op == Op::kUnbox;
+    if (!is_loop(step)) return;
+    for_each_within(step, [&](const Instruction& inner) { is_dear |= is_read(inner); });
+  });
+  const auto uses = uses_of(loop, Inference(loop), variable);
+  return !is_dear && loop.program.job_schema && uses && !uses->empty() &&
+         std::ranges::all_of(*uses, [&](const Use& use) {
+           return looks_up(use) && use.key() == uses->front().key();
+         });
+}
+
 // Joins the variable, unless it is joined already. Returns the first column that the join adds.
 ColumnIndex add_side(Loop& loop, VariableIndex variable) {
   const RowFormat& format = loop.facts[variable].held->format;
@@ -277,7 +296,8 @@ bool send_copies(Loop& loop) {
   bool sent = false;
   for (const VariableIndex variable : held_among(loop, Inference(loop).written)) {
     const bool has_containers = holds_mutables(loop.facts[variable].held->value);
-    sent |= send_copy(loop, variable, has_containers ? Sending::kOverGathers : Sending::kOverJoins);
+    const bool joins_dearly = has_containers && !is_read_once_a_row(loop, variable);
+    sent |= send_copy(loop, variable, joins_dearly ? Sending::kOverGathers : Sending::kOverJoins);
   }
   return sent;
 }

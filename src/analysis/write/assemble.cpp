@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "analysis/normalize/normalize.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
 #include "program/set_order.h"
@@ -85,6 +86,16 @@ void send_parts_home(Loop& loop, Function& function) {
   });
 }
 
+bool is_read_by_key(const Loop& loop, const Inference& inference, VariableIndex variable) {
+  const auto uses = uses_of(loop, inference, variable);
+  const HeldShape& shape = loop.facts[variable].sent->shape;
+  return shape.format.key && shape.format.value && uses &&
+         std::ranges::all_of(*uses, [](const Use& use) {
+           return use.tests_membership() || use.is(Op::kGetItem) || use.calls("get") ||
+                  use.takes_length() || use.is(Op::kForEach);
+         });
+}
+
 void note_unseen_orders(Function& body, const Inference& inference) {
   for_each_instruction(body.body, [&](Instruction& step) {
     if (step.op != Op::kBinary && step.op != Op::kInPlace && step.op != Op::kCallMethod &&
@@ -103,7 +114,7 @@ void note_unseen_orders(Function& body, const Inference& inference) {
 
 Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
   simplify(loop, IndexSet{});
-  std::ranges::for_each(loop.program.functions, limit_turns);
+  if (!loop.is_solo) std::ranges::for_each(loop.program.functions, limit_turns);
   renumber(loop.body(), {});
   const Inference inference(loop);
   narrow_records(loop, inference);
@@ -119,6 +130,7 @@ Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
                                                                                  : Role::kConstant;
     const VariableFacts& facts = loop.facts[index];
     variable.type = facts.sent ? type_of_whole(facts.sent->shape) : type_of(facts.value);
+    variable.is_read_by_key = facts.sent && is_read_by_key(loop, inference, index);
   }
   for (VariableIndex index = 0; index < loop.facts.size(); ++index) {
     loop.program.orders_sets |= loop.facts[index].layout_seen;

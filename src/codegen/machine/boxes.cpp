@@ -207,6 +207,30 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
 
 }  // namespace
 
+SealedDict::SealedDict(Machine& machine, std::string_view bytes, void (*on_open)(Cell))
+    : machine_(machine), bytes_(bytes), on_open_(on_open) {
+  const ValueHead head = ValueHead::take(bytes);
+  std::vector<Cell> items(head.items);
+  for (size_t i = 0; i < items.size(); ++i) {
+    const bool is_sealed =
+        i % 2 == 1 && !bytes.empty() && static_cast<Kind>(bytes[0]) >= Kind::kTuple;
+    items[i] =
+        is_sealed ? Cell{Tag::kFailed, bytes.data() - bytes_.data()} : read(machine, bytes, 1);
+    if (is_sealed) ValueHead::skip(bytes);
+  }
+  dict_ = make_table(machine, static_cast<Tag>(head.kind), 0, items);
+  table_of(dict_).sealed = this;
+}
+
+void SealedDict::open(Cell& value) noexcept {
+  try {
+    std::string_view bytes = bytes_.substr(value.word);
+    value = opened_.emplace_back(read(machine_, bytes, 1));
+    if (on_open_ != nullptr) on_open_(value);
+  } catch (...) {  // NOLINT(bugprone-empty-catch): whatever reads the cell gives its record up.
+  }
+}
+
 EncodedValue to_box(const Machine& machine, Cell cell) {
   return BoxWriter(machine).write_all(cell);
 }

@@ -39,6 +39,8 @@ class Heap {
   // Makes all the objects so far permanent, so that no collection looks at them. None may change.
   void keep_for_good();
 
+  // Puts the next collection off until this much has been allocated.
+  void allow(size_t bytes) { allowance_ = bytes; }
   bool collection_due() const { return allocated_ > allowance_; }
   void mark(std::span<const Cell> roots);
   // The words of atoms with one tag, or zeros.

@@ -56,6 +56,7 @@ int64_t reserve(Frame* frame, Sequence* sequence) {
   return guarded_word(frame, [&](Session& s) { s.machine.heap().reserve_back(*sequence, 1); });
 }
 
+// It counts as only reading, since opening a sealed value changes nothing that was read before.
 Cell* lookup(Table* table, Tag tag, int64_t word) {
   return find_exact(*table, {tag, word});
 }

@@ -56,6 +56,15 @@ struct Sequence : Object {
 // The number of a tuple that isocalendar() made. It is of a subclass, so it cannot become a Value.
 inline constexpr int64_t kIsoCalendarDate = 1;
 
+// The encoded values of a dict, each decoded when it is first looked up. Until then its cell is a
+// kFailed one, which no code takes for a value, and its word is an offset.
+class SealedValues {
+ public:
+  virtual ~SealedValues() = default;
+  // Leaves the cell as it is if it cannot.
+  virtual void open(Cell& value) noexcept = 0;
+};
+
 // A dict, a set or an object's attributes, in the order of insertion.
 struct Table : Object {
   struct Entry {
@@ -69,6 +78,7 @@ struct Table : Object {
   std::vector<uint32_t> slots;  // Open addressing: an entry's place plus one. Empty while small.
   size_t first = 0;             // No live entry comes before this one.
   Cell factory;                 // A defaultdict's.
+  SealedValues* sealed = nullptr;
   bool in_python_order = true;  // False for a set that CPython might iterate differently.
 
   // Of such a set: the size of CPython's table before the first entry came (set_layout.h), or:

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "codegen/machine/boxes.h"
 #include "codegen/machine/table.h"
 #include "program/value_head.h"
 
@@ -32,10 +31,7 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
       dictionaries(machine, manifest, frame),
       variables(program.variables.size()) {
   for (VariableIndex i = 0; i < variables.size(); ++i) {
-    if (program.variables[i].role != Role::kConstant) continue;
-    const Value& value = inputs.values.at(i);
-    variables[i] = is_encoded(program.variables[i], value) ? from_box(machine, value.text())
-                                                           : machine.to_cell(value);
+    if (program.variables[i].role == Role::kConstant) set_variable(i, inputs.values.at(i), true);
   }
   machine.heap().keep_for_good();
   for (const Value& constant : manifest.constants)
@@ -55,6 +51,19 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
   frame.constants = constants.data();
 }
 
+void Session::set_variable(VariableIndex index, const Value& value, bool may_be_encoded) {
+  const Variable& variable = machine.program().variables[index];
+  if (!may_be_encoded || !is_encoded(variable, value)) {
+    variables[index] = machine.to_cell(value);
+  } else if (variable.is_read_by_key) {
+    const bool trusts = variable.role == Role::kConstant && !machine.program().walks_sets;
+    variables[index] =
+        sealed.emplace_back(machine, value.text(), trusts ? trust_set_order : nullptr).dict();
+  } else {
+    variables[index] = from_box(machine, value.text());
+  }
+}
+
 void Session::clear_calls() {
   for (NativeSink& sink : sinks)
     sink.clear();
@@ -70,6 +79,8 @@ void Session::collect_garbage() {
   Heap& heap = machine.heap();
   heap.mark(variables);
   heap.mark(constants);
+  for (const SealedDict& dict : sealed)
+    heap.mark(dict.opened());
   for (const NativeSink& sink : sinks)
     sink.mark();
   dictionaries.prepare_sweep();

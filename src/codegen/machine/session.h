@@ -5,6 +5,7 @@
 #include <exception>
 #include <vector>
 
+#include "codegen/machine/boxes.h"
 #include "codegen/machine/dictionaries.h"
 #include "codegen/machine/lookahead.h"
 #include "codegen/machine/machine.h"
@@ -21,6 +22,7 @@ struct Session {
           Library& library);
 
   // Forgets all calls.
+  void set_variable(VariableIndex index, const Value& value, bool may_be_encoded);
   void clear_calls();
   // Only between records.
   void collect_garbage();
@@ -32,6 +34,7 @@ struct Session {
   Selection selection;
   Lookahead lookahead;
   uint64_t clock = 0;  // The next tick.
+  std::deque<SealedDict> sealed;
   std::vector<Cell> variables;
   std::vector<Cell> constants;
   std::deque<NativeSink> sinks;

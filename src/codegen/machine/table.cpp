@@ -93,6 +93,12 @@ bool is_member_with_value(Cell object, Cell value) {
   });
 }
 
+Cell* value_in(Table& table, Table::Entry* entry) noexcept {
+  if (entry == nullptr) return nullptr;
+  if (entry->value.tag == Tag::kFailed) table.sealed->open(entry->value);
+  return &entry->value;
+}
+
 void link(Table& table, size_t place) {
   size_t slot = first_slot(table, table.entries[place].hash);
   while (table.slots[slot] != 0)
@@ -117,8 +123,9 @@ Table::Entry* find_entry(const Machine& machine, Table& table, Cell key) {
 }
 
 Cell* find(const Machine& machine, Table& table, Cell key) {
-  Table::Entry* entry = find_entry(machine, table, key);
-  return entry != nullptr ? &entry->value : nullptr;
+  Cell* const value = value_in(table, find_entry(machine, table, key));
+  if (value != nullptr && value->tag == Tag::kFailed) give_up();
+  return value;
 }
 
 Cell* find_exact(Table& table, Cell key) noexcept {
@@ -130,7 +137,7 @@ Cell* find_exact(Table& table, Cell key) noexcept {
     return is(other, kNumbers) ? compare_numbers(key, other) == 0
                                : compare_decimals(key, other) == std::strong_ordering::equal;
   });
-  return entry != nullptr ? &entry->value : nullptr;
+  return value_in(table, entry);
 }
 
 Cell& insert(Machine& machine, Table& table, Cell key) {

@@ -52,6 +52,7 @@ class EntryStream : public RecordStream {
     if (first) {
       source_.rows = view_.any_order ? source_.remote->in_any_order() : source_.remote->in_order();
     }
+    source_.is_whole = first;
     if (source_.rows.keys.empty()) return end();
     const auto result = runner_.run(asker, source_.rows.keys);
     if (const auto* outcome = std::get_if<PassOutcome>(&result)) {

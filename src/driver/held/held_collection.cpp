@@ -1,7 +1,5 @@
 #include "driver/held/held_collection.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "base/codec.h"
@@ -189,10 +187,7 @@ Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy) {
 
 void fill(const HeldCollection& held, py::handle container) {
   CW_PROBE("a held collection was filled");
-  // Nothing that is made here is garbage, and each collection would go through all of it again.
-  const absl::Cleanup collect_again = [was_on = PyGC_Disable()] {
-    if (was_on != 0) PyGC_Enable();
-  };
+  const CollectorPaused paused;
   const std::vector<Entry> entries = read_entries(held);
   PyObject* const raw = container.ptr();
   // An emptied set is laid out as a new one, which one that is merely empty need not be.

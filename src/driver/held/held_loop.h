@@ -28,7 +28,8 @@ struct HeldSource {
   py::object owner;
   EntryPart part = EntryPart::kKeys;
   HeldRemote::Ptr remote;
-  HeldRows rows;  // Those that remain.
+  HeldRows rows;          // Those that remain.
+  bool is_whole = false;  // No entry has been given yet.
   bool write_back = false;
   DriversItems* own = nullptr;
 };

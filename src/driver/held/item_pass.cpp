@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "driver/held/arrange.h"
 #include "driver/held/held_loop.h"
+#include "driver/held/solo.h"
 #include "driver/loop_runner.h"
 #include "frontend/remote/stand_in.h"
 
@@ -45,6 +46,10 @@ class ItemPasses final : public Spreader {
         return done.has_value();
       }
     }
+  }
+
+  bool run_alone(const Nest& nest, const RestOfLoop& rest, uint64_t turns) override {
+    return run_solo(context_, nest, rest, turns);
   }
 
  private:

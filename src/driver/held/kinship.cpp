@@ -85,6 +85,19 @@ bool Kinship::has_loans() const {
   return std::ranges::any_of(families_, [](const auto& family) { return family->outlet != 0; });
 }
 
+bool Kinship::has_lent(std::span<const void* const> objects) const {
+  std::vector<const void*> lent;
+  for (const auto& family : families_) {
+    if (family->unwatched) return true;
+    for (const auto& [copy, value] : family->loans) {
+      family->value_of(copy, &lent);
+    }
+  }
+  std::ranges::sort(lent);
+  return std::ranges::any_of(
+      objects, [&](const void* each) { return std::ranges::binary_search(lent, each); });
+}
+
 bool Kinship::lends_only_through(Outlet outlet) const {
   return std::ranges::all_of(families_, [&](const auto& family) {
     return family->outlet == 0 || family->outlet == outlet;

@@ -36,6 +36,8 @@ class Kinship {
   void lend_unwatched(Outlet outlet);
 
   bool has_loans() const;
+  // Whether one of these objects may be a copy that it has lent, or a part of one.
+  bool has_lent(std::span<const void* const> objects) const;
   bool lends_only_through(Outlet outlet) const;
   // False if a copy that `outlet` gave has changed. Starts the job again if another has.
   bool is_intact(Outlet outlet) const;

@@ -129,15 +129,16 @@ bool is_table(py::handle object) {
   return !table.iterate || !table.items;
 }
 
-// The table may also be an attribute of `self`, or one of `*args`.
+// The table or a held collection may also be an attribute of `self`, and the table one of `*args`.
 bool holds_table(py::handle object) {
   if (PyTuple_CheckExact(object.ptr()) && PyTuple_GET_SIZE(object.ptr()) < 8) {
     return std::any_of(object.begin(), object.end(), is_table);
   }
   if (!PyType_HasFeature(Py_TYPE(object.ptr()), Py_TPFLAGS_MANAGED_DICT)) return false;
   const py::dict attributes = checked(PyObject_GenericGetDict(object.ptr(), nullptr));
-  return std::any_of(attributes.begin(), attributes.end(),
-                     [](auto entry) { return is_table(entry.second); });
+  return std::any_of(attributes.begin(), attributes.end(), [](auto entry) {
+    return is_table(entry.second) || streams_entries(entry.second);
+  });
 }
 
 bool reads_table(PyObject* object, int& budget) {

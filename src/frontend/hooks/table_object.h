@@ -24,6 +24,14 @@ struct HoldingCall {
   std::string name;   // Of the result, for messages.
 };
 
+// The turns of a while loop so far. Its pointers are only compared.
+struct WalkCount {
+  const PyObject* site = nullptr;
+  const PyObject* items = nullptr;
+  uint64_t turns = 0;
+  uint64_t next_look = 0;
+};
+
 // What lasts for one run of a job.
 struct TableRun {
   JobTable::Open open;
@@ -42,7 +50,9 @@ struct TableRun {
   // Lists that have only their best items (shortlist.h), with what len() is to say.
   std::vector<std::pair<py::object, py::object>> true_lengths;
   std::shared_ptr<Spreader> spreader;
-  std::unordered_set<const Node*> unspread;  // The loops that it could not split.
+  std::unordered_set<const Node*> unspread;    // The loops that it could not split.
+  std::unordered_set<const Node*> never_solo;  // Those that it could not run natively either.
+  WalkCount walk;
   HoldingCall holding;
   bool holds_any_size = false;
   std::vector<CollectionNote> notes;

@@ -8,6 +8,8 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
+#include "frontend/remote/stand_in.h"
+#include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/queues.h"
 
@@ -63,8 +65,9 @@ void refuse_finalisers(const Nest& nest, const LiveLoop& loop) {
 }  // namespace
 
 Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
-                 const std::optional<EntrySource>& entries, Assumptions& assumptions)
-    : nest_(nest), source_(source), entries_(entries), assumptions_(assumptions) {
+                 const std::optional<EntrySource>& entries, const RestOfLoop* rest,
+                 Assumptions& assumptions)
+    : nest_(nest), source_(source), entries_(entries), rest_(rest), assumptions_(assumptions) {
   program_.schema = records.schema();
   result_.definitions.records = &records;
   result_.definitions.add_class = [this](py::handle type) { return class_index(type); };
@@ -80,7 +83,7 @@ Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& r
   program_.record_columns.assign(columns.begin(), columns.end());
 
   // A pass over a queue runs only the items that are there so far.
-  bool more_may_follow = is_drain(nest.front().loop->child("iter"));
+  bool more_may_follow = rest == nullptr && is_drain(nest.front().loop->child("iter"));
   for (const auto& [frame, loop, stage] : nest) {
     Activation& activation = activations_.emplace_back();
     activation.function = &loop->enclosing_scope();
@@ -104,7 +107,10 @@ std::optional<LiveLoop> Lowerer::run() {
   if (!unusable_.empty()) throw Unsupported{unusable_};
   refuse_finalisers(nest_, result_);
 
-  read_settings_directly();
+  if (rest_ == nullptr) read_settings_directly();
+  for (size_t i = 0; rest_ != nullptr && i < mutables_.size(); ++i) {
+    std::ranges::copy(mutables_[i], std::back_inserter(result_.mutables));
+  }
   result_.settled.assign(settled_.begin(), settled_.end());
   for (size_t level = 0; level < nest_.size(); ++level) {
     const bool keys_early = level + 2 == nest_.size() && takes_sort_keys_early(nest_);
@@ -124,14 +130,40 @@ void Lowerer::lower_body() {
   result_.definitions.functions.emplace_back();
   Emitter emitter("body", line_);
   const Scoped output(out_, &emitter);
-  entries_ ? lower_entry() : lower_turn(0, {.form = Form::kRecord});
+  rest_ != nullptr ? lower_rest()
+  : entries_       ? lower_entry()
+                   : lower_turn(0, {.form = Form::kRecord});
   const bool falls_through = emitter.reachable();
   program_.functions[0] = emitter.finish(0, 0);
   if (!outdated_) require_progress(program_.functions[0], falls_through);
 }
 
+void Lowerer::lower_rest() {
+  const Node& loop = *nest_.front().loop;
+  const Scoped current(here_, &activations_.front());
+  const Scoped line(line_, line_of(loop));
+  if (!rest_->items) return while_statement(loop);
+  // CPython is told that the items have ended, which an else clause or a kept iterator would show.
+  const bool may_leave = rest_->drains && loop.list("orelse").empty();
+  const Label whole = out_->new_label();
+  const auto turn = [&](const Operand& item) {
+    lower_turn(0, item, may_leave ? out_->exit(Op::kLeave, whole) : Jump{Op::kStop});
+  };
+  out_->block(whole, [&] {
+    if (rest_->drains) return run_generator(expression(loop.at("iter")), turn);
+    const Node& named = loop.at("iter");
+    const StandIn* const held = StandIn::of(rest_->items);
+    Operand items =
+        read_object(rest_->items, held != nullptr ? held->name() : std::string(last_name(named)));
+    if (rest_->part != EntryPart::kKeys) {
+      items = emit(Op::kCallMethod, {items}, rest_->part == EntryPart::kItems ? "items" : "values");
+    }
+    out_->for_each(out_->new_label(), reg(items), [&](Register item) { turn(Operand::in(item)); });
+  });
+}
+
 // One turn of the loop at `level`, with the turns of the outer loops wherever it yields.
-void Lowerer::lower_turn(size_t level, const Operand& item) {
+void Lowerer::lower_turn(size_t level, const Operand& item, Jump leave) {
   Activation& activation = activations_[level];
   const Scoped current(here_, &activation);
   const Scoped depth(level_, level);
@@ -141,12 +173,12 @@ void Lowerer::lower_turn(size_t level, const Operand& item) {
     activation.on_yield = [this, level](const Operand& value) { lower_turn(level + 1, value); };
   }
   const Label turn = out_->new_label();
-  const Jump again = level == 0 && !(entries_ && entries_->write_back)
+  const Jump again = level == 0 && rest_ == nullptr && !(entries_ && entries_->write_back)
                          ? out_->exit(Op::kReturn)
                          : out_->exit(Op::kLeave, turn);
   out_->block(turn, [&] {
     assign(activation.loop->at("target"), item);
-    loop_body(*activation.loop, {.leave = {Op::kStop}, .again = again});
+    loop_body(*activation.loop, {.leave = leave, .again = again});
   });
 }
 
@@ -241,9 +273,12 @@ SourcePosition position_of(const Nest& nest, const JobSource& source) {
   return {};
 }
 
-std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
-                                              const RecordClass& records,
-                                              const std::optional<EntrySource>& entries) {
+namespace {
+
+std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& source,
+                                         const RecordClass& records,
+                                         const std::optional<EntrySource>& entries,
+                                         const RestOfLoop* rest) {
   if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
   if (library_is_patched()) {
     return NotLowered{
@@ -262,7 +297,7 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
   Assumptions assumptions;
   try {
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-      if (auto loop = Lowerer(nest, source, records, entries, assumptions).run())
+      if (auto loop = Lowerer(nest, source, records, entries, rest, assumptions).run())
         return std::move(*loop);
       CW_PROBE("frontend.another_attempt");
     }
@@ -277,6 +312,19 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
                       error.type().attr("__name__").cast<std::string>()};
   }
   return NotLowered{"the classes of the objects in the loop could not be worked out"};
+}
+
+}  // namespace
+
+std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
+                                              const RecordClass& records,
+                                              const std::optional<EntrySource>& entries) {
+  return lower(nest, source, records, entries, nullptr);
+}
+
+std::variant<LiveLoop, NotLowered> lower_rest(const Nest& nest, const JobSource& source,
+                                              const RecordClass& records, const RestOfLoop& rest) {
+  return lower(nest, source, records, std::nullopt, &rest);
 }
 
 }  // namespace chunkwise

@@ -23,7 +23,8 @@ inline constexpr const char* kShortlists = "<shortlists>";
 struct LiveLoop {
   LoweredLoop lowered;
   Definitions definitions;
-  std::vector<Place> places;   // By variable.
+  std::vector<Place> places;          // By variable.
+  std::vector<const void*> mutables;  // For a RestOfLoop: the objects that they reach.
   std::vector<Place> settled;  // Others, whose functions and classes are built into the program.
   py::object printed;          // If the loop prints: the list to which it appends the text instead.
   // For a list of which only the best items matter, the list that gets (key, item) pairs instead.
@@ -40,6 +41,13 @@ struct LiveLoop {
   Register entry_value = kNoRegister;
   bool sets_entries = false;
   std::optional<VariableIndex> new_entries;
+};
+
+// The turns that remain of a nest's first loop, which is at its head.
+struct RestOfLoop {
+  py::object items;  // All that a for statement goes through. Null for a while statement.
+  EntryPart part = EntryPart::kKeys;
+  bool drains = false;  // They are taken from the left of that deque.
 };
 
 // Why the loop must run in the driver.
@@ -62,5 +70,9 @@ SourcePosition position_of(const Nest& nest, const JobSource& source);
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records,
                                               const std::optional<EntrySource>& entries = {});
+
+// The same, with a body that runs all those turns and reads no record.
+std::variant<LiveLoop, NotLowered> lower_rest(const Nest& nest, const JobSource& source,
+                                              const RecordClass& records, const RestOfLoop& rest);
 
 }  // namespace chunkwise

@@ -174,6 +174,20 @@ VariableIndex Lowerer::variable(const Place& place, const std::string& name,
   return index;
 }
 
+// Where all the turns work on one copy of a container, all its steady names must give that copy.
+Place Lowerer::first_name_of(const Place& place) {
+  const auto is_steady = [&](const Place& each) { return !assumptions_.assigned.contains(each); };
+  const py::object object = rest_ != nullptr && is_steady(place) ? place.get() : py::object();
+  if (!object || (PyObject_IS_GC(object.ptr()) == 0 && !is_stand_in(object))) return place;
+  for (const Place& other : result_.places) {
+    if (other == place) break;
+    if (!is_steady(other) || !other.get().is(object)) continue;
+    settled_.insert({place, other});
+    return other;
+  }
+  return place;
+}
+
 Operand Lowerer::read_place(const Place& place, const std::string& name, const Activation* frame) {
   // Once filled, a stand-in is only in the way.
   if (const py::object held = place.get(); held && is_stand_in(held) && !stand_in_behind(held)) {
@@ -205,7 +219,8 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
     }
   }
   Operand loaded = Operand::in(
-      out_->value({.op = Op::kLoad, .index = variable(place, name, frame)}), std::move(type));
+      out_->value({.op = Op::kLoad, .index = variable(first_name_of(place), name, frame)}),
+      std::move(type));
   loaded.place = place;
   return loaded;
 }

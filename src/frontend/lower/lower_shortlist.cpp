@@ -13,8 +13,8 @@ namespace chunkwise {
 std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
   const Node& receiver = call.at("func").at("value");
   if (call.at("func").word("attr") != "append" || receiver.kind != Syntax::kName ||
-      here_->loop == nullptr || here_->more_may_follow || Models::get().holds(call) ||
-      current_run().banned.contains(kShortlists)) {
+      rest_ != nullptr || here_->loop == nullptr || here_->more_may_follow ||
+      Models::get().holds(call) || current_run().banned.contains(kShortlists)) {
     return std::nullopt;
   }
   const std::string& name = receiver.word("id");

@@ -30,7 +30,8 @@ struct Assumptions {
 class Lowerer {
  public:
   Lowerer(const Nest& nest, const JobSource& source, const RecordClass& records,
-          const std::optional<EntrySource>& entries, Assumptions& assumptions);
+          const std::optional<EntrySource>& entries, const RestOfLoop* rest,
+          Assumptions& assumptions);
 
   // None if another attempt is needed. Throws Unsupported.
   std::optional<LiveLoop> run();
@@ -57,8 +58,9 @@ class Lowerer {
   };
 
   // lower.cpp: the nest.
-  void lower_turn(size_t level, const Operand& item);
+  void lower_turn(size_t level, const Operand& item, Jump leave = {Op::kStop});
   void lower_body();
+  void lower_rest();
   SourceLine line_of(const Node& node);
   void check_assumptions();
   void check_receivers();
@@ -88,6 +90,7 @@ class Lowerer {
   void declare_locals(Activation& activation);
   void assign_local(Activation& activation, const std::string& name, const Operand& value);
   Place outer_place(const Activation& activation, const std::string& name);
+  Place first_name_of(const Place& place);
   Operand read_place(const Place& place, const std::string& name,
                      const Activation* frame = nullptr);
   void write_place(const Place& place, const std::string& name, const Operand& value,
@@ -267,6 +270,7 @@ class Lowerer {
   const Nest& nest_;
   const JobSource& source_;
   const std::optional<EntrySource>& entries_;
+  const RestOfLoop* rest_;
   Assumptions& assumptions_;
   bool outdated_ = false;
 

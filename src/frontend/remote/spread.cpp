@@ -34,7 +34,12 @@ bool may_be_worth(uint64_t items) {
          });
 }
 
-// One for statement or comprehension of the running frame.
+bool is_many_turns(uint64_t turns) {
+  constexpr uint64_t kFewTurns = 3;
+  return turns > kFewTurns + current_run().spreader->least_work() / Spreader::kEntriesPerSoloTurn;
+}
+
+// One loop or comprehension of the running frame.
 class Site {
  public:
   explicit Site(py::handle number)
@@ -61,6 +66,18 @@ class Site {
     return work > 0 && work >= least && (least == 0 || work * kEntriesPerUnitOfWork >= entries);
   }
 
+  // Whether so many turns would take longer in CPython than reading the held collections does.
+  bool is_long_walk(uint64_t turns) const {
+    const auto is_large = [&](StandIn* each) {
+      return work_in(*each) > 0 && *each->size() / Spreader::kEntriesPerSoloTurn <= turns;
+    };
+    return loop_ != nullptr && is_many_turns(turns) &&
+           std::ranges::any_of(current_run().stand_ins, is_large);
+  }
+
+  Nest nest() const { return {{frame_, loop_}}; }
+
+  bool was_given_up() const { return current_run().unspread.contains(loop_); }
   void give_up() const { current_run().unspread.insert(loop_); }
 
   std::string name() const {
@@ -127,7 +144,19 @@ class ItemStream : public RecordStream {
     if (!item || !items || asker.identity() == 0) return item;
     const py::list all = checked(PySequence_List(items.ptr()));
     const auto done = current_run().spreader->run(asker, all, container_of(items), site->name());
-    if (!done) site->give_up();
+    if (!done) {
+      site->give_up();
+      const bool is_view = !container_of(items).is(items);
+      const RestOfLoop rest{py::reinterpret_borrow<py::object>(container_of(items)),
+                            !is_view || PyDictKeys_Check(items.ptr()) ? EntryPart::kKeys
+                            : PyDictItems_Check(items.ptr())          ? EntryPart::kItems
+                                                                      : EntryPart::kValues};
+      const Nest nest = asker.nest(current_run().source);
+      if (current_run().spreader->run_alone(nest, rest, all.size())) {
+        real_ = py::iter(py::tuple());
+        return {};
+      }
+    }
     for (uint64_t i = 0; i < done.value_or(0); ++i) {
       item = next_of(real_);
     }
@@ -152,6 +181,7 @@ class QueueStream : public RecordStream {
     if (left_in_level_ == 0) {
       if (may_be_worth(py::len(queue_))) spread(asker);
       left_in_level_ = py::len(queue_);
+      if (runs_alone(asker)) return {};
     }
     if (py::len(queue_) == 0) return {};
     --left_in_level_;
@@ -159,6 +189,16 @@ class QueueStream : public RecordStream {
   }
 
  private:
+  bool runs_alone(const Asker& asker) {
+    turns_ += left_in_level_;
+    if (left_in_level_ == 0 || turns_ < next_look_) return false;
+    next_look_ = 2 * turns_;
+    const Site site(site_);
+    return site.was_given_up() && site.is_long_walk(turns_) &&
+           current_run().spreader->run_alone(asker.nest(current_run().source),
+                                             {.items = queue_, .drains = true}, turns_);
+  }
+
   void spread(const Asker& asker) const {
     const Site site(site_);
     const auto is_worth = [&](uint64_t items) { return site.is_worth(items); };
@@ -172,6 +212,8 @@ class QueueStream : public RecordStream {
   py::object queue_;
   py::object pop_;
   size_t left_in_level_ = 0;
+  uint64_t turns_ = 0;
+  uint64_t next_look_ = 0;
 };
 
 bool has_stand_ins() {
@@ -219,11 +261,35 @@ PyObject* hook_drain(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_
   });
 }
 
+// It counts the turns of whichever run of a loop asked last, and looks again when they have
+// doubled.
+PyObject* hook_walk(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  CW_CHECK(count == 2);
+  if (!has_stand_ins()) Py_RETURN_TRUE;
+  PyObject* const items = arguments[1];
+  WalkCount& walk = current_run().walk;
+  const bool is_queue = PyList_CheckExact(items) || PySet_CheckExact(items) ||
+                        std::string_view(Py_TYPE(items)->tp_name) == "collections.deque";
+  const auto waiting = static_cast<uint64_t>(is_queue ? PyObject_Length(items) : 0);
+  if (walk.site != arguments[0] || walk.items != items || waiting == 0)
+    walk = {arguments[0], items};
+  if (waiting == 0 || walk.turns++ < walk.next_look) Py_RETURN_TRUE;
+  const uint64_t turns = walk.turns + waiting;
+  walk.next_look = 2 * walk.turns;
+  if (!is_many_turns(turns)) Py_RETURN_TRUE;
+  return for_python([&] {
+    const Site site(arguments[0]);
+    return py::bool_(!site.is_long_walk(turns) ||
+                     !current_run().spreader->run_alone(site.nest(), {}, turns));
+  });
+}
+
 }  // namespace
 
 void add_spread_hooks(const py::dict& builtins) {
   static std::array hooks = {method("<spread>", hook_spread, METH_FASTCALL),
-                             method("<drain>", hook_drain, METH_FASTCALL)};
+                             method("<drain>", hook_drain, METH_FASTCALL),
+                             method("<walk>", hook_walk, METH_FASTCALL)};
   for (PyMethodDef& hook : hooks) {
     builtins[hook.ml_name] = checked(PyCFunction_New(&hook, nullptr));
   }

@@ -5,11 +5,13 @@
 //
 //   <spread>(site, items)   an iterator that may run such a pass, or else `items`
 //   <drain>(site, queue)    the same for the items that `queue.popleft()` gives; see queues.h
+//   <walk>(site, items)   whether CPython is to go on with a while loop that takes `items` one
+//                           at a time. If not, native code has run the rest of it
 #pragma once
 
 #include <functional>
 
-#include "frontend/hooks/hooks.h"
+#include "frontend/lower/lower.h"
 
 namespace chunkwise {
 
@@ -17,6 +19,9 @@ namespace chunkwise {
 class Spreader {
  public:
   using IsWorth = std::function<bool(uint64_t items)>;
+
+  // Native code reads this many entries in the time of a turn that CPython runs on fetched ones.
+  static constexpr uint64_t kEntriesPerSoloTurn = 64;
 
   virtual ~Spreader() = default;
 
@@ -32,6 +37,9 @@ class Spreader {
   // Leaves the rest in the deque. False if these loops cannot be split.
   virtual bool drain(const Asker& asker, py::handle queue, const IsWorth& is_worth,
                      const std::string& name) = 0;
+
+  // As run_solo in the driver.
+  virtual bool run_alone(const Nest& nest, const RestOfLoop& rest, uint64_t turns) = 0;
 };
 
 void add_spread_hooks(const py::dict& builtins);

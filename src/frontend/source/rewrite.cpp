@@ -94,6 +94,7 @@ class Rewriter {
     if (node.kind == Syntax::kName || node.kind == Syntax::kConstant) return result;
     visit_children(object);
     if (node.kind == Syntax::kFor) hook_loop(object, node);
+    if (node.kind == Syntax::kWhile) hook_walk(object, node);
     if (node.kind == Syntax::kCall && !is_update(*node.parent)) hook_call(object, node);
     if (node.kind != Syntax::kCall && flow_.takes_stand_in(node)) return operation(object, node);
     if (asks_identity(node)) return hook_identity(object, node);
@@ -211,19 +212,24 @@ class Rewriter {
     return call("<loop>", iterable, make("Constant", iterable, loop.id), iterable);
   }
 
-  // Whether a for statement or a comprehension might look into a stand-in for each of its items.
-  bool may_spread(const Node& loop) const {
-    const Node& items = loop.at("iter");
-    const bool is_range = items.kind == Syntax::kCall && items.at("func").is_name("range");
+  // Whether a loop or a comprehension might look into a stand-in in each of its turns.
+  bool may_look_into_held(const Node& loop) const {
+    const Node* const items = loop.child("iter");
     bool looks = false;
     walk(loop, [&](const Node& node) {
       const bool calls_own = node.role == "func" && node.kind == Syntax::kName &&
                              owner_of(node.word("id"), node.enclosing_scope()) != nullptr;
-      looks |= &node != &items && node.kind == Syntax::kName &&
+      looks |= &node != items && (node.kind == Syntax::kName || node.kind == Syntax::kAttribute) &&
                (flow_.may_be_stand_in(node) || calls_own);
-      return !looks && &node != &items;
+      return !looks && &node != items;
     });
-    return looks && (is_range || may_be_source(items));
+    return looks;
+  }
+
+  bool may_spread(const Node& loop) const {
+    const Node& items = loop.at("iter");
+    const bool is_range = items.kind == Syntax::kCall && items.at("func").is_name("range");
+    return may_look_into_held(loop) && (is_range || may_be_source(items));
   }
 
   py::object spread(const py::object& items, const Node& loop) {
@@ -233,6 +239,33 @@ class Rewriter {
     }
     items.attr("args").attr("insert")(0, site);
     return items;
+  }
+
+  // The stack or heap of `while items:` or `while items and ...:`, unless the loop replaces it.
+  static const Node* worklist_of(const Node& loop) {
+    const Node* items = loop.child("test");
+    if (items->kind == Syntax::kBoolOp && items->word("op") == "And")
+      items = items->child("values");
+    if (items->kind == Syntax::kCompare) items = items->child("left");
+    if (items->kind == Syntax::kCall && items->at("func").is_name("len"))
+      items = items->child("args");
+    const bool is_steady = items != nullptr && items->kind == Syntax::kName &&
+                           count_bindings(loop, items->word("id")) == 0;
+    return is_steady ? items : nullptr;
+  }
+
+  void hook_walk(py::handle object, const Node& loop) {
+    const Node& function = loop.enclosing_scope();
+    const Node* items = worklist_of(loop);
+    if (items == nullptr || function.kind != Syntax::kFunctionDef || function.scope->generator ||
+        !loop.list("orelse").empty() || !may_look_into_held(loop)) {
+      return;
+    }
+    const py::object test = object.attr("test");
+    const py::object goes_on = call("<walk>", test, make("Constant", test, loop.id),
+                                    hook(items->word("id").c_str(), test));
+    object.attr("test") =
+        make("BoolOp", test, ast_.attr("And")(), py::list(py::make_tuple(goes_on, test)));
   }
 
   // A comprehension's clauses are left to hook_comprehension.

@@ -244,7 +244,8 @@ bool read_before_assigned(const Node& function, std::string_view name) {
 }
 
 bool read_across_turns(const Node& loop, std::string_view name) {
-  return Liveness(name).before_turn(loop, {});
+  const Node* const test = loop.child("test");
+  return (test != nullptr && mentions(*test, name)) || Liveness(name).before_turn(loop, {});
 }
 
 bool read_after(const Node& loop, std::string_view name) {

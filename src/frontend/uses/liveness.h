@@ -19,7 +19,7 @@ size_t count_bindings(const Node& node, std::string_view name);
 // Whether `function` may read its local before it has assigned it.
 bool read_before_assigned(const Node& function, std::string_view name);
 
-// Whether one turn of the for statement may read what the variable held before that turn.
+// Whether one turn of the loop may read what the variable held before that turn.
 bool read_across_turns(const Node& loop, std::string_view name);
 
 // Whether the variable may be read once the loop has ended, in any way.

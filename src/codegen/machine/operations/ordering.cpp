@@ -23,13 +23,29 @@ bool is_exact_float(Cell cell) {
 }
 
 // For algorithms that do not make CPython's very comparisons: they agree only on a total order.
-bool surely_less(const Machine& machine, Cell left, Cell right) {
+bool surely_less_in_general(const Machine& machine, Cell left, Cell right) {
   try {
     const std::partial_ordering ordering = order(machine, left, right);
     if (ordering != std::partial_ordering::unordered) return ordering < 0;
   } catch (const Raised&) {  // NOLINT(bugprone-empty-catch): CPython might not have met this pair.
   }
   give_up();
+}
+
+// A heap's entries are mostly tuples that begin with numbers.
+bool surely_less(const Machine& machine, Cell left, Cell right) {
+  if (left.tag != Tag::kTuple || right.tag != Tag::kTuple) {
+    return surely_less_in_general(machine, left, right);
+  }
+  const std::span<const Cell> ones = sequence_of(left).cells();
+  const std::span<const Cell> others = sequence_of(right).cells();
+  for (size_t i = 0; i < std::min(ones.size(), others.size()); ++i) {
+    if (!is_exact_float(ones[i]) || !is_exact_float(others[i])) break;
+    if (to_float(ones[i]) < to_float(others[i])) return true;
+    if (to_float(ones[i]) > to_float(others[i])) return false;
+    if (to_float(ones[i]) != to_float(others[i])) break;
+  }
+  return surely_less_in_general(machine, left, right);
 }
 
 std::span<const Cell> keys_for(const Call& call, std::span<const Cell> items) {
