@@ -29,11 +29,12 @@ class LoadedProgram {
     return code_.has_value() != object.empty() && code.program == bytes_;
   }
 
-  void prepare(const Bytes& arguments) {
+  void prepare(const Bytes& arguments, std::string_view whole) {
     if (arguments == argument_bytes_) return;
     native_.reset();
     argument_bytes_.clear();
-    arguments_ = decode<RoundArguments>(arguments);
+    arguments_ = decode<RoundArguments>(whole);
+    is_large_ = whole.size() > kLargeArguments;
     if (arguments_.inputs.values.size() != program_.variables.size() ||
         arguments_.inputs.sinks.size() != program_.sinks.size()) {
       throw Error(ErrorCode::kCorrupt, "a round's arguments do not fit its program");
@@ -44,7 +45,7 @@ class LoadedProgram {
     name_ = checksum(arguments, checksum(bytes_));
   }
 
-  bool has_large_arguments() const { return argument_bytes_.size() > kLargeArguments; }
+  bool has_large_arguments() const { return is_large_; }
 
   const Value& decimal_context() const { return arguments_.decimal_context; }
 
@@ -59,6 +60,7 @@ class LoadedProgram {
   const Program program_;
   Bytes argument_bytes_;
   RoundArguments arguments_;
+  bool is_large_ = false;
   uint64_t name_ = 0;  // Of the program and its arguments.
   PythonEngine python_;
   std::optional<NativeCode> code_;
@@ -69,7 +71,7 @@ class LoadedProgram {
 
 class PieceWorker::Cache {
  public:
-  LoadedProgram& load(const PieceCode& code, std::string_view object) {
+  LoadedProgram& load(const PieceCode& code, std::string_view object, std::string_view arguments) {
     const auto found = std::ranges::find_if(
         programs_, [&](const auto& loaded) { return loaded.is(code, object); });
     if (found == programs_.end()) {
@@ -79,13 +81,13 @@ class PieceWorker::Cache {
       programs_.splice(programs_.begin(), programs_, found);
     }
     LoadedProgram& loaded = programs_.front();
-    if (code.arguments.size() > kLargeArguments) {
+    if (arguments.size() > kLargeArguments) {
       int large = 1;
       programs_.remove_if([&](const LoadedProgram& other) {
         return &other != &loaded && other.has_large_arguments() && ++large > kMostLargePrograms;
       });
     }
-    loaded.prepare(code.arguments);
+    loaded.prepare(code.arguments, arguments);
     if (loaded.decimal_context() != decimal_context_) {
       decimal_context_ = loaded.decimal_context();
       set_decimal_context(decimal_context_);
@@ -106,9 +108,11 @@ PieceWorker::PieceWorker() : cache_(std::make_unique<Cache>()) {}
 PieceWorker::~PieceWorker() = default;
 
 PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
-                               RecordSource& source, RunWriter* writer, Keeping keeping) {
+                               RecordSource& source, RunWriter* writer, Keeping keeping,
+                               std::string_view annex) {
   try {
-    return cache_->load(code, object).run(piece, source, writer, keeping);
+    return cache_->load(code, object, annex.empty() ? code.arguments : annex)
+        .run(piece, source, writer, keeping);
   } catch (const std::bad_alloc&) {
     cache_->clear();
     throw Error(ErrorCode::kLimitExceeded,

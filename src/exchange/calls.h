@@ -133,6 +133,19 @@ struct FetchPart {
   CW_FIELDS(inventory, table, owner, key, sort)
 };
 
+// A node other than the driver's fetches and keeps all of it.
+struct FetchAnnex {
+  static constexpr std::string_view kMethod = "exchange.fetch_annex";
+  static constexpr uint64_t kSliceBytes = 1 << 20;
+  using Reply = Bytes;
+
+  Inventory inventory;
+  Annex annex;
+  uint64_t offset = 0;
+
+  CW_FIELDS(inventory, annex, offset)
+};
+
 // For the driver's node.
 struct TakeInventory {
   static constexpr std::string_view kMethod = "exchange.take_inventory";

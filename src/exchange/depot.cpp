@@ -43,6 +43,10 @@ Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptio
   courier_.serve<FetchPart>([this](FetchPart call) -> Task<Bytes> {
     co_return Bytes((co_await fetch(call, call.owner))->image()->bytes());
   });
+  courier_.serve<FetchAnnex>([this](FetchAnnex call) -> Task<Bytes> {
+    const ImagePtr image = co_await fetch(call.inventory, call.annex, call.inventory.space.driver);
+    co_return Bytes(image->read(call.offset, FetchAnnex::kSliceBytes));
+  });
   courier_.serve<TakeInventory>([this](TakeInventory call) -> Task<std::optional<Inventory>> {
     const auto found = driven_.find(call.space);
     co_return found == driven_.end() ? std::nullopt : std::optional(*found->second);
@@ -57,7 +61,7 @@ Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptio
 const std::shared_ptr<Stock>& Depot::stock_of(const Inventory& inventory) {
   std::shared_ptr<Stock>& stock = stocks_[inventory.space];
   if (!stock) {
-    stock = std::make_shared<Stock>(view_.self(), inventory);
+    stock = std::make_shared<Stock>(env_, shelf_, courier_, view_.self(), inventory);
     tasks_.spawn(keep_while_needed(inventory.space));
   }
   stock->follow(inventory);
@@ -164,6 +168,17 @@ Task<SegmentPtr> Depot::fetch(FetchPart call, NodeId from) {
   Bytes bytes = co_await courier_.call(from, std::move(call));
   const SegmentPtr part = open_part(co_await shelf_.keep(account, std::move(bytes)));
   co_return table->parts[part->label().keys.begin] = part;
+}
+
+Task<ImagePtr> Depot::open_annex(Inventory inventory, Annex annex) {
+  const NodeId from = courier_.hop_to(inventory.space.driver);
+  return fetch(std::move(inventory), annex, from);
+}
+
+Task<ImagePtr> Depot::fetch(Inventory inventory, Annex annex, NodeId from) {
+  const std::shared_ptr<Stock> stock = stock_of(inventory);
+  co_return co_await stock->annexes().fetch(inventory, annex,
+                                            from == view_.self() ? NodeId{} : from);
 }
 
 template <class Begin>

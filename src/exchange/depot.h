@@ -37,6 +37,9 @@ class Depot {
   Task<std::vector<View>> open_side(const Inventory& inventory, const Placement& side,
                                     const KeySet& keys);
 
+  // Throws kUnavailable if it cannot be fetched.
+  Task<ImagePtr> open_annex(Inventory inventory, Annex annex);
+
   uint64_t resident_bytes(const SpaceId& space) const;
   const Shelf& shelf() const { return shelf_; }
 
@@ -56,6 +59,7 @@ class Depot {
   Task<std::vector<Bundle>> take_input(Stock& stock, const Step& step, const Input& input);
   Task<uint64_t> sort(Sort call);
   Task<SegmentPtr> fetch(FetchPart call, NodeId from);
+  Task<ImagePtr> fetch(Inventory inventory, Annex annex, NodeId from);
 
   Env& env_;
   const ClusterView& view_;

@@ -33,6 +33,15 @@ struct Inventory {
   CW_FIELDS(space, version, tables, run_generation, waiting_generations)
 };
 
+// Names a round's large arguments (annex.h).
+struct Annex {
+  uint64_t checksum = 0;
+  uint64_t bytes = 0;
+
+  bool operator==(const Annex&) const = default;
+  CW_FIELDS(checksum, bytes)
+};
+
 // What a node has yet to sort into its parts of a table, along with the rows that it was sent.
 struct Unsorted {
   std::vector<RowRun> runs;

@@ -75,6 +75,11 @@ Task<RowRun> Space::write(RunRows rows) {
   co_return run;
 }
 
+Task<Annex> Space::annex(Bytes arguments) {
+  const std::shared_ptr<Stock> stock = depot_.stock_of(inventory_);
+  co_return co_await stock->annexes().add(std::move(arguments));
+}
+
 const Placement& Space::placement_of(ScratchId table) const {
   const auto found = tables_.find(table);
   if (found == tables_.end()) {

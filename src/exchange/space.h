@@ -19,6 +19,8 @@ class Space {
   const SpaceId& id() const { return inventory_.space; }
 
   Task<RowRun> write(RunRows rows);
+  // For the next round.
+  Task<Annex> annex(Bytes arguments);
   // Throws kScratchLost if a node that it needs is lost.
   Task<ScratchTable> gather(GatherRequest request);
   void drop(ScratchId table);

@@ -1,9 +1,10 @@
-// What one node keeps for one job: runs, and its share of each table. For the node's thread only.
+// What one node keeps for one job: runs, annexes, and its share of each table. For the node's
+// thread only.
 #pragma once
 
 #include <map>
 
-#include "exchange/calls.h"
+#include "exchange/annex.h"
 #include "exchange/shuffle.h"
 
 namespace chunkwise::exchange {
@@ -28,9 +29,11 @@ class Stock {
     SegmentPtr part_at(const Key& key) const;
   };
 
-  Stock(NodeId self, Inventory inventory) : self_(self), inventory_(std::move(inventory)) {}
+  Stock(Env& env, Shelf& shelf, Courier& courier, NodeId self, Inventory inventory)
+      : self_(self), inventory_(std::move(inventory)), annexes_(env, shelf, courier, account_) {}
 
   const Account& account() const { return account_; }
+  Annexes& annexes() { return annexes_; }
 
   // Frees what a newer inventory leaves out.
   void follow(const Inventory& inventory);
@@ -56,6 +59,7 @@ class Stock {
   NodeId self_;
   Inventory inventory_;
   Account account_ = std::make_shared<std::atomic<uint64_t>>();
+  Annexes annexes_;
   std::map<RunId, Run> runs_;
   std::map<ScratchId, std::shared_ptr<Table>> tables_;
 };

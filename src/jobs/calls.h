@@ -16,6 +16,8 @@ struct Round {
   TableId table;
   Epoch snapshot;
   PieceCode code;
+  // If there is one, `code` has only the start of the arguments, and then this name.
+  std::optional<exchange::Annex> annex;
   MachineCode machine_code;
   std::string libraries;
   std::vector<ColumnBounds> bounds;
@@ -31,8 +33,8 @@ struct Round {
   uint64_t number = 0;            // Among the job's rounds, from 1.
   exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
 
-  CW_FIELDS(user, table, snapshot, code, machine_code, libraries, bounds, keep_cuts, merge, relay,
-            page_records, page_bytes, seniority_nanoseconds, job, number)
+  CW_FIELDS(user, table, snapshot, code, annex, machine_code, libraries, bounds, keep_cuts, merge,
+            relay, page_records, page_bytes, seniority_nanoseconds, job, number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

@@ -56,9 +56,10 @@ struct RoundCode {
   Bytes object;
   std::vector<ColumnBounds> bounds;
   ColumnPlaces places;
-  mutable Bytes message;  // The executor's, so that large arguments are encoded once.
+  ImagePtr annex;  // If there is one, it has all of the arguments, and `code` only stands for them.
+  uint64_t annex_id = 0;
 
-  CW_FIELDS(code, object, bounds, places)
+  CW_FIELDS(code, object, bounds, places, annex_id)
 };
 
 struct PieceTask {
@@ -81,6 +82,9 @@ struct PieceResult {
 
 class Executor {
  public:
+  // A merge may be given only this much of a round's arguments.
+  static constexpr size_t kArgumentBytesForMerges = 32 << 10;
+
   virtual ~Executor() = default;
 
   // How many pieces are worth running at once.

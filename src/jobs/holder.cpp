@@ -299,6 +299,10 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
   } else {
     context_.programs.adopt(round);
   }
+  if (round.annex) {
+    code.annex = co_await context_.depot.open_annex(round.source.inventory, *round.annex);
+    code.annex_id = code.annex->id();
+  }
   co_return std::make_shared<const RoundCode>(std::move(code));
 }
 
@@ -438,7 +442,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   const Duration predicted = context_.programs.predict(work.round, planned.cost);
   work.demand.started += predicted;
   auto sides = co_await open_sides(context_, work.round, planned.piece.keys);
-  auto turn = co_await queue_.enter({work.round.user, work.demand, predicted, &work.recalled});
+  auto turn = co_await queue_.enter({work.round.user, work.demand, predicted, &work.recalled,
+                                     work.round.annex ? work.round.annex->bytes : 0});
   const Time began = context_.env.now();
   KeyInterval keys = planned.piece.interval;
   std::optional<KeptResults::Inputs> inputs = kept_.inputs_of(work.round, planned);

@@ -27,6 +27,9 @@ constexpr Duration kMostCredit = 10ms;
 constexpr int kOverrunFactor = 4;
 constexpr Duration kLeastPatience = 250ms;
 constexpr Duration kMostPatience = 1s;
+// If such a piece stepped aside, one more worker would only load the same arguments.
+constexpr Duration kPatiencePerArgumentByte{50};
+constexpr Duration kMostLoadingTime = 4s;
 constexpr size_t kAsidePerSlot = 4;
 
 // From 0 for a lookup to 1 for a scan.
@@ -125,7 +128,8 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
   charge(user, line, ticket.predicted);
   co_return std::make_unique<Turn>(
       *this, ticket.user,
-      std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience));
+      std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience) +
+          std::min<Duration>(ticket.argument_bytes * kPatiencePerArgumentByte, kMostLoadingTime));
 }
 
 void PieceQueue::stir() const {

@@ -30,6 +30,7 @@ class PieceQueue {
     Demand demand;
     Duration predicted;
     const bool* recalled = nullptr;  // Whoever sets it must then call `stir`.
+    uint64_t argument_bytes = 0;     // That a worker may have to load first.
   };
 
   // The right to run one piece. A piece that runs far longer than predicted gives its place up and

@@ -90,9 +90,12 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
 
+  const std::optional<exchange::Annex> annex = co_await annex_if_large(request.code.arguments);
+
   point_.progress->rounds = ++rounds_;
   point_.progress->paged_records = 0;
   Order order = order_for({.code = std::move(request.code),
+                           .annex = annex,
                            .machine_code = std::move(machine_code),
                            .libraries = context_.executor.libraries(),
                            .bounds = std::move(request.bounds),
@@ -111,6 +114,15 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   plan_seconds_ += result.statistics.plan_seconds;
   compile_seconds_ += compile_seconds;
   co_return result;
+}
+
+Task<std::optional<exchange::Annex>> Reader::annex_if_large(Bytes& arguments) {
+  constexpr size_t kMostInOrders = 256 << 10;
+  if (arguments.size() <= kMostInOrders) co_return std::nullopt;
+  Bytes start = arguments.substr(0, Executor::kArgumentBytesForMerges);
+  const exchange::Annex annex = co_await space_->annex(std::move(arguments));
+  arguments = std::move(start) + encode(annex);
+  co_return annex;
 }
 
 Route Reader::route_to_heads(const Order& order) {

@@ -54,6 +54,7 @@ class Reader final : public JobLink {
  private:
   void check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const;
   KeyInterval first_holding(const exchange::PlacedSource& source, const KeySet& keys) const;
+  Task<std::optional<exchange::Annex>> annex_if_large(Bytes& arguments);
   Route route_to_heads(const Order& order);
   const Layout& layout_with_table() const;
   Order order_for(Round round, const KeySet& keys) const;

@@ -111,10 +111,6 @@ Task<> Nursery::Child::send(Bytes message, std::vector<Descriptor> descriptors) 
   return explain_failure(pipe_.send(nursery_.env_, std::move(message), std::move(descriptors)));
 }
 
-Task<> Nursery::Child::send_shared(std::string_view message) {
-  return explain_failure(pipe_.send_shared(nursery_.env_, message));
-}
-
 Task<Bytes> Nursery::Child::receive() {
   return explain_failure(pipe_.receive(nursery_.env_));
 }

@@ -26,7 +26,6 @@ class Nursery {
     // These two throw an error that says why the child ended: kUnreachable if something outside
     // killed it, so that its work can be tried again.
     Task<> send(Bytes message, std::vector<Descriptor> descriptors = {});
-    Task<> send_shared(std::string_view message);
     Task<Bytes> receive();
 
     bool ended() const { return exit_status_.done(); }

@@ -182,10 +182,6 @@ Bytes Pipe::receive_now() {
 }
 
 Task<> Pipe::send(Env& env, Bytes message, std::vector<Descriptor> descriptors) {
-  co_await send_shared(env, message, std::move(descriptors));
-}
-
-Task<> Pipe::send_shared(Env& env, std::string_view message, std::vector<Descriptor> descriptors) {
   for (Frame frame(message, std::move(descriptors)); !frame.done();) {
     if (!write_some(frame, Side::kNode)) co_await env.writable(socket_.get());
   }

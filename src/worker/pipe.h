@@ -39,8 +39,6 @@ class Pipe {
   // For the node, which accepts no descriptors. A send that is cancelled spoils the pipe; a receive
   // does not. A message past the limit throws kLimitExceeded.
   Task<> send(Env& env, Bytes message, std::vector<Descriptor> descriptors = {});
-  // The message must outlive the call.
-  Task<> send_shared(Env& env, std::string_view message, std::vector<Descriptor> descriptors = {});
   Task<Bytes> receive(Env& env);
 
  private:

@@ -50,6 +50,8 @@ class WorkerPool::Worker {
       request.images.push_back(image->id());
       if (images_.emplace(image->id(), image).second) unsent.push_back(image);
     });
+    const ImagePtr& annex = task.round->annex;
+    if (annex && images_.emplace(annex->id(), annex).second) unsent.push_back(annex);
     Bytes encoded = encode(message);
     task.piece = std::move(request.piece);
     task.views = std::move(request.views);
@@ -57,9 +59,7 @@ class WorkerPool::Worker {
     if (round == 0 && shelf) co_await send_shelf();
     co_await send_images(unsent);
     if (std::exchange(round, task.round->id) != task.round->id) {
-      Bytes& shared = task.round->message;
-      if (shared.empty()) shared = encode(ToWorker(SetRound{encode(*task.round)}));
-      co_await child->send_shared(shared);
+      co_await child->send(encode(ToWorker(SetRound{encode(*task.round)})));
     }
     co_await child->send(std::move(encoded));
   }

@@ -103,10 +103,12 @@ class WorkerProcess {
     const Keeping keeping = keeping_for(request);
     const auto source = jobs::open_views(std::move(request.views), round_.bounds,
                                          std::move(request.sides), round_.places);
+    const auto annex = round_.annex_id != 0 ? mapped_.at(round_.annex_id).image->bytes() : "";
     PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
-    return {pieces_.run(round_.code, round_.object, request.piece, *source, &writer, keeping),
-            processor_nanoseconds() - began, std::move(writer.runs)};
+    return {
+        pieces_.run(round_.code, round_.object, request.piece, *source, &writer, keeping, annex),
+        processor_nanoseconds() - began, std::move(writer.runs)};
   }
 
   Pipe& node_;

@@ -204,6 +204,30 @@ TEST(Exchange, FreesTheStateOfAJobThatLostItsDriver) {
   expect_all_freed(job);
 }
 
+TEST(Exchange, LargeArgumentsReachEachNodeOnce) {
+  JobCluster cluster({.nodes = 12, .cell_size = 4, .ranges = 24});
+  Bytes arguments(2'500'000, 'a');
+  arguments.back() = 'z';
+  std::set<size_t> given;
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.instead = [&, i](PieceTask task) -> Task<PieceResult> {
+      EXPECT_LT(task.round->code.arguments.size(), 100'000);
+      EXPECT_TRUE(task.round->annex && task.round->annex->bytes() == arguments);
+      given.insert(i);
+      co_return {};
+    };
+  }
+  const ProbeCount fetches("exchange.annex_fetched");
+  cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
+    for (int round = 0; round < 3; ++round) {
+      co_await link.run_round({.code = {"", arguments}, .keys = KeySet::all(), .merge = false});
+    }
+  };
+  EXPECT_FALSE(cluster.wait(cluster.start(0, {})).report.outcome.failure);
+  EXPECT_GT(given.size(), 2);
+  EXPECT_LT(fetches(), cluster.size);
+}
+
 TEST(Exchange, AJobCannotNameAnothersTablesOrRuns) {
   JobCluster cluster({});
   const Schema schema{.columns = {{"n"}}, .key = {0}};

@@ -36,6 +36,7 @@ constexpr uint64_t kBytesPerItem = 9;
 constexpr uint64_t kBytesPerEntry = 150;
 constexpr uint64_t kLeastBytesPerEntry = 32;
 constexpr uint64_t kGrowthOfBytes = 8;
+constexpr uint64_t kGrowthOfCopy = 6;
 constexpr uint64_t kBytesPerUnitOfCost = 32;
 
 Key key_of_rank(const HeldCollection& held, int64_t rank) {
@@ -128,7 +129,10 @@ uint64_t HeldRemote::weight() const {
 }
 
 Sending HeldRemote::sending(uint64_t source_weight) const {
-  if (!fits_in_driver()) return Sending::kNever;
+  // Filling it would take far more memory, and it would then be sent all the same.
+  if (!fits_in_driver()) {
+    return bytes() * kGrowthOfCopy < driver_memory / 2 ? Sending::kIfNeeded : Sending::kNever;
+  }
   // A join reads only the entries that are looked up.
   if (weight() / kMostSentPerEntry >= Holding::threshold ||
       weight() > driver_memory / kBytesInAllWorkers || source_weight < kLookupsWorthACopy * size_) {

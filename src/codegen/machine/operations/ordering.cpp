@@ -200,6 +200,9 @@ Cell bisect(const Call& call) {
   int64_t high = call.size() > 3 ? call[3].word : sequence.size;
   while (low < high) {
     const int64_t middle = (low + high) >> 1;
+    // In a long list every step would wait for memory, so it asks for those two steps ahead.
+    for (int64_t odd = 1; high - low > 16 && odd < 8; odd += 2)
+      __builtin_prefetch(&sequence.items[low + ((high - low) * odd >> 3)]);
     const bool beyond = kLeft ? less(call.machine, sequence.items[middle], call[1])
                               : !less(call.machine, call[1], sequence.items[middle]);
     low = beyond ? middle + 1 : low;
