@@ -42,9 +42,18 @@ Task<Annex> Annexes::add(Bytes bytes) {
   co_return annex;
 }
 
+// A late call for an earlier round must not push out what the present one needs.
+Task<ImagePtr> Annexes::find(Annex annex) {
+  const auto found = std::ranges::find(entries_, annex, &Entry::annex);
+  if (found == entries_.end()) {
+    throw Error(ErrorCode::kUnavailable, "the round that has these arguments is over");
+  }
+  co_return co_await (*found)->image.future();
+}
+
 Task<ImagePtr> Annexes::fetch(Inventory inventory, Annex annex, NodeId from) {
+  if (!from) return find(annex);
   return find_or_make(annex, [this, inventory, annex, from]() -> Task<ImagePtr> {
-    if (!from) throw Error(ErrorCode::kUnavailable, "the round that has these arguments is over");
     CW_PROBE("exchange.annex_fetched");
     Bytes whole;
     whole.reserve(annex.bytes);

@@ -18,7 +18,7 @@ class Annexes {
 
   // On the driver's node.
   Task<Annex> add(Bytes bytes);
-  // Throws kUnavailable if `from` cannot give it.
+  // Throws kUnavailable if `from` cannot give it. The driver's node has nobody to fetch from.
   Task<ImagePtr> fetch(Inventory inventory, Annex annex, NodeId from);
 
  private:
@@ -27,6 +27,7 @@ class Annexes {
     Promise<ImagePtr> image;
   };
 
+  Task<ImagePtr> find(Annex annex);
   template <class Make>
   Task<ImagePtr> find_or_make(Annex annex, Make make);
 

@@ -1,5 +1,6 @@
 #include "exchange/depot.h"
 
+#include "base/checksum.h"
 #include "base/probe.h"
 
 namespace chunkwise::exchange {
@@ -172,7 +173,12 @@ Task<SegmentPtr> Depot::fetch(FetchPart call, NodeId from) {
 
 Task<ImagePtr> Depot::open_annex(Inventory inventory, Annex annex) {
   const NodeId from = courier_.hop_to(inventory.space.driver);
-  return fetch(std::move(inventory), annex, from);
+  const ImagePtr image = co_await fetch(std::move(inventory), annex, from);
+  // This node or one before it may have spilled it.
+  if (co_await env_.offload([image] { return checksum(image->bytes()); }) != annex.checksum) {
+    throw Error(ErrorCode::kScratchLost, "values that the job spilled to disk have gone bad");
+  }
+  co_return image;
 }
 
 Task<ImagePtr> Depot::fetch(Inventory inventory, Annex annex, NodeId from) {

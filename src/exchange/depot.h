@@ -37,7 +37,7 @@ class Depot {
   Task<std::vector<View>> open_side(const Inventory& inventory, const Placement& side,
                                     const KeySet& keys);
 
-  // Throws kUnavailable if it cannot be fetched.
+  // Throws kUnavailable if it cannot be fetched, and kScratchLost if it is damaged.
   Task<ImagePtr> open_annex(Inventory inventory, Annex annex);
 
   uint64_t resident_bytes(const SpaceId& space) const;

@@ -118,7 +118,8 @@ std::optional<KeptResults::Inputs> KeptResults::inputs_of(const Round& round,
 
 void KeptResults::keep(const Round& round, Inputs inputs, const PartialResult& result) {
   const auto size_of = [](const Kept& kept) {
-    return kept.description.size() + kept.result.body.size();
+    return kept.description.size() + kept.result.body.size() +
+           kept.result.next_seed.value_or("").size();
   };
   Bytes name = name_of(round);
   Shelf* shelf = find(name);
@@ -127,8 +128,9 @@ void KeptResults::keep(const Round& round, Inputs inputs, const PartialResult& r
   std::erase_if(shelf->results, [&](const auto& entry) {
     return entry.second.result.interval.overlaps(inputs.interval);
   });
-  shelf->results[inputs.interval.begin] = {std::move(inputs.description),
-                                           {inputs.interval, result.records, result.body}};
+  shelf->results[inputs.interval.begin] = {
+      std::move(inputs.description),
+      {inputs.interval, result.records, result.body, result.next_seed}};
   shelf->bytes = shelf->round.size();
   for (const auto& [begin, kept] : shelf->results) {
     shelf->bytes += size_of(kept);

@@ -204,6 +204,12 @@ TEST(Exchange, FreesTheStateOfAJobThatLostItsDriver) {
   expect_all_freed(job);
 }
 
+constexpr size_t kAnnexed = 300'000;
+
+RoundRequest round_with(Bytes arguments) {
+  return {.code = {"", std::move(arguments)}, .keys = KeySet::all(), .merge = false};
+}
+
 TEST(Exchange, LargeArgumentsReachEachNodeOnce) {
   JobCluster cluster({.nodes = 12, .cell_size = 4, .ranges = 24});
   Bytes arguments(2'500'000, 'a');
@@ -220,12 +226,75 @@ TEST(Exchange, LargeArgumentsReachEachNodeOnce) {
   const ProbeCount fetches("exchange.annex_fetched");
   cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
     for (int round = 0; round < 3; ++round) {
-      co_await link.run_round({.code = {"", arguments}, .keys = KeySet::all(), .merge = false});
+      co_await link.run_round(round_with(arguments));
     }
   };
   EXPECT_FALSE(cluster.wait(cluster.start(0, {})).report.outcome.failure);
   EXPECT_GT(given.size(), 2);
   EXPECT_LT(fetches(), cluster.size);
+}
+
+TEST(Exchange, AJobIsGivenOnlyItsOwnLargeArguments) {
+  JobCluster cluster({.nodes = 12, .cell_size = 4, .ranges = 24});
+  std::map<std::string, std::set<ImagePtr>> given;  // By user.
+  Bytes stand_in;
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
+      given[task.round->user].insert(task.round->annex);
+      if (task.round->user == "owner") {
+        stand_in = task.round->code.arguments;
+        co_await cluster.machine(0).env().sleep(10s);
+      }
+      co_return {};
+    };
+  }
+  const Bytes arguments(kAnnexed, 'a');
+  const auto owners = cluster.start(0, {round_with(arguments)}, {.timeout = 5min}, "owner");
+  cluster.simulator.run_for(1s);
+  for (const auto& [user, own] : {std::pair("names it", stand_in), {"has the same", arguments}}) {
+    const auto job = cluster.wait(cluster.start(0, {round_with(own)}, {.timeout = 5min}, user));
+    EXPECT_FALSE(job.report.outcome.failure);
+  }
+  ASSERT_FALSE(owners->has_value());
+  EXPECT_EQ(given["names it"], std::set<ImagePtr>{nullptr});
+  ASSERT_FALSE(given["has the same"].empty());
+  for (const ImagePtr& image : given["has the same"]) {
+    EXPECT_TRUE(image && !given["owner"].contains(image));
+  }
+}
+
+TEST(Exchange, LargeArgumentsThatGoBadOnDiskReachNoPiece) {
+  JobCluster cluster({.jobs = {.job_memory_bytes = kLittleMemory}});
+  const Bytes arguments(kAnnexed, 'a');
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
+      EXPECT_TRUE(task.round->annex->bytes() == arguments);
+      co_return {};
+    };
+  }
+  const ProbeCount started_again("jobs.started_again");
+  const auto job = cluster.start(0, {round_with(arguments)});
+  const auto spoil = [&] { return cluster.machine(0).corrupt_file("scratch/"); };
+  ASSERT_TRUE(cluster.simulator.run_until(spoil, 1min));
+  EXPECT_FALSE(cluster.wait(job).report.outcome.failure);
+  EXPECT_EQ(started_again(), 1);
+}
+
+TEST(Exchange, LateCallsForEarlierArgumentsLeaveThePresentOnes) {
+  JobCluster cluster({});
+  Env& env = cluster.machine(0).env();
+  const auto ask = [&]() -> Task<> {
+    exchange::Shelf shelf(env, kLittleMemory, kLittleMemory);
+    exchange::Courier courier(env, cluster.node(0).store.view(), nullptr, 1s);
+    exchange::Annexes annexes(env, shelf, courier, std::make_shared<std::atomic<uint64_t>>());
+    const exchange::Annex first = co_await annexes.add("first");
+    const exchange::Annex second = co_await annexes.add("second");
+    const exchange::Annex present = co_await annexes.add("present");
+    EXPECT_TRUE(co_await attempt(annexes.fetch({}, second, {})));
+    EXPECT_FALSE(co_await attempt(annexes.fetch({}, first, {})));
+    EXPECT_TRUE(co_await attempt(annexes.fetch({}, present, {})));
+  };
+  cluster.simulator.run_on(cluster.machine(0), ask());
 }
 
 TEST(Exchange, AJobCannotNameAnothersTablesOrRuns) {

@@ -1,10 +1,14 @@
 """Carried state and float sums on many ranges in several cells."""
 
+import random
 from collections import defaultdict, deque
 
 import pytest
-from ledgers import FIXED_RANGES, SHARED_ROUNDS, Entry, probe
+import random_windows
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, Entry, connect_through, probe
 from local_cluster import LocalCluster
+
+import chunkwise
 
 RANGES = 24
 PER_RANGE = 6_000
@@ -61,3 +65,42 @@ def test_heads_work_out_where_their_pieces_float_sums_start(cluster):
     before = probe(cluster, "jobs.seed_divided")
     assert run(cluster, sums_by_remainder)["mode"] == "parallel"
     assert probe(cluster, "jobs.seed_divided") > before
+
+
+def outcome_of(run_job):
+    try:
+        return repr(run_job())
+    except (ValueError, ZeroDivisionError) as error:
+        return repr(error)
+
+
+def test_random_windows_outlive_a_lost_node(start_cluster):
+    cluster = start_cluster(9, cell_size=3, workers=1, **FIXED_RANGES, **SHARED_ROUNDS)
+    r = random.Random(1)
+    model = random_windows.table_of(r)
+    table = connect_through(cluster, 0).create_table("t", model.columns, model.key)
+    cuts = [{name: row[name] for name in model.key} for row in r.sample(model.rows, 40)]
+    table.presplit(cuts, total_bytes=1 << 60)
+    table.load(model.rows)
+    for seed in range(24):
+        source, names = random_windows.write(seed), {}
+        exec(source, names)
+        job = table.submit(chunkwise.Source(source, "job"), timeout=120)
+        if seed == 12:
+            cluster.kill(7)
+        assert outcome_of(job.result) == outcome_of(lambda: names["job"](model.records())), source
+    assert probe(cluster, "jobs.seed_handed_on") > 0
+
+
+def rates_by_remainder(entries, rates):
+    return sum(rates[e.n % len(rates)] * e.amount for e in entries)
+
+
+def test_each_job_computes_with_its_own_large_parameter(cluster):
+    """They differ only far beyond the part that rides on a round's orders."""
+    before = probe(cluster, "exchange.annex_fetched")
+    table = cluster.connect().table("hot")
+    lists = [[n / 7 for n in range(60_000)] + [last] for last in (1e6, 2e6, 3e6, 4e6)]
+    jobs = [table.submit(rates_by_remainder, {"rates": rates}, timeout=120) for rates in lists]
+    assert [job.result() for job in jobs] == [rates_by_remainder(ENTRIES, each) for each in lists]
+    assert probe(cluster, "exchange.annex_fetched") > before
