@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import io
 import json
 import socket
 import sys
@@ -11,6 +12,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from .errors import Cancelled, Error, error_from
+from .job_reply import JobReply
 from .packing import Source, pack_job
 from .progress import ProgressBar, is_watched
 from .results import Definitions, load_exception, load_value
@@ -18,6 +20,7 @@ from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeo
 
 JOB_TIMEOUT = 600.0
 CANCEL_TIMEOUT = 5.0
+PARTS_BUFFER_BYTES = 1 << 17
 
 Function = Callable[..., Any] | Source
 
@@ -161,7 +164,7 @@ class Job:
             elif "value" in self._outcome:
                 self._value = self._outcome["value"]
             else:
-                self._value = load_value(pickled, self._definitions)
+                self._value = load_value(io.BytesIO(pickled), self._definitions)
         except Exception as error:
             self._failure = error
             if self._cancelled and self._id is not None:
@@ -187,28 +190,32 @@ class Job:
                 self._accepted.set()
             self._watch(exchange.connection.sock)
             try:
-                self._outcome, pickled = self._read(response)
+                pickled = self._read(response)
             finally:
                 self._watch(None)
         if "error" in self._outcome:
             raise error_from(self._outcome["error"])
         return pickled
 
-    def _read(self, response: http.client.HTTPResponse) -> tuple[dict[str, Any], bytes]:
-        parts: list[bytes] = []
-        while (line := response.readline()).endswith(b"\n"):
-            message = json.loads(line)
-            if "part" in message:
-                if message["part"]["first"]:
-                    parts.clear()
-                parts.append(response.read(message["part"]["bytes"]))
-            elif "progress" not in message:
-                return message, b"".join(
-                    [response.read(), *(parts if "streamed" in message else ())]
-                )
-            if self._bar is not None:
-                self._bar.show_job(message["progress"])
-        raise http.client.IncompleteRead(line)
+    def _read(self, response: http.client.HTTPResponse) -> bytes:
+        """Notes the outcome, with the value if that came in parts. Returns what follows it."""
+        reply = JobReply(response, self._show)
+        value, failure = None, None
+        while reply.next_attempt():
+            parts = io.BufferedReader(reply, PARTS_BUFFER_BYTES)
+            try:
+                value, failure = load_value(parts, self._definitions), None
+            except Exception as error:  # The parts may yet turn out to be void.
+                value, failure = None, error
+            parts.detach()
+        self._outcome = reply.report
+        if "streamed" in reply.report:
+            self._outcome["value"], self._failure = value, failure
+        return response.read()
+
+    def _show(self, progress: Mapping[str, Any]) -> None:
+        if self._bar is not None:
+            self._bar.show_job(progress)
 
     def _watch(self, connection: socket.socket | None) -> None:
         """Notes the socket that `cancel` must close, or acts on a `cancel` that came before."""

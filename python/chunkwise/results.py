@@ -15,7 +15,7 @@ import re
 import sys
 from collections.abc import Iterable, Mapping
 from types import TracebackType
-from typing import Any
+from typing import IO, Any
 
 from .errors import Refused
 
@@ -98,8 +98,8 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, pickled: bytes, definitions: Definitions) -> None:
-        super().__init__(io.BytesIO(pickled))
+    def __init__(self, pickled: IO[bytes], definitions: Definitions) -> None:
+        super().__init__(pickled)
         self._definitions = definitions
 
     def find_class(self, module: str, name: str) -> Any:
@@ -111,7 +111,7 @@ class _Unpickler(pickle.Unpickler):
         return found
 
 
-def load_value(pickled: bytes, definitions: Definitions) -> Any:
+def load_value(pickled: IO[bytes], definitions: Definitions) -> Any:
     return _Unpickler(pickled, definitions).load()
 
 
@@ -120,7 +120,7 @@ def load_exception(
 ) -> BaseException:
     """The exception with its type, its message and frames for the analyst's lines."""
     try:
-        error = load_value(pickled, definitions)
+        error = load_value(io.BytesIO(pickled), definitions)
         faithful = isinstance(error, BaseException) and str(error) == described["message"]
     except Exception:
         faithful = False  # Such as a class whose constructor takes other arguments than it passes.

@@ -96,6 +96,44 @@ def test_a_job_whose_node_dies_is_resubmitted_at_its_snapshot(scripted):
     assert [request.get("snapshot") for request in requests] == [None, "7"]
 
 
+def parts(pickled, size=7):
+    """An attempt's value as the node streams it, with a line of progress between the parts."""
+    progress = {"progress": {"text": "", "fraction": 0}}
+    lines = []
+    for start in range(0, len(pickled), size):
+        part = pickled[start : start + size]
+        message = {**progress, "part": {"bytes": len(part), "first": start == 0}}
+        lines += [json.dumps(message).encode(), b"\n", part, json.dumps(progress).encode(), b"\n"]
+    return b"".join(lines)
+
+
+STALE, FRESH = (pickle.dumps(list(range(n, n + 30))) for n in (0, 500))
+STREAMED, WHOLE = b'{"receipt": {}, "streamed": true}\n', b'{"receipt": {}}\n'
+
+
+@pytest.mark.parametrize(
+    "bodies",
+    [
+        [parts(FRESH) + STREAMED],
+        [parts(STALE) + parts(FRESH) + STREAMED],
+        [parts(STALE[:20]) + parts(FRESH) + STREAMED],
+        [parts(STALE) + WHOLE + FRESH],
+        [parts(STALE[:20]) + WHOLE + FRESH],
+        [parts(STALE), parts(FRESH) + STREAMED],
+        [parts(STALE)[:-110], WHOLE + FRESH],
+    ],
+)
+def test_only_the_parts_of_the_attempt_that_finished_count(scripted, bodies):
+    table, _ = scripted(*((200, {"Chunkwise-Snapshot": "7"}, body) for body in bodies))
+    assert table.run(len) == pickle.loads(FRESH)
+
+
+def test_a_streamed_value_that_cannot_be_rebuilt_is_an_error(scripted):
+    table, _ = scripted((200, {"Chunkwise-Snapshot": "7"}, parts(pickle.dumps(open)) + STREAMED))
+    with pytest.raises(chunkwise.Refused):
+        table.run(len)
+
+
 def test_in_a_large_cluster_a_client_keeps_to_its_node_until_that_fails(scripted, monkeypatch):
     monkeypatch.setattr(chunkwise.transport, "FEW_NODES", 1)
     monkeypatch.setattr(http.server.BaseHTTPRequestHandler, "protocol_version", "HTTP/1.1")

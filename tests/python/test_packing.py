@@ -8,6 +8,7 @@ import enum
 import fractions
 import functools
 import importlib
+import io
 import json
 import linecache
 import math
@@ -53,7 +54,7 @@ def run_packed(function, **params):
     described, _, pickled = ran.stdout.partition(b"\n")
     if described != b"null":
         raise load_exception(json.loads(described), pickled, packed.definitions)
-    return load_value(pickled, packed.definitions)
+    return load_value(io.BytesIO(pickled), packed.definitions)
 
 
 def check(function, **params):
@@ -324,4 +325,4 @@ def test_a_result_cannot_name_other_callables(callable_):
             return callable_, (int, "real")
 
     with pytest.raises(chunkwise.Refused):
-        load_value(pickle.dumps(Call()), {(__name__, "Rule"): Rule})
+        load_value(io.BytesIO(pickle.dumps(Call())), {(__name__, "Rule"): Rule})
