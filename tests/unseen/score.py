@@ -109,19 +109,21 @@ def check(stored, table, job):
 
 
 def best_run(stored, job):
-    """The least time of a few runs, and a run's passes. None if it does not finish."""
+    """The least time of a few runs after a cold one, and its passes. None if it does not finish."""
     times = []
     with imported(job) as function, contextlib.redirect_stdout(None):
-        while len(times) < 2 or (len(times) < 6 and sum(times[1:]) < 1.5):  # The first is cold.
-            started = time.monotonic()
-            running = stored.submit(function, job.parameters, timeout=TIMEOUT)
-            try:
-                running.result()
-            except chunkwise.Error as error:
-                print(f"{job}: {type(error).__name__}: {error}", file=sys.stderr)
-                return None
-            times.append(time.monotonic() - started)
-    return min(times), running.receipt["passes"]
+        try:
+            cold = stored.submit(function, job.parameters, timeout=TIMEOUT)
+            cold.result()
+            while not times or (len(times) < 5 and sum(times) < 1.5):
+                started = time.monotonic()
+                kept = [stored.run(function, **job.parameters)]
+                times.append(time.monotonic() - started)
+                kept.clear()  # Freeing it is no part of the wait.
+        except chunkwise.Error as error:
+            print(f"{job}: {type(error).__name__}: {error}", file=sys.stderr)
+            return None
+    return min(times), cold.receipt["passes"]
 
 
 def time_on_cores(table, scores, copies):
