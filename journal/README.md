@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Scratch tables: moving rows, losing nodes and bounding memory](scratch-tables.md)
 - [State far beyond the memory limit](small-memory.md)
 - [Long lists by key](long-lists.md)
+- [Jobs that return a long list](large-results.md)
 
 ## The splitter
 

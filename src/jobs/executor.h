@@ -44,7 +44,7 @@ class JobLink {
   virtual Task<MachineCode> machine_code(Bytes /*program*/) { co_return MachineCode(); }
   virtual exchange::Space& space() = 0;
   virtual JobMemory memory() = 0;
-  virtual uint64_t rough_size() { return 0; }  // As a TableLink's.
+  virtual uint64_t rough_size() = 0;  // As a TableLink's.
   virtual Task<> take_result(ResultPart part) = 0;
 };
 

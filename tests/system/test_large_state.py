@@ -79,6 +79,22 @@ def test_graph_and_regrouping_jobs_are_exact_across_cells(start_cluster):
     assert probe(cluster, "jobs.started_again") == 0
 
 
+def test_many_passes_with_one_filter_are_exact(start_cluster):
+    def shares(txns):
+        weights = defaultdict(lambda: 1.0)
+        for _ in range(10):
+            received = defaultdict(float)
+            for t in txns:
+                if t.amount > 140.0:
+                    received[t.payee] += weights.get(t.account, 1.0) / 2
+            weights = received
+        return list(weights.items())
+
+    records = payments(20_000, 5)
+    table = load(start_cluster(3, hold_above=100, **FIXED_RANGES).connect(), records, ranges=6)
+    assert identical(table.run(shares), shares(records))
+
+
 def test_state_of_five_times_the_limit_outlives_a_node_killed_in_mid_exchange(start_cluster):
     cluster = start_cluster(**SIXTEEN_NODES, job_memory_bytes=MEMORY)
     records = payments(40_000, 5)

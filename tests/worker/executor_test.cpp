@@ -20,6 +20,7 @@ class NoRecords final : public JobLink {
  public:
   Task<> take_result(ResultPart /*part*/) override { co_return; }
   JobMemory memory() override { return {}; }
+  uint64_t rough_size() override { return 0; }
   exchange::Space& space() override { throw Error(ErrorCode::kInternal, "it keeps nothing"); }
   const Schema& schema() const override { return schema_; }
   Task<RoundResult> run_round(RoundRequest /*request*/) override { co_return RoundResult{}; }

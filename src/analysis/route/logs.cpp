@@ -201,7 +201,8 @@ void foresee_size(Log& log, const Program& program, const Arguments& arguments) 
     return std::ranges::any_of(std::span(arguments[sink]).first(program.sinks[sink].keys),
                                &Argument::is_leading_key);
   };
-  log.grows_steadily = std::ranges::any_of(log.sinks, follows_leading_key);
+  log.grows_steadily = std::ranges::any_of(log.sinks, follows_leading_key) ||
+                       std::ranges::any_of(log.sinks, keeps_all);
   bool may_skip = false;
   for (const Instruction& step : program.functions[program.body].body) {
     log.has_call_per_row |= !may_skip && step.op == Op::kEmit &&

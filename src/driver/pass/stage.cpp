@@ -109,8 +109,10 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     TableLink& table = sifted ? *sifted : table_;
     Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table, interpreter_,
                   context_.definitions, context_.receipt);
-    outlets.configure(rounds.arguments(), narrowing.keys == KeySet::all() ? table.rough_size() : 0,
-                      sifted && joined_);
+    // The driver may have run the loop's first records itself.
+    const bool reads_rest =
+        narrowing.keys == keys && keys.intervals().size() == 1 && !keys.intervals().front().end;
+    outlets.configure(rounds.arguments(), reads_rest ? table.rough_size() : 0, sifted && joined_);
     try {
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
