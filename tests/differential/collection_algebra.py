@@ -348,6 +348,8 @@ WHOLE_BY_VALUE = dict(
     list=[
         "see(sum(len(v) for v in {c}.values()))",
         "see([x for v in {c}.values() for x in v][:20])",
+        "see([bisect.bisect(v, -{n}, key=lambda x: -x) for v in {c}.values()])",
+        "see([bisect.bisect_left({d}.get(k, ()), 3, 1, {n}, key=abs) for k in {c}])",
         "for v in {c}.values():\n    v.sort()",
         "for k, v in {c}.items():\n    v.append(k)",
         "for t in txns:\n    {c}.setdefault({key}, []).append(t.seq)",

@@ -178,7 +178,7 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
   const std::vector<Operand>& given = arguments.positional;
   const bool calls_ours =
       name.starts_with("<sum") || (name == "builtins.sum" && !library_name(callee)) ||
-      name == "functools.reduce" || name == "itertools.groupby" ||
+      name == "functools.reduce" || name == "itertools.groupby" || name.starts_with("bisect.") ||
       (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
   if (name == "itertools.groupby" && !may_group_ahead(arguments)) return std::nullopt;
   if (name == "builtins.zip" && given.size() == 2 && arguments.names.empty() &&

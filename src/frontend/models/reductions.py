@@ -243,3 +243,39 @@ def sorted_head(n: int, iterable: Items, /, *, key: Any = None, reverse: bool = 
     """Stands for sorted(...) when only its first n items are taken."""
     pairs = (greatest_with_keys if reverse else least_with_keys)(n, iterable, key, True)
     return [pair[1] for pair in sorted(pairs, key=operator.itemgetter(0), reverse=reverse)]
+
+
+def check_search(items: Any, low: int, high: int | None) -> int:
+    if not isinstance(items, (list, tuple)) or not isinstance(low, int) or low < 0:
+        unfaithful()
+    if high is None:
+        return len(items)
+    if not isinstance(high, int) or high < 0 or high > len(items):
+        unfaithful()
+    return high
+
+
+@model("bisect.bisect_left", only="body")
+def place_before(a: Any, x: Any, lo: int = 0, hi: int | None = None, *, key: Any) -> int:
+    high = check_search(a, lo, hi)
+    low = int(lo)
+    while low < high:
+        middle = (low + high) // 2
+        if (a[middle] if key is None else key(a[middle])) < x:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@model("bisect.bisect_right", "bisect.bisect", only="body")
+def place_after(a: Any, x: Any, lo: int = 0, hi: int | None = None, *, key: Any) -> int:
+    high = check_search(a, lo, hi)
+    low = int(lo)
+    while low < high:
+        middle = (low + high) // 2
+        if x < (a[middle] if key is None else key(a[middle])):
+            high = middle
+        else:
+            low = middle + 1
+    return low
