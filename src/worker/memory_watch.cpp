@@ -82,7 +82,9 @@ void MemoryWatch::check(Job& job) const {
     workers += size.first ? 1 : 0;
     if (victim == nullptr || size > largest) std::tie(victim, largest) = std::pair(seat, size);
   }
-  if (victim == nullptr || in_node + in_processes <= limit_) return;
+  const uint64_t used = in_node + in_processes;
+  if (fit_idle) fit_idle(job.seats.front()->job_.space, limit_ - std::min(limit_, used));
+  if (victim == nullptr || used <= limit_) return;
   const bool hopeful = workers > 1 || (workers == 1 && !victim->fresh_);
   if (hopeful) CW_PROBE("worker.evicted");
   job.most_pieces = std::max<size_t>(workers / 2, 1);

@@ -1,7 +1,7 @@
 // Holds each job to job_memory_bytes on this node, in sum: its driver, the workers that are running
-// its pieces, and what the node itself keeps for it. A job that is over has its largest worker
-// killed, and then runs fewer pieces at once. Only when that cannot help does it fail. For the
-// node's thread only.
+// or have last run its pieces, and what the node itself keeps for it. A job that is over has its
+// largest worker killed, and then runs fewer pieces at once. Only when that cannot help does it
+// fail. For the node's thread only.
 #pragma once
 
 #include <list>
@@ -49,6 +49,9 @@ class MemoryWatch {
 
   uint64_t limit() const { return limit_; }
   Error too_large() const;
+
+  // Ends idle workers until those that last served the job have no more than `room`.
+  std::function<void(exchange::SpaceId job, uint64_t room)> fit_idle;
 
  private:
   struct Job {

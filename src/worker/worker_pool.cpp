@@ -94,6 +94,7 @@ class WorkerPool::Worker {
   std::string user;
   Shelves::MemoryPtr shelf;
   uint64_t round = 0;
+  exchange::SpaceId job;  // The last that it served.
   Time used;
   Time tidied;
 
@@ -133,13 +134,28 @@ WorkerPool::WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t i
       memory_(memory),
       idle_limit_(idle_limit),
       idle_time_(idle_time),
-      shelves_(env, shelf_bytes) {}
+      shelves_(env, shelf_bytes) {
+  memory_.fit_idle = [this](exchange::SpaceId job, uint64_t room) { fit_idle(job, room); };
+}
+
+// The most recently used are kept.
+void WorkerPool::fit_idle(exchange::SpaceId job, uint64_t room) {
+  idle_.remove_if([&](const WorkerPtr& worker) {
+    const uint64_t bytes = worker->job == job ? worker->child->private_bytes() : 0;
+    if (bytes > room) {
+      CW_PROBE("worker.idle_one_ended");
+      return true;
+    }
+    room -= bytes;
+    return false;
+  });
+}
 
 WorkerPool::~WorkerPool() = default;
 
 Task<PieceResult> WorkerPool::run(PieceTask task) {
   using Verdict = MemoryWatch::Verdict;
-  MemoryWatch::Seat seat(memory_, std::move(task.memory), Role::kWorker);
+  MemoryWatch::Seat seat(memory_, task.memory, Role::kWorker);
   while (true) {
     co_await seat.wait_for_turn();
     Result<PieceResult> result = co_await attempt(run_once(task, seat));
@@ -151,6 +167,7 @@ Task<PieceResult> WorkerPool::run(PieceTask task) {
 Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat) {
   WorkerPtr worker = acquire(task);
   seat.take(*worker->child, worker->round == 0);
+  worker->job = task.memory.space;
   const absl::Cleanup leave = [&] { seat.leave(); };
   if (env_.now() - worker->tidied > kTidyInterval) {
     worker->tidied = env_.now();

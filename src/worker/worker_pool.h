@@ -25,6 +25,7 @@ class WorkerPool {
 
   Task<PieceResult> run_once(PieceTask& task, MemoryWatch::Seat& seat);
   WorkerPtr acquire(const PieceTask& task);
+  void fit_idle(exchange::SpaceId job, uint64_t room);
   void release(WorkerPtr worker);
   Task<> drain(WorkerPtr worker);
   Task<> tidy();

@@ -70,3 +70,22 @@ def test_sets_of_five_times_the_limit_stay_parallel(start_cluster):
         assert identical(run.result(), job(records, **parameters))
         assert {each["mode"] for each in run.receipt["passes"]} == {"parallel"}
     assert probe(cluster, "exchange.spilled") > 0
+
+
+def test_idle_workers_give_way_to_a_driver_that_grows(start_cluster):
+    def scans_and_then_grows(rows, size):
+        total = 0
+        for r in rows:
+            kept = [str(r.n + i) * size for i in range(1000, 1100)]
+            total += sum(len(each.replace("1", "11")) for each in kept)
+        block = bytearray(b"x") * (160 << 20)
+        return total + sum(block.count(n) for n in range(5))
+
+    cluster = start_cluster(1, workers=1, job_memory_bytes="200M")
+    table = cluster.connect().create_table("numbers", {"n": "int"}, "n")
+    table.load({"n": n} for n in range(2))
+    assert table.run(scans_and_then_grows, size=200_000) == scans_and_then_grows(
+        table.scan(), 200_000
+    )
+    assert probe(cluster, "worker.idle_one_ended") > 0
+    assert probe(cluster, "jobs.started_again_to_hold_more") == 0
