@@ -210,8 +210,9 @@ void prepare_driver() {
   py::module_::import("gc").attr("freeze")();
 }
 
-void hold_above(uint64_t entries, uint64_t memory_bytes) {
-  HeldRemote::driver_memory = memory_bytes;
+void hold_above(uint64_t entries, uint64_t memory_bytes, uint64_t page_bytes) {
+  HeldRemote::driver_memory = std::max(memory_bytes, page_bytes);
+  HeldRemote::always_sent_bytes = page_bytes > 0 ? memory_bytes : 0;
   Holding::threshold = entries;
   arm_memory_alarm(memory_bytes);
 }

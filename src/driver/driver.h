@@ -11,8 +11,9 @@ namespace chunkwise {
 void prepare_driver();
 
 // For the jobs that follow: collections with more entries stay in the cluster if they can, and
-// none is brought to the driver that cannot fit in `memory_bytes`.
-void hold_above(uint64_t entries, uint64_t memory_bytes);
+// none is brought to the driver that cannot fit in `memory_bytes`, or in its page file if it has
+// one.
+void hold_above(uint64_t entries, uint64_t memory_bytes, uint64_t page_bytes);
 
 // start_python() must have been called. Every failure, the link's included, is in the outcome.
 // A large value goes through `send`, which may throw Error; without it the outcome has all of it.

@@ -23,6 +23,7 @@ struct Round {
   std::vector<ColumnBounds> bounds;
   bool keep_cuts = false;
   bool merge = false;
+  bool is_paged = false;  // As Thrift::kPages.
   bool relay = false;
   // If not 0 there is no program, and each body is a Page of at most this many records.
   uint64_t page_records = 0;
@@ -34,7 +35,7 @@ struct Round {
   exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
 
   CW_FIELDS(user, table, snapshot, code, annex, machine_code, libraries, bounds, keep_cuts, merge,
-            relay, page_records, page_bytes, seniority_nanoseconds, job, number)
+            is_paged, relay, page_records, page_bytes, seniority_nanoseconds, job, number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

@@ -18,11 +18,18 @@ namespace exchange {
 class Space;
 }
 
+// What a job does because it has run out of memory before.
+enum class Thrift : uint8_t {
+  kNone,
+  kHoldsAll,  // It keeps all that it can in the cluster.
+  kPages,     // And its processes have page files.
+};
+
 // Names a job, and says how many bytes of the node's own memory it has just now.
 struct JobMemory {
   exchange::SpaceId space;
   std::function<uint64_t()> in_node = [] { return 0; };
-  bool scarce = false;  // It has run out once, and now keeps all that it can in the cluster.
+  Thrift thrift = Thrift::kNone;
 };
 
 struct MachineCode {

@@ -358,9 +358,10 @@ Error HolderRole::cut_smaller_if_it_helps(const Work& work, const PlannedPiece& 
 
 JobMemory HolderRole::memory_of(const Work& work) const {
   const exchange::SpaceId& space = work.round.source.inventory.space;
-  return {space, [this, &work, &space] {
-            return work.result_bytes + context_.depot.resident_bytes(space);
-          }};
+  return {
+      space,
+      [this, &work, &space] { return work.result_bytes + context_.depot.resident_bytes(space); },
+      work.round.is_paged ? Thrift::kPages : Thrift::kNone};
 }
 
 // Cancels the pieces that are past a stop.

@@ -63,7 +63,7 @@ struct JobService::Parts {
           outcome.ok() ? outcome->failure
                        : JobFailure{outcome.error().code(), outcome.error().what()};
       if (failure && jobs::is_out_of_memory(failure->code, failure->message) &&
-          point.progress->rounds > 0 && reader.note_scarce_memory()) {
+          point.progress->rounds > 0 && reader.be_thriftier()) {
         // Collections are held by their number of entries, and these may be large.
         CW_PROBE("jobs.started_again_to_hold_more");
         spdlog::info("starting job {} again, to hold more: {}", point.progress->job,

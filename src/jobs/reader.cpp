@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/seats.h"
+#include "jobs/out_of_memory.h"
 #include "jobs/pages.h"
 #include "storage/scanner.h"
 
@@ -72,6 +73,14 @@ Reader::Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, 
       user_(std::move(user)),
       lot_(place_in_cell(context.view)) {
   begin_attempt();
+}
+
+bool Reader::be_thriftier() {
+  if (thrift_ == Thrift::kPages || (thrift_ == Thrift::kHoldsAll && !has_uncut_state_))
+    return false;
+  thrift_ = thrift_ == Thrift::kNone ? Thrift::kHoldsAll : Thrift::kPages;
+  has_uncut_state_ = false;
+  return true;
 }
 
 Task<RoundResult> Reader::run_round(RoundRequest request) {
@@ -210,6 +219,7 @@ Order Reader::order_for(Round round, const KeySet& keys) const {
   round.user = user_;
   round.job = point_.progress->job;
   round.number = rounds_;
+  round.is_paged = thrift_ == Thrift::kPages;
   round.table = point_.table.id;
   round.snapshot = point_.snapshot.epoch;
   return {std::make_shared<const Round>(std::move(round)),
@@ -229,7 +239,11 @@ Task<Answer> Reader::gather_all(const Order& order, Route route) {
       co_await space_->watch(source);
       co_return {};
     });
-    co_return (co_await first.next()).result.take();
+    Result<Answer> answer = (co_await first.next()).result;
+    has_uncut_state_ |=
+        source.table->one_part ||
+        (!answer.ok() && is_out_of_memory(answer.error().code(), answer.error().what()));
+    co_return answer.take();
   }
   reading_ = order.share.keys;
   route.obstacle = &obstacle_;

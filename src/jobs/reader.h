@@ -32,15 +32,14 @@ class Reader final : public JobLink {
   }
   exchange::Space& space() override { return *space_; }
   JobMemory memory() override {
-    return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); },
-            memory_is_scarce_};
+    return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); }, thrift_};
   }
 
   uint64_t rough_size() override { return head_.estimate_records(point_.table.id); }
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
 
-  // False if that was known.
-  bool note_scarce_memory() { return !std::exchange(memory_is_scarce_, true); }
+  // For a job that has run out of memory. False if there is nothing more to try.
+  bool be_thriftier();
 
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() { space_.emplace(context_.depot, schema()); }
@@ -71,7 +70,8 @@ class Reader final : public JobLink {
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;
   std::optional<exchange::Space> space_;
-  bool memory_is_scarce_ = false;
+  Thrift thrift_ = Thrift::kNone;
+  bool has_uncut_state_ = false;  // Some piece of a scratch table must fit in one process.
   KeySet reading_;
   std::optional<Obstacle> obstacle_;
   double plan_seconds_ = 0;

@@ -53,7 +53,7 @@ class Node {
         expirer_(env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
                  [] { return std::time(nullptr); }),
         copy_counter_(env, store_),
-        executor_(make_process_executor(env, settings.worker)),
+        executor_(make_process_executor(env, settings.worker, options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),
         api_(env, store_, jobs_, settings, options.folder) {}
 

@@ -72,7 +72,7 @@ long peak_kibibytes() {
 
 void serve_one_job(Pipe& node) {
   auto start = decode<StartJob>(node.receive_now());
-  hold_above(start.hold_above, start.memory_bytes);
+  hold_above(start.hold_above, start.memory_bytes, start.page_bytes);
   NodeLink link(node, std::move(start.schema), start.rough_size);
   const Bytes outcome = encode(
       FromDriver(run_job(start.request, link, [&](const ResultPart& part) { link.send(part); })));

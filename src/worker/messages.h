@@ -24,8 +24,9 @@ struct Fork {
   uint64_t child = 0;
   Role role = Role::kDriver;
   uint64_t memory_bytes = 0;
+  uint64_t page_bytes = 0;  // If not 0, a third descriptor is its page file.
 
-  CW_FIELDS(child, role, memory_bytes)
+  CW_FIELDS(child, role, memory_bytes, page_bytes)
 };
 
 struct Kill {
@@ -61,8 +62,9 @@ struct StartJob {
   uint64_t hold_above = 0;
   uint64_t memory_bytes = UINT64_MAX;
   uint64_t rough_size = 0;  // Of the table.
+  uint64_t page_bytes = 0;
 
-  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size)
+  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes)
 };
 
 // It has no answer.

@@ -14,6 +14,7 @@
 #include "base/probe.h"
 #include "jobs/out_of_memory.h"
 #include "worker/heap.h"
+#include "worker/page_file.h"
 #include "worker/watchdog.h"
 
 namespace chunkwise::worker {
@@ -125,6 +126,11 @@ Error Nursery::Child::cause_of(int status) const {
             "memory; submit the job again",
             node};
   }
+  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS && page_bytes_ > 0) {
+    return {ErrorCode::kLimitExceeded,
+            "the job's state fits neither job_memory_bytes nor the disk of node {}; keep less",
+            node};
+  }
   if (WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS) {
     CW_PROBE("worker.unreadable_file");
     return {ErrorCode::kCorrupt, "node {} cannot read a part of a file from its disk", node};
@@ -162,17 +168,30 @@ Nursery::~Nursery() {
   stop_zygote();
 }
 
-std::unique_ptr<Nursery::Child> Nursery::fork(Role role) {
+std::unique_ptr<Nursery::Child> Nursery::fork(Role role, bool is_paged) {
   if (zygote_ == 0) start_zygote();
   auto [ours, theirs] = Pipe::connect();
   std::array<int, 2> errors{};
   check_call(pipe2(errors.data(), O_CLOEXEC | O_NONBLOCK), "make a pipe");
+  PageFile pages = is_paged ? make_page_file(settings_, page_bytes()) : PageFile();
   Order& order = orders_.emplace_back();
-  order.message = encode(ToZygote(Fork{++last_child_, role, settings_.job_memory_bytes}));
+  order.message =
+      encode(ToZygote(Fork{++last_child_, role, settings_.job_memory_bytes, pages.bytes}));
   order.descriptors.push_back(std::move(theirs));
   order.descriptors.emplace_back(errors[1]);
+  if (pages.bytes > 0) order.descriptors.push_back(std::move(pages.file));
   ordered_.notify();
-  return std::make_unique<Child>(*this, last_child_, std::move(ours), Descriptor(errors[0]));
+  auto child = std::make_unique<Child>(*this, last_child_, std::move(ours), Descriptor(errors[0]));
+  child->page_bytes_ = pages.bytes;
+  return child;
+}
+
+uint64_t Nursery::page_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, child] : children_) {
+    bytes += child->page_bytes_;
+  }
+  return bytes;
 }
 
 void Nursery::start_zygote() {

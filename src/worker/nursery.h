@@ -35,6 +35,8 @@ class Nursery {
     bool stuck_in_background() const { return in_background_ && !belongs_in_background(); }
     // How far it has grown since it was forked.
     uint64_t private_bytes() const;
+    // The size of its page file (page_file.h), or zero.
+    uint64_t page_bytes() const { return page_bytes_; }
 
    private:
     friend class Nursery;
@@ -51,6 +53,7 @@ class Nursery {
     Descriptor sizes_;
     std::string user_;
     bool in_background_ = false;
+    uint64_t page_bytes_ = 0;
     Pipe pipe_;
     Descriptor errors_;
     Promise<int> exit_status_;
@@ -60,7 +63,7 @@ class Nursery {
   ~Nursery();
 
   // The child can be written to at once, before it exists. Throws kUnreachable.
-  std::unique_ptr<Child> fork(Role role);
+  std::unique_ptr<Child> fork(Role role, bool is_paged = false);
   void set_background_user(std::string user);
 
  private:
@@ -69,6 +72,7 @@ class Nursery {
     std::vector<Descriptor> descriptors;
   };
 
+  uint64_t page_bytes() const;
   void start_zygote();
   void stop_zygote();
   Task<> send_orders();

@@ -48,11 +48,12 @@ Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
     auto message = decode<FromDriver>(co_await driver.receive());
     ToDriver reply;
     if (auto* round = std::get_if<RoundRequest>(&message)) {
+      const Thrift last = round->source.table ? Thrift::kPages : Thrift::kHoldsAll;
       reply = reply_of(co_await attempt(link.run_round(std::move(*round))));
       // The driver would run the loop by itself. Starting again and holding more is far quicker.
       const auto* failure = std::get_if<JobFailure>(&reply);
       if (failure != nullptr && jobs::is_out_of_memory(failure->code, failure->message) &&
-          !link.memory().scarce) {
+          link.memory().thrift < last) {
         throw Error(failure->code, "{}", failure->message);
       }
     } else if (auto* page = std::get_if<PageRequest>(&message)) {
@@ -78,9 +79,9 @@ Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
 
 class ProcessExecutor final : public Executor {
  public:
-  ProcessExecutor(Env& env, WorkerSettings settings)
+  ProcessExecutor(Env& env, const WorkerSettings& settings)
       : settings_(settings),
-        slots_(settings.workers != 0 ? settings.workers : usable_cores()),
+        slots_(settings.workers),
         libraries_(fmt::format("CPython {} with glibc {} ({})", CHUNKWISE_PYTHON_VERSION,
                                gnu_get_libc_version(), libm_variant(settings))),
         nursery_(env, settings_),
@@ -94,17 +95,22 @@ class ProcessExecutor final : public Executor {
   const std::string& libraries() const override { return libraries_; }
 
   Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) override {
-    DriverPool::Driver driver = drivers_.take(user);
+    const Thrift thrift = link.memory().thrift;
+    const bool is_paged = thrift == Thrift::kPages;
+    DriverPool::Driver driver = is_paged ? nursery_.fork(Role::kDriver, true) : drivers_.take(user);
+    if (is_paged) driver->work_for(user);
     // Forking the next driver afterwards keeps it from competing with this job for a core.
     const absl::Cleanup restock = [this] { drivers_.restock(); };
     MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
     seat.take(*driver, /*fresh=*/true);
-    const uint64_t hold_above =
-        std::min(settings_.hold_above,
-                 link.memory().scarce ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
-    Result<JobOutcome> outcome = co_await attempt(serve(
-        *driver,
-        {request, link.schema(), hold_above, settings_.job_memory_bytes, link.rough_size()}, link));
+    const uint64_t hold_above = std::min(
+        settings_.hold_above,
+        thrift != Thrift::kNone ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
+    Result<JobOutcome> outcome =
+        co_await attempt(serve(*driver,
+                               {request, link.schema(), hold_above, settings_.job_memory_bytes,
+                                link.rough_size(), driver->page_bytes()},
+                               link));
     if (seat.verdict() != MemoryWatch::Verdict::kNone) {
       if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) {
         throw memory_.too_large();
@@ -112,7 +118,7 @@ class ProcessExecutor final : public Executor {
       co_return outcome.take();  // It has said what is too large, or has finished in time.
     }
     if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) drivers_.drop_spares();
-    if (outcome.ok()) drivers_.give_back(std::move(driver), std::move(user));
+    if (outcome.ok() && !is_paged) drivers_.give_back(std::move(driver), std::move(user));
     co_return outcome.take();
   }
 
@@ -157,7 +163,10 @@ class ProcessExecutor final : public Executor {
 }  // namespace
 }  // namespace worker
 
-std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings) {
+std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings,
+                                                std::filesystem::path folder) {
+  settings.folder = std::move(folder);
+  if (settings.workers == 0) settings.workers = usable_cores();
   return std::make_unique<worker::ProcessExecutor>(env, settings);
 }
 

@@ -11,6 +11,7 @@
 
 namespace chunkwise {
 
-std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings);
+std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings,
+                                                std::filesystem::path folder = {});
 
 }  // namespace chunkwise

@@ -94,7 +94,7 @@ class WorkerPool::Worker {
   std::string user;
   Shelves::MemoryPtr shelf;
   uint64_t round = 0;
-  exchange::SpaceId job;  // The last that it served.
+  exchange::SpaceId job;  // The last that it served. With a page file it serves no other.
   Time used;
   Time tidied;
 
@@ -195,15 +195,18 @@ Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat)
 WorkerPool::WorkerPtr WorkerPool::acquire(const PieceTask& task) {
   idle_.remove_if([](const WorkerPtr& worker) { return !worker->reusable(); });
   const RoundCode& round = *task.round;
+  const bool is_paged = task.memory.thrift == Thrift::kPages;
   auto found = idle_.end();
   std::pair<size_t, bool> best;
   for (auto next = idle_.begin(); next != idle_.end(); ++next) {
-    if ((*next)->user != round.user) continue;
+    const bool suits =
+        (*next)->child->page_bytes() > 0 ? (*next)->job == task.memory.space : !is_paged;
+    if ((*next)->user != round.user || !suits) continue;
     const std::pair warmth((*next)->familiar_layers(task.views), (*next)->round == round.id);
     if (found == idle_.end() || warmth > best) std::tie(found, best) = std::pair(next, warmth);
   }
   if (found == idle_.end()) {
-    return std::make_unique<Worker>(nursery_.fork(Role::kWorker), round.user, shelves_);
+    return std::make_unique<Worker>(nursery_.fork(Role::kWorker, is_paged), round.user, shelves_);
   }
   WorkerPtr worker = std::move(*found);
   idle_.erase(found);
@@ -232,7 +235,9 @@ Task<> WorkerPool::tidy() {
     co_await env_.sleep(kTidyInterval);
     shelves_.trim();
     const Time now = env_.now();
-    idle_.remove_if([&](const WorkerPtr& worker) { return now - worker->used > idle_time_; });
+    idle_.remove_if([&](const WorkerPtr& worker) {
+      return now - worker->used > (worker->child->page_bytes() > 0 ? kTidyInterval : idle_time_);
+    });
     const auto is_due = [&](const WorkerPtr& worker) { return worker->tidied < now; };
     for (auto found = idle_.begin();
          (found = std::ranges::find_if(idle_, is_due)) != idle_.end();) {

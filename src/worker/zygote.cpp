@@ -19,6 +19,7 @@
 #include "worker/children.h"
 #include "worker/heap.h"
 #include "worker/messages.h"
+#include "worker/page_file.h"
 #include "worker/rehearsal.h"
 #include "worker/sandbox.h"
 #include "worker/watchdog.h"
@@ -66,9 +67,11 @@ class Zygote {
   void obey(const Fork& order) {
     const Descriptor pipe = node_.take_descriptor();
     const Descriptor errors = node_.take_descriptor();
+    const PageFile pages{order.page_bytes > 0 ? node_.take_descriptor() : Descriptor(),
+                         order.page_bytes};
     before_fork();
     const pid_t pid = fork();
-    if (pid == 0) run_child(order, pipe, errors);
+    if (pid == 0) run_child(order, pipe, errors, pages);
     after_fork_in_parent();
     if (pid > 0) {
       children_[order.child] = pid;
@@ -98,10 +101,12 @@ class Zygote {
     }
   }
 
-  [[noreturn]] void run_child(const Fork& order, const Descriptor& pipe, const Descriptor& errors) {
+  [[noreturn]] void run_child(const Fork& order, const Descriptor& pipe, const Descriptor& errors,
+                              const PageFile& pages) {
     dup2(errors.get(), STDERR_FILENO);
     dup2(pipe.get(), kPipeDescriptor);
     try {
+      if (pages.bytes > 0) page_heap_to(pages);
       confine(order);
     } catch (const Error& error) {
       die(kExitNoSandbox, error.what());

@@ -133,6 +133,7 @@ Sending HeldRemote::sending(uint64_t source_weight) const {
   if (!fits_in_driver()) {
     return bytes() * kGrowthOfCopy < driver_memory / 2 ? Sending::kIfNeeded : Sending::kNever;
   }
+  if (bytes() < always_sent_bytes) return Sending::kOverGathers;
   // A join reads only the entries that are looked up.
   if (weight() / kMostSentPerEntry >= Holding::threshold ||
       weight() > driver_memory / kBytesInAllWorkers || source_weight < kLookupsWorthACopy * size_) {

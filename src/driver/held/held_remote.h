@@ -19,6 +19,8 @@ class HeldRemote final : public HeldEntries {
   using Ptr = std::shared_ptr<HeldRemote>;
 
   static inline uint64_t driver_memory = UINT64_MAX;
+  // Once a join has run out of memory, anything smaller is sent whole.
+  static inline uint64_t always_sent_bytes = 0;
 
   // `kin` is that of the elements that it shares with other collections.
   static Ptr make(const StreamContext& context, HeldCollection::Ptr held, const std::string& name,

@@ -1,0 +1,86 @@
+#include "worker/page_file.h"
+
+#include <Python.h>
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <mimalloc.h>
+#include <sys/mman.h>
+#include <sys/statfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/probe.h"
+#include "worker/pipe.h"
+
+namespace chunkwise::worker {
+
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+
+// The sanitizers bring their own allocator.
+PageFile make_page_file(const WorkerSettings& /*settings*/, uint64_t /*promised*/) {
+  return {};
+}
+
+void page_heap_to(const PageFile& /*pages*/) {}
+
+#else
+
+namespace {
+
+constexpr uint64_t kLimitsPerFile = 16;
+// The allocator takes the file in steps of this size, so it needs many whatever the limit.
+constexpr uint64_t kStep = 32 << 20;
+constexpr uint64_t kWantedSteps = 32;
+constexpr uint64_t kLeastSteps = 4;
+
+}  // namespace
+
+PageFile make_page_file(const WorkerSettings& settings, uint64_t promised) {
+  Descriptor file(open(settings.folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  struct statfs disk{};
+  if (!file || fstatfs(file.get(), &disk) != 0 || disk.f_type == TMPFS_MAGIC) return {};
+  // Only what is used takes room, and half of the disk's is left to the store.
+  const uint64_t room = disk.f_bavail * disk.f_frsize / 2;
+  const uint64_t wanted =
+      std::max(kLimitsPerFile * settings.job_memory_bytes, kWantedSteps * kStep);
+  const uint64_t share = room / (settings.workers + 1);
+  const uint64_t bytes = std::min({wanted, share, room - std::min(room, promised)}) / kStep * kStep;
+  if (bytes < std::max(settings.job_memory_bytes, kLeastSteps * kStep) ||
+      ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) {
+    return {};
+  }
+  CW_PROBE("worker.paged");
+  return {std::move(file), bytes};
+}
+
+void page_heap_to(const PageFile& pages) {
+  void* const room =
+      mmap(nullptr, pages.bytes + kStep, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  check_call(room == MAP_FAILED ? -1 : 0, "find room for a page file");
+  void* const start = static_cast<char*>(room) + -reinterpret_cast<uintptr_t>(room) % kStep;
+  const void* const mapped =
+      mmap(start, pages.bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, pages.file.get(), 0);
+  check_call(mapped == MAP_FAILED ? -1 : 0, "map a page file");
+  static const std::span<const char> file(static_cast<char*>(start), pages.bytes);
+  mi_arena_id_t arena = 0;
+  CW_CHECK(mi_manage_os_memory_ex(start, pages.bytes, /*is_committed=*/true, /*is_large=*/false,
+                                  /*is_zero=*/true, /*numa_node=*/-1, /*exclusive=*/true, &arena));
+  mi_heap_set_default(mi_heap_new_in_arena(arena));
+
+  // CPython maps the memory for its small objects itself.
+  static PyObjectArenaAllocator before;
+  PyObject_GetArenaAllocator(&before);
+  PyObjectArenaAllocator paged{nullptr, [](void*, size_t size) { return mi_malloc(size); },
+                               [](void*, void* memory, size_t size) {
+                                 memory >= file.data() && memory < file.data() + file.size()
+                                     ? mi_free(memory)
+                                     : before.free(before.ctx, memory, size);
+                               }};
+  PyObject_SetArenaAllocator(&paged);
+}
+
+#endif
+
+}  // namespace chunkwise::worker
