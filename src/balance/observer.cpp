@@ -30,8 +30,9 @@ Survey Observer::survey(const Layout& layout, const Census& census, Time now, bo
   Survey survey{.pressed = pressed};
   for (const auto& [id, node] : layout.nodes()) {
     const NodeReport* report = census.report(node);
+    const NodeInfo* known = view_.layout().node(id);
     survey.nodes[id] = {health(node, census, now), report != nullptr && report->disk_failing,
-                        shunned_until_.contains(id)};
+                        shunned_until_.contains(id), known != nullptr && view_.is_spared(*known)};
   }
   for (const auto& [id, range] : layout.ranges()) {
     survey.ranges.emplace_hint(survey.ranges.end(), id,

@@ -78,8 +78,8 @@ class Repairs {
       Nodes set = staying;
       set.push_back(node);
       const bool in_use = partners != partners_.end() && partners->second.contains(node);
-      return std::tuple(-static_cast<int>(draft_.domains_of(set)), !in_use,
-                        draft_.loads().at(node));
+      return std::tuple(-static_cast<int>(draft_.domains_of(set)), draft_.condition(node).spared,
+                        !in_use, draft_.loads().at(node));
     };
     std::optional<std::pair<decltype(cost(NodeId{})), NodeId>> best;
     for (NodeId node : candidates) {

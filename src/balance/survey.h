@@ -22,6 +22,7 @@ struct NodeCondition {
   Health health = Health::kUp;
   bool disk_failing = false;
   bool shunned = false;  // A copy to it has just failed.
+  bool spared = false;   // It has enough to do without a repair.
 };
 
 struct RangeCondition {

@@ -167,7 +167,11 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
   std::vector<NodeId> peers = range.nodes();
   std::erase(peers, view_.self());
   env_.random().shuffle(peers);
-  std::ranges::partition(peers, [&](NodeId peer) { return view_.is_suspect(peer); });
+  // They are tried from the back. A relay that is slowed holds up its whole cell.
+  std::ranges::sort(peers, std::greater(), [&](NodeId peer) {
+    const NodeInfo* node = view_.layout().node(peer);
+    return std::pair(view_.is_suspect(peer), node != nullptr && view_.is_spared(*node));
+  });
   std::string failure = "it has no other holder";
   for (KeySet gaps; !(gaps = host_.missing(range.table, range.keys)).empty();) {
     const Epoch oldest =

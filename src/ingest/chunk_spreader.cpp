@@ -3,6 +3,11 @@
 #include "base/probe.h"
 
 namespace chunkwise {
+namespace {
+
+constexpr Duration kLongestPatience = 1s;
+
+}  // namespace
 
 ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow,
                              std::vector<NodeId> candidates, StoreChunk chunk)
@@ -12,9 +17,10 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow,
       candidates_(std::move(candidates)),
       chunk_(std::move(chunk)),
       wanted_(view.layout().copies()),
-      patience_(100ms + transfer_allowance(chunk_.bytes.size())) {}
+      patience_(std::max(100ms + transfer_allowance(chunk_.bytes.size()), 3 * slow.usual_wait())) {}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
+  const Time began = env_.now();
   while (count(Progress::kSynced) < majority_of(wanted_)) {
     if (env_.now() >= deadline) throw unavailable_error();
     while (count(Progress::kSynced) + count(Progress::kSent) < wanted_ && send_to_another()) {
@@ -25,6 +31,8 @@ Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
       continue;
     }
     mark_waiting_slow();
+    if (copies_.size() > wanted_)
+      patience_ = std::max(patience_, std::min(2 * patience_, kLongestPatience));
     if (!candidates_.empty()) continue;
     for (const Copy& copy : copies_) {
       if (copy.progress == Progress::kFailed && std::ranges::count(candidates_, copy.node) == 0 &&
@@ -34,6 +42,9 @@ Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
         candidates_.push_back(copy.node);
       }
     }
+  }
+  if (chunk_.info.kind == ChunkKind::kBatches) {
+    slow_.note_wait(std::min(env_.now() - began, kLongestPatience / 3));
   }
   co_return StoredChunk{with_holders(), witnesses_};
 }

@@ -80,12 +80,14 @@ class Fetcher::Gathering {
     }
   }
 
-  // The last holder may not have the chunk yet. Cells take turns among the others.
+  // The last holder may not have the chunk yet. Cells take turns among the others, but spare the
+  // first if it is a gate.
   NodeId take_holder(std::vector<NodeId>& holders) const {
     std::erase_if(holders, [&](NodeId holder) { return address_of(holder) == nullptr; });
     if (holders.empty()) return {};
     const ClusterView& view = fetcher_.view_;
-    const NodeId turn = holders[view.cell().value % std::max<size_t>(holders.size() - 1, 1)];
+    const size_t sure = std::max<size_t>(holders.size() - 1, 1);
+    const NodeId turn = holders[fetcher_.gate_.is_crowded() ? sure - 1 : view.cell().value % sure];
     auto best = std::ranges::min_element(holders, {}, [&](NodeId holder) {
       return std::tuple(fetcher_.slow_.rank(holder), holder != view.self(), holder != turn);
     });

@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kSmallBytes = 256 << 10;
 // Long enough for an election.
 constexpr Duration kLongestHold = 2s;
+constexpr Duration kPrompt = 200ms;
 
 }  // namespace
 
@@ -25,7 +26,13 @@ struct Funnel::ForwardWrite {
 
 Funnel::Funnel(Env& env, const ClusterView& view, LogClient& log, Gate& gate, Packer packer,
                const IngestSettings& settings)
-    : env_(env), view_(view), log_(log), gate_(gate), settings_(settings), service_(env.rpc()) {
+    : env_(env),
+      view_(view),
+      log_(log),
+      gate_(gate),
+      settings_(settings),
+      window_(settings.intake_bytes, kPrompt),
+      service_(env.rpc()) {
   service_.serve<ForwardWrite>([this, packer = std::move(packer)](
                                    ForwardWrite write) -> Task<ForwardWrite::Reply> {
     if (!view_.self()) throw Error(ErrorCode::kUnreachable, "{} has not joined", env_.address());
@@ -46,13 +53,24 @@ Address Funnel::choose(uint64_t bytes) {
   return bytes <= largest ? gate_.choose() : Address();
 }
 
+Task<std::shared_ptr<void>> Funnel::wait_for_room(uint64_t bytes, Time deadline) {
+  if (auto room = co_await until(deadline, window_.enter(bytes))) co_return std::move(*room);
+  throw Error(ErrorCode::kUnavailable,
+              "the cell of {} has more writes than it can take; write more slowly, or through the "
+              "nodes of more cells",
+              env_.address());
+}
+
 Task<Epoch> Funnel::forward(Address gate, BatchId id, TableBatch batch, Time deadline) {
   CW_PROBE("ingest.write_forwarded");
   Bytes packed = co_await offload_if_large(env_, batch.batch->byte_size(),
                                            [batch] { return squeeze(encode(batch)); });
   const Duration hold = std::min(deadline - env_.now(), kLongestHold);
-  const auto [epoch, stamp] =
-      co_await gate_.call(std::move(gate), ForwardWrite{id, std::move(packed), hold.count()}, hold);
+  const Time sent = env_.now();
+  auto reply = co_await attempt(
+      gate_.call(std::move(gate), ForwardWrite{id, std::move(packed), hold.count()}, hold));
+  window_.note_answer(batch.batch->byte_size(), env_.now() - sent);
+  const auto [epoch, stamp] = reply.take();
   log_.note(stamp);
   co_return epoch;
 }

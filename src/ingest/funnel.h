@@ -6,6 +6,7 @@
 #include "cluster/gate.h"
 #include "ingest/chunk_calls.h"
 #include "ingest/settings.h"
+#include "io/window.h"
 
 namespace chunkwise {
 
@@ -19,6 +20,8 @@ class Funnel {
 
   // Who should pack a batch of this size; empty if this node should.
   Address choose(uint64_t bytes);
+  // Keep the result while forwarding. Throws kUnavailable at the deadline.
+  Task<std::shared_ptr<void>> wait_for_room(uint64_t bytes, Time deadline);
   // Whatever it throws, the batch may commit.
   Task<Epoch> forward(Address gate, BatchId id, TableBatch batch, Time deadline);
 
@@ -35,6 +38,7 @@ class Funnel {
   std::optional<Time> sampled_;
   uint64_t sampled_batches_ = 0;
   bool busy_ = false;
+  Window window_;
   Service service_;
 };
 

@@ -38,21 +38,35 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
 }
 
 Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
-  const uint64_t bytes = batch.batch->byte_size();
-  co_await throttle_.pass(bytes, deadline);
+  co_await throttle_.pass(batch.batch->byte_size(), deadline);
   if (!id.first_tried_after) id.first_tried_after = known_epoch();
-  int forwards = 0;
-  // A gate fails when the log does, and that is no reason for every node to pack for itself.
-  while (forwards < kGatesTried && !funnel_.choose(bytes).empty() &&
-         co_await attempt(wait_until_writable(batch, deadline)) && env_.now() < deadline) {
-    const Address gate = funnel_.choose(bytes);
-    if (gate.empty()) break;
-    ++forwards;
-    if (auto epoch = co_await attempt(funnel_.forward(gate, id, batch, deadline))) co_return *epoch;
-    log_in_doubt_ = true;
+  bool forwarded = false;
+  for (int tries = 0; tries < kGatesTried; ++tries) {
+    auto epoch = co_await attempt(forward(id, batch, deadline, forwarded));
+    if (epoch && *epoch) co_return **epoch;
+    if (epoch) break;
+    if (env_.now() < deadline) continue;
+    // Even a refusal does not rule out a commit, as the message may arrive again.
+    throw Error(forwarded ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable, "{}",
+                epoch.error().what());
   }
-  // Even a refusal does not rule out a commit, as the message may arrive again.
-  co_return co_await write_here(id, std::move(batch), deadline, forwards > 0);
+  co_return co_await write_here(id, std::move(batch), deadline, forwarded);
+}
+
+// None if this node should pack the batch.
+Task<std::optional<Epoch>> Intake::forward(BatchId id, const TableBatch& batch, Time deadline,
+                                           bool& sent) {
+  const uint64_t bytes = batch.batch->byte_size();
+  if (funnel_.choose(bytes).empty()) co_return std::nullopt;
+  co_await wait_until_writable(batch, deadline);
+  const std::shared_ptr<void> room = co_await funnel_.wait_for_room(bytes, deadline);
+  const Address gate = funnel_.choose(bytes);
+  if (gate.empty()) co_return std::nullopt;
+  sent = true;
+  auto epoch = co_await attempt(funnel_.forward(gate, id, batch, deadline));
+  // A gate fails when the log does, and that is no reason for every node to pack for itself.
+  if (!epoch) log_in_doubt_ = true;
+  co_return epoch.take();
 }
 
 Task<Epoch> Intake::write_here(BatchId id, TableBatch batch, Time deadline,

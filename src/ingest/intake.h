@@ -46,6 +46,8 @@ class Intake {
     Promise<BatchOutcome> outcome;
   };
 
+  Task<std::optional<Epoch>> forward(BatchId id, const TableBatch& batch, Time deadline,
+                                     bool& sent);
   Task<Epoch> write_here(BatchId id, TableBatch batch, Time deadline, bool may_have_committed);
   Epoch known_epoch() const { return std::max(newest_epoch_, view_.epoch()); }
   Task<> wait_until_writable(const TableBatch& batch, Time deadline);

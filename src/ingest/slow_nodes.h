@@ -13,6 +13,11 @@ class SlowNodes {
   void add(NodeId node) { until_[node] = env_.now() + 3s; }
   void remove(NodeId node) { until_.erase(node); }
 
+  // How long peers have lately taken to store a chunk. When all take long, the cause is here or
+  // everywhere, and sending to more of them only adds to it.
+  Duration usual_wait() const { return usual_wait_; }
+  void note_wait(Duration wait) { usual_wait_ += (wait - usual_wait_) / 8; }
+
   // 0 for a node in good standing; higher is worse.
   int rank(NodeId node) const {
     if (view_.is_suspect(node)) return 2;
@@ -24,6 +29,7 @@ class SlowNodes {
   Env& env_;
   const ClusterView& view_;
   std::map<NodeId, Time> until_;
+  Duration usual_wait_{};
 };
 
 }  // namespace chunkwise

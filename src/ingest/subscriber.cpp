@@ -165,7 +165,7 @@ Task<Subscriber::Arrival> Subscriber::until_relay_changes() {
 }
 
 Task<> Subscriber::catch_up_forever() {
-  while (true) {
+  for (Duration delay = kRetryDelay; true;) {
     co_await wait_for_memory();
     Position position = node_.host.lagging();
     if (position.keys.empty()) {
@@ -176,11 +176,14 @@ Task<> Subscriber::catch_up_forever() {
     const Epoch target = node_.view.epoch();
     auto reached =
         co_await attempt(catch_up(std::move(position), kLastEpoch, /*fetch_parts=*/true));
-    if (!reached) {
-      co_await env_.sleep(kRetryDelay);
-    } else if (*reached >= target) {
-      joining_ = keys;
+    if (reached) {
+      delay = kRetryDelay;
+      if (*reached >= target) joining_ = keys;
+      continue;
     }
+    // An attempt costs a call to every cell. After a power cut, all fail until the last one is up.
+    co_await env_.sleep(delay);
+    delay = std::min(4 * delay, std::ssize(node_.view.layout().cells()) * kRetryDelay);
   }
 }
 

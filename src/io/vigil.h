@@ -15,7 +15,7 @@ class Vigil {
   explicit Vigil(Env& env);
 
   // As Rpc::call, but it also throws kTimeout within 0.65 s of the peer's falling
-  // silent.
+  // silent, or later if it was slow before.
   template <class Request>
   Task<typename Request::Reply> call(Address to, Request request, Duration timeout) {
     using Reply = typename Request::Reply;
@@ -26,11 +26,18 @@ class Vigil {
   }
 
  private:
+  struct Answer {
+    Time time;
+    Duration wait;
+  };
+
+  Duration ping_timeout(const Address& peer);
   Task<Error> until_silent(Address peer);
   Future<> ping(const Address& peer);
 
   Env& env_;
   std::map<Address, Future<>> pings_;  // Calls to one peer share them.
+  std::map<Address, Answer> last_answers_;
   Service service_;
   TaskGroup tasks_;
 };

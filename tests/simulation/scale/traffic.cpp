@@ -27,6 +27,7 @@ Rows rows_of(const JobOutcome& outcome) {
 }  // namespace
 
 Traffic::Waits Traffic::run(Rates rates, Duration length) {
+  started_ = world_.simulator.now();
   batch_bytes_ = rates.batch_bytes;
   const double checked = std::min(rates.batches, kCheckedBatches);
   const Time end = world_.simulator.now() + length;
@@ -67,7 +68,7 @@ Task<> Traffic::until_silent(const Machine& machine) {
 }
 
 template <class Request>
-auto Traffic::insist(Request request, std::vector<Duration>& waits)
+auto Traffic::insist(Request request, std::vector<Wait>& waits)
     -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value> {
   const Time began = world_.env().now();
   for (Duration patience = kFirstPatience;;) {
@@ -83,7 +84,7 @@ auto Traffic::insist(Request request, std::vector<Duration>& waits)
     Result<T> answer = (co_await race.next()).result;
     const Duration wait = world_.env().now() - began;
     if (answer) {
-      waits.push_back(wait);
+      waits.push_back({wait, began - started_});
       co_return answer.take();
     }
     if (wait > kLongestWait) throw Violation("no answer: {}", answer.error().what());

@@ -14,9 +14,13 @@ class Traffic {
     size_t batch_bytes = 0;  // Of those that go to the ballast, as most do.
   };
 
+  struct Wait {
+    Duration length;
+    Duration begun;  // After the run began.
+  };
   struct Waits {
-    std::vector<Duration> writes;
-    std::vector<Duration> jobs;
+    std::vector<Wait> writes;
+    std::vector<Wait> jobs;
   };
 
   Traffic(World& world, Ballast& ballast, int64_t keys)
@@ -33,7 +37,7 @@ class Traffic {
   Task<> write_ballast();
   Task<> run_job();
   template <class Request>
-  auto insist(Request request, std::vector<Duration>& waits)
+  auto insist(Request request, std::vector<Wait>& waits)
       -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value>;
 
   World& world_;
@@ -42,6 +46,7 @@ class Traffic {
   uint64_t writers_ = 0;
   std::set<int64_t> used_keys_;
   size_t batch_bytes_ = 0;
+  Time started_;
   Waits waits_;
   TaskGroup requests_;
 };

@@ -18,16 +18,16 @@ NetworkCosts costs_at(double slowness) {
 }
 
 // Returns the longest, in seconds.
-double print_waits(std::string_view what, std::vector<Duration> waits) {
+double print_waits(std::string_view what, std::vector<Traffic::Wait> waits) {
   if (waits.empty()) return 0;
-  std::ranges::sort(waits);
+  std::ranges::sort(waits, {}, &Traffic::Wait::length);
   const auto ms = [&](size_t percent) {
-    return 1e3 * to_seconds(waits[(waits.size() - 1) * percent / 100]);
+    return 1e3 * to_seconds(waits[(waits.size() - 1) * percent / 100].length);
   };
-  fmt::print("  {} {} waited: p50 {:.0f}, p99 {:.0f}, longest {:.0f} ms\n", waits.size(), what,
-             ms(50), ms(99), ms(100));
+  fmt::print("  {} {} waited: p50 {:.0f}, p99 {:.0f}, longest {:.0f} ms, from {:.1f} s\n",
+             waits.size(), what, ms(50), ms(99), ms(100), to_seconds(waits.back().begun));
   std::fflush(stdout);
-  return to_seconds(waits.back());
+  return to_seconds(waits.back().length);
 }
 
 }  // namespace
@@ -38,6 +38,7 @@ const std::map<std::string, Trial::Phase>& Trial::phases() {
                                                     {"jobs", &Trial::run_jobs},
                                                     {"writes", &Trial::write},
                                                     {"both", &Trial::run_both},
+                                                    {"burst", &Trial::burst},
                                                     {"kill-leader", &Trial::kill_leader},
                                                     {"kill-relay", &Trial::kill_relay},
                                                     {"pause-relay", &Trial::pause_relay},
@@ -106,6 +107,13 @@ void Trial::write() {
 
 void Trial::run_both() {
   measure_traffic("jobs and writes", options_.rates, 4s);
+}
+
+void Trial::burst() {
+  Traffic::Rates rates = options_.rates;
+  rates.batches *= 4;
+  measure_traffic("four times the writes", rates, 4s);
+  measure_traffic("after the burst", options_.rates, 5s);
 }
 
 void Trial::kill_leader() {

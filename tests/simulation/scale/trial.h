@@ -38,6 +38,7 @@ class Trial {
   void run_jobs();
   void write();
   void run_both();
+  void burst();
   void kill_leader();
   void kill_relay();
   void pause_relay();
