@@ -6,7 +6,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kFewGuests = 16;
 constexpr int kCandidates = 4;
 constexpr Duration kCrowdEndsAfter = 5s;
 constexpr Duration kBeforeAskingAnother = 500ms;
@@ -41,8 +40,13 @@ struct Usher::ReadView {
   CW_FIELDS(at_least)
 };
 
-Usher::Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil)
-    : env_(env), view_(view), log_(log), vigil_(vigil), service_(env.rpc()) {
+Usher::Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil, size_t few_guests)
+    : env_(env),
+      view_(view),
+      log_(log),
+      vigil_(vigil),
+      few_guests_(few_guests),
+      service_(env.rpc()) {
   service_.serve<AskForSponsor>(
       [this](const AskForSponsor& ask, const Address& from) { return assign(from, ask.failed); });
   service_.serve<AwaitJoined>([this](AwaitJoined) -> Task<Empty> {
@@ -93,7 +97,7 @@ Address Usher::assign(const Address& guest, const Address& failed) {
   if (env_.now() - std::exchange(last_guest_, env_.now()) > kCrowdEndsAfter) guests_.clear();
   guests_.erase(checksum(failed));
   const auto place = guests_.insert_or_assign(checksum(guest), Guest{guest}).first;
-  if (guests_.size() <= kFewGuests || place == guests_.begin()) return {};
+  if (guests_.size() <= few_guests_ || place == guests_.begin()) return {};
   const auto first = std::ranges::prev(place, kCandidates, guests_.begin());
   const auto sponsor = std::ranges::min_element(
       first, place, {}, [](const auto& entry) { return entry.second.depth; });

@@ -14,7 +14,8 @@ namespace chunkwise {
 
 class Usher {
  public:
-  Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil);
+  // The first `few_guests` of a crowd get no sponsor from this node.
+  Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil, size_t few_guests);
 
   // A node that has joined and will help, or none if this one should call the log. Throws if
   // the sponsor does not join in time.
@@ -37,6 +38,7 @@ class Usher {
   ClusterView& view_;
   const LogClient& log_;
   Vigil& vigil_;
+  size_t few_guests_;
   Address last_sponsor_;
   std::map<uint64_t, Guest> guests_;  // Of the present crowd, by their hashes.
   Time last_guest_;

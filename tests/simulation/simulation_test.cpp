@@ -41,6 +41,8 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "cluster.call_passed",
                             "cluster.feed_passed",
                             "cluster.gate_shunned",
+                            "cluster.sponsored",
+                            "ingest.relay_left",
                             "log.read_shared",
                             "cluster.replica_replaced",
                             "cluster.staged_part_rehomed",

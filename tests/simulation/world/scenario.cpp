@@ -36,7 +36,7 @@ StoreSettings draw_store(Dice& dice) {
   store.ingest.chunk_file_bytes = dice.one_of({1, 4096, 1 << 20});
   store.ingest.chunk_cache_bytes = dice.one_of({0, 4096, 1 << 20});
   store.ingest.delivery_bytes = dice.one_of({2048, 1 << 20});
-  store.cluster.funnel_nodes = store.ingest.funnel_above;
+  store.cluster.funnel_nodes = std::min(store.cluster.funnel_nodes, store.ingest.funnel_above);
   store.ingest.relayed_bytes = dice.one_of({64, 1 << 20});
   store.ingest.relay_cache_bytes = dice.one_of({0, 8192, 1 << 20});
   store.ingest.chunk_expiry_epochs = dice.one_of({12, 40});
@@ -75,6 +75,12 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.between_faults = dice.one_of<Duration>({100ms, 400ms, 1500ms});
   scenario.between_requests = dice.one_of<Duration>({150ms, 500ms});
   scenario.fault_kinds = static_cast<uint32_t>(dice.next() | dice.next());
+
+  // Only nodes outside the log go through gates and sponsors.
+  if (dice.chance(0.2)) {
+    scenario.nodes = dice.one_of({8, 9, 10});
+    scenario.store.cluster.funnel_nodes = 3;
+  }
   return scenario;
 }
 
