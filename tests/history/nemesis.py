@@ -34,10 +34,12 @@ PROCESS_FAULTS = (
     "kill",
     "kill_leader",
     "kill_relay",
+    "kill_gate",
     "kill_two",
     "kill_all",
     "pause",
     "pause_leader",
+    "pause_gate",
     "pause_two",
     "slow_relay",
     "reboot",
@@ -86,9 +88,9 @@ class LocalCluster:
     def status(self):
         return json.loads(self.command("status", "--json").stdout or "{}")
 
-    def is_relay(self, node):
+    def has_role(self, node, role):
         try:
-            return Http(self.for_clients()).fetch(node["address"], "/v1/node")["is_relay"]
+            return Http(self.for_clients()).fetch(node["address"], "/v1/node")[f"is_{role}"]
         except Failure:
             return False
 
@@ -138,8 +140,8 @@ class Nemesis:
         if fault.endswith("_leader"):
             leader = self._cluster.status().get("log", {}).get("leader")
             nodes = [node for node in nodes if node["address"] == leader] or nodes
-        if fault.endswith("_relay"):
-            nodes = list(filter(self._cluster.is_relay, nodes)) or nodes
+        if (role := fault.rpartition("_")[2]) in ("relay", "gate"):
+            nodes = [node for node in nodes if self._cluster.has_role(node, role)] or nodes
         return self._rng.sample(nodes, 2 if fault.endswith("_two") else 1)
 
     def _inflict(self, fault):

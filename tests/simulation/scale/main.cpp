@@ -16,6 +16,8 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   app.add_option("--seeds", options.seeds, "How many nodes the others are told of");
   app.add_option("--domains", options.domains)->check(CLI::Range(3, 1000));
+  app.add_option("--starts", options.starts, "Nodes that start each second")
+      ->check(CLI::Range(1, 1'000'000));
   app.add_option("--slowness", options.slowness,
                  "Multiplies what messages cost; 0 makes them free");
   app.add_option("--ranges-per-node", options.ranges_per_node)->check(CLI::Range(0.1, 100.0));

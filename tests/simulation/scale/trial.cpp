@@ -6,7 +6,6 @@ namespace chunkwise::simulation {
 namespace {
 
 constexpr int64_t kKeysPerRange = 100 * World::kSerials;
-constexpr Duration kBetweenStarts = 1ms;
 constexpr Duration kBeforeFault = 500ms;
 
 // The costs of a one-core virtual machine whose traffic goes through a tunnel on that core.
@@ -157,7 +156,7 @@ void Trial::restart_all() {
   measure("all restart", [&] {
     for (const Machine& machine : world_.machines) {
       machine.node.start();
-      world_.simulator.run_for(kBetweenStarts);
+      world_.simulator.run_for(Duration(1s) / options_.starts);
     }
     await_all_up();
   });
@@ -174,7 +173,7 @@ void Trial::grow() {
 void Trial::add_machines(size_t count) {
   for (size_t added = 0; added < count; ++added) {
     world_.add_machine();
-    world_.simulator.run_for(kBetweenStarts);
+    world_.simulator.run_for(Duration(1s) / options_.starts);
   }
   await_all_up();
 }
