@@ -238,15 +238,27 @@ void keep_busy(JobCluster& cluster, size_t clients) {
   cluster.simulator.run_for(1s);
 }
 
-// The median, as one job's wait depends on where in the queues' cycle it arrives.
-Duration usual_wait(JobCluster& cluster, const std::vector<RoundRequest>& rounds) {
-  std::array<Duration, 7> waits{};
-  for (Duration& wait : waits) {
+struct Waits {
+  Duration mean{};
+  Duration longest{};
+};
+
+// Of many jobs, as one job's wait depends on where in the queues' cycle it arrives.
+Waits waits_of(JobCluster& cluster, const std::vector<RoundRequest>& rounds) {
+  constexpr int kJobs = 30;
+  Waits waits;
+  for (int job = 0; job < kJobs; ++job) {
     cluster.simulator.run_for(cluster.simulator.random().between(0ms, 100ms));
-    wait = cluster.wait(cluster.start(0, rounds)).time;
+    const Duration wait = cluster.wait(cluster.start(0, rounds)).time;
+    waits.mean += wait / kJobs;
+    waits.longest = std::max(waits.longest, wait);
   }
-  std::ranges::sort(waits);
-  return waits[waits.size() / 2];
+  return waits;
+}
+
+void expect_within(const Waits& waits, double times, const Waits& scan) {
+  EXPECT_LT(waits.mean, times * scan.mean);
+  EXPECT_LT(waits.longest, times * scan.longest);
 }
 
 TEST(Scheduling, BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce) {
@@ -255,10 +267,10 @@ TEST(Scheduling, BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce) {
   scan_twice(cluster);
   const KeySet one(KeyInterval::with_prefix(cluster.key(7)));
   keep_busy(cluster, 60);
-  const Duration scan = usual_wait(cluster, {JobCluster::round()});
-  EXPECT_GT(scan, 200ms);
-  EXPECT_LT(usual_wait(cluster, std::vector(3, JobCluster::round(one))), scan / 3);
-  EXPECT_LT(usual_wait(cluster, std::vector(3, JobCluster::round())), 1.5 * scan);
+  const Waits scan = waits_of(cluster, {JobCluster::round()});
+  EXPECT_GT(scan.mean, 200ms);
+  EXPECT_LT(waits_of(cluster, std::vector(3, JobCluster::round(one))).longest, scan.mean / 3);
+  expect_within(waits_of(cluster, std::vector(3, JobCluster::round())), 1.5, scan);
 }
 
 TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
@@ -266,14 +278,14 @@ TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
   cluster.set_time_per_record(3us);
   scan_twice(cluster);
   keep_busy(cluster, 60);
-  const Duration scan = usual_wait(cluster, {JobCluster::round()});
-  EXPECT_LT(usual_wait(cluster, std::vector(16, JobCluster::round())), 3 * scan);
+  const Waits scan = waits_of(cluster, {JobCluster::round()});
+  expect_within(waits_of(cluster, std::vector(16, JobCluster::round())), 3, scan);
 
   for (size_t i = 0; i < 30; ++i) {
     cluster.start(i % 3, std::vector(1000, JobCluster::round()));
   }
-  cluster.simulator.run_for(10 * scan);
-  EXPECT_LT(usual_wait(cluster, {JobCluster::round()}), 1.75 * scan);
+  cluster.simulator.run_for(10 * scan.mean);
+  expect_within(waits_of(cluster, {JobCluster::round()}), 1.75, scan);
 }
 
 TEST(Scheduling, ARoundWaitsForNoPiecePastAStop) {
