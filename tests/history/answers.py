@@ -8,7 +8,7 @@ import multiprocessing
 
 from . import jobs
 from .model import Replay
-from .record import READ_KINDS, Row
+from .record import READ_KINDS, Row, abridged
 
 EVERYTHING = ((-math.inf,), (math.inf,))
 MOST_WORLDS = 64
@@ -19,7 +19,7 @@ EXACT, AMBIGUOUS, UNDECIDED, WRONG = "exact", "ambiguous", "undecided", "wrong"
 
 def reference_answer(name, parameters, rows):
     try:
-        return repr(getattr(jobs, name)(rows, **parameters))
+        return abridged(repr(getattr(jobs, name)(rows, **parameters)))
     except ValueError as error:
         return f"raises ValueError: {error}"
 

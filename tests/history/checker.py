@@ -68,6 +68,7 @@ def _count_read(figures, op, verdict):
     if op["kind"] == "job":
         ways = sorted({f"{one['mode']} {one['engine']}" for one in op["passes"]})
         figures["jobs"][f"{op['job']} ({', '.join(ways)})"] += 1
+        figures["reads"]["jobs picked up after detaching"] += bool(op.get("collector"))
         figures["reads"]["jobs read back from a saved table"] += bool(op.get("save"))
         for note in {re.sub(r"\d[\d,]*", "N", note) for note in op.get("collections", ())}:
             figures["large collections"][f"{op['job']}: {note}"] += 1
@@ -79,6 +80,8 @@ def _count_setting(figures, ops):
     for op in ops:
         if op["kind"] == "fault":
             figures["faults"][op["fault"]] += 1
+        elif op["kind"] == "column":
+            figures["columns"]["added"] += 1
         elif "error" in op:
             kind = "read" if op["kind"] in READ_KINDS else "batch"
             figures["errors"][f"{op['via']} {kind}: {op['error']}"] += 1

@@ -252,6 +252,56 @@ def bursts(txns, span, least):
     return flagged
 
 
+def long_windows(txns, span):
+    """The hot account's window has hundreds of items, and spans several pieces."""
+    windows = collections.defaultdict(collections.deque)
+    crowding = 0
+    weighted = 0.0
+    for t in txns:
+        window = windows[t.account]
+        window.append(t.ts)
+        while t.ts - window[0] > span:
+            window.popleft()
+        crowding += len(window) * t.batch + window[0]
+        weighted += t.amount * len(window)
+    return crowding, weighted
+
+
+def moving_rises(txns, size):
+    recent = collections.deque(maxlen=size)
+    rises = 0
+    for t in txns:
+        recent.append(t.amount)
+        if t.amount > recent[0]:
+            rises += t.batch
+    return rises, list(recent)[:3]
+
+
+def overdrafts(txns, fee):
+    balances = {}
+    overdrawn = 0
+    for t in txns:
+        balance = balances.get(t.account, 0.0) + t.amount - fee
+        balances[t.account] = balance
+        if balance < 0:
+            overdrawn += t.batch
+    return overdrawn, balances
+
+
+def statement(txns, width):
+    """Megabytes, which reach the Python client in parts."""
+    return [(t.id, f"{t.batch} {t.status}".ljust(width)) for t in txns]
+
+
+def priced(txns, factor):
+    """Its pieces need a table of megabytes that the driver made."""
+    prices = [(ts * factor) % 1009 / 7 for ts in range(200000)]
+    total = 0.0
+    for t in txns:
+        total += prices[t.ts + t.batch % 100000] * t.amount
+    return total
+
+
 def chained(txns, state):
     for t in txns:
         if state % 3 == 0:
@@ -310,6 +360,11 @@ PARAMETERS = {
     "until_first": lambda rng, account: {"account": account},
     "breadth_first": lambda rng, account: {"start": rng.randrange(2000)},
     "bursts": lambda rng, account: {"span": rng.randrange(50, 500), "least": rng.randrange(3, 9)},
+    "long_windows": lambda rng, account: {"span": rng.randrange(5000, 60000)},
+    "moving_rises": lambda rng, account: {"size": rng.randrange(200, 1500)},
+    "overdrafts": lambda rng, account: {"fee": rng.uniform(5e4, 8e4)},
+    "statement": lambda rng, account: {"width": rng.randrange(200, 400)},
+    "priced": lambda rng, account: {"factor": rng.randrange(2, 1000)},
     "chained": lambda rng, account: {"state": rng.randrange(1000)},
     "digest": lambda rng, account: {"device": rng.randrange(12)},
     "raise_at_first": lambda rng, account: {"least": rng.uniform(1e5, 1e6)},

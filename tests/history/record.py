@@ -4,6 +4,7 @@ An operation is two lines with one id: what was sent, written before sending, an
 Times are the monotonic clock of the one machine that runs all clients. Any thread may use a Log.
 """
 
+import hashlib
 import itertools
 import json
 import threading
@@ -30,6 +31,14 @@ READ_KINDS = ("get", "scan", "job")
 UNREACHABLE = "Unreachable"
 NO_REPLY = "NoReply"
 UNKNOWN_OUTCOMES = ("OutcomeUnknown", NO_REPLY)
+LONGEST_ANSWER = 50_000
+
+
+def abridged(answer):
+    """A long answer is recorded, and compared, as its start, its length and its digest."""
+    if len(answer) <= LONGEST_ANSWER:
+        return answer
+    return f"{answer[:200]}... {len(answer)} {hashlib.sha256(answer.encode()).hexdigest()}"
 
 
 class Failure(Exception):

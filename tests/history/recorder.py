@@ -10,7 +10,7 @@ from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from .record import COLUMNS, KEY, TABLE, Failure, Log
-from .workload import Analyst, Client, Detective, Reader, Writer
+from .workload import Analyst, Client, Designer, Detective, Reader, Writer
 
 
 @dataclass
@@ -40,7 +40,7 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
     log = Log(folder, f"client{number}", number)
     client = Client(cluster, log, options, began)
     ready.wait()
-    rngs = [random.Random(f"{options.seed} {number} {role}") for role in range(6)]
+    rngs = [random.Random(f"{options.seed} {number} {role}") for role in range(7)]
     roles = [
         (Writer(client, rngs[0], over_http=False), 2),
         (Writer(client, rngs[1], over_http=True), 2),
@@ -48,6 +48,7 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
         (Analyst(client, rngs[3]), 4),
         (Analyst(client, rngs[4]), 4),
         (Detective(client, rngs[5]), 1),
+        (Designer(client, rngs[6]), options.seconds / options.pause),  # About once.
     ]
     threads = [
         threading.Thread(

@@ -71,7 +71,7 @@ def _permitted_errors(op):
         permitted.add("OutcomeUnknown")
     if op.get("job") == jobs.MUST_BE_REFUSED:
         permitted.add("Refused")
-    if op.get("invalid"):
+    if op.get("invalid") or (op.get("collector") and "node restarted" in op["message"]):
         permitted.add("InvalidInput")
     return permitted
 

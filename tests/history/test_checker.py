@@ -2,7 +2,7 @@
 
 import pytest
 
-from . import checker
+from . import checker, record
 
 A, B, C, D, E, SHARED, OTHER = ([account, 0, account] for account in range(1, 8))
 
@@ -129,6 +129,7 @@ DOCTORED = {
     "an unsafe job runs": ("clock", succeed(snapshot=50, answer="1.5"), "refusals"),
     "a bad batch is taken": ("overwrite", change(invalid=True), "refusals"),
     "an error is internal": ("refused", change(error="Internal"), "error_kinds"),
+    "a job is not found": ("clock", change(error="InvalidInput", collector="n"), "error_kinds"),
     "an error names nothing": ("refused", change(message="try later"), "named_causes"),
     "a snapshot expires early": ("expired", change(at=40), "retention"),
     "a call is very late": ("clock", change(end=60), "timeouts"),
@@ -146,6 +147,17 @@ def test_a_doctored_record_is_caught(case):
     ops = sound_record()
     doctor(ops[name])
     assert rule in {violation.rule for violation in check(ops).violations}
+
+
+def test_a_long_answer_is_compared_to_its_end():
+    width = record.LONGEST_ANSWER
+    lines = [(1, "1 ok".ljust(width)), (2, "1 declined".ljust(width)), (3, "1 ok".ljust(width))]
+    right = repr(lines)
+    for answer, rules in (right, []), (right[:-4] + "x')]", ["job_answer"]):
+        ops = sound_record()
+        ops["sum"].update(job="statement", parameters={"width": width})
+        ops["sum"]["answer"] = record.abridged(answer)
+        assert [violation.rule for violation in check(ops).violations] == rules
 
 
 def test_an_unseen_order_permits_either_batch_and_nothing_else():

@@ -8,6 +8,7 @@ import contextlib
 import http.client
 import inspect
 import json
+import math
 import random
 import ssl
 import time
@@ -17,7 +18,7 @@ from pathlib import Path
 import chunkwise
 
 from . import jobs
-from .record import COLUMNS, NO_REPLY, TABLE, UNKNOWN_OUTCOMES, UNREACHABLE, Failure
+from .record import COLUMNS, NO_REPLY, TABLE, UNKNOWN_OUTCOMES, UNREACHABLE, Failure, abridged
 
 GRACE_SECONDS = 1
 IMPORTS = "import collections, hashlib, time\n"
@@ -102,7 +103,7 @@ class Library:
             timeout=request["timeout"],
         )
         try:
-            answer = repr(job.result())
+            answer = abridged(repr(job.result()))
         except chunkwise.Error:
             raise
         except Exception as error:
@@ -126,6 +127,27 @@ class Http:
 
     def delete(self, request):
         return self._send_batch("delete", request["keys"], request)
+
+    def load(self, request):
+        """Stages a page on each of the request's nodes, and commits through the first."""
+        nodes, rows = request["nodes"], _as_dicts(request["rows"])
+        timeout = request["timeout"] / 2
+
+        def call(node, verb, query="", body=None):
+            path = f"/v1/tables/{TABLE}/{verb}?timeout={timeout}&load={request['id']}{query}"
+            return self.fetch(node, path, body, timeout + GRACE_SECONDS, method="POST")
+
+        size = math.ceil(len(rows) / len(nodes))
+        try:
+            for page, node in reversed(list(enumerate(nodes))):
+                call(node, "stage", f"&page={page}", rows[page * size :][:size])
+        except Failure as failure:
+            with contextlib.suppress(Failure):
+                call(nodes[0], "abandon")
+            if failure.code in UNKNOWN_OUTCOMES:  # No commit was sent, so the outcome is known.
+                raise Failure(UNREACHABLE, failure.message) from failure
+            raise
+        return {"snapshot": call(nodes[0], "commit", f"&pages={len(nodes)}")["snapshot"]}
 
     def resend(self, request):
         return self.write(request) if "rows" in request else self.delete(request)
@@ -157,11 +179,14 @@ class Http:
         }
         if save := request.get("save"):
             body["save_as"] = {"table": save["table"]}
+        collector = request.get("collector")
         reply = self._read(request["node"], "jobs", body, request, request["at"])
+        if collector:
+            reply = self.fetch(collector, f"/v1/jobs/{reply['id']}/result")
         if raised := reply.get("exception"):
             answer = f"raises {raised['type'].removeprefix('builtins.')}: {raised['message']}"
         else:
-            answer = self._take_saved(**save) if save else reply["value"]
+            answer = self._take_saved(**save) if save else abridged(reply["value"])
         return {"answer": answer, **_from_receipt(reply["receipt"])}
 
     def _take_saved(self, table, reader):
@@ -201,6 +226,7 @@ class Http:
 
     def _read(self, node, verb, body, request, snapshot):
         query = f"timeout={request['timeout']}" + (f"&snapshot={snapshot}" if snapshot else "")
+        query += "&detach=true" if request.get("collector") else ""
         patience = request["timeout"] + GRACE_SECONDS
         return self.fetch(node, f"/v1/tables/{TABLE}/{verb}?{query}", body, patience)
 

@@ -6,12 +6,13 @@ witness again, and a Detective finds the first snapshot in which it changed.
 """
 
 import collections
+import contextlib
 import math
 import random
 import time
 
 from . import jobs
-from .record import UNKNOWN_OUTCOMES, UNREACHABLE
+from .record import TABLE, UNKNOWN_OUTCOMES, UNREACHABLE, Failure
 from .transports import Http, Library
 
 HOT_ACCOUNT = 40
@@ -115,7 +116,7 @@ class Writer:
 
     def _write(self):
         rng, client = self._rng, self._client
-        bulk = self._transport is client.library and rng.random() < 0.02
+        bulk = rng.random() < 0.02
         fresh = [self._new_key() for _ in range(200 if bulk else rng.choice([1, 3, 10, 25, 60]))]
         old = [rng.choice(self._keys) for _ in range(rng.randrange(6))] if self._keys else []
         shared = rng.choice(CONTENDED) if rng.random() < 0.25 else []
@@ -164,7 +165,7 @@ class Writer:
         if outcome.get("error") in UNKNOWN_OUTCOMES:
             client.unknown.append(Case(witness, request["kind"] != "delete", seen))
             self._new_identity()
-        elif "snapshot" in outcome and self._transport is client.http:
+        elif "snapshot" in outcome and self._transport is client.http and request["kind"] != "load":
             self._acknowledged.append(request)
         return outcome
 
@@ -244,6 +245,21 @@ class Reader:
         return {"from": [account, ts], "before": [account + 1, ts // 2]}
 
 
+class Designer:
+    """Adds columns that no batch fills. They must change no other value, at any snapshot."""
+
+    def __init__(self, client, rng):
+        self._client = client
+        self._rng = rng
+
+    def step(self):
+        client = self._client
+        column = {"name": f"added{client.log.new_id()}", "type": self._rng.choice(["int?", "str?"])}
+        with contextlib.suppress(Failure):
+            client.http.fetch(client.node(self._rng), f"/v1/tables/{TABLE}/columns", column)
+            client.log.note("column", **column)
+
+
 class Analyst:
     def __init__(self, client, rng):
         self._client = client
@@ -254,11 +270,14 @@ class Analyst:
         if client.options.save_share and rng.random() < client.options.save_share:
             return self._save()
         name = rng.choice(list(jobs.PARAMETERS))
+        transport = rng.choice([client.library, client.http])
+        detached = transport is client.http and rng.random() < 0.1
         client.read(
             rng,
-            rng.choice([client.library, client.http]),
+            transport,
             kind="job",
             job=name,
+            collector=client.node(rng) if detached else None,
             parameters=jobs.PARAMETERS[name](rng, client.account(rng)),
             at=client.some_snapshot(rng),
             timeout=client.options.timeout,
