@@ -45,7 +45,8 @@ Key cut_between(const GatherRequest& request, std::span<const Placement* const> 
                 const Key& least, const Key& most) {
   for (const Placement* other : others) {
     const auto cut = std::ranges::lower_bound(other->cuts, least);
-    if (cut != other->cuts.end() && *cut <= most && !may_straddle(other->schema, *cut)) return *cut;
+    if (cut == other->cuts.end() || *cut > most) continue;
+    if (!may_straddle(other->schema, *cut) && !may_straddle(request.schema, *cut)) return *cut;
   }
   const Key leading = leading_of(request, most);
   return least <= leading ? leading : most;

@@ -77,6 +77,23 @@ TEST(InPlace, SharedEndsDoNotMoveALargeTableAndItCutsWhereOthersDo) {
   EXPECT_TRUE(std::ranges::includes(found->cuts, other.cuts));
 }
 
+TEST(InPlace, ACutOfATableWithOtherKeysDoesNotDivideAGroup) {
+  GatherRequest request{.schema = {.columns = {{"group"}, {"position"}}, .key = {0, 1}},
+                        .whole_keys = true};
+  const auto key = [&](int64_t group) {
+    return make_key(request.schema, std::vector<Field>{group, int64_t{7}});
+  };
+  for (const uint32_t i : {1, 2}) {
+    request.runs.push_back(
+        {.id = {NodeId{i}}, .bytes = 1000, .ends = std::pair(key(100 * i), key(100 * i + 10))});
+  }
+  const Placement other{.schema = {.columns = {{"text", ColumnType::kStr}}, .key = {0}},
+                        .cuts = {key(150)}};
+  const std::optional<InPlace> found = find_in_place(request, 2, {{&other}});
+  ASSERT_TRUE(found);
+  EXPECT_FALSE(may_straddle(request.schema, found->cuts.at(0)));
+}
+
 TEST(InPlace, ATableOnTooFewNodesIsSpread) {
   std::mt19937_64 random(1);
   EXPECT_FALSE(find_in_place(random_request(random), 100));

@@ -59,6 +59,20 @@ TEST(Relay, ALaneThatEndsLeavesTheRestOfItsKeysUnread) {
   EXPECT_EQ(job.rounds[0].statistics.pieces, 2);
 }
 
+TEST(Relay, AReusedResultStillHandsOnItsSeed) {
+  JobCluster::Options options = kCells;
+  options.jobs.reused_result_bytes = 1 << 20;
+  JobCluster cluster(options);
+  count_in_lanes(cluster, UINT64_MAX);
+  uint64_t reused = 0;
+  for (int run = 0; run < 4; ++run) {
+    auto job = cluster.wait(cluster.start(0, {lanes_from(cluster, {0})}));
+    EXPECT_EQ(lengths_of_lanes(job), std::vector<uint64_t>{200 * kPerAccount});
+    reused += job.rounds[0].statistics.chunks["reused"];
+  }
+  EXPECT_GT(reused, 0);
+}
+
 TEST(Relay, OutlivesAnyOneNode) {
   for (size_t victim = 1; victim < kCells.nodes; ++victim) {
     JobCluster::Options options = kCells;
