@@ -52,6 +52,11 @@ inline constexpr std::string_view kClassValue = "class";
 Value to_value(py::handle object, Definitions& definitions,
                std::vector<const void*>* mutables = nullptr);
 
+// A bare object() is the kLibrary of its number, which only the driver may give it. Throws
+// NotPlainData if it has none and gets none.
+std::string sentinel_name(py::handle sentinel, bool may_add);
+void free_unused_sentinels();  // Between jobs, when no Value names one.
+
 // Whether something else holds the object's __dict__, and so may read or change its attributes.
 bool shares_attributes(py::handle object);
 

@@ -1,6 +1,8 @@
 // Names of the standard library's objects, which are the same in every process.
+#include <algorithm>
 #include <map>
 
+#include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 
@@ -40,9 +42,43 @@ bool is_callable_definition(PyObject* object) {
          Py_IS_TYPE(object, &PyWrapperDescr_Type);
 }
 
+constexpr std::string_view kSentinel = "object ";
+
+// By number; null where a number is free.
+std::span<py::object> sentinels() {
+  static auto& known = *new std::vector<py::object>(256);
+  return known;
+}
+
+// A worker makes its own.
+py::object sentinel_at(size_t number) {
+  CW_CHECK(number < sentinels().size());
+  py::object& sentinel = sentinels()[number];
+  if (!sentinel) sentinel = library_object("builtins.object")();
+  return sentinel;
+}
+
 }  // namespace
 
+std::string sentinel_name(py::handle sentinel, bool may_add) {
+  const auto place_of = [](py::handle wanted) {
+    return std::ranges::find_if(sentinels(), [&](py::handle each) { return each.is(wanted); });
+  };
+  auto place = place_of(sentinel);
+  if (place == sentinels().end() && may_add) place = place_of({});
+  if (place == sentinels().end()) throw NotPlainData("very many bare objects");
+  *place = py::reinterpret_borrow<py::object>(sentinel);
+  return std::string(kSentinel) + std::to_string(place - sentinels().begin());
+}
+
+void free_unused_sentinels() {
+  for (py::object& sentinel : sentinels()) {
+    if (sentinel && sentinel.ref_count() == 1) sentinel = {};
+  }
+}
+
 py::object library_object(const std::string& name) {
+  if (name.starts_with(kSentinel)) return sentinel_at(std::stoul(name.substr(kSentinel.size())));
   size_t dot = name.find('.');
   std::string path = name.substr(0, dot);
   // Importing goes through the running job's own __import__, which is slow.

@@ -69,6 +69,9 @@ class ValueReader {
       if (Value function = definitions_.read_function(object); function.bound()) return function;
     }
     if (const auto name = library_name(object)) return Value::library(*name);
+    if (Py_IS_TYPE(raw, &PyBaseObject_Type)) {
+      return Value::library(sentinel_name(object, definitions_.add_class != nullptr));
+    }
     if (PyType_Check(raw)) {
       return Value::of_text(Kind::kBuilt, std::string(kClassValue),
                             {Value::integer(class_index(object))});

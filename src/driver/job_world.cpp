@@ -56,6 +56,7 @@ JobWorld::JobWorld(const JobRequest& request)
   sys_.attr("stderr") = output_;
   library_object("decimal.setcontext")(library_object("decimal.DefaultContext"));
   reset_guards();
+  free_unused_sentinels();
 }
 
 JobWorld::~JobWorld() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cpython/convert.h"
+#include "frontend/place.h"
 
 namespace chunkwise {
 namespace {
@@ -98,7 +99,9 @@ bool is_job_class(py::handle type) {
 
 bool is_code(py::handle object) {
   PyObject* const raw = object.ptr();
-  if (PyModule_Check(raw) || PyType_Check(raw) || is_list_of_names(object)) return true;
+  if (PyModule_Check(raw) || PyType_Check(raw) || is_list_of_names(object) ||
+      Place::is_counter(object))
+    return true;
   return PyCallable_Check(raw) != 0 && !is_job_class(py::type::handle_of(object));
 }
 

@@ -11,7 +11,7 @@ namespace chunkwise {
 
 bool is_job_class(py::handle type);
 
-// Whether the object is a function, class or module rather than data.
+// Whether the object is a function, a class, a module or another that is lowered by what it is.
 bool is_code(py::handle object);
 
 // Whether it is calendar.day_name or the like, which computes its items.

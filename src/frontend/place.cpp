@@ -33,7 +33,26 @@ bool holds_cell(_PyInterpreterFrame* frame, int index) {
          value != nullptr && PyCell_Check(value);
 }
 
+// As in CPython's itertoolsmodule.c.
+struct CountObject {
+  PyObject head;
+  Py_ssize_t next;
+  PyObject* next_if_unusual;
+  PyObject* step;
+};
+
+CountObject& as_count(py::handle count) {
+  return *reinterpret_cast<CountObject*>(count.ptr());
+}
+
 }  // namespace
+
+bool Place::is_counter(py::handle object) {
+  static const py::handle kCount =
+      py::object(py::module_::import("itertools").attr("count")).release();
+  return py::type::handle_of(object).is(kCount) && as_count(object).next_if_unusual == nullptr &&
+         as_count(object).next < PY_SSIZE_T_MAX / 2;
+}
 
 Place Place::of_slot(py::handle frame, int index) {
   _PyInterpreterFrame* data = data_of_frame(frame);
@@ -73,6 +92,8 @@ py::object Place::get() const {
       return py::reinterpret_borrow<py::object>(PyDict_GetItemString(holder_.ptr(), name_.c_str()));
     case Form::kAttribute:
       return py::getattr(holder_, name_.c_str(), py::handle());
+    case Form::kCounter:
+      return py::int_(as_count(holder_).next);
     case Form::kFixed:
       break;
   }
@@ -87,6 +108,8 @@ void Place::set(py::handle value) const {
     Py_XSETREF(*slot_, Py_XNewRef(value.ptr()));
   } else if (form_ == Form::kCell) {
     status = PyCell_Set(holder_.ptr(), value.ptr());
+  } else if (form_ == Form::kCounter) {
+    as_count(holder_).next = value.cast<Py_ssize_t>();
   } else if (form_ == Form::kAttribute) {
     // A frozen dataclass would refuse to have an equal object put back.
     const auto set = PyType_Check(holder_.ptr()) ? PyObject_SetAttr : PyObject_GenericSetAttr;

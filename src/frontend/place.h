@@ -26,6 +26,9 @@ class Place {
   static Place attribute(py::handle object, std::string name) {
     return {Form::kAttribute, object, std::move(name)};
   }
+  // The next number of an itertools.count, for which is_counter holds.
+  static Place counter(py::handle count) { return {Form::kCounter, count, ""}; }
+  static bool is_counter(py::handle object);  // Whether it counts in ones, far from 64 bits.
   // No variable, but an object that is always there: a default argument, say.
   static Place fixed(py::handle object) { return {Form::kFixed, object, ""}; }
 
@@ -46,7 +49,7 @@ class Place {
   bool operator==(const Place& other) const { return identity() == other.identity(); }
 
  private:
-  enum class Form : uint8_t { kSlot, kCell, kEntry, kAttribute, kFixed };
+  enum class Form : uint8_t { kSlot, kCell, kEntry, kAttribute, kCounter, kFixed };
 
   Place(Form form, py::handle holder, std::string name)
       : form_(form), holder_(py::reinterpret_borrow<py::object>(holder)), name_(std::move(name)) {}

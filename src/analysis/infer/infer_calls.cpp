@@ -152,10 +152,11 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
     }
     for (const auto& [name, method] : type.methods) {
       if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
-      // The front end inlines these.
-      if (is_among(name, "__getitem__ __setitem__") ||
-          (name == "__contains__" && op != Op::kCompare))
-        continue;
+      // The front end inlines these, but for where `in` or the library goes through the object.
+      const bool may_walk =
+          op == Op::kCallMethod || instruction_->name.ends_with("in") ||
+          (op == Op::kCallLibrary && !is_among(instruction_->name, "builtins.bool builtins.len"));
+      if (!may_walk && is_among(name, "__getitem__ __setitem__ __contains__ __iter__")) continue;
       const Function& function = loop_.program.functions[method];
       std::vector<Abstract> arguments(function.captures + function.parameters, operands);
       for (size_t i = 0; i < arguments.size(); ++i) {
@@ -182,8 +183,8 @@ void Inferrer::render(const Abstract& value) {
              object.kind != Kind::kDefaultDict;
     if (object.kind != Kind::kObject) continue;
     const Class& type = program.classes[object.index];
-    exact &= type.kind == ClassKind::kNamedTuple || type.methods.contains("__repr__") ||
-             type.methods.contains("__str__");
+    exact &= type.kind == ClassKind::kNamedTuple || type.kind == ClassKind::kEnum ||
+             type.methods.contains("__repr__") || type.methods.contains("__str__");
   }
   if ((heap_.object_kinds(everything.objects) & kSets) != 0) refuse(kUnknownSetOrder);
   if (!exact) refuse("it turns a record or object into text; name the fields instead");
@@ -271,6 +272,8 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
     }
     Abstract result;
     for (const uint32_t id : arguments.objects) {
+      if (name == "json.dumps" && heap_[id].name == "builtins.str") continue;
+      if (name.starts_with("hmac.") && heap_[id].name.starts_with("hashlib.")) continue;
       const bool is_zone =
           heap_[id].name.starts_with("datetime.") || heap_[id].name == "datetime.UTC";
       if (heap_[id].is(kinds_of(kIterator, kRange))) {
@@ -300,6 +303,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
       {"builtins.dict.fromkeys", Kind::kDict},
       {"builtins.slice", Kind::kBuilt},
       {"collections.deque", Kind::kDeque},
+      {"collections.OrderedDict.fromkeys", Kind::kOrderedDict},
       {"collections.Counter", Kind::kCounter},
       {"collections.OrderedDict", Kind::kOrderedDict},
       {"collections.defaultdict", Kind::kDefaultDict}};
@@ -347,7 +351,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
   if (!now_->may_raise) heap_[id].length = 0;
   heap_[id].born_in_order = kind == Kind::kSet && !now_->may_raise;
 
-  if (name == "builtins.dict.fromkeys") {
+  if (name.ends_with(".fromkeys")) {
     heap_.add_key(id, in_order(call.at(0)));
     heap_.put(id, nullptr, call.positional.size() > 1 ? call.at(1) : Abstract{kNone});
     if (!heap_.mutable_reach(call.at(1)).empty()) refuse("its keys share one list or dict");

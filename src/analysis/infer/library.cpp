@@ -41,6 +41,7 @@ std::optional<char> pure_function(std::string_view name) {
       {'I', "builtins.", "int int.from_bytes"},
       {'i', "builtins.", "ord"},
       {'f', "builtins.", "float float.fromhex"},
+      {'b', "builtins.", "callable float.is_integer"},
       {'s', "builtins.", "str repr ascii format chr bin hex oct"},
       {'y', "builtins.", "bytes bytes.fromhex"},
       {'n', "builtins.", "abs round"},
@@ -58,7 +59,7 @@ std::optional<char> pure_function(std::string_view name) {
       {'b', "math.", "isclose isfinite isinf isnan"},
       {'t', "math.", "frexp modf"},
       {'n', "math.", "prod"},
-      {'f', "statistics.", "fmean geometric_mean correlation covariance"},
+      {'f', "statistics.", "fmean geometric_mean correlation covariance median_grouped"},
       {'n', "statistics.", "mean harmonic_mean median pstdev pvariance stdev variance"},
       {'T', "datetime.",
        "date date.fromisoformat date.fromordinal date.fromtimestamp date.fromisocalendar datetime "
@@ -66,35 +67,42 @@ std::optional<char> pure_function(std::string_view name) {
        "datetime.strptime datetime.utcfromtimestamp"},
       {'L', "datetime.", "timedelta"},
       {'u', "datetime.", "time time.fromisoformat timezone"},
-      {'u', "", "fractions.Fraction re.compile zoneinfo.ZoneInfo"},
+      {'u', "", "re.compile zoneinfo.ZoneInfo"},
+      {'u', "fractions.", "Fraction Fraction.from_float Fraction.from_decimal"},
+      {'u', "statistics.", "NormalDist NormalDist.from_samples"},
       {'d', "decimal.", "Decimal Decimal.from_float"},
-      {'i', "calendar.", "weekday timegm"},
+      {'i', "calendar.", "weekday timegm leapdays"},
       {'b', "calendar.", "isleap"},
       {'t', "calendar.", "monthrange"},
       {'m', "re.", "match search fullmatch"},
       {'s', "re.", "sub escape"},
       {'l', "re.", "split"},
+      {'t', "re.", "subn"},
       {'G', "re.", "findall"},
       {'j', "json.", "loads"},
       {'s', "json.", "dumps"},
       {'h', "hashlib.",
-       "md5 sha1 sha224 sha256 sha384 sha512 sha3_256 sha3_512 blake2b blake2s new"},
-      {'h', "_hashlib.openssl_", "md5 sha1 sha224 sha256 sha384 sha512 sha3_256 sha3_512"},
+       "md5 sha1 sha224 sha256 sha384 sha512 sha3_224 sha3_256 sha3_384 sha3_512 shake_128 "
+       "shake_256 new"},
+      {'h', "", "_blake2.blake2b _blake2.blake2s hmac.new difflib.SequenceMatcher"},
       {'i', "", "zlib.crc32 zlib.adler32 binascii.crc32"},
-      {'y', "",
-       "binascii.hexlify binascii.unhexlify base64.b64encode base64.b64decode struct.pack"},
-      {'t', "", "struct.unpack"},
-      {'i', "", "unicodedata.combining"},
+      {'y', "", "binascii.hexlify binascii.unhexlify struct.pack hmac.digest"},
+      {'y', "base64.",
+       "b64encode b64decode urlsafe_b64encode urlsafe_b64decode b32encode b16encode"},
+      {'t', "", "struct.unpack posixpath.split posixpath.splitext"},
+      {'i', "unicodedata.", "combining"},
+      {'s', "unicodedata.", "normalize category name east_asian_width bidirectional decomposition"},
       {'s', "",
-       "textwrap.shorten html.escape html.unescape urllib.parse.quote urllib.parse.unquote"},
-      {'y', "base64.", "urlsafe_b64encode urlsafe_b64decode b32encode b16encode"},
-      {'l', "", "difflib.get_close_matches textwrap.wrap"},
-      {'u', "", "statistics.NormalDist"},
-      {'o', "", "statistics.linear_regression urllib.parse.urlsplit"},
-      {'h', "", "difflib.SequenceMatcher"},
-      {'s', "", "unicodedata.normalize unicodedata.category string.capwords"},
+       "string.capwords sys.intern textwrap.shorten html.escape html.unescape posixpath.basename "
+       "posixpath.dirname genericpath.commonprefix"},
+      {'s', "urllib.parse.", "quote quote_plus unquote unquote_plus"},
+      {'o', "urllib.parse.", "urlparse urlsplit"},
+      {'k', "urllib.parse.", "parse_qs"},
+      {'G', "urllib.parse.", "parse_qsl"},
+      {'l', "", "difflib.get_close_matches textwrap.wrap shlex.split fnmatch.filter"},
       {'b', "", "fnmatch.fnmatch fnmatch.fnmatchcase"},
-      {'o', "", "ipaddress.ip_address ipaddress.ip_network urllib.parse.urlparse"},
+      {'o', "ipaddress.", "ip_address ip_network IPv4Address IPv4Network IPv6Address IPv6Network"},
+      {'o', "statistics.", "linear_regression"},
   };
   return kTable.find(name);
 }
@@ -104,24 +112,27 @@ std::optional<char> scalar_method(std::string_view name) {
       {'b', "",
        "startswith endswith isalnum isalpha isascii isdecimal isdigit isidentifier islower "
        "isnumeric isprintable isspace istitle isupper is_integer is_finite is_infinite is_nan "
-       "is_signed is_zero"},
+       "is_signed is_zero is_normal is_subnormal is_qnan is_snan same_quantum subnet_of overlaps"},
       {'i', "",
        "count find rfind index rindex bit_length bit_count weekday isoweekday toordinal adjusted "
        "start end"},
-      {'f', "", "total_seconds timestamp cdf pdf inv_cdf zscore ratio quick_ratio"},
-      {'s', "", "format format_map decode hex hexdigest strftime isoformat ctime sub expand"},
+      {'f', "", "total_seconds timestamp cdf pdf inv_cdf zscore overlap ratio quick_ratio"},
+      {'s', "",
+       "format format_map decode hex hexdigest strftime isoformat ctime sub expand to_eng_string"},
       // 'r': of the receiver's own kind.
       {'r', "",
        "lower upper casefold title capitalize swapcase strip lstrip rstrip replace removeprefix "
        "removesuffix zfill center ljust rjust expandtabs translate join quantize normalize sqrt "
        "ln log10 exp copy_abs copy_negate copy_sign to_integral to_integral_value scaleb "
-       "limit_denominator conjugate"},
+       "limit_denominator conjugate to_integral_exact compare max min fma remainder_near shift "
+       "next_plus next_minus"},
       {'y', "", "encode digest to_bytes"},
       {'l', "", "split rsplit splitlines"},
-      {'t', "", "partition rpartition isocalendar as_integer_ratio groups span"},
+      {'t', "", "partition rpartition isocalendar as_integer_ratio groups span subn"},
+      {'o', "", "as_tuple"},
       {'T', "", "date astimezone"},
       {'u', "", "time timetz"},
-      {'x', "", "utcoffset tzname"},
+      {'x', "", "utcoffset tzname dst"},
       {'m', "", "match search fullmatch"},
       {'g', "", "group"},
       {'G', "", "findall"},
@@ -132,11 +143,15 @@ std::optional<char> scalar_method(std::string_view name) {
 
 std::optional<char> scalar_attribute(std::string_view name) {
   static const Table kTable{
-      {'i', "", "year month day hour minute second microsecond days seconds microseconds week"},
+      {'i', "",
+       "year month day hour minute second microsecond days seconds microseconds week fold sign "
+       "prefixlen"},
       {'I', "", "numerator denominator"},
       {'x', "",
        "real imag tzinfo pattern hostname netloc path scheme is_private version slope intercept "
-       "lastgroup query port"},
+       "lastgroup lastindex string query port exponent mean stdev variance is_global is_loopback"},
+      {'t', "", "digits"},
+      {'o', "", "network_address"},
   };
   return kTable.find(name);
 }

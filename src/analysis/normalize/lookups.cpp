@@ -2,10 +2,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "analysis/infer/inferrer.h"
 #include "analysis/normalize/normalize.h"
+#include "analysis/normalize/simplify.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -58,6 +60,7 @@ class KeyTracker {
           proof == proofs_.end() ? std::nullopt : std::optional(proof->second);
       for (size_t i = 0; i < instruction.blocks.size(); ++i) {
         IndexSet inside = present - assigned;
+        if (use != uses_.end() && use->is(Op::kForEach)) inside.insert(instruction.result);
         if (test && test->when == (i == 0)) inside.insert(test->key);
         if (may_insert(instruction.blocks[i], inside)) return true;
       }
@@ -89,7 +92,7 @@ class KeyTracker {
     } else if (use.is(Op::kGetItem)) {
       if (kind_ == Kind::kDefaultDict && !present.contains(use.key())) return true;
       if (kind_ != Kind::kCounter) present.insert(use.key());
-    } else {
+    } else if (!use.is(Op::kForEach) && !use.takes_length()) {
       return !use.is(Op::kSetItem) || !present.contains(use.key());
     }
     return false;
@@ -135,6 +138,95 @@ void look_in_copy(Loop& loop, VariableIndex variable, const std::vector<Use>& us
     }
     out.move(use.instruction->result, out.call_method("get", {entries, use.key(), fallback}));
   });
+}
+
+// A copy of such a key would not find its entry.
+bool holds_nan(const Value& key) {
+  return (key.kind() == Kind::kFloat && std::isnan(key.as_float())) ||
+         (key.kind() == Kind::kDecimal && key.text().find("NaN") != std::string_view::npos) ||
+         std::ranges::any_of(key.items(), holds_nan);
+}
+
+// The loop with each `for` over one of the dict's views made a `for` over the dict. None if it has
+// no such loop, or another use of a view.
+std::optional<Loop> with_views_as_keys(const Loop& original, VariableIndex variable,
+                                       const std::vector<Use>& uses) {
+  std::map<Register, Instruction> views;
+  for (const Use& use : uses) {
+    if (use.is(Op::kCallMethod) && is_among(use.instruction->name, "keys values items") &&
+        use.instruction->arguments.size() == 1) {
+      views[use.instruction->result] = *use.instruction;
+    }
+  }
+  if (views.empty() || original.facts[variable].value.items().size() < 2) return std::nullopt;
+  Loop loop = original;
+  const auto definitions = sole_definitions(original.body());
+  bool is_only_walked = true;
+  rewrite(loop.body(), loop.body().body, [&](Instruction& step, Builder& out) {
+    if (views.contains(step.result)) {
+      is_only_walked &= step.result != kNoRegister && definitions[step.result] != nullptr;
+      return true;
+    }
+    if (std::ranges::none_of(step.arguments, [&](Register r) { return views.contains(r); }))
+      return false;
+    if (step.op != Op::kForEach || step.result == kNoRegister) return is_only_walked = false;
+    const Instruction& view = views.at(step.arguments[0]);
+    const Register dict = view.arguments[0];
+    const Register key = out.new_register();
+    out.nest({.op = Op::kForEach, .result = key, .arguments = {dict}, .index = step.index}, {[&] {
+               Register item = view.name == "keys" ? key : out.get_item(dict, key);
+               if (view.name == "items")
+                 item = out.value({.op = Op::kMakeTuple, .arguments = {key, item}});
+               out.move(step.result, item);
+               out.keep(std::move(step.blocks[0]));
+             }});
+    return true;
+  });
+  if (!is_only_walked) return std::nullopt;
+  simplify(loop);
+  return loop;
+}
+
+bool freeze_keys_of(Loop& loop, VariableIndex variable, std::vector<Use> uses) {
+  const Value value = loop.facts[variable].value;
+  if (KeyTracker(uses, value.kind()).may_insert(loop.body().body, {})) return false;
+  std::vector<Value> keys;
+  for (size_t i = 0; i + 1 < value.items().size(); i += 2) {
+    keys.push_back(value.items()[i]);
+  }
+  const auto add_keys = [&](Kind kind) {
+    return loop.add_variable("the keys of " + loop.name_of(variable), Value::of_items(kind, keys));
+  };
+  if (std::ranges::any_of(
+          uses, [](const Use& use) { return use.is(Op::kForEach) || use.takes_length(); })) {
+    if (loop.facts[variable].held || std::ranges::any_of(keys, holds_nan)) return false;
+    std::erase_if(uses,
+                  [](const Use& use) { return !use.is(Op::kForEach) && !use.takes_length(); });
+    const VariableIndex in_order = add_keys(Kind::kList);
+    rewrite(loop.body(), loop.body().body, [&](Instruction& step, Builder& out) {
+      if (std::ranges::count(uses, &step, &Use::instruction) > 0)
+        step.arguments[0] = out.load(in_order);
+      return false;
+    });
+    return true;
+  }
+  std::erase_if(uses, [](const Use& use) { return !use.tests_membership() && !use.calls("get"); });
+  if (uses.empty()) return false;
+
+  const VariableIndex frozen = add_keys(Kind::kFrozenSet);
+  replace_uses(loop, uses, [&](const Use& use, Builder& out) {
+    const Instruction& old = *use.instruction;
+    const Register found =
+        out.compare(use.key(), use.tests_membership() ? old.name : "in", out.load(frozen));
+    if (use.tests_membership()) return out.move(old.result, found);
+    out.branch(
+        found, [&] { out.move(old.result, out.get_item(old.arguments[0], use.key())); },
+        [&] {
+          out.move(old.result,
+                   old.arguments.size() > 2 ? old.arguments[2] : out.constant(Value::none()));
+        });
+  });
+  return true;
 }
 
 }  // namespace
@@ -224,34 +316,15 @@ bool freeze_defaultdicts(Loop& loop, const Inference& inference) {
 
 bool freeze_keys(Loop& loop, const Inference& inference) {
   for (const VariableIndex variable : inference.written) {
-    const Value value = loop.facts[variable].value;
-    if ((kinds_of(value.kind()) & kDicts) == 0) continue;
-    auto uses = uses_of(loop, inference, variable);
-    if (!uses || KeyTracker(*uses, value.kind()).may_insert(loop.body().body, {})) continue;
-    std::erase_if(*uses,
-                  [](const Use& use) { return !use.tests_membership() && !use.calls("get"); });
-    if (uses->empty()) continue;
-
-    std::vector<Value> keys;
-    for (size_t i = 0; i + 1 < value.items().size(); i += 2) {
-      keys.push_back(value.items()[i]);
+    if ((kinds_of(loop.facts[variable].value.kind()) & kDicts) == 0) continue;
+    const auto uses = uses_of(loop, inference, variable);
+    if (!uses) continue;
+    if (freeze_keys_of(loop, variable, *uses)) return true;
+    std::optional<Loop> by_keys = with_views_as_keys(loop, variable, *uses);
+    const auto other_uses = by_keys ? uses_of(*by_keys, inference, variable) : std::nullopt;
+    if (other_uses && freeze_keys_of(*by_keys, variable, *other_uses)) {
+      return loop = std::move(*by_keys), true;
     }
-    const VariableIndex frozen =
-        loop.add_variable("the keys of " + loop.name_of(variable),
-                          Value::of_items(Kind::kFrozenSet, std::move(keys)));
-    replace_uses(loop, *uses, [&](const Use& use, Builder& out) {
-      const Instruction& old = *use.instruction;
-      const Register found =
-          out.compare(use.key(), use.tests_membership() ? old.name : "in", out.load(frozen));
-      if (use.tests_membership()) return out.move(old.result, found);
-      out.branch(
-          found, [&] { out.move(old.result, out.get_item(old.arguments[0], use.key())); },
-          [&] {
-            out.move(old.result,
-                     old.arguments.size() > 2 ? old.arguments[2] : out.constant(Value::none()));
-          });
-    });
-    return true;
   }
   return false;
 }

@@ -30,7 +30,7 @@ bool test_before_lookups(Loop& loop, const Inference& inference);
 // A defaultdict that is only looked into becomes a constant.
 bool freeze_defaultdicts(Loop& loop, const Inference& inference);
 
-// Membership in a dict whose values change, but never its keys, is tested on a constant.
+// A dict whose values change, but never its keys, is searched and gone through as a constant.
 bool freeze_keys(Loop& loop, const Inference& inference);
 
 // A dict that only remembers a pure function of its key is not read.

@@ -41,6 +41,14 @@ bool yields_bool(const Node& node) {
          (node.kind == Syntax::kUnaryOp && node.word("op") == "Not");
 }
 
+bool is_union_for_isinstance(const Node& node) {
+  if (node.kind != Syntax::kBinOp || node.word("op") != "BitOr") return false;
+  const Node& user = *node.parent;
+  return user.kind == Syntax::kCall
+             ? user.at("func").is_name("isinstance") && &node != user.child("args")
+             : is_union_for_isinstance(user);
+}
+
 // Whether CPython's compiler keeps the display's members as a frozenset.
 bool is_folded_set(const Node& display) {
   static const std::set<Syntax> kFolded = {Syntax::kConstant, Syntax::kUnaryOp, Syntax::kBinOp,
@@ -104,8 +112,7 @@ Operand Lowerer::expression(const Node& node) {
     case Syntax::kCall:
       return call_expression(node);
     case Syntax::kBinOp:
-      return emit(Op::kBinary, {expression(node.at("left")), expression(node.at("right"))},
-                  symbol_of(node.word("op")));
+      return binary(node);
     case Syntax::kUnaryOp:
       return unary(node);
     case Syntax::kBoolOp:
@@ -175,6 +182,21 @@ Operand Lowerer::short_circuit(Nodes values, bool conjunction, bool as_condition
     return as_condition ? Operand::constant(py::bool_(!conjunction)) : first;
   };
   return choose(first, conjunction ? rest : settled, conjunction ? settled : rest);
+}
+
+Operand Lowerer::binary(const Node& node) {
+  std::vector<Operand> sides = {expression(node.at("left")), expression(node.at("right"))};
+  const auto is_class = [](const Operand& side) {
+    return side.form == Form::kLive ? PyType_Check(side.object.ptr())
+                                    : side.form == Form::kTuple && side.node != nullptr;
+  };
+  if (!is_union_for_isinstance(node) || !is_class(sides[0])) {
+    return emit(Op::kBinary, sides, symbol_of(node.word("op")));
+  }
+  if (is_constant(sides[1]) && sides[1].object.is_none())
+    sides[1] = Operand::live(py::type::of(py::none()));
+  if (!is_class(sides[1])) throw Unsupported{"this union of classes"};
+  return {.form = Form::kTuple, .items = std::move(sides), .node = &node};
 }
 
 Operand Lowerer::unary(const Node& node) {

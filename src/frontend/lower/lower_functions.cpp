@@ -1,6 +1,7 @@
 // Functions that cannot be inlined: they are values, special methods or recursive.
 #include <algorithm>
 
+#include "base/text.h"
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
@@ -85,6 +86,15 @@ FunctionIndex Lowerer::function_of(const py::object& callable, const py::object&
   return index;
 }
 
+// For a method without arguments that pieces can run only where it is inlined.
+FunctionIndex Lowerer::stopping_function(const std::string& name) {
+  const FunctionIndex index = reserve_function({});
+  define_function(index, name, 0, 1, [&](const std::vector<Operand>&) -> Operand {
+    throw Unsupported{name + " outside a for statement"};
+  });
+  return index;
+}
+
 // For a function of the job's, or a class that serves as a factory.
 FunctionIndex Lowerer::function_value(const py::object& callable) {
   const Operand function = Operand::live(callable);
@@ -128,12 +138,14 @@ Operand Lowerer::key_function(const Node& node) {
 
 Register Lowerer::sort_key(const Operand& key) {
   if (key.form == Form::kClosure) return make_closure(key, true);
-  if (key.form != Form::kLive ||
-      library_name(py::type::handle_of(key.object)) != "operator.attrgetter") {
+  if (key.form != Form::kLive) return reg(key);
+  const std::string kind = library_name(py::type::handle_of(key.object)).value_or("");
+  if (!among(kind, {"operator.attrgetter", "operator.methodcaller", "functools.partial"}) &&
+      !library_name(key.object).value_or("").starts_with("operator.")) {
     return reg(key);
   }
   const FunctionIndex index = reserve_function({});
-  define_function(index, "attrgetter", 0, 1,
+  define_function(index, "key", 0, 1,
                   [&](std::vector<Operand> values) { return call(key, {std::move(values)}); });
   return out_->value({.op = Op::kMakeFunction, .index = index});
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 
+#include "base/text.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/lower/lowerer.h"
@@ -31,7 +32,12 @@ std::optional<std::pair<Op, std::string>> operator_of(const std::string& name) {
       {"xor", {Op::kBinary, "^"}},       {"lt", {Op::kCompare, "<"}},
       {"le", {Op::kCompare, "<="}},      {"gt", {Op::kCompare, ">"}},
       {"ge", {Op::kCompare, ">="}},      {"eq", {Op::kCompare, "=="}},
-      {"ne", {Op::kCompare, "!="}},      {"getitem", {Op::kGetItem, ""}}};
+      {"ne", {Op::kCompare, "!="}},      {"getitem", {Op::kGetItem, ""}},
+      {"pow", {Op::kBinary, "**"}},      {"lshift", {Op::kBinary, "<<"}},
+      {"rshift", {Op::kBinary, ">>"}},   {"iadd", {Op::kInPlace, "+"}},
+      {"ior", {Op::kInPlace, "|"}},      {"neg", {Op::kUnary, "-"}},
+      {"pos", {Op::kUnary, "+"}},        {"invert", {Op::kUnary, "~"}},
+      {"not_", {Op::kUnary, "not"}},     {"truth", {Op::kUnary, "bool"}}};
   if (!name.starts_with("operator.")) return std::nullopt;
   const auto found = operators.find(name.substr(name.find('.') + 1));
   return found == operators.end() ? std::nullopt : std::optional(found->second);
@@ -206,8 +212,21 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const std::vector<Operand>& given = arguments.positional;
   if (!arguments.names.empty() || given.empty()) return std::nullopt;
   const Operand& first = given.front();
-  if (const auto operation = operator_of(name); operation && given.size() == 2) {
+  if (const auto operation = operator_of(name);
+      operation && given.size() == (operation->first == Op::kUnary ? 1 : 2)) {
+    if (operation->first == Op::kGetItem) return get_item(first, given[1]);
     return emit(operation->first, given, operation->second);
+  }
+  if (name == "operator.contains" && given.size() == 2) return membership("in", given[1], first);
+  if (name == "operator.abs" && given.size() == 1)
+    return emit(Op::kCallLibrary, given, "builtins.abs");
+  if (name == "typing.cast" && given.size() == 2) return given[1];
+  if (name == "builtins.next" && given.size() == 1 && first.form == Form::kLive &&
+      Place::is_counter(first.object)) {
+    const Place place = Place::counter(first.object);
+    Operand number = read_place(place, "a count");
+    write_place(place, "a count", emit(Op::kBinary, {number, Operand::constant(py::int_(1))}, "+"));
+    return number;
   }
   if (name == "builtins.isinstance" && given.size() == 2) {
     const auto classes = known_classes(given[1]);
@@ -223,14 +242,18 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
     return Operand::constant(py::int_(py::len(first.object)));
   }
   if (name == "builtins.len" && given.size() == 1) return length(first);
-  if (name == "operator.attrgetter" && std::ranges::all_of(given, is_constant_text)) {
+  if (among(name, {"operator.attrgetter", "operator.methodcaller"}) &&
+      std::ranges::all_of(given, is_constant_text)) {
     py::list names;
     for (const Operand& each : given) {
       names.append(each.object);
     }
     return Operand::live(library_object(name.c_str())(*names));
   }
-  if (name == "builtins.iter" && given.size() == 1 && is_generator(first)) return first;
+  if (name == "builtins.iter" && given.size() == 1) {
+    if (is_generator(first)) return first;
+    return Operand{.reg = emit(Op::kCallLibrary, given, name).reg, .is_iterator = true};
+  }
   if (name == "operator.index" && first.form == Form::kConstant &&
       PyLong_CheckExact(first.object.ptr())) {
     return first;
@@ -343,6 +366,17 @@ Operand Lowerer::call_adapter(const py::object& callee, Arguments arguments) {
       arguments.values.push_back(read_object(py::reinterpret_borrow<py::object>(value), name));
     }
     return call(read_object(callee.attr("func"), "function"), std::move(arguments));
+  }
+  if (type == "operator.methodcaller" && arguments.positional.size() == 1 &&
+      arguments.names.empty()) {
+    // With keywords, its recipe starts with a partial.
+    const py::tuple recipe = callee.attr("__reduce__")();
+    const py::tuple call = recipe[1];
+    if (!PyType_Check(recipe[0].ptr()) || !is_literal(call)) throw Unsupported{"this methodcaller"};
+    for (size_t i = 1; i < call.size(); ++i) {
+      arguments.positional.push_back(Operand::constant(call[i]));
+    }
+    return emit_call(Op::kCallMethod, call[0].cast<std::string>(), arguments);
   }
   const bool by_name = type == "operator.attrgetter";
   if ((!by_name && type != "operator.itemgetter") || arguments.positional.size() != 1 ||

@@ -108,7 +108,8 @@ Operand Lowerer::live_attribute(const py::object& object, const std::string& nam
     if (PyFunction_Check(member->value.ptr())) return Operand::live(member->value);
     return bind_member(*member, name, Operand::none(), object);
   }
-  const bool library = library_name(object).has_value();
+  const py::handle float_info = PySys_GetObject("float_info");
+  const bool library = library_name(object).has_value() || object.is(float_info);
   if (PyModule_Check(object.ptr()) && !library) {
     const Place place = Place::in_dict(object.attr("__dict__"), name);
     if (place.get()) return read_place(place, name);
@@ -116,7 +117,7 @@ Operand Lowerer::live_attribute(const py::object& object, const std::string& nam
   py::object value = library ? py::getattr(object, name.c_str(), py::handle()) : py::object();
   if (!value) throw Unsupported{fmt::format("{}.{}", name_for_people(object), name)};
   if (is_literal(value)) return Operand::constant(std::move(value));
-  if (PyCallable_Check(value.ptr()) != 0 || PyModule_Check(value.ptr()))
+  if (PyCallable_Check(value.ptr()) != 0 || PyModule_Check(value.ptr()) || value.is(float_info))
     return Operand::live(value);
   return read_object(value, name);
 }
@@ -389,7 +390,10 @@ void Lowerer::add_members(uint32_t index) {
     } else if (definition(Operand::live(member->value)) != nullptr && name != "__init__" &&
                name != "__post_init__") {
       try {
-        const FunctionIndex function = function_of(member->value, type);
+        const bool yields = definition(Operand::live(member->value))->scope->generator;
+        const FunctionIndex function = yields && name == "__iter__"
+                                           ? stopping_function(name)
+                                           : function_of(member->value, type);
         program_.classes[index].methods[name] = function;
       } catch (const Unsupported& unsupported) {
         unusable_ = fmt::format("pieces cannot run {}.{}: {}", name_for_people(type), name,

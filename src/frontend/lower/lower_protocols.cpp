@@ -21,6 +21,16 @@ Operand Lowerer::special_method(const Operand& receiver, const std::string& name
   return dispatch(receiver, name, nullptr, typed, otherwise);
 }
 
+// What the job's `__iter__` returns; anything that lacks one is left as it is.
+Operand Lowerer::own_iterator(const Operand& iterable, const Node& loop) {
+  const Scoped site(call_site_, &loop);
+  const auto checked = [&](const Operand& iterator) {
+    if (iterator.form == Form::kGenerator || iterator.is_iterator) return iterator;
+    throw Unsupported{"an __iter__ that neither yields nor returns iter(...)"};
+  };
+  return special_method(iterable, "__iter__", {}, checked, std::identity());
+}
+
 Operand Lowerer::length(const Operand& container) {
   // The check of the result may stop, which only the loop's body can.
   if (function_ != program_.body) return emit(Op::kCallLibrary, {container}, "builtins.len");

@@ -263,7 +263,7 @@ void Lowerer::while_statement(const Node& node) {
 }
 
 void Lowerer::for_statement(const Node& node) {
-  const Operand iterable = expression(node.at("iter"));
+  const Operand iterable = own_iterator(expression(node.at("iter")), node);
   Activation* const consumer = here_;
   const Label whole = out_->new_label();
   const auto turn = [&](const Operand& item, Jump leave, Jump again) {

@@ -159,6 +159,7 @@ class Lowerer {
   Operand choose(const Operand& test, const std::function<Operand()>& then,
                  const std::function<Operand()>& otherwise);
   Operand short_circuit(Nodes values, bool conjunction, bool as_condition);
+  Operand binary(const Node& node);
   Operand unary(const Node& node);
   Operand comparisons(const Node& node, const Operand& left, size_t first);
   Operand compare(const std::string& relation, const Operand& left, const Operand& right);
@@ -203,6 +204,7 @@ class Lowerer {
   Operand special_method(const Operand& receiver, const std::string& name,
                          const std::vector<Operand>& rest, const Typed& finish,
                          const Typed& otherwise);
+  Operand own_iterator(const Operand& iterable, const Node& loop);
   Operand length(const Operand& container);
   Operand membership(const std::string& relation, const Operand& item, const Operand& container);
   Operand get_item(const Operand& container, const Operand& index);
@@ -242,6 +244,7 @@ class Lowerer {
                        uint32_t parameters,
                        const std::function<Operand(std::vector<Operand>)>& body);
   FunctionIndex function_of(const py::object& callable, const py::object& self_type = {});
+  FunctionIndex stopping_function(const std::string& name);
   FunctionIndex function_value(const py::object& callable);
   Register make_closure(const Operand& closure, bool used_at_once);
   Operand key_function(const Node& node);

@@ -45,6 +45,7 @@ struct Operand {
   std::vector<std::string> names;
   const Node* node = nullptr;
   Activation* activation = nullptr;
+  bool is_iterator = false;  // kRegister: iter() made it.
 
   static Operand in(Register reg, py::object type = {}) {
     return {.reg = reg, .object = std::move(type)};

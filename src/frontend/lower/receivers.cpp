@@ -8,12 +8,12 @@ namespace chunkwise {
 namespace {
 
 // Other special methods make operators return and store whatever they like. Those for subscripts
-// are inlined, and so followed.
+// and loops are inlined, and so followed.
 bool only_inspects(const Class& type) {
   return std::ranges::all_of(type.methods, [](const auto& method) {
     return among(method.first, {"__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__",
                                 "__hash__", "__repr__", "__str__", "__bool__", "__len__",
-                                "__contains__", "__getitem__", "__setitem__"});
+                                "__contains__", "__getitem__", "__setitem__", "__iter__"});
   });
 }
 
