@@ -46,6 +46,12 @@ bool is_long_repeat(PyObject* sequence, PyObject* times) {
 
 }  // namespace
 
+bool shows_nan(std::span<PyObject* const> arguments) {
+  return !arguments.empty() && std::ranges::any_of(arguments.subspan(1), [](PyObject* each) {
+    return PyFloat_Check(each) && std::isnan(PyFloat_AS_DOUBLE(each));
+  });
+}
+
 Growth growth_of(const Instruction& instruction) {
   static const std::set<std::string_view> kSized = {
       "math.factorial", "math.comb", "math.perm", "builtins.bytes", "builtins.bytearray",
@@ -59,6 +65,7 @@ Growth growth_of(const Instruction& instruction) {
   if (name == "**" || name == "builtins.pow" || name == "operator.pow") return Growth::kPower;
   if (name == "<<" || name == "operator.lshift") return Growth::kShift;
   if (name == "*" || name == "operator.mul") return Growth::kProduct;
+  if (name == kCopySign || name == kPack) return Growth::kNanSign;
   if (kSized.contains(name)) return Growth::kByNumber;
   const bool iterates = call ? name != "builtins.len" : instruction.op == Op::kInPlace;
   return iterates ? Growth::kByRange : Growth::kNone;
@@ -84,6 +91,8 @@ bool is_too_much_work(Growth growth, std::span<PyObject* const> arguments) {
       });
     case Growth::kByRange:
       return std::ranges::any_of(arguments, is_long_range);
+    case Growth::kNanSign:
+      return shows_nan(arguments);
   }
   return false;
 }

@@ -18,7 +18,13 @@ enum class Growth : uint8_t {
   kProduct,
   kByNumber,  // With the value of an int, as in math.factorial or str.zfill.
   kByRange,   // With the length of a range.
+  kNanSign,   // It cannot, but its record is left to the driver likewise if shows_nan.
 };
+
+// These show the sign of a NaN that is not their first argument, and pieces may have changed it.
+inline constexpr std::string_view kCopySign = "math.copysign";
+inline constexpr std::string_view kPack = "struct.pack";
+bool shows_nan(std::span<PyObject* const> arguments);
 
 Growth growth_of(const Instruction& instruction);
 

@@ -54,15 +54,26 @@ PyObject* item_at(const Slot& container, const Slot& index) {
                                                     : nullptr;
 }
 
+// A rebuilt class lacks what the front end inlines, so the real one may have the attribute.
+bool may_lack_member(py::handle error, std::span<const py::object> rebuilt) {
+  if (rebuilt.empty() || !PyErr_GivenExceptionMatches(error.ptr(), PyExc_AttributeError))
+    return false;
+  const py::object owner = py::getattr(error, "obj", py::none());
+  return std::ranges::any_of(rebuilt, [&](py::handle type) { return type.is(owner.get_type()); });
+}
+
 // Takes the pending exception, unless it is of none of the `types`.
-PyObject* catch_exception(std::span<const Register> types, const Slot* frame) {
+PyObject* catch_exception(std::span<const Register> types, const Slot* frame,
+                          std::span<const py::object> rebuilt) {
   // Only an Exception is the job's own; these two also depend on where the code runs.
   const auto is = [](PyObject* type) { return PyErr_ExceptionMatches(type) != 0; };
   if (!is(PyExc_Exception) || is(PyExc_MemoryError) || is(PyExc_RecursionError) ||
       std::ranges::none_of(types, [&](Register type) { return is(frame[type].pointer()); })) {
     return nullptr;
   }
-  return py::error_already_set().value().inc_ref().ptr();
+  py::error_already_set error;
+  if (may_lack_member(error.value(), rebuilt)) return error.restore(), nullptr;
+  return error.value().inc_ref().ptr();
 }
 
 }  // namespace
@@ -363,7 +374,8 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
           next = words + word.target;
           continue;
         case Code::kCatch:
-          made = catch_exception(word.step->arguments, frame);
+          made = catch_exception(word.step->arguments, frame,
+                                 bounded ? definitions_.classes : std::span<const py::object>());
           break;
         case Code::kReturn:
           if (returned.copy(frame[word.left], keeps_identity_)) return true;

@@ -115,7 +115,12 @@ py::object unpack(PyObject* iterable, size_t count) {
                  Py_TYPE(iterable)->tp_name);
     throw py::error_already_set();
   }
-  py::object items = checked(PySequence_Tuple(iterable));
+  // CPython takes at most one item too many from an iterator.
+  const py::object source =
+      PyIter_Check(iterable) != 0
+          ? library_object("itertools.islice")(py::handle(iterable), count + 1)
+          : py::reinterpret_borrow<py::object>(iterable);
+  py::object items = checked(PySequence_Tuple(source.ptr()));
   const size_t size = PyTuple_GET_SIZE(items.ptr());
   if (size == count) return items;
   const std::string message =

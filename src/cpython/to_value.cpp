@@ -144,7 +144,9 @@ class ValueReader {
 
   // Whether all that the object holds is in its attributes.
   static bool has_plain_layout(py::handle object) {
-    if (py::isinstance(object, known().enumeration)) return true;
+    // isinstance would ask for its __class__, and so fill a stand-in.
+    auto* const enumeration = reinterpret_cast<PyTypeObject*>(known().enumeration.ptr());
+    if (PyObject_TypeCheck(object.ptr(), enumeration)) return true;
     if (PyTuple_Check(object.ptr())) return py::hasattr(object, "_fields");
     const py::tuple bases = object.get_type().attr("__mro__");
     return std::all_of(bases.begin(), bases.end(), [](py::handle base) {

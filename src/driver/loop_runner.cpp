@@ -38,6 +38,21 @@ std::string why_it_stops(const Program& program) {
   return reason;
 }
 
+std::shared_ptr<const Plan> plan_for(const LiveLoop& loop, std::string obstacle) {
+  std::shared_ptr<const Plan> plan = obstacle.empty() ? cached_plan(loop.lowered) : nullptr;
+  for (VariableIndex i = 0; obstacle.empty() && i < plan->program.variables.size(); ++i) {
+    const auto may_be_filled = [&](const Log& log) {
+      return std::ranges::count(log.variables, i) > 0;
+    };
+    if (plan->program.variables[i].role == Role::kCarried ||
+        std::ranges::any_of(plan->logs, may_be_filled)) {
+      obstacle = loop.why_not_refilled(i);
+    }
+  }
+  return obstacle.empty() ? plan
+                          : std::make_shared<const Plan>(Plan{.reason = std::move(obstacle)});
+}
+
 std::string what_it_keeps(const Program& program, uint32_t line) {
   constexpr size_t kMostNames = 5;
   std::set<std::string> names;
@@ -118,9 +133,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   HeldLoop held(context_, nest, loop, source_);
   if (held.prepare()) return std::nullopt;
   loop.lowered.most_sent = Holding::threshold;
-  const auto planned = held.obstacle().empty()
-                           ? cached_plan(loop.lowered)
-                           : std::make_shared<const Plan>(Plan{.reason = held.obstacle()});
+  const auto planned = plan_for(loop, held.obstacle());
   const Plan& plan = *planned;
   if (loop.lowered.is_of_drivers_items) {
     if (plan.mode != Mode::kParallel) throw LeftToDriver{plan.reason};

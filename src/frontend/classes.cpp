@@ -28,18 +28,43 @@ bool is_allowed_base(py::handle base, ClassKind kind) {
   return kind == ClassKind::kException || harmless.contains(name);
 }
 
+// A special method that is none of the job's functions, and that a rebuilt class would lack.
+bool is_borrowed(py::handle type, const std::string& name, py::handle member,
+                 const JobSource& source) {
+  static const Names harmless = {"__doc__", "__new__", "__new_member__", "__class_getitem__",
+                                 "__init_subclass__"};
+  if (!is_special(name) || harmless.contains(name)) return false;
+  const bool is_enum = kind_of_class(type) == ClassKind::kEnum;
+  if (member.is_none()) return is_enum || name != "__hash__";
+  const bool is_function = PyFunction_Check(member.ptr());
+  if (is_function && source.definition_of(member.attr("__code__")) != nullptr) return false;
+  if (is_enum
+          ? member.is(py::getattr(type.attr("__bases__")[py::int_(-1)], name.c_str(), py::none()))
+          : is_function) {
+    return false;
+  }
+  return is_behaviour(member) || PyCallable_Check(member.ptr()) != 0;
+}
+
+// A property or constant beside the members, which are all that pieces know of an enum.
+bool is_extra_of_enum(const std::string& name, py::handle member) {
+  if (name.starts_with('_')) return false;
+  return name == "name" || name == "value" || is_literal(member) ||
+         (!is_behaviour(member) && !py::getattr(member, "fget", py::none()).is_none());
+}
+
 std::string why_not_plain_members(py::handle type, const JobSource& source) {
   static const Names intrusive = {"__new__",     "__del__",          "__getattr__", "__setattr__",
                                   "__delattr__", "__getattribute__", "__get__",     "_missing_"};
   const py::dict members(type.attr("__dict__"));
-  if (members.contains("__subclasshook__") ||
-      (members.contains("_abc_impl") &&
-       py::len(library_object("_abc._get_dump")(type)[py::int_(0)]) > 0)) {
-    return "which has virtual subclasses";
-  }
+  if (members.contains("__subclasshook__")) return "which has virtual subclasses";
   for (auto [key, member] : members) {
-    if (!PyFunction_Check(member.ptr()) && !py::isinstance<py::staticmethod>(member)) continue;
     const auto name = key.cast<std::string>();
+    if (is_borrowed(type, name, member, source) ||
+        (kind_of_class(type) == ClassKind::kEnum && is_extra_of_enum(name, member))) {
+      return "which defines " + name;
+    }
+    if (!PyFunction_Check(member.ptr()) && !py::isinstance<py::staticmethod>(member)) continue;
     const py::object code = py::getattr(member, "__func__", member).attr("__code__");
     const bool by_job = source.definition_of(code) != nullptr;
     // A dataclass or named tuple has generated methods, which Class describes.
@@ -57,6 +82,7 @@ std::string role_of(py::handle field) {
 }
 
 std::string why_not_plain_enum(py::handle type) {
+  const py::object mixed_in = type.attr("_member_type_");
   for (py::handle member : type) {
     for (py::handle name : member.attr("__dict__")) {
       static const Names own = {"_name_", "_value_", "_sort_order_", "__objclass__"};
@@ -64,6 +90,10 @@ std::string why_not_plain_enum(py::handle type) {
       if (word.starts_with('_') ? !own.contains(word) : !is_literal(member.attr(name))) {
         return "whose members have private or changeable attributes";
       }
+    }
+    if (!mixed_in.is(library_object("builtins.object")) &&
+        mixed_in.attr("__eq__")(member, member.attr("value")).ptr() != Py_True) {
+      return "whose members differ from their values";
     }
     if (PyObject_Hash(member.attr("value").ptr()) != -1) continue;
     PyErr_Clear();
@@ -73,13 +103,27 @@ std::string why_not_plain_enum(py::handle type) {
                                                             : "";
 }
 
+// Pieces rebuild a dataclass from the fields that it compares, and those of its bases.
+bool is_rebuilt_otherwise(py::handle type, py::handle field) {
+  const bool compared = field.attr("compare").cast<bool>();
+  for (py::handle base : type.attr("__bases__")) {
+    const py::dict fields = py::getattr(base, "__dataclass_fields__", py::dict());
+    const py::object name = field.attr("name");
+    if (fields.contains(name) && fields[name].attr("compare").cast<bool>() != compared) return true;
+  }
+  const bool shown = field.attr("repr").cast<bool>() &&
+                     type.attr("__dataclass_params__").attr("repr").cast<bool>();
+  return !(compared && shown) && is_job_class(find_member(type, "__str__")->owner);
+}
+
 std::string why_not_plain_dataclass(py::handle type) {
   if (!type.attr("__dict__").contains("__dataclass_fields__")) return "which extends a dataclass";
   const py::object options = type.attr("__dataclass_params__");
   if (options.attr("unsafe_hash").cast<bool>()) return "which has unsafe_hash";
   if (!options.attr("init").cast<bool>()) return "which has no generated __init__";
   for (py::handle field : type.attr("__dataclass_fields__").attr("values")()) {
-    if (!field.attr("hash").is_none() || role_of(field) == "_FIELD_INITVAR")
+    if (!field.attr("hash").is_none() || role_of(field) == "_FIELD_INITVAR" ||
+        is_rebuilt_otherwise(type, field))
       return fmt::format("whose field {} is special", field.attr("name").cast<std::string>());
   }
   return "";
@@ -95,6 +139,10 @@ bool is_job_class(py::handle type) {
     return false;
   }
   return !library_name(type) && !py::str(type.attr("__module__")).equal(py::str("chunkwise"));
+}
+
+bool is_special(std::string_view name) {
+  return name.starts_with("__") && name.ends_with("__");
 }
 
 bool is_code(py::handle object) {
@@ -116,7 +164,7 @@ bool is_job_enum(py::handle type) {
 }
 
 bool has_member_attribute(py::handle type, const std::string& name) {
-  return is_job_enum(type) && !name.starts_with('_') &&
+  return is_job_enum(type) && (!name.starts_with('_') || name == "_sort_order_") &&
          std::any_of(type.begin(), type.end(),
                      [&](py::handle member) { return member.attr("__dict__").contains(name); });
 }

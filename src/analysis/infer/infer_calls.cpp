@@ -155,6 +155,7 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
       // The front end inlines these, but for where `in` or the library goes through the object.
       const bool may_walk =
           op == Op::kCallMethod || instruction_->name.ends_with("in") ||
+          instruction_->name == "%" ||
           (op == Op::kCallLibrary && !is_among(instruction_->name, "builtins.bool builtins.len"));
       if (!may_walk && is_among(name, "__getitem__ __setitem__ __contains__ __iter__")) continue;
       const Function& function = loop_.program.functions[method];
@@ -253,6 +254,30 @@ Abstract Inferrer::library_result(char code, const Call& call) {
   }
 }
 
+// A function of numbers returns whatever an object's operators do. One that `picks`, as a median
+// does, may also return an item as it is.
+Abstract Inferrer::passed_through(const Call& call, bool picks) {
+  Abstract operands = picks ? heap_.iterated(call.at(0, "data")) : Abstract{};
+  operands.merge(call.at(SIZE_MAX, "start"));
+  for (const uint32_t id : call.all().objects) {
+    if (heap_[id].kind == Kind::kObject) operands.objects.insert(id);
+  }
+  Abstract members;
+  for (const uint32_t id : operands.objects) {
+    const Class* type =
+        heap_[id].kind == Kind::kObject ? &loop_.program.classes[heap_[id].index] : nullptr;
+    if (type == nullptr || !type->methods.empty() ||
+        (type->kind != ClassKind::kEnum && !call.at(0).objects.contains(id))) {
+      refuse("it gives lists or objects to a function of numbers");
+    } else if (type->kind == ClassKind::kEnum) {
+      members.objects.insert(id);
+    }
+  }
+  if (!picks) return {};
+  members.kinds = heap_.operand_kinds(members);
+  return members;
+}
+
 Abstract Inferrer::call_library(const std::string& name, const Call& call) {
   for (const auto model : {&Inferrer::construct, &Inferrer::reduce, &Inferrer::transform,
                            &Inferrer::use_sorted_list}) {
@@ -283,7 +308,11 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
       }
     }
     if (*code == 's') render({arguments.kinds});
-    return library_result(*code, call);
+    result = library_result(*code, call);
+    if (std::string_view("nItx").find(*code) != std::string_view::npos) {
+      result.merge(passed_through(call, *code == 'n'));
+    }
+    return result;
   }
   for (const std::string_view type :
        {"builtins.str.", "builtins.bytes.", "builtins.list.", "builtins.dict.", "builtins.set."}) {

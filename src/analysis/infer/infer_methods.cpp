@@ -5,6 +5,20 @@
 #include "analysis/infer/library.h"
 
 namespace chunkwise::analysis {
+namespace {
+
+// Whether str.format's template may have a field such as {0.name}.
+bool may_read_attributes(const Value* text) {
+  if (text == nullptr || text->kind() != Kind::kStr) return true;
+  bool in_name = false;
+  for (const char c : text->text()) {
+    if (c == '.' && in_name) return true;
+    in_name = c == '{' || (in_name && c != '}' && c != ':');
+  }
+  return false;
+}
+
+}  // namespace
 
 Abstract Inferrer::call_method(const std::string& name, const Call& call) {
   const Abstract receiver = call.at(0);
@@ -28,7 +42,13 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
         render({0, {id}});
       }
     }
-    if (name.starts_with("format")) render({rest.all().kinds});
+    if (name.starts_with("format")) {
+      render({rest.all().kinds});
+      if (may_read_attributes(call.constant(0)) &&
+          (heap_.object_kinds(heap_.reach(rest.all())) & kinds_of(Kind::kObject)) != 0) {
+        refuse("`format` may read an object's attributes; use an f-string");
+      }
+    }
     result = library_result(*code, call);
     if (*code == 'l' && receiver.only(kStr | kNone)) result = holding(Kind::kList, {kStr}, 1);
     if (name == "replace" && (receiver.kinds & kMoments) != 0) result.kinds |= kMoments | kBuilt;

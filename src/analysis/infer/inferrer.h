@@ -85,6 +85,7 @@ class Inferrer {
   std::optional<Abstract> transform(const std::string& name, const Call& call);
   std::optional<Abstract> use_sorted_list(const std::string& name, const Call& call);
   Abstract library_result(char code, const Call& call);
+  Abstract passed_through(const Call& call, bool picks);
   Abstract apply_key(const Abstract& function, const Abstract& item);
   Abstract run_special_methods(const Abstract& operands);
   void render(const Abstract& value);

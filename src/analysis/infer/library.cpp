@@ -94,7 +94,7 @@ std::optional<char> pure_function(std::string_view name) {
       {'s', "unicodedata.", "normalize category name east_asian_width bidirectional decomposition"},
       {'s', "",
        "string.capwords sys.intern textwrap.shorten html.escape html.unescape posixpath.basename "
-       "posixpath.dirname genericpath.commonprefix"},
+       "posixpath.dirname"},
       {'s', "urllib.parse.", "quote quote_plus unquote unquote_plus"},
       {'o', "urllib.parse.", "urlparse urlsplit"},
       {'k', "urllib.parse.", "parse_qs"},

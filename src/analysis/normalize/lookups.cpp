@@ -141,10 +141,10 @@ void look_in_copy(Loop& loop, VariableIndex variable, const std::vector<Use>& us
 }
 
 // A copy of such a key would not find its entry.
-bool holds_nan(const Value& key) {
+bool differs_from_itself(const Value& key) {
   return (key.kind() == Kind::kFloat && std::isnan(key.as_float())) ||
          (key.kind() == Kind::kDecimal && key.text().find("NaN") != std::string_view::npos) ||
-         std::ranges::any_of(key.items(), holds_nan);
+         std::ranges::any_of(key.items(), differs_from_itself);
 }
 
 // The loop with each `for` over one of the dict's views made a `for` over the dict. None if it has
@@ -199,7 +199,7 @@ bool freeze_keys_of(Loop& loop, VariableIndex variable, std::vector<Use> uses) {
   };
   if (std::ranges::any_of(
           uses, [](const Use& use) { return use.is(Op::kForEach) || use.takes_length(); })) {
-    if (loop.facts[variable].held || std::ranges::any_of(keys, holds_nan)) return false;
+    if (loop.facts[variable].held || std::ranges::any_of(keys, differs_from_itself)) return false;
     std::erase_if(uses,
                   [](const Use& use) { return !use.is(Op::kForEach) && !use.takes_length(); });
     const VariableIndex in_order = add_keys(Kind::kList);
@@ -318,7 +318,8 @@ bool freeze_keys(Loop& loop, const Inference& inference) {
   for (const VariableIndex variable : inference.written) {
     if ((kinds_of(loop.facts[variable].value.kind()) & kDicts) == 0) continue;
     const auto uses = uses_of(loop, inference, variable);
-    if (!uses) continue;
+    const Abstract keys = inference.heap.iterated(inference.variables[variable]);
+    if (!uses || !inference.heap.mutable_reach(keys).empty()) continue;
     if (freeze_keys_of(loop, variable, *uses)) return true;
     std::optional<Loop> by_keys = with_views_as_keys(loop, variable, *uses);
     const auto other_uses = by_keys ? uses_of(*by_keys, inference, variable) : std::nullopt;

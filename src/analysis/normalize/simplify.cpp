@@ -31,6 +31,23 @@ std::optional<bool> truth_of(const Value& value) {
   }
 }
 
+// Whether a handler uses what it has caught for more than its class.
+bool reads_errors(const Program& program) {
+  bool reads = false;
+  for (const Function& function : program.functions) {
+    IndexSet errors;
+    for_each_instruction(function.body, [&](const Instruction& step) {
+      if (step.op == Op::kTry && step.result != kNoRegister) errors.insert(step.result);
+      if (std::ranges::none_of(step.arguments, [&](Register r) { return errors.contains(r); }))
+        return;
+      if (step.op == Op::kMove) return void(errors.insert(step.result));
+      reads |= step.op != Op::kRaise && step.name != "builtins.isinstance" &&
+               step.name != "builtins.type";
+    });
+  }
+  return reads;
+}
+
 // None unless both are constant ints, and the result is one that fits.
 std::optional<int64_t> arithmetic(const std::string& symbol, const Value* left,
                                   const Value* right) {
@@ -175,7 +192,12 @@ class Propagator {
         if (instruction.name == "builtins.isinstance") fold_isinstance(instruction, behaviour);
         break;
       case Op::kInPlace:
-        if (behaviour.arguments[0].objects.empty()) instruction.op = Op::kBinary;
+        // The message of a TypeError, which a handler may read, names the operator.
+        if (behaviour.arguments[0].objects.empty() &&
+            ((behaviour.arguments[0].only(kNumbers) && behaviour.arguments[1].only(kNumbers)) ||
+             !reads_errors(loop_.program))) {
+          instruction.op = Op::kBinary;
+        }
         break;
       case Op::kBinary:
         if (const auto value = arithmetic(instruction.name, constant_in(instruction.arguments[0]),

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "base/error.h"
 #include "cpython/convert.h"
+#include "cpython/effort.h"
 #include "driver/guard/guards.h"
 #include "frontend/hooks/table_object.h"
 
@@ -214,6 +216,38 @@ void wire_decimal_flags() {
   };
 }
 
+// Pieces do not know what was registered. A module may register its own classes as it is imported.
+void wire_virtual_subclasses() {
+  const py::object type = library_object("abc.ABCMeta");
+  type.attr("register") = py::cpp_function(
+      [real = py::object(type.attr("register"))](py::handle self, py::handle subclass) {
+        trip("ABC.register", Sees::kState);
+        return real(self, subclass);
+      },
+      py::name("register"), py::is_method(type), py::arg("subclass"));
+}
+
+// Pieces may give a NaN another sign. The function stays the same object, so that it keeps its
+// name.
+template <const std::string_view& kName>
+void wire_nan_arguments() {
+  static PyMethodDef wired;
+  static _PyCFunctionFast real = nullptr;
+  auto* const function =
+      reinterpret_cast<PyCFunctionObject*>(library_object(std::string(kName)).ptr());
+  CW_CHECK(PyCFunction_Check(function) && function->m_ml->ml_flags == METH_FASTCALL);
+  real = std::bit_cast<_PyCFunctionFast>(function->m_ml->ml_meth);
+  const _PyCFunctionFast call = [](PyObject* self, PyObject* const* arguments, Py_ssize_t count) {
+    const bool shows = shows_nan({arguments, static_cast<size_t>(count)});
+    return !shows || succeeds([] { trip("the sign of a NaN", Sees::kState); })
+               ? real(self, arguments, count)
+               : nullptr;
+  };
+  wired = *function->m_ml;
+  wired.ml_meth = std::bit_cast<PyCFunction>(call);
+  function->m_ml = &wired;
+}
+
 void wire_weak_references() {
   auto* const type = reinterpret_cast<PyTypeObject*>(library_object("_weakref.ref").ptr());
   static const newfunc real = type->tp_new;
@@ -248,6 +282,9 @@ void install_tripwires() {
                   Sees::kIdentity);
   wire_decimal_flags();
   wire_module_assignment();
+  wire_nan_arguments<kCopySign>();
+  wire_nan_arguments<kPack>();
+  wire_virtual_subclasses();
   wire_weak_references();
   CW_CHECK(!library_is_patched());
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);

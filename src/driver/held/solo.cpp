@@ -74,6 +74,10 @@ class Solo {
     if (auto* reason = std::get_if<std::string>(&planned)) throw Declined{std::move(*reason)};
     plan_ = std::get<SoloPlan>(std::move(planned));
     require_sole_copies();
+    for (const auto& [index, result] : plan_.results) {
+      std::string reason = result.in_place ? loop_.why_not_refilled(index) : "";
+      if (!reason.empty()) throw Declined{std::move(reason)};
+    }
     commit(execute());
     CW_PROBE("driver.solo");
     for (const auto& [index, copy] : plan_.copies) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "base/text.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
@@ -275,6 +276,27 @@ SourcePosition position_of(const Nest& nest, const JobSource& source) {
 
 namespace {
 
+// Its iterators count entries, so they do not notice if it is filled again with the same ones.
+bool is_dict_without_gaps(py::handle object) {
+  if (!PyDict_Check(object.ptr()) || PyODict_Check(object.ptr())) return false;
+  Py_ssize_t position = 0;
+  for (Py_ssize_t count = 1; PyDict_Next(object.ptr(), &position, nullptr, nullptr) != 0; ++count) {
+    if (position != count) return false;
+  }
+  return true;
+}
+
+bool may_remove_keys(const Program& program) {
+  bool removes = false;
+  for (const Function& function : program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& step) {
+      removes |= step.op == Op::kDeleteItem ||
+                 (step.op == Op::kCallMethod && among(step.name, {"pop", "popitem", "clear"}));
+    });
+  }
+  return removes;
+}
+
 std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& source,
                                          const RecordClass& records,
                                          const std::optional<EntrySource>& entries,
@@ -315,6 +337,20 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
 }
 
 }  // namespace
+
+std::string LiveLoop::why_not_refilled(VariableIndex index) const {
+  if (index >= places.size() || !lowered.facts[index].elements_escape ||
+      lowered.facts[index].value.items().empty()) {
+    return "";
+  }
+  const py::object object = places[index].get();
+  if ((is_dict_without_gaps(object) && !may_remove_keys(lowered.program)) ||
+      !is_being_iterated(object)) {
+    return "";
+  }
+  return fmt::format("an outer loop goes through `{}`, which this one changes; loop over a copy",
+                     lowered.program.variables[index].name);
+}
 
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records,

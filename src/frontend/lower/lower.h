@@ -41,6 +41,9 @@ struct LiveLoop {
   Register entry_value = kNoRegister;
   bool sets_entries = false;
   std::optional<VariableIndex> new_entries;
+
+  // Why the variable's container may not be emptied and filled again, if it may not.
+  std::string why_not_refilled(VariableIndex index) const;
 };
 
 // The turns that remain of a nest's first loop, which is at its head.

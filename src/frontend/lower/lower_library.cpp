@@ -203,6 +203,9 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
   }
   const bool may_wait = model->lazy && (call_site_ == nullptr || !is_started_at_once(*call_site_));
   if (may_wait && !check_early(*model, arguments)) return std::nullopt;
+  if (name == "functools.reduce" && out_->try_depth() > 0) {
+    stop_on("builtins.TypeError", [&] { require_iterable(given[1]); });
+  }
   if (model->takes_function) arguments.prepend(Operand::live(callee));
   return call_function(Operand::live(model->function), std::move(arguments));
 }

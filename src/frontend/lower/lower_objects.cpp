@@ -12,10 +12,6 @@
 namespace chunkwise {
 namespace {
 
-bool is_special(std::string_view name) {
-  return name.starts_with("__") && name.ends_with("__");
-}
-
 bool is_property(py::handle member) {
   return Py_IS_TYPE(member.ptr(), &PyProperty_Type);
 }
@@ -379,8 +375,12 @@ void Lowerer::add_members(uint32_t index) {
           to_value(member.attr("value"), result_.definitions);
     }
   }
-  for (py::handle key : py::module_::import("builtins").attr("dir")(type)) {
+  const bool is_enum = kind_of_class(type) == ClassKind::kEnum;
+  // An enum's own dir() hides its methods.
+  for (py::handle key :
+       library_object("builtins.sorted")(library_object("builtins.type").attr("__dir__")(type))) {
     const auto name = key.cast<std::string>();
+    if (is_enum && (!is_special(name) || name.starts_with("__new"))) continue;
     const auto member = find_member(type, name);
     if (!member || !is_job_class(member->owner)) continue;
     if (!is_special(name)) {

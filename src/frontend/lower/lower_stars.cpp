@@ -11,14 +11,19 @@ namespace {
 
 constexpr size_t kMostStarredItems = 6;  // Where the callee sets no limit.
 
-// Whether evaluating what follows `argument` might change a list.
-bool is_followed_by_a_call(const Node& argument) {
+bool has_no_effect(const Node* argument) {
+  if (argument->kind == Syntax::kStarred || argument->role == "keywords") {
+    argument = argument->child("value");
+  }
+  return argument->kind == Syntax::kName || argument->kind == Syntax::kConstant;
+}
+
+// CPython spreads a starred argument at once, but one that is alone only after the keywords.
+bool may_change_before_the_call(const Node& argument) {
   const Nodes all = argument.parent->list("args");
-  bool calls = false;
-  std::for_each(std::ranges::find(all, &argument) + 1, all.end(), [&](const Node* later) {
-    walk(*later, [&](const Node& node) { return !(calls |= node.kind == Syntax::kCall); });
-  });
-  return calls;
+  return all.size() > 1 &&
+         !(std::all_of(std::ranges::find(all, &argument) + 1, all.end(), has_no_effect) &&
+           std::ranges::all_of(argument.parent->list("keywords"), has_no_effect));
 }
 
 }  // namespace
@@ -35,7 +40,7 @@ Arguments Lowerer::arguments_of(const Node& call) {
       std::ranges::copy(many.items, std::back_inserter(arguments.positional));
       continue;
     }
-    if (many.form == Form::kGenerator || is_followed_by_a_call(*argument)) many = listed(many);
+    if (may_change_before_the_call(*argument)) many = listed(many);
     arguments.starred.push_back(arguments.positional.size());
     arguments.positional.push_back(std::move(many));
   }
@@ -49,6 +54,10 @@ Arguments Lowerer::arguments_of(const Node& call) {
     if (value.form != Form::kKeywords) throw Unsupported{"a call with **keywords"};
     arguments.names.insert(arguments.names.end(), value.names.begin(), value.names.end());
     arguments.values.insert(arguments.values.end(), value.items.begin(), value.items.end());
+  }
+  for (const size_t index : arguments.starred) {
+    Operand& many = arguments.positional[index];
+    if (many.form == Form::kGenerator) many = listed(many);
   }
   return arguments;
 }

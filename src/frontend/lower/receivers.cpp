@@ -31,6 +31,10 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
       unite(register_set(f, r), unknown_);
     }
   }
+  // Such as the other side of a comparison.
+  for (uint32_t index = 0; index < program_.classes.size(); ++index) {
+    if (!program_.classes[index].methods.empty()) add_instance(unknown_, index);
+  }
   for (const VariableFacts& facts : loop.facts) {
     variables_.push_back(facts.shares_with.empty() ? make() : unknown_);
     seed(variables_.back(), facts.held ? facts.held->empty : facts.value);

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/scoped.h"
 
 namespace chunkwise {
 namespace {
@@ -105,6 +106,18 @@ void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity)
   const std::optional<RareFeature>& allowed = current_run().rare_feature;
   if (allowed && (allowed->sees_identity || !sees_identity)) return;
   give_up_model(std::string(sees_identity ? kPlainWithIdentity : kPlain) + reason_for(name, line));
+}
+
+bool is_being_iterated(py::handle object) {
+  if (!object || !(PyDict_Check(object.ptr()) || PySet_Check(object.ptr()) ||
+                   std::string_view(Py_TYPE(object.ptr())->tp_name) == "collections.deque")) {
+    return false;
+  }
+  const Scoped looking(splitter_is_looking, true);
+  const py::list holders = py::module_::import("gc").attr("get_referrers")(object);
+  return std::any_of(holders.begin(), holders.end(), [](py::handle holder) {
+    return PyIter_Check(holder.ptr()) && !PyGen_Check(holder.ptr());
+  });
 }
 
 bool holds_finaliser(py::handle object) {

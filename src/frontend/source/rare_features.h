@@ -33,4 +33,8 @@ inline bool splitter_is_looking = false;
 // Whether the job's code runs when `object`, or one that it holds, is freed.
 bool holds_finaliser(py::handle object);
 
+// Whether it is a dict, set or deque with a live iterator, which emptying and refilling would
+// upset. This searches the whole heap.
+bool is_being_iterated(py::handle object);
+
 }  // namespace chunkwise
