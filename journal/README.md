@@ -31,6 +31,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The fixed costs of a job](fixed-costs.md)
 - [Sending a function to the cluster](sending-a-function.md)
 - [Scratch tables: moving rows, losing nodes and bounding memory](scratch-tables.md)
+- [What an exchange costs each node, and how it grows](exchange-cost.md)
 - [State far beyond the memory limit](small-memory.md)
 - [Long lists by key](long-lists.md)
 - [Jobs that return a long list](large-results.md)
@@ -40,6 +41,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Sinks and handlers: what a pass sends back](effect-logs.md)
 - [Sums of which only the top is wanted](leaders.md)
 - [Carried state: guess, check, repair](carried-state.md)
+- [Repairs and float sums across many pieces](repair-rounds.md)
 - [Catching a loop at the table, not at the `for`](loop-entry.md)
 - [Standing in for a collection that is not in the driver](held-collections.md)
 - [Finding folds: evaluate the code, do not match it](finding-folds.md)

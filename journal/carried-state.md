@@ -35,6 +35,7 @@ The price is a second, short round for truly carried state.
 Repairing every seam at once would cost pieces² when no repair ever rejoins its guess, because each
 round changes the carry that the next seam was repaired from. After three rounds that no rule (below)
 explains, only the first broken seam is repaired, so the work is linear, and the receipt says `partly`.
+That also caught windows longer than a piece, which now have [lanes](repair-rounds.md).
 
 ## State that composes
 
