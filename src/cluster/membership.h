@@ -38,7 +38,7 @@ class Membership {
   Env& env_;
   Neighbours node_;
   const ClusterSettings& settings_;
-  Usher usher_{env_, node_.view, node_.log, node_.vigil, settings_.funnel_nodes / 4};
+  Usher usher_{env_, node_.view, node_.log, node_.vigil, settings_};
 };
 
 }  // namespace chunkwise

@@ -6,6 +6,7 @@
 namespace chunkwise {
 namespace {
 
+constexpr uint32_t kFewGuests = 16;
 constexpr int kCandidates = 4;
 constexpr Duration kCrowdEndsAfter = 5s;
 constexpr Duration kBeforeAskingAnother = 500ms;
@@ -40,12 +41,13 @@ struct Usher::ReadView {
   CW_FIELDS(at_least)
 };
 
-Usher::Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil, size_t few_guests)
+Usher::Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil,
+             const ClusterSettings& settings)
     : env_(env),
       view_(view),
       log_(log),
       vigil_(vigil),
-      few_guests_(few_guests),
+      few_guests_(std::min(kFewGuests, settings.funnel_nodes / 4)),
       service_(env.rpc()) {
   service_.serve<AskForSponsor>(
       [this](const AskForSponsor& ask, const Address& from) { return assign(from, ask.failed); });

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
+#include "cluster/settings.h"
 #include "io/vigil.h"
 #include "log/client.h"
 
@@ -14,8 +15,8 @@ namespace chunkwise {
 
 class Usher {
  public:
-  // The first `few_guests` of a crowd get no sponsor from this node.
-  Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil, size_t few_guests);
+  Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil,
+        const ClusterSettings& settings);
 
   // A node that has joined and will help, or none if this one should call the log. Throws if
   // the sponsor does not join in time.
@@ -38,7 +39,7 @@ class Usher {
   ClusterView& view_;
   const LogClient& log_;
   Vigil& vigil_;
-  size_t few_guests_;
+  size_t few_guests_;  // So many of a crowd get no sponsor from this node.
   Address last_sponsor_;
   std::map<uint64_t, Guest> guests_;  // Of the present crowd, by their hashes.
   Time last_guest_;

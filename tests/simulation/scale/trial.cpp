@@ -54,7 +54,8 @@ Trial::Trial(const TrialOptions& options)
       world_(options.seed, {.nodes = options.nodes,
                             .domains = options.domains,
                             .seeds = options.seeds,
-                            .slow_nodes = 0}),
+                            .slow_nodes = 0,
+                            .store = options.store}),
       traffic_(world_, ballast_, static_cast<int64_t>(options.nodes) * kKeysPerRange) {
   world_.simulator.network_costs() = costs_at(options.slowness);
 }

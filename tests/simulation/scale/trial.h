@@ -12,6 +12,7 @@ struct TrialOptions {
   uint64_t seed = 1;
   size_t seeds = 3;
   size_t domains = 8;
+  StoreSettings store;
   int starts = 1000;    // Of nodes, a second.
   double slowness = 1;  // Of the machines, against those of docs/scale.md.
   double ranges_per_node = 2;
