@@ -17,6 +17,10 @@ bool derives_from(py::handle type, std::string_view library_class) {
   return false;
 }
 
+bool is_field_getter(py::handle member) {
+  return std::string_view(Py_TYPE(member.ptr())->tp_name).ends_with("_tuplegetter");
+}
+
 bool is_allowed_base(py::handle base, ClassKind kind) {
   static const Names harmless = {"builtins.object", "abc.ABC", "typing.Generic"};
   static const Names of_enums = {"builtins.object", "builtins.int", "builtins.float",
@@ -53,15 +57,24 @@ bool is_extra_of_enum(const std::string& name, py::handle member) {
          (!is_behaviour(member) && !py::getattr(member, "fget", py::none()).is_none());
 }
 
+// Pieces take a named tuple's fields, and what a loop over it gives, to be its items.
+bool hides_items(py::handle type, const std::string& name, py::handle member) {
+  return kind_of_class(type) == ClassKind::kNamedTuple &&
+         (name == "__iter__" || (type.attr("_fields").contains(name) && !is_field_getter(member)));
+}
+
 std::string why_not_plain_members(py::handle type, const JobSource& source) {
-  static const Names intrusive = {"__new__",     "__del__",          "__getattr__", "__setattr__",
-                                  "__delattr__", "__getattribute__", "__get__",     "_missing_"};
+  static const Names intrusive = {
+      "__new__",          "__del__",      "__getattr__",  "__setattr__", "__delattr__",
+      "__getattribute__", "__get__",      "_missing_",    "__index__",   "__copy__",
+      "__deepcopy__",     "__getstate__", "__setstate__", "__reduce__",  "__reduce_ex__"};
   const py::dict members(type.attr("__dict__"));
   if (members.contains("__subclasshook__")) return "which has virtual subclasses";
   for (auto [key, member] : members) {
     const auto name = key.cast<std::string>();
     if (is_borrowed(type, name, member, source) ||
-        (kind_of_class(type) == ClassKind::kEnum && is_extra_of_enum(name, member))) {
+        (kind_of_class(type) == ClassKind::kEnum && is_extra_of_enum(name, member)) ||
+        hides_items(type, name, member)) {
       return "which defines " + name;
     }
     if (!PyFunction_Check(member.ptr()) && !py::isinstance<py::staticmethod>(member)) continue;
@@ -145,6 +158,10 @@ bool is_special(std::string_view name) {
   return name.starts_with("__") && name.ends_with("__");
 }
 
+bool has_dict(py::handle type) {
+  return reinterpret_cast<PyTypeObject*>(type.ptr())->tp_dictoffset != 0;
+}
+
 bool is_code(py::handle object) {
   PyObject* const raw = object.ptr();
   if (PyModule_Check(raw) || PyType_Check(raw) || is_list_of_names(object) ||
@@ -195,8 +212,7 @@ std::optional<Member> find_member(py::handle type, const std::string& name, py::
 bool is_behaviour(py::handle member) {
   const PyTypeObject* type = Py_TYPE(member.ptr());
   const bool is_slot =
-      type == &PyMemberDescr_Type || type == &PyGetSetDescr_Type ||
-      std::string_view(type->tp_name).ends_with("_tuplegetter") ||
+      type == &PyMemberDescr_Type || type == &PyGetSetDescr_Type || is_field_getter(member) ||
       py::str(py::type::handle_of(member).attr("__module__")).equal(py::str("enum"));
   return type->tp_descr_get != nullptr && !is_slot;
 }

@@ -21,6 +21,8 @@ bool is_list_of_names(py::handle object);
 
 bool is_job_enum(py::handle type);
 
+bool has_dict(py::handle type);  // Whether its instances take any attribute.
+
 // Whether `type` is an enum whose members have an attribute of this name, beside name and value.
 bool has_member_attribute(py::handle type, const std::string& name);
 

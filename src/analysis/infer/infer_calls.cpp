@@ -133,6 +133,13 @@ Abstract Inferrer::apply_key(const Abstract& function, const Abstract& item) {
   return key;
 }
 
+bool Inferrer::has_lasting_effect(FunctionIndex function, const Abstract& reached) {
+  const Behaviour& summary = frames_[function].summary;
+  return !summary.stores.empty() || std::ranges::any_of(summary.mutated, [&](uint32_t id) {
+    return heap_[id].at_entry || reached.objects.contains(id);
+  });
+}
+
 // Python calls these by itself, so an operation on an object may run any of them.
 Abstract Inferrer::run_special_methods(const Abstract& operands) {
   if (operands.objects.empty()) return {};
@@ -164,6 +171,10 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
         if (i == 0 || !operands.objects.contains(id)) arguments[i] = {0, {id}};
       }
       result.merge(call_function(method, arguments));
+      // Native code has CPython run these on a copy, and remembers the text.
+      if (is_among(name, "__str__ __repr__ __format__") && has_lasting_effect(method, everything)) {
+        refuse(fmt::format("`{}.{}` changes something", type.name, name));
+      }
     }
   }
   return result;

@@ -88,6 +88,7 @@ class Inferrer {
   Abstract passed_through(const Call& call, bool picks);
   Abstract apply_key(const Abstract& function, const Abstract& item);
   Abstract run_special_methods(const Abstract& operands);
+  bool has_lasting_effect(FunctionIndex function, const Abstract& reached);
   void render(const Abstract& value);
 
   // infer_methods.cpp

@@ -118,14 +118,15 @@ std::optional<char> scalar_method(std::string_view name) {
        "start end"},
       {'f', "", "total_seconds timestamp cdf pdf inv_cdf zscore overlap ratio quick_ratio"},
       {'s', "",
-       "format format_map decode hex hexdigest strftime isoformat ctime sub expand to_eng_string"},
+       "format format_map decode hex hexdigest strftime isoformat ctime sub expand to_eng_string "
+       "number_class"},
       // 'r': of the receiver's own kind.
       {'r', "",
        "lower upper casefold title capitalize swapcase strip lstrip rstrip replace removeprefix "
        "removesuffix zfill center ljust rjust expandtabs translate join quantize normalize sqrt "
        "ln log10 exp copy_abs copy_negate copy_sign to_integral to_integral_value scaleb "
        "limit_denominator conjugate to_integral_exact compare max min fma remainder_near shift "
-       "next_plus next_minus"},
+       "next_plus next_minus next_toward logb max_mag min_mag compare_total"},
       {'y', "", "encode digest to_bytes"},
       {'l', "", "split rsplit splitlines"},
       {'t', "", "partition rpartition isocalendar as_integer_ratio groups span subn"},
@@ -149,7 +150,8 @@ std::optional<char> scalar_attribute(std::string_view name) {
       {'I', "", "numerator denominator"},
       {'x', "",
        "real imag tzinfo pattern hostname netloc path scheme is_private version slope intercept "
-       "lastgroup lastindex string query port exponent mean stdev variance is_global is_loopback"},
+       "lastgroup lastindex string query port exponent mean median mode stdev variance is_global "
+       "is_loopback"},
       {'t', "", "digits"},
       {'o', "", "network_address"},
   };

@@ -319,7 +319,15 @@ bool freeze_keys(Loop& loop, const Inference& inference) {
     if ((kinds_of(loop.facts[variable].value.kind()) & kDicts) == 0) continue;
     const auto uses = uses_of(loop, inference, variable);
     const Abstract keys = inference.heap.iterated(inference.variables[variable]);
-    if (!uses || !inference.heap.mutable_reach(keys).empty()) continue;
+    // A frozenset can be asked for a set, where a dict raises.
+    const auto asks_for_set = [&](const Use& use) {
+      return (use.tests_membership() || use.calls("get")) &&
+             (inference.heap.object_kinds(inference.registers[use.key()].objects) &
+              kinds_of(Kind::kSet)) != 0;
+    };
+    if (!uses || !inference.heap.mutable_reach(keys).empty() ||
+        std::ranges::any_of(*uses, asks_for_set))
+      continue;
     if (freeze_keys_of(loop, variable, *uses)) return true;
     std::optional<Loop> by_keys = with_views_as_keys(loop, variable, *uses);
     const auto other_uses = by_keys ? uses_of(*by_keys, inference, variable) : std::nullopt;

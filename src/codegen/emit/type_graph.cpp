@@ -17,6 +17,16 @@ bool is_special(const std::string& method) {
   return method.starts_with("__") && method.ends_with("__") && !kHarmless.contains(method);
 }
 
+// CPython runs a method that makes text, and does not see the machine's variables.
+bool may_read_state(const Program& program, FunctionIndex method) {
+  bool reads = false;
+  for_each_instruction(program.functions[method].body, [&](const Instruction& step) {
+    reads |= step.op == Op::kCallFunction || step.op == Op::kMakeFunction ||
+             (step.op == Op::kLoad && program.variables[step.index].role != Role::kConstant);
+  });
+  return reads;
+}
+
 }  // namespace
 
 NodeId TypeGraph::find(NodeId id) {
@@ -42,7 +52,9 @@ void TypeGraph::note_number(NodeId id, Tag tag, int64_t number) {
   if (tag == Tag::kFunction) return;
   const Class& type = program_.classes[number];
   for (const auto& [method, function] : type.methods) {
-    if (is_special(method)) throw Unsupported("class " + type.name + " defines " + method);
+    const bool makes_text = method == "__repr__" || method == "__str__" || method == "__format__";
+    if (is_special(method) || (makes_text && may_read_state(program_, function)))
+      throw Unsupported("class " + type.name + " defines " + method);
   }
 }
 

@@ -214,11 +214,16 @@ void Lowerer::check_receivers() {
   for (const Site& site : sites_) {
     auto [classes, rest] = flow.of(site.function, site.receiver);
     auto& [types, others] = found[site.path];
+    const bool assigns = site.member.ends_with('=');
+    const std::string name = site.member.substr(0, site.member.find('='));
     for (const uint32_t index : classes) {
       const py::object& type = result_.definitions.classes[index];
-      const auto member = find_member(type, site.member);
-      const bool is_of_class = member && is_job_class(member->owner) && needs_class(*member);
-      if (!is_of_class && !has_member_attribute(type, site.member)) {
+      const auto member = find_member(type, name);
+      // A rebuilt class has no slots, so it would take the assignment.
+      const bool is_of_class =
+          member ? is_job_class(member->owner) && needs_class(*member)
+                 : assigns && !has_dict(type) && kind_of_class(type) != ClassKind::kNamedTuple;
+      if (!is_of_class && !has_member_attribute(type, name)) {
         rest.other = true;
       } else if (std::ranges::none_of(types,
                                       [&](const py::object& each) { return each.is(type); })) {

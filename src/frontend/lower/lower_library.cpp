@@ -36,6 +36,7 @@ std::optional<std::pair<Op, std::string>> operator_of(const std::string& name) {
       {"pow", {Op::kBinary, "**"}},      {"lshift", {Op::kBinary, "<<"}},
       {"rshift", {Op::kBinary, ">>"}},   {"iadd", {Op::kInPlace, "+"}},
       {"ior", {Op::kInPlace, "|"}},      {"neg", {Op::kUnary, "-"}},
+      {"isub", {Op::kInPlace, "-"}},     {"imul", {Op::kInPlace, "*"}},
       {"pos", {Op::kUnary, "+"}},        {"invert", {Op::kUnary, "~"}},
       {"not_", {Op::kUnary, "not"}},     {"truth", {Op::kUnary, "bool"}}};
   if (!name.starts_with("operator.")) return std::nullopt;

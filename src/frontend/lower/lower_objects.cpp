@@ -23,10 +23,6 @@ bool has_own(py::handle instance, const std::string& name) {
          py::hasattr(instance, name.c_str());
 }
 
-bool has_dict(py::handle type) {
-  return reinterpret_cast<PyTypeObject*>(type.ptr())->tp_dictoffset != 0;
-}
-
 bool is_frozen(py::handle type) {
   return kind_of_class(type) == ClassKind::kDataclass && outline_of(type).frozen;
 }
@@ -175,11 +171,11 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
     write_place(Place::attribute(target.object, name), target.names.front() + "." + name, value);
     return Operand::none();
   };
-  object.form == Form::kInstance ? typed(object) : dispatch(object, name, site, typed, plain);
+  object.form == Form::kInstance ? typed(object) : dispatch(object, name + "=", site, typed, plain);
 }
 
 // Calls `typed` for each of the job's classes that the receiver may be of and whose `member`
-// matters, and `otherwise` for anything else.
+// matters, and `otherwise` for anything else. For an assignment, `member` ends in "=".
 Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, const Node* site,
                           const Typed& typed, const Typed& otherwise) {
   if (receiver.form != Form::kRegister) return otherwise(receiver);

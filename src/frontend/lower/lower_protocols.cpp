@@ -2,6 +2,7 @@
 // conversions of named tuples and dataclasses.
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
+#include "frontend/uses/sequence_uses.h"
 
 namespace chunkwise {
 
@@ -25,6 +26,12 @@ Operand Lowerer::special_method(const Operand& receiver, const std::string& name
 Operand Lowerer::own_iterator(const Operand& iterable, const Node& loop) {
   const Scoped site(call_site_, &loop);
   const auto checked = [&](const Operand& iterator) {
+    const Node& scope = loop.enclosing_scope();
+    // CPython calls it when it makes the generator.
+    if (iterator.is_iterator && scope.kind == Syntax::kGeneratorExp && !is_started_at_once(scope)) {
+      throw Unsupported{
+          "a generator expression over the job's own object that is not used at once"};
+    }
     if (iterator.form == Form::kGenerator || iterator.is_iterator) return iterator;
     throw Unsupported{"an __iter__ that neither yields nor returns iter(...)"};
   };

@@ -40,7 +40,11 @@ Arguments Lowerer::arguments_of(const Node& call) {
       std::ranges::copy(many.items, std::back_inserter(arguments.positional));
       continue;
     }
-    if (may_change_before_the_call(*argument)) many = listed(many);
+    const bool runs_now = many.form == Form::kGenerator && call.list("args").size() > 1;
+    for (const size_t index : runs_now ? arguments.starred : std::vector<size_t>()) {
+      arguments.positional[index] = listed(arguments.positional[index]);
+    }
+    if (runs_now || may_change_before_the_call(*argument)) many = listed(many);
     arguments.starred.push_back(arguments.positional.size());
     arguments.positional.push_back(std::move(many));
   }
