@@ -125,3 +125,36 @@ About 230 jobs written by reading the code found more faults than the generators
 | `getcontext().flags` after a pass | pieces raise flags in contexts of their own |
 | a JSON result with a held dict in an attribute | it came out as a list of its keys |
 | a key with a lone surrogate | an internal error |
+
+## Rebuilt classes, starred calls and live iterators
+
+A later review listed eleven differences, and new lowerings (sentinels, counts, `*items`, enums, container classes) had had only their
+own tests. About 400 jobs were written against both, by reading the code (all model-written). The generators make none of these
+shapes. Each fault has a case in `exactness.txt` or `rebuilt_classes.txt`, and the 520 jobs in `tests/unseen` kept their modes and engines.
+
+| job | what went wrong | fix |
+|---|---|---|
+| an enum with `__str__`, `__lt__` or `__bool__` | methods were found with `dir`, which an enum overrides, so the rebuilt class had none | `type.__dir__` |
+| `__str__ = str.__str__`, `__lt__ = None`, `enum.property`, a member over a field, `__index__`, `__deepcopy__` | the rebuilt class, or the inference, lacked them | sequential |
+| `other.rate` in `__lt__`, or `"{0.rate}".format(x)`, inside a `try` | the property was not inlined there, and the handler caught the piece's AttributeError | the other side is followed; such an error is never caught; such a template is sequential |
+| `items[0].typo = 1` on a class with slots | the rebuilt class took it | assignments are dispatched |
+| a `__repr__` that counts, or reads a variable of the loop | native code ran it on a copy, and remembered the text | sequential, or the Python engine |
+| `Number.register(Mine)`; `register` on a subclass | only the tested class's own registry was read | a wire on `register` |
+| `f(*items, d[key])`, `f(0, *items, z=items.pop())` | the list was spread after a later argument had changed it | copied unless only names and constants follow |
+| `nsmallest(0, generator)`; a key that reads what the generator changes | the model gathered all items first | keys are taken as items come |
+| `x += 1` on None, then `str(e)` | `+=` had become `+`, and so had the message | kept if any handler reads its error |
+| `a, b = iterator`, caught | the iterator was drained | one item too many is taken |
+| `median` of lists, `math.prod(start=[...])`, `commonprefix`, `__abs__` | the result was taken for a number or text | sequential |
+| `for k in d:` around a pass that changes `d` | `d` was emptied and refilled under its iterator | sequential if an iterator could notice |
+| a loop over fixed keys that are objects; `a_set in d` | the frozen keys were copies, in a frozenset | not frozen |
+| `copysign(1, total)` where the sum is NaN | a fold may change a NaN's sign | plain Python |
+| `held.update(held_lists)` | a crash: a class test filled the stand-in in mid-commit. The only fault that a generator found | the test no longer asks the object |
+
+- **Probes that pass may prove nothing.** The first 20 searches all passed because a `from enum import *` in their prelude had turned
+  holding off. Probes with several features often ran sequentially for one of them. Each was then split up, and its mode read.
+- **Stopping at every caught TypeError** would make all messages right. It would also make `errors.append(str(e))` on a column with
+  many Nones sequential (reasoned, not tried).
+- **Finding iterators** searches the heap, so it is done only for a container with other holders, and never for a dict without gaps that
+  loses no key. `for k in totals:` around a sum is common, and stays parallel.
+- **One difference stays.** `copysign(1, math.nan * -1)` is 1 in Debian's `python3` and -1 in the library that the cluster embeds,
+  in a run with no passes at all.

@@ -72,12 +72,33 @@ The attempt must cost nothing when it fails, so it never fills a collection, and
   declined. Spelling it as single adds would change the set's order.
 - **Hubs.** A row could make 65,536 calls, and one account with 72,000 neighbours stopped the level.
 
+## Searches that cannot be split
+
+Dijkstra, depth-first search and peeling by a stack were CPython's work in the driver: 23 s of processor time for 6 million edges,
+two fifths of it in `heappop`. One such job never finished, because guessing keys searched the whole heap on each of thousands of
+trips that were charged as cheap.
+
+The driver now compiles the rest of such a loop, and runs it once on copies of all that it uses. Since only a finished run is
+written back, native code may give up anywhere and CPython goes on from the same head.
+
+The times below are of whole jobs in the differential runner, which runs the pieces in its own process: 100,000 nodes with five random
+edges each, `threshold` at 10,000, and three runs on a shared VM.
+
+| job | with native code, s | without, s |
+|---|--:|--:|
+| building the graph alone | 0.55-0.64 | 0.61 |
+| and Dijkstra's search | 1.85-1.89 | 3.3-4.0 |
+| and a depth-first search | 1.8-2.0 | 2.0-2.2 |
+
+- **The depth-first search gained nothing.** Its lookups brought the graph to the driver first, so it never ran natively.
+- **A wrong answer.** Results are written back by emptying and refilling each container. An outer loop over a dict that had lost keys
+  then skipped entries, and one over a deque raised. `random_searches.py` has no such outer loop; a written probe found it. A live
+  iterator now leaves the loop to CPython.
+- The 6 million edges were not timed again.
+
 ## Not done
 
-- **Dijkstra, depth-first search and peeling by a stack** are CPython's work in the driver: 23 s of processor time for 6 million edges,
-  two fifths of it in `heappop`. One such job never finished, because guessing keys searched the whole heap on each of thousands of
-  trips that were charged as cheap. Running the loop natively in one piece is the next thing to try.
-- **Union-find** stays partly parallel: path compression makes the final dict depend on every call.
+- **Union-find** is not split: path compression makes the final dict depend on every call.
 - **Sets of sets.** The two-hop reach of every account, by `|=`, is parallel but took 22 s of processor time, where CPython in the
   driver took about 5 s.
 - **A hub's row is one piece's work**, and hubs come first in a dict's order.

@@ -6,7 +6,7 @@ import math
 import operator
 from typing import Any
 
-from .containers import Function, Items, model, to_list, unfaithful
+from .containers import Function, Items, model, unfaithful
 
 
 def length(iterable: Items) -> int:
