@@ -129,7 +129,7 @@ About 230 jobs written by reading the code found more faults than the generators
 ## Rebuilt classes, starred calls and live iterators
 
 A later review listed eleven differences, and new lowerings (sentinels, counts, `*items`, enums, container classes) had had only their
-own tests. About 400 jobs were written against both, by reading the code (all model-written). The generators make none of these
+own tests. About 420 jobs were written against both, by reading the code (all model-written). The generators make none of these
 shapes. Each fault has a case in `exactness.txt` or `rebuilt_classes.txt`, and the 520 jobs in `tests/unseen` kept their modes and engines.
 
 | job | what went wrong | fix |

@@ -40,11 +40,14 @@ std::string why_it_stops(const Program& program) {
 
 std::shared_ptr<const Plan> plan_for(const LiveLoop& loop, std::string obstacle) {
   std::shared_ptr<const Plan> plan = obstacle.empty() ? cached_plan(loop.lowered) : nullptr;
+  const bool removes = loop.may_remove_keys();
   for (VariableIndex i = 0; obstacle.empty() && i < plan->program.variables.size(); ++i) {
     const auto may_be_filled = [&](const Log& log) {
       return std::ranges::count(log.variables, i) > 0;
     };
-    if (plan->program.variables[i].role == Role::kCarried ||
+    // A fold leaves out removals, and so gives a dict other gaps.
+    const Role role = plan->program.variables[i].role;
+    if (role == Role::kCarried || (role == Role::kDriver && removes) ||
         std::ranges::any_of(plan->logs, may_be_filled)) {
       obstacle = loop.why_not_refilled(i);
     }

@@ -291,17 +291,6 @@ bool is_dict_without_gaps(py::handle object) {
   return true;
 }
 
-bool may_remove_keys(const Program& program) {
-  bool removes = false;
-  for (const Function& function : program.functions) {
-    for_each_instruction(function.body, [&](const Instruction& step) {
-      removes |= step.op == Op::kDeleteItem ||
-                 (step.op == Op::kCallMethod && among(step.name, {"pop", "popitem", "clear"}));
-    });
-  }
-  return removes;
-}
-
 std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& source,
                                          const RecordClass& records,
                                          const std::optional<EntrySource>& entries,
@@ -343,14 +332,24 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
 
 }  // namespace
 
+bool LiveLoop::may_remove_keys() const {
+  bool removes = false;
+  for (const Function& function : lowered.program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& step) {
+      removes |= step.op == Op::kDeleteItem ||
+                 (step.op == Op::kCallMethod && among(step.name, {"pop", "popitem", "clear"}));
+    });
+  }
+  return removes;
+}
+
 std::string LiveLoop::why_not_refilled(VariableIndex index) const {
   if (index >= places.size() || !lowered.facts[index].elements_escape ||
       lowered.facts[index].value.items().empty()) {
     return "";
   }
   const py::object object = places[index].get();
-  if ((is_dict_without_gaps(object) && !may_remove_keys(lowered.program)) ||
-      !is_being_iterated(object)) {
+  if ((is_dict_without_gaps(object) && !may_remove_keys()) || !is_being_iterated(object)) {
     return "";
   }
   return fmt::format("an outer loop goes through `{}`, which this one changes; loop over a copy",

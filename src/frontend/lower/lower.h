@@ -42,6 +42,7 @@ struct LiveLoop {
   bool sets_entries = false;
   std::optional<VariableIndex> new_entries;
 
+  bool may_remove_keys() const;
   // Why the variable's container may not be emptied and filled again, if it may not.
   std::string why_not_refilled(VariableIndex index) const;
 };
