@@ -112,7 +112,7 @@ def main() -> None:
     parser.add_argument("jobs", nargs="*", help="all, if none is named")
     parser.add_argument("--records", type=int, default=10_000_000)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--limit", type=int, default=48, help="job_memory_bytes, in MiB")
+    parser.add_argument("--limit", type=int, default=40, help="job_memory_bytes, in MiB")
     parser.add_argument("--kills", type=int, default=1, help="runs that lose a node")
     parser.add_argument("--timeout", type=float, default=600)
     parser.add_argument("--dir", type=Path, help="keeps the table and CPython's answers")

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/compression.h"
 #include "program/compare.h"
 #include "runtime/leaders.h"
 
@@ -14,6 +15,7 @@ bool Link::rough() const {
 
 Links load_links(std::string_view bytes, const Program& program) {
   auto body = decode<Links>(bytes);
+  if (!body.packed.empty()) body = decode<Links>(decompress(body.packed, kMostPackedBytes));
   const size_t carried = program.carry().size();
   bool sound = !body.failure || body.failure->sink < program.sinks.size();
   for (const CallSighting& sighting : body.misfit.sightings) {

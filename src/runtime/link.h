@@ -95,12 +95,15 @@ struct Links {
   std::vector<Link> links;
   std::optional<FoldFailure> failure;
   Misfit misfit;  // With any sighting, there are no links.
+  Bytes packed;   // If not empty, all the rest is in here, compressed. load_links() unpacks it.
   // Some link's stop owes nothing to a guess, so no later key is likely to be needed. It is encoded
   // last.
   bool stops = false;
 
-  CW_FIELDS(links, failure, misfit, stops)
+  CW_FIELDS(links, failure, misfit, packed, stops)
 };
+
+inline constexpr size_t kMostPackedBytes = size_t{1} << 30;
 
 // Throws kCorrupt unless the bytes are links of `program`.
 Links load_links(std::string_view bytes, const Program& program);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/compression.h"
 #include "base/probe.h"
 #include "runtime/group_index.h"
 #include "runtime/rough_links.h"
@@ -81,6 +82,13 @@ std::vector<Link> withhold_rough(const Program& program, std::vector<Link> links
 
 bool ends_round(std::string_view body) {
   return body.ends_with(encode(true));
+}
+
+Bytes packed_body(Bytes body) {
+  constexpr size_t kLeastBytes = 1 << 20;
+  if (body.size() < kLeastBytes || body.size() > kMostPackedBytes || voids_round(body)) return body;
+  CW_PROBE("a result was packed");
+  return encode(Links{.packed = compress(body, 1), .stops = ends_round(body)});
 }
 
 Bytes unread_body(const KeyInterval& keys) {

@@ -25,6 +25,9 @@ bool voids_round(std::string_view body);
 // Whether the loop ends inside this result, so that later keys need not be read.
 bool ends_round(std::string_view body);
 
+// The same result, compressed if it is large.
+Bytes packed_body(Bytes body);
+
 // The body of a result that says only that these keys were not read.
 Bytes unread_body(const KeyInterval& keys);
 

@@ -9,6 +9,6 @@ namespace chunkwise::worker {
 void serve_as_driver(Pipe& node);
 
 // Runs pieces until the node hangs up.
-void serve_as_worker(Pipe& node);
+void serve_as_worker(Pipe& node, bool is_paged);
 
 }  // namespace chunkwise::worker

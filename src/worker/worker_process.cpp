@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "driver/piece_worker.h"
+#include "runtime/partial.h"
 #include "runtime/progress.h"
 #include "worker/children.h"
 #include "worker/messages.h"
@@ -48,7 +49,7 @@ Bytes encode_result(PieceResult result) {
 
 class WorkerProcess {
  public:
-  explicit WorkerProcess(Pipe& node) : node_(node) {}
+  WorkerProcess(Pipe& node, bool is_paged) : node_(node), is_paged_(is_paged) {}
 
   void operator()(const ChangeImages& change) {
     for (const uint64_t id : change.removed) {
@@ -106,12 +107,15 @@ class WorkerProcess {
     const auto annex = round_.annex_id != 0 ? mapped_.at(round_.annex_id).image->bytes() : "";
     PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
-    return {
-        pieces_.run(round_.code, round_.object, request.piece, *source, &writer, keeping, annex),
-        processor_nanoseconds() - began, std::move(writer.runs)};
+    PartialResult result =
+        pieces_.run(round_.code, round_.object, request.piece, *source, &writer, keeping, annex);
+    // It goes through the node's own memory, which is still held to the job's limit.
+    if (is_paged_) result.body = packed_body(std::move(result.body));
+    return {std::move(result), processor_nanoseconds() - began, std::move(writer.runs)};
   }
 
   Pipe& node_;
+  bool is_paged_;
   PieceWorker pieces_;
   RoundCode round_;
   std::optional<Shelf> shelf_;
@@ -120,8 +124,8 @@ class WorkerProcess {
 
 }  // namespace
 
-void serve_as_worker(Pipe& node) {
-  WorkerProcess process(node);
+void serve_as_worker(Pipe& node, bool is_paged) {
+  WorkerProcess process(node, is_paged);
   while (true) {
     std::visit(process, decode<ToWorker>(node.receive_now()));
     note_progress();

@@ -114,7 +114,7 @@ class Zygote {
     after_fork_in_child();
     try {
       Pipe node{Descriptor(kPipeDescriptor)};
-      order.role == Role::kDriver ? serve_as_driver(node) : serve_as_worker(node);
+      order.role == Role::kDriver ? serve_as_driver(node) : serve_as_worker(node, pages.bytes > 0);
       _exit(0);
     } catch (const std::bad_alloc&) {
       _exit(kExitNoMemory);

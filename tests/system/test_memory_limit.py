@@ -77,8 +77,8 @@ def test_sets_of_five_times_the_limit_stay_parallel(start_cluster):
 
 
 def test_union_find_of_five_times_the_limit_gets_a_page_file(start_cluster):
-    """CPython needs 195 MiB for it."""
-    cluster = start_cluster(3, workers=1, job_memory_bytes="32M")
+    """CPython needs 195 MiB for it, and even the encoded dict is over the limit."""
+    cluster = start_cluster(3, workers=1, job_memory_bytes="24M")
     dataset = Dataset(records=1_800_000, seed=2, thinning=200)
     run = narrow.load(dataset, cluster.connect()).submit(large_jobs.rings, dict(floor=0.01, k=20))
     expected = large_jobs.rings(narrow.Records(dataset), floor=0.01, k=20)
