@@ -10,6 +10,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Fast failover without false elections](commit-log-timing.md)
 - [Getting writes from intake chunks to replicas](delivery.md)
 - [The write path at 1,000 one-core nodes](writes-at-scale.md)
+- [Keeping 1,000 nodes away from the commit log](gates.md)
 - [When intake chunks may go](trimming.md)
 - [What a segment holds, and how](segment-format.md)
 - [Reading only what a cold scan needs](cold-reads.md)

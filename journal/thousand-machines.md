@@ -74,8 +74,8 @@ I had rehearsed on 128, where starting and loading everything at once takes 50 s
 
 My reading of the client: a call that waits 100 ms starts polling the followers for a new leader, 8 times a second, and is repeated up to five times. From 990 nodes that
 is several times what four one-core followers can answer, and the leader needs them for every commit. One ordinary node had sent 639 such messages and 36 proposals.
-I did not look at a follower, and changed three things at once, so this is not proved. **It is not fixed.** The polls and repeats need a back-off that grows with the
-cluster, and staged pages should go through the pool as writes do. The simulator could have warned me: it counts 6,000 messages a second for each voter while 1,000 nodes join.
+I did not look at a follower, and changed three things at once, so this is not proved. [Gates](gates.md) came of it.
+The simulator could have warned me: it counts 6,000 messages a second for each voter while 1,000 nodes join.
 
 Those attempts left time for under five minutes of load, where I had planned twice that.
 
