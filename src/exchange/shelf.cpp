@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "exchange/packed_rows.h"
 #include "io/scratch_folder.h"
 
 namespace chunkwise::exchange {
@@ -41,10 +42,11 @@ RecordBatch Parcel::take() && {
   charge_.reset();
   if (!file_) return std::move(rows_);
   const ImagePtr file = std::move(file_);
-  if (checksum(encoded_) != checksum_) {
+  auto packed = capture([&] { return file->read(offset_, packed_bytes_); });
+  if (!packed.ok() || checksum(*packed) != checksum_) {
     throw Error(ErrorCode::kScratchLost, "rows that the job spilled to disk have gone bad");
   }
-  return decode<RecordBatch>(encoded_);
+  return unpack_rows(*packed);
 }
 
 Shelf::Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance)
@@ -95,7 +97,7 @@ Task<std::vector<Parcel>> Shelf::keep(Account job, std::vector<RecordBatch> batc
     all.bytes.reserve(total + total / 8);
     for (RecordBatch& batch : batches) {
       const size_t begin = all.bytes.size();
-      Encoder{all.bytes}(std::exchange(batch, {}));
+      pack_rows(all.bytes, std::move(batch));
       all.ends_and_checksums.emplace_back(all.bytes.size(),
                                           checksum(std::string_view(all.bytes).substr(begin)));
     }
@@ -105,7 +107,8 @@ Task<std::vector<Parcel>> Shelf::keep(Account job, std::vector<RecordBatch> batc
   for (size_t i = 0, begin = 0; i < parcels.size(); ++i) {
     const auto [end, sum] = encoded.ends_and_checksums[i];
     parcels[i].file_ = file;
-    parcels[i].encoded_ = file->bytes().substr(begin, end - begin);
+    parcels[i].offset_ = begin;
+    parcels[i].packed_bytes_ = end - begin;
     parcels[i].checksum_ = sum;
     begin = end;
   }

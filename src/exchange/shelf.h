@@ -29,7 +29,8 @@ class Parcel {
   std::shared_ptr<void> charge_;
   // If it was spilled:
   ImagePtr file_;
-  std::string_view encoded_;
+  size_t offset_ = 0;
+  size_t packed_bytes_ = 0;
   uint64_t checksum_ = 0;
 };
 

@@ -8,20 +8,12 @@
 
 #include "io/echo.h"
 #include "io/error_code.h"
+#include "io/make_env.h"
 
 namespace chunkwise {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::unique_ptr<RealEnv> make_env(const fs::path& folder, const fs::path& credentials,
-                                  const IoSettings& settings = {}) {
-  Descriptor socket = listen_on("127.0.0.1:0");
-  Reactor reactor;
-  const Address address = Listener(reactor, socket.duplicate()).address();
-  return std::make_unique<RealEnv>(address, std::move(socket), folder, Credentials(credentials),
-                                   settings);
-}
 
 // An EchoServer on a thread of its own.
 class Peer {
