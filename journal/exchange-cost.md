@@ -52,5 +52,48 @@ Seven jobs took [13 to 21 times the processor time](../docs/exchange.md#growth).
 `merchant_jumps` a fifth of the time was the kernel clearing pages for spilled files. With the memory limit cut to a tenth as well, so that both tables spill, six grew 8.9
 to 10.5 times and `triangles` 12.8. So the excess is mostly the step from memory to disk.
 
-A spilled row can be written three times: in its run, in its pile, and in its part. Sorting each run as it is written, and merging, would save one
-of those. It was not tried.
+## Cheaper spilling
+
+In a profile of `merchant_outliers` on 100 million records, the node had 57% of the samples. Its writes to files had 16%, most of it the kernel getting
+and clearing pages, and unmapping had 3%. Checksums were not among the leaders. So both designs write fewer bytes:
+
+- **Packed** (kept): ints and text codes in spilled runs and piles take 0, 1, 2, 4 or 8 bytes, as they already did in parts.
+- **Half** (dropped): rows stay in memory up to half of `job_memory_bytes`, not a quarter.
+
+Each was built on `5be683b`, and the builds took turns, always in this order. A time is of a first run on 8 threads of a busy VM. The rest are medians.
+
+| | | before | packed | half |
+|---|---|--:|--:|--:|
+| `merchant_jumps`, 100 million | CPU, s | 86, 96, 96 | 72, 76, 78 | 84, 81, 86 |
+| | wait, s | 16.9 | 14.0 | 16.5 |
+| | memory / spilled, MiB | 4,810 / 4,857 | 4,672 / 4,258 | 4,951 / 3,439 |
+| `merchant_outliers`, 100 million | CPU, s | 62, 75, 75 | 67, 61, 68 | 70, 59, 67 |
+| | wait, s | 13.4 | 13.1 | 12.8 |
+| | memory / spilled, MiB | 3,636 / 4,350 | 3,413 / 2,913 | 4,683 / 3,116 |
+| `merchant_jumps`, 10 million, 16 nodes of 48 MiB | CPU, s | 12.4, 11.6, 12.7 | 11.3, 11.7, 12.2 | 10.4, 10.2, 11.4 |
+| | memory / spilled, MiB | 1,746 / 1,014 | 1,782 / 695 | 1,940 / 331 |
+
+Only `merchant_jumps` shows a gain that is clear of the noise. Half is the better on 16 nodes, where it keeps most of the state in memory, and it passed
+`test_large_state.py`. But it only moves the size at which a job starts to spill, and takes a quarter of the limit from the driver and the workers,
+which cannot spill as cheaply.
+
+Packing changes nothing for a job that does not spill. Where the spill is small it gains little or costs a little. On 10 million records with a limit of 410 MiB:
+
+| medians of three | CPU before, s | packed | spilled before, MiB | packed |
+|---|--:|--:|--:|--:|
+| `reciprocal_pairs` | 9.4 | 8.1 | 610 | 379 |
+| `distinct_counts` | 16.8 | 15.5 | 740 | 483 |
+| `merchant_outliers` | 7.3 | 6.9 | 617 | 329 |
+| `median_by_country` | 8.7 | 8.5 | 249 | 220 |
+| `merchant_jumps` | 6.6 | 6.6 | 549 | 407 |
+| `amount_percentiles` | 2.1 | 2.3 | 121 | 103 |
+| `triangles` | 4.0 | 4.5 | 52 | 42 |
+
+Only for `amount_percentiles`, whose values are floats and do not pack, do the two builds' runs not overlap.
+
+**A fault found on the way.** Spilled rows were read straight from their mapping, so a bad sector or a file cut short ended the node with SIGBUS. They now go
+through `Image::read`, and the job starts again. `tests/exchange/shelf_test.cpp` dies without that. Every packed run above has this change, but for the first at
+100 million.
+
+**Not tried.** A row is still written up to three times. Sorting each run as it is written, and merging, would save one. On that profile a third of the writes is about
+5% of the job, so it would not bring `merchant_outliers` to tenfold: that job also changes its way between the two sizes.
