@@ -10,9 +10,11 @@
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/settled.h"
 #include "analysis/route/prefetch.h"
+#include "analysis/route/routes.h"
 #include "analysis/route/sides.h"
 #include "analysis/route/stages.h"
 #include "analysis/write/assemble.h"
+#include "analysis/write/lengths.h"
 #include "analysis/write/narrow.h"
 
 namespace chunkwise {
@@ -191,6 +193,22 @@ Plan plan_with_prefetch(Loop loop, const IndexSet& held) {
   return needs_filled(loop, given);
 }
 
+void prefer_copies(Loop& loop, Plan& plan) {
+  std::optional<Loop> sent;
+  bool sends = false;
+  for (const VariableIndex variable : joined_with_containers(plan)) {
+    if (variable >= loop.facts.size() || !loop.facts[variable].held) continue;
+    if (!sent) sent = loop;
+    sends |= send_copy(*sent, variable, Sending::kIfNeeded);
+  }
+  if (!sends) return;
+  normalize(*sent);
+  Plan other = plan_normalised(*sent, {});
+  if (other.mode != Mode::kParallel) return;
+  loop = std::move(*sent);
+  plan = std::move(other);
+}
+
 }  // namespace
 
 Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
@@ -248,6 +266,7 @@ Plan plan_loop(const LoweredLoop& lowered) {
   }
   normalize(loop);
   if (lowered.is_of_drivers_items && read_settled_entries(loop)) normalize(loop);
+  if (take_lengths(loop)) normalize(loop);
   if (send_copies(loop)) normalize(loop);
   Plan plan = plan_normalised(loop, {});
   const auto send = [&](VariableIndex held) { return send_copy(loop, held, Sending::kIfNeeded); };
@@ -256,6 +275,7 @@ Plan plan_loop(const LoweredLoop& lowered) {
     plan = plan_normalised(loop, {});
   }
   if (plan.mode == Mode::kSequential || plan.filter) return plan;
+  prefer_copies(loop, plan);
   mark_reset_carry(plan);
   if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
     Plan joined = plan_normalised(loop, {});

@@ -3,10 +3,18 @@
 #include <set>
 
 #include "base/codec.h"
+#include "program/value_head.h"
 
 namespace chunkwise {
 
 Value Box::open(std::string_view bytes) const {
+  if (gives_length) {
+    const ValueHead head = ValueHead::take(bytes);
+    const bool is_dict =
+        head.kind != Kind::kList && head.kind != Kind::kSet && head.kind != Kind::kFrozenSet;
+    // Halving also drops a defaultdict's factory.
+    return Value::integer(is_dict ? head.items / 2 : head.items);
+  }
   auto value = decode<Value>(bytes);
   return classes.empty() ? value : renumber_classes(value, classes);
 }

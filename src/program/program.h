@@ -108,11 +108,12 @@ struct Box {
   std::vector<uint32_t> classes;
   bool orders_sets = false;   // Its sets list their members in the order that they came.
   bool is_only_read = false;  // So one value may serve for all boxes with the same bytes.
+  bool gives_length = false;  // Of its list, set or dict, in that one's place.
 
   // Throws kCorrupt.
   Value open(std::string_view bytes) const;
 
-  CW_FIELDS(type, classes, orders_sets, is_only_read)
+  CW_FIELDS(type, classes, orders_sets, is_only_read, gives_length)
 };
 
 struct Program {

@@ -54,6 +54,7 @@ EXTRAS = [
     "if node == 19:\n    return out, node",
     "1 // (node - 21)",
     "out.append(node)",
+    "out.append(list(seen))",
     "out.append((len(todo), len(near)))",
     "total += node / 3",
     "total += 2**62",
@@ -74,10 +75,12 @@ EXTRAS = [
     "if node == 12:\n    paths[node] = float('nan')",
 ]
 BEFORE = ["", "", "held = near.get(2)", "near.get(5)", "twin = dict(near)", "near.pop(1, None)"]
+BEFORE += ["seen = {key for key in near if key % 4 == 0}"] * 2
 AFTER = [
     "see(depth)",
     "see(seen)",
     "see(sorted(seen))",
+    "see((list(near.keys() - seen), list(set(range(60)) - seen)))",
     "see(near)",
     "see((len(near), 30 in near, near.get(4)))",
     "see((total, counts))",
@@ -102,6 +105,8 @@ def search(r, reads):
         steps.insert(r.randrange(len(steps) + 1), extra)
     test = r.choice(["todo", "todo", "len(todo) > 0", "todo and total < 40"])
     loop = f"while {test}:\n" + indent("\n".join([take, *steps]))
+    if start == "list({starts})" and r.random() < 0.5:
+        return f"todo = [key for key in near if key in starts]\n{loop}"
     if r.random() < 0.55:
         return f"todo = {start.format(starts='starts')}\n{loop}"
     source = r.choice(["near", "near", "near.keys()", "list(starts)", "range(20)", "firsts()"])

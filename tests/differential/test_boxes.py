@@ -63,3 +63,73 @@ def job(txns):
 """,
         tables.awkward(200),
     )
+
+
+@pytest.mark.parametrize(
+    "empty, change",
+    [
+        ("list", ".append((t.tag, t.small))"),
+        ("set", ".add(t.small)"),
+        ("dict", "[t.small] = t.tag"),
+        ("Counter", "[t.small] += 1"),
+        ("lambda: defaultdict(list)", "[t.small].append(t.seq)"),
+    ],
+)
+def test_lengths_of_held_containers(empty, change):
+    source = f"""
+from collections import Counter, defaultdict
+
+def job(txns):
+    some, every = defaultdict({empty}), defaultdict({empty})
+    for t in txns:
+        every[t.seq % 70]{change}
+        if t.flag:
+            some[t.seq % 90]{change}
+    sizes = [(key, len(part), len(every.get(key, "abc"))) for key, part in some.items()]
+    ranges = [len(range(*(len(part) - 3, 4, 2)[: key % 3 + 1])) for key, part in some.items()]
+    return sizes, ranges, [len(part) + len(list(part)) for part in every.values()]
+"""
+    harness.check(source, tables.awkward(400), cuts=[150])
+
+
+def test_a_join_does_not_move_a_container_for_each_of_its_items():
+    source = """
+def job(txns):
+    sent = {}
+    for t in txns:
+        sent.setdefault(t.seq % 23, {})[t.small] = t.seq
+    loops = []
+    for a in sent:
+        for b in sent[a]:
+            if b not in sent or sent[a][b] % 5 == 0:
+                continue
+            for c in sent[b]:
+                if c in sent and a in sent[c]:
+                    loops.append((a, b, c, min(sent[a][b], sent[b][c], sent[c][a])))
+    return loops
+"""
+    table = tables.awkward(400)
+    harness.check(source, table, cuts=[150])
+    explained = harness.split(source, table, threshold=0, explain=True).value.decode()
+    assert "each piece gets a copy of `sent`" in explained
+
+
+@pytest.mark.parametrize("missing", [0, 3])
+def test_lengths_in_a_defaultdict(missing):
+    source = f"""
+from collections import defaultdict
+
+def job(txns):
+    every, some = defaultdict(set), defaultdict(set)
+    for t in txns:
+        if t.seq % 70 >= {missing}:
+            every[t.seq % 70].add(t.small)
+        if t.flag:
+            some[t.seq % 70].add(t.small)
+    shares = [(len(part), len(every[key])) for key, part in some.items() if len(every[key]) > 1]
+    return shares{", list(every)" if missing else ""}
+"""
+    table = tables.awkward(400)
+    harness.check(source, table, cuts=[150])
+    explained = harness.split(source, table, threshold=0, explain=True).value.decode()
+    assert missing or "a copy of" not in explained

@@ -2,7 +2,7 @@
 
 import pytest
 import tables
-from harness import answer_of, job_module, reference, split
+from harness import answer_of, check, job_module, reference, split
 from test_language import load
 
 LARGE_SOURCE = (tables.ROOT / "bench" / "workload" / "large_jobs.py").read_text()
@@ -52,3 +52,30 @@ def test_large_job_is_exact_and_parallel(job, draw):
     else:
         assert_nothing_came_to_the_driver(run)
     assert run.engines == {"native"}, run.reasons
+
+
+def test_a_stack_that_a_pass_made_is_emptied_in_native_code():
+    source = """
+from collections import defaultdict
+
+def job(txns):
+    near = defaultdict(set)
+    for t in txns:
+        near[t.seq % 97].add(t.seq * t.seq % 89)
+        near[t.seq * t.seq % 89].add(t.seq % 97)
+    degree = {node: len(others) for node, others in near.items()}
+    stack = [node for node, count in degree.items() if count < 6]
+    dropped = set(stack)
+    while stack:
+        for other in near[stack.pop()]:
+            degree[other] -= 1
+            if degree[other] < 6 and other not in dropped:
+                dropped.add(other)
+                stack.append(other)
+    return len(dropped), list(near.keys() - dropped), list(set(near) - dropped), stack, degree
+"""
+    table = tables.awkward(400)
+    check(source, table, cuts=[150])
+    notes = split(source, table, threshold=0).collections
+    assert any("alone in native code" in note for note in notes), notes
+    assert not any("for an operator" in note for note in notes), notes

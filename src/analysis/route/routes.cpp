@@ -298,6 +298,28 @@ bool logs_containers_to_driver(const Plan& plan) {
   });
 }
 
+std::vector<VariableIndex> joined_with_containers(const Plan& plan) {
+  analysis::IndexSet sinks;
+  for_each_instruction(plan.program.functions[plan.program.body].body,
+                       [&](const Instruction& each) {
+                         if (!analysis::is_loop(each)) return;
+                         analysis::for_each_within(each, [&](const Instruction& step) {
+                           if (step.op == Op::kEmit) sinks.insert(step.index);
+                         });
+                       });
+  const auto moves_containers = [&](SinkIndex sink) {
+    return sinks.contains(sink) && std::ranges::any_of(plan.basis->arguments[sink], holds_mutables,
+                                                       &analysis::Argument::type);
+  };
+  std::vector<VariableIndex> variables;
+  for (const Log& log : plan.logs) {
+    if (!log.must_stay || std::ranges::none_of(log.sinks, moves_containers)) continue;
+    std::ranges::copy_if(log.variables, std::back_inserter(variables),
+                         [&](VariableIndex each) { return !plan.basis->changed.contains(each); });
+  }
+  return variables;
+}
+
 bool is_plain_data(const RowFormat& format) {
   return std::ranges::none_of(std::array{format.key, format.value}, [&](const auto& packing) {
     return packing && analysis::holds_code(type_of(*packing, format.schema));

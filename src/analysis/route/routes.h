@@ -56,6 +56,10 @@ std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Mis
 // Whether the driver would be sent a list, set or dict for each call of some sink.
 bool logs_containers_to_driver(const Plan& plan);
 
+// The unchanged variables whose join would move a list, set or dict for each turn of an inner loop.
+// For a hub, that is the square of its size.
+std::vector<VariableIndex> joined_with_containers(const Plan& plan);
+
 // Whether another program could read rows of this format.
 bool is_plain_data(const RowFormat& format);
 

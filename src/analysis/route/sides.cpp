@@ -111,7 +111,7 @@ bool is_read_once_a_row(const Loop& loop, VariableIndex variable) {
   };
   bool is_dear = false;
   for_each_instruction(loop.body().body, [&](const Instruction& step) {
-    is_dear |= step.op == Op::kUnbox;
+    is_dear |= step.op == Op::kUnbox && !loop.program.boxes[step.index].gives_length;
     if (!is_loop(step)) return;
     for_each_within(step, [&](const Instruction& inner) { is_dear |= is_read(inner); });
   });

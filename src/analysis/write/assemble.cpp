@@ -7,6 +7,7 @@
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
+#include "analysis/write/lengths.h"
 #include "program/set_order.h"
 
 namespace chunkwise::analysis {
@@ -188,6 +189,7 @@ void assemble(Loop loop, std::vector<Bound> bounds, Plan& plan) {
     });
     plan.shows_set_order.push_back(shows && loop.logs_loose_sets[plan.shows_set_order.size()]);
   }
+  measure_boxes(loop);
   plan.sides = std::move(loop.sides);
   plan.remarks = std::move(loop.remarks);
   plan.program = std::move(loop.program);

@@ -199,7 +199,8 @@ Cell Machine::open(uint32_t index, Cell bytes) {
   opened_.resize(program_.boxes.size());
   if (box.is_only_read && opened_[index].first == bytes) return opened_[index].second;
   const std::string_view text = atom_of(bytes).text;
-  const Cell value = box.classes.empty() ? from_box(*this, text) : to_cell(box.open(text));
+  const bool is_plain = box.classes.empty() && !box.gives_length;
+  const Cell value = is_plain ? from_box(*this, text) : to_cell(box.open(text));
   if (box.is_only_read) opened_[index] = {bytes, value};
   return value;
 }

@@ -174,7 +174,14 @@ Value Lowerer::with_factories(const Value& value) {
 void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
   const Activation* frame = origins_[index].frame;
   VariableFacts& facts = result_.lowered.facts[index];
-  if (frame == nullptr || facts.elements_escape || frame->more_may_follow) return;
+  // A loop that is run whole hands a held set back as a real one.
+  const auto spot = result_.spots.find(index);
+  const bool is_sole_held_set = rest_ != nullptr && facts.held &&
+                                facts.held->empty.kind() == Kind::kSet &&
+                                spot != result_.spots.end() && spot->second.holders() == 1;
+  if (frame == nullptr || (facts.elements_escape && !is_sole_held_set) || frame->more_may_follow) {
+    return;
+  }
   const Scope& scope = *frame->function->scope;
   const std::string& name = program_.variables[index].name;
   if (scope.introspects || scope.escaping.contains(name)) return;

@@ -193,6 +193,7 @@ py::object set_operation(std::string_view operation, py::handle left, py::handle
     const std::optional<bool> equal = are_equal(left, right);
     return equal ? py::bool_(*equal == (operation == "Eq")) : py::object();
   }
+  if (stand_in_behind(left) != nullptr) right = unless_filled(right);
   const auto has_members = [](py::handle side) { return is_any_set(side) || is_keys_view(side); };
   if (!has_members(left) || !has_members(right)) return {};
   const bool both_held = is_stand_in(left) && is_stand_in(right);

@@ -261,6 +261,15 @@ PyObject* hook_drain(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_
   });
 }
 
+// Zero unless it is a work list, which a pass may have made.
+uint64_t count_waiting(py::handle object) {
+  if (is_held_list(object)) return StandIn::of(object)->size().value_or(0);
+  PyObject* const items = unless_filled(object).ptr();
+  const bool is_queue = PyList_CheckExact(items) || PySet_CheckExact(items) ||
+                        std::string_view(Py_TYPE(items)->tp_name) == "collections.deque";
+  return is_queue ? PyObject_Length(items) : 0;
+}
+
 // It counts the turns of whichever run of a loop asked last, and looks again when they have
 // doubled.
 PyObject* hook_walk(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
@@ -268,9 +277,7 @@ PyObject* hook_walk(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t
   if (!has_stand_ins()) Py_RETURN_TRUE;
   PyObject* const items = arguments[1];
   WalkCount& walk = current_run().walk;
-  const bool is_queue = PyList_CheckExact(items) || PySet_CheckExact(items) ||
-                        std::string_view(Py_TYPE(items)->tp_name) == "collections.deque";
-  const auto waiting = static_cast<uint64_t>(is_queue ? PyObject_Length(items) : 0);
+  const uint64_t waiting = count_waiting(items);
   if (walk.site != arguments[0] || walk.items != items || waiting == 0)
     walk = {arguments[0], items};
   if (waiting == 0 || walk.turns++ < walk.next_look) Py_RETURN_TRUE;

@@ -228,6 +228,12 @@ py::object real_object(py::handle object, std::string_view why) {
   return view.real = whole.attr(kMethods.at(static_cast<size_t>(view.part)))();
 }
 
+py::handle unless_filled(py::handle object) {
+  if (!NativeType<StandIn>::is(object.ptr())) return object;
+  const StandIn& stand_in = NativeType<StandIn>::of(object.ptr());
+  return stand_in.is_filled() ? stand_in.original() : object;
+}
+
 void note_collection(const std::string& name, std::string text) {
   constexpr size_t kMaxNotes = 200;
   TableRun& run = current_run();

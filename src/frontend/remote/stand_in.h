@@ -98,6 +98,9 @@ StandIn* stand_in_behind(py::handle object);
 // The object itself, or what it stands for. `why` is as for StandIn::fill.
 py::object real_object(py::handle object, std::string_view why);
 
+// The object itself, or the collection that it has been filled with and keeps alive.
+py::handle unless_filled(py::handle object);
+
 // For the receipt, at the line that is running.
 void note_collection(const std::string& name, std::string text);
 

@@ -45,7 +45,8 @@ class OrderUses {
         if (use.role != "value") return false;
         return is_dict ? hidden(user, inner) : holder == OrderHolder::kFlat && takes_least(user);
       case Syntax::kBinOp:
-        return hidden(user, OrderHolder::kUnknown);
+        return (holder == OrderHolder::kFlat && is_taken_from_set(use)) ||
+               hidden(user, OrderHolder::kUnknown);
       case Syntax::kAttribute:
         return is_dict && user.role == "func" && hidden_by_method(user, inner);
       case Syntax::kCall:
@@ -60,6 +61,17 @@ class OrderUses {
     const Node& index = subscript.at("slice");
     return subscript.word("ctx") == "Load" && index.kind == Syntax::kConstant &&
            index.constant.equal(py::int_(0));
+  }
+
+  // As in `d.keys() - use` and `set(d) - use`, whose order is that of the left operand alone.
+  bool is_taken_from_set(const Node& use) const {
+    const Node& left = use.parent->at("left");
+    if (use.role != "right" || use.parent->word("op") != "Sub" || left.kind != Syntax::kCall) {
+      return false;
+    }
+    const Node& callee = left.at("func");
+    return callee.kind == Syntax::kAttribute ? callee.word("attr") == "keys"
+                                             : resolve_(callee) == "builtins.set";
   }
 
   bool hidden_by_function(const Node& call, OrderHolder holder) const {

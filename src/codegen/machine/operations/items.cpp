@@ -165,6 +165,11 @@ Cell compare(const Call& call) {
 
 Cell length(const Call& call) {
   if (!call.takes(1)) return kDeclined;
+  if (call[0].tag == Tag::kRange) {
+    const std::span<const Cell> bounds = sequence_of(call[0]).cells();
+    const bool counts_up = bounds[0].word == 0 && bounds[2].word == 1;
+    return counts_up ? Cell::integer(std::max<int64_t>(bounds[1].word, 0)) : kDeclined;
+  }
   const Cell sized = call[0].tag == Tag::kView ? sequence_of(call[0]).items[0] : call[0];
   return is(sized, kSized) ? Cell::integer(object_of(sized).size) : kDeclined;
 }
