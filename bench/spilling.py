@@ -82,14 +82,16 @@ def try_job(
     peaks.start()
     seconds: list[float] = []
     modes: set[str] = set()
+    haste = 1.0  # A slow first run must not make every kill come after the job's end.
     try:
         while len(seconds) <= options.kills:
             started = time.monotonic()
             run = table.submit(job, parameters, timeout=options.timeout)
-            share = random.uniform(0.2, 0.6)
+            share = random.uniform(0.2, 0.6) * haste
             counts = not seconds or kill_in_exchange(folder, run, share * min(seconds))
             if not identical(run.result(), expected):
                 return False, "WRONG ANSWER"
+            haste = 1.0 if counts else haste / 2
             if counts:
                 seconds.append(time.monotonic() - started)
             modes |= {each["mode"] for each in (run.receipt or {})["passes"]}
