@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [What an exchange costs each node, and how it grows](exchange-cost.md)
 - [State far beyond the memory limit](small-memory.md)
 - [Long lists by key](long-lists.md)
+- [Values that were still handled whole](typed-parts.md)
 - [Jobs that return a long list](large-results.md)
 
 ## The splitter

@@ -68,7 +68,7 @@ Other changes made meanwhile are included.
 
 A regrouped row of numbers still costs about 270 ns on one node and 550 on three, both by division of a whole job. It is
 copied about 15 times between one stage's code and the next's, mostly out of the cache, and no copy has more than a few percent.
-Rows written once into memory that the node shares are the next thing to try, and then typed columns for records.
+Rows written once into memory that the node shares are the next thing to try. Records have since got [typed columns](typed-parts.md).
 
 ## A loss on small tables
 

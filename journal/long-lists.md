@@ -48,7 +48,7 @@ moved the rows to a new stand-in without the items fetched so far, and the refer
 | `groupby` over a sorted list with a group of 8% (`score_auc`) | the group is carried through the driver from piece to piece: 10 s or more |
 | `set().union(*(d[k] for k in few))` (`device_farms`) | the driver builds the sets: 0.26 of 0.46 s |
 | a large returned dict (`account_statements`) | one pickler and one unpickler: 1.1 of 1.4 s |
-| `for i in range(len(xs))`, `reversed(xs)` | the driver runs the loop |
+| `for i in range(len(xs))` | the driver runs the loop |
 | `for k in sorted(d): ... d[k]`, on a defaultdict of lists of whole records | native code hands the rows to the Python engine: 21 s |
 
 A last single run, on a much busier machine, gave these gains on 8 cores: `agent_customer_overlap` 3.4, `review_swaps` 4.5,

@@ -52,10 +52,43 @@ comes back empty-handed, and remembers the loss.
 These are single runs with a random victim and moment, on a machine whose load changed, and other work
 landed between them.
 
+## State that cannot be cut
+
+`rings` and `triangles` still got `LimitExceeded`. Union-find needs about 50 bytes an entry in one process, and five times the limit in
+CPython leaves it 20. `triangles` needed no help on a thinner table, but does on one with a single hub, so one large entry is enough.
+
+| option | outcome |
+|---|---|
+| Spill the dict as rows | Reasoned only. Each `find` is a chain of dependent lookups, so they cannot be batched |
+| Let a worker write files | Reasoned only. It opens the sandbox, and each container would need its own paging |
+| Map a nameless file before the sandbox closes, and put the heap in it | Chosen. No engine changes, and the kernel decides what stays in memory |
+
+It is a job's third start, so no job that fits pays for it. Page files are refused on a `tmpfs`, where they would be memory, and a node's files
+share one budget, so that several jobs cannot fill its disk.
+
+With 48 MiB both jobs then passed, but `rings` was only 4.2 times that limit. With 40 MiB it ran sequentially: the finished dict was over
+the limit on its way through the node. Lifting that check would let a job grow the node itself. A worker with a page file now compresses
+its result, here to 6.7 MB, and `rings` is partly parallel with 24 MiB too, at 8.4 times the limit. The benchmark's limit is now 40 MiB, and all 15 jobs pass.
+
+The benchmark itself could loop for ever. It timed its kill by the first run, and after a cold one every kill came too late. It now halves
+the wait after each miss.
+
+## Idle workers
+
+A job with a limit of 4 GiB had grown a node by 6.4, since workers kept their memory between its pieces. They now count, and are ended first.
+
+| job, on 100 million records | before | after |
+|---|--:|--:|
+| `triangles` | 6,424 MiB | 4,123 MiB |
+| `distinct_counts` | 6,543 MiB | 5,256 MiB |
+
+These are single runs. What is left over the limit was not traced; memory that the node has freed is the suspect.
+
 ## Not done
 
-- Union-find needs about 50 bytes an entry in one process. Five times the limit in CPython leaves it 20, so it
-  would have to page its dict, and a worker may not write files.
-- `triangles` runs out in a piece of its second loop. That was not looked into.
+- Nothing bounds how much of a page file is resident, except the kernel. One worker of `rings` had 668 MiB, three times CPython's state.
+  No run had the machine short of memory.
+- Union-find's compressed dict must still fit the limit. Writing it as rows would lift that.
+- A job runs out twice before it gets page files, and with them `triangles` sends its whole graph to every worker.
 - A list of 9 million floats that a pass searches with `bisect` is sent whole to every worker. That job did
   not finish in 15 s, and started three times meanwhile; copying the list on the node's thread is the suspect.
