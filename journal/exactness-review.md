@@ -158,3 +158,26 @@ shapes. Each fault has a case in `exactness.txt` or `rebuilt_classes.txt`, and t
   loses no key. `for k in totals:` around a sum is common, and stays parallel.
 - **One difference stays.** `copysign(1, math.nan * -1)` is 1 in Debian's `python3` and -1 in the library that the cluster embeds,
   in a run with no passes at all.
+
+### New seeds
+
+After those fixes the generators ran 101,475 seeds from 90,000,000 on, in both engines. For 50,475 of them, every run that holds
+collections had its threshold at zero.
+
+| generator | jobs | how they ran |
+|---|--:|---|
+| `random_programs.py` | 33,550 | 27,170 parallel (25,743 native), 4,267 partly, 2,113 sequential |
+| `random_folds.py` | 4,200 | 3,068 parallel, 818 partly, 314 sequential |
+| `random_aliases.py` | 8,350 | 2,127 parallel, 4,368 partly, 1,193 with a sequential loop, 662 raised |
+| `random_collections.py` | 12,550 | 9,843 had a held collection or a view |
+| `random_sources.py` | 8,375 | 4,286 held |
+| `random_views.py` | 8,375 | 1,863 views |
+| `random_searches.py` | 8,375 | 1,588 searched natively |
+| `random_regroupings.py` | 8,350 | not counted |
+| `random_sets.py` | 4,175 | 2,180 parallel, 201 partly, 534 sequential, 1,260 in the driver |
+| `random_walks.py` | 4,175 | 1,690 as passes |
+| `random_windows.py` | 1,000 | 990 needed a repair round |
+
+Two seeds of `random_collections.py`, 90054317 and 90084899, differed from the reference. Both list a set that holds None, whose hash
+is an address in Python 3.11, and the reference runs in another executable. Each gave the same answer split as in a plain run of the
+embedded interpreter. The generator can still write such jobs.
