@@ -1,5 +1,6 @@
 """Runs each kind of job with large state on 16 nodes whose memory limit is far below that state,
-once as it is and once while a node is killed in mid-exchange. Every answer is checked.
+once as it is and once while a node is killed: in mid-exchange, if the job spills rows. Every
+answer is checked.
 
 A job's state is what CPython needs for it, on records that are made as they are read.
 
@@ -28,6 +29,7 @@ from rig.reference import identical
 
 THINNING = 50  # About four records for each account.
 LEAST_STATE_PER_LIMIT = 5
+MOST_MISSES = 10
 # The first two keep too few records. The last one's result is too large for `submit` to keep.
 LEFT_OUT = {"merchant_bursts", "amount_percentiles", "account_summaries"}
 
@@ -60,14 +62,12 @@ def has_spilled(node: Any) -> bool:
     return any(Path(node["dir"]).glob("scratch/*"))
 
 
-def kill_in_exchange(folder: Path, run: chunkwise.Job, not_before: float) -> bool:
-    """Kills a node while it has spilled rows, or else at any rate before the job would end."""
+def kill_in_exchange(folder: Path, run: chunkwise.Job, not_before: float, spills: bool) -> bool:
+    """Whether it killed a node while the job ran. If the job `spills`, one with spilled rows."""
     time.sleep(not_before)
-    deadline = time.monotonic() + not_before / 2
-    while not (victims := list(filter(has_spilled, nodes_of(folder)))):
-        if time.monotonic() > deadline:
-            victims = nodes_of(folder)
-            break
+    while not (victims := [node for node in nodes_of(folder) if not spills or has_spilled(node)]):
+        if run.done():
+            return False
         time.sleep(0.01)
     os.kill(random.choice(victims)["pid"], signal.SIGKILL)
     return not run.done()
@@ -82,16 +82,18 @@ def try_job(
     peaks.start()
     seconds: list[float] = []
     modes: set[str] = set()
-    haste = 1.0  # A slow first run must not make every kill come after the job's end.
+    misses = 0  # Each halves the wait, or after a slow first run every kill would be too late.
     try:
         while len(seconds) <= options.kills:
             started = time.monotonic()
             run = table.submit(job, parameters, timeout=options.timeout)
-            share = random.uniform(0.2, 0.6) * haste
-            counts = not seconds or kill_in_exchange(folder, run, share * min(seconds))
+            wait = random.uniform(0.2, 0.6) * min(seconds, default=0) / 2**misses
+            counts = not seconds or kill_in_exchange(folder, run, wait, spills=peaks.disk > 0)
             if not identical(run.result(), expected):
                 return False, "WRONG ANSWER"
-            haste = 1.0 if counts else haste / 2
+            misses = 0 if counts else misses + 1
+            if misses > MOST_MISSES:
+                return False, "no kill came in time"
             if counts:
                 seconds.append(time.monotonic() - started)
             modes |= {each["mode"] for each in (run.receipt or {})["passes"]}
@@ -103,9 +105,10 @@ def try_job(
         peaks.done.set()
         start(folder, options)
     times = " ".join(f"{each:6.1f} s" for each in seconds)
+    note = " (the kill may have met no exchange)" if options.kills and not peaks.disk else ""
     return (
         "sequential" not in modes,
-        f"{times} {peaks.disk:6} MiB spilled {'/'.join(sorted(modes))}",
+        f"{times} {peaks.disk:6} MiB spilled {'/'.join(sorted(modes))}{note}",
     )
 
 
