@@ -16,7 +16,7 @@ target_link_libraries(simulate_scale PRIVATE simulated_world)
 
 chunkwise_test(simulation simulated_world)
 add_test(NAME simulate_scale COMMAND simulate_scale 80 load rest jobs writes kill-relay kill-leader grow
-                                     --ranges-per-node 4 --range-bytes 2000000)
+                                     --ranges-per-node 4 --range-bytes 2000000 --longest-wait 2)
 if(NOT CHUNKWISE_SANITIZE)
   add_test(NAME simulate_mass_start COMMAND simulate_scale 1000 load --ranges-per-node 1 --longest-phase 20)
 endif()

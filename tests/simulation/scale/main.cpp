@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
   app.add_option("--batches", options.rates.batches, "Writes a second");
   app.add_option("--batch-bytes", options.rates.batch_bytes);
   app.add_option("--jobs", options.rates.jobs, "Scans of the whole table, a second");
+  app.add_option("--patience", options.patience, "Seconds for the first attempt at a request");
   app.add_option("--longest-wait", options.longest_wait, "Fail if a request takes more seconds");
   app.add_option("--longest-phase", options.longest_phase, "Or if a start or a load does");
   app.add_flag("--by-method", options.by_method, "Say which messages they are");

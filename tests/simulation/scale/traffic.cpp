@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kBatchRecords = 50;
 // Every job lists all that these wrote.
 constexpr double kCheckedBatches = 5;
-constexpr Duration kFirstPatience = 2s;
 constexpr Duration kLongestSilence = 850ms;
 constexpr Duration kLongestWait = 60s;
 
@@ -71,7 +70,7 @@ template <class Request>
 auto Traffic::insist(Request request, std::vector<Wait>& waits)
     -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value> {
   const Time began = world_.env().now();
-  for (Duration patience = kFirstPatience;;) {
+  for (Duration patience = first_patience_;;) {
     const Time sent = world_.env().now();
     Machine& machine = pick_machine();
     using T = typename std::invoke_result_t<Request, Server&, Time>::Value;

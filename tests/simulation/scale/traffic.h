@@ -23,8 +23,8 @@ class Traffic {
     std::vector<Wait> jobs;
   };
 
-  Traffic(World& world, Ballast& ballast, int64_t keys)
-      : world_(world), ballast_(ballast), keys_(keys) {}
+  Traffic(World& world, Ballast& ballast, int64_t keys, Duration first_patience)
+      : world_(world), ballast_(ballast), keys_(keys), first_patience_(first_patience) {}
 
   // Ends when every request has been answered.
   Waits run(Rates rates, Duration length);
@@ -43,6 +43,7 @@ class Traffic {
   World& world_;
   Ballast& ballast_;
   int64_t keys_;
+  Duration first_patience_;
   uint64_t writers_ = 0;
   std::set<int64_t> used_keys_;
   size_t batch_bytes_ = 0;

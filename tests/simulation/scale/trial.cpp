@@ -56,7 +56,8 @@ Trial::Trial(const TrialOptions& options)
                             .seeds = options.seeds,
                             .slow_nodes = 0,
                             .store = options.store}),
-      traffic_(world_, ballast_, static_cast<int64_t>(options.nodes) * kKeysPerRange) {
+      traffic_(world_, ballast_, static_cast<int64_t>(options.nodes) * kKeysPerRange,
+               std::chrono::duration_cast<Duration>(options.patience * 1s)) {
   world_.simulator.network_costs() = costs_at(options.slowness);
 }
 

@@ -19,6 +19,7 @@ struct TrialOptions {
   size_t range_bytes = 16 << 10;
   Traffic::Rates rates{.batches = 200, .jobs = 10, .batch_bytes = 4096};
   // It fails if a request waits longer, or if a phase without requests takes longer.
+  double patience = 0.6;  // As the Python client's FIRST_SHARE.
   double longest_wait = 60;
   double longest_phase = 120;
   bool by_method = false;
