@@ -71,7 +71,8 @@ the limit on its way through the node. Lifting that check would let a job grow t
 its result, here to 6.7 MB, and `rings` is partly parallel with 24 MiB too, at 8.4 times the limit. The benchmark's limit is now 40 MiB, and all 15 jobs pass.
 
 The benchmark itself could loop for ever. It timed its kill by the first run, and after a cold one every kill came too late. It now halves
-the wait after each miss.
+the wait after each miss. It also killed any node when none had spilled in time, which shorter waits made likelier.
+For a job that spills, a run now counts only if its victim has spilled rows.
 
 ## Idle workers
 
