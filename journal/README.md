@@ -51,6 +51,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [What a row of large state costs](cost-per-row.md)
 - [Views: not building the adjacency dict](views.md)
 - [Graph work that the driver was still doing](graph-work.md)
+- [Hubs in joins, lengths, and stacks that a pass made](hubs-and-lengths.md)
 - [Native code: values, types and memory](native-types.md)
 - [Native code: the filter and the sums](native-filter.md)
 - [A flat interpreter for the Python engine](python-engine.md)
