@@ -38,14 +38,14 @@ uint64_t BrokenSeams::usual_distance() const {
       ->records;
 }
 
-bool BrokenSeams::runs_into_next(size_t suspect, const Reach& reach) const {
+bool BrokenSeams::runs_into_next(size_t suspect, const LaneReach& reach) const {
   const Suspect& own = suspects_[suspect];
   return suspect + 1 < suspects_.size() && suspects_[suspect + 1].first == own.end &&
          own.records < reach.trusted && links_[own.end].end != LinkEnd::kUnread &&
          links_[own.end - 1].end < (reach.past_stops ? LinkEnd::kUnread : LinkEnd::kStop);
 }
 
-std::vector<Rerun> BrokenSeams::lanes(const Reach& reach) const {
+std::vector<Rerun> BrokenSeams::lanes(const LaneReach& reach) const {
   std::vector<Rerun> lanes;
   for (size_t i = 0; i < suspects_.size(); ++i) {
     const size_t first = suspects_[i].first;
@@ -63,7 +63,7 @@ std::vector<Rerun> BrokenSeams::lanes(const Reach& reach) const {
 }
 
 // The lane stops early where it finds the carry that one of these links began with.
-void BrokenSeams::end_in(const Suspect& suspect, const Reach& reach, Rerun& lane) const {
+void BrokenSeams::end_in(const Suspect& suspect, const LaneReach& reach, Rerun& lane) const {
   uint64_t covered = links_[suspect.first].records;
   const Link* last = &links_[suspect.first];
   for (const Link& link : links_.subspan(suspect.first + 1, suspect.end - suspect.first - 1)) {

@@ -18,7 +18,7 @@ struct Rerun {
 };
 
 // In records.
-struct Reach {
+struct LaneReach {
   uint64_t trusted = 0;  // Links that chain for this long are taken to end with the true carry.
   uint64_t lane = 0;     // A lane of shorter ones ends after this many.
   bool past_stops = false;
@@ -38,7 +38,7 @@ class BrokenSeams {
   uint64_t window() const { return window_; }
 
   // In key order. The first starts from the true carry.
-  std::vector<Rerun> lanes(const Reach& reach) const;
+  std::vector<Rerun> lanes(const LaneReach& reach) const;
 
  private:
   // The links from a broken seam to the next, or to where the state starts afresh.
@@ -48,8 +48,8 @@ class BrokenSeams {
     uint64_t records = 0;
   };
 
-  bool runs_into_next(size_t suspect, const Reach& reach) const;
-  void end_in(const Suspect& suspect, const Reach& reach, Rerun& lane) const;
+  bool runs_into_next(size_t suspect, const LaneReach& reach) const;
+  void end_in(const Suspect& suspect, const LaneReach& reach, Rerun& lane) const;
 
   std::span<const Value> entry_;
   std::span<const Link> links_;
