@@ -64,7 +64,8 @@ CPython leaves it 20. `triangles` needed no help on a thinner table, but does on
 | Map a nameless file before the sandbox closes, and put the heap in it | Chosen. No engine changes, and the kernel decides what stays in memory |
 
 It is a job's third start, so no job that fits pays for it. Page files are refused on a `tmpfs`, where they would be memory, and a node's files
-share one budget, so that several jobs cannot fill its disk.
+share one budget, so that several jobs cannot fill its disk. The files were sparse at first. A review showed that spilling then saw their room as free, so that
+the two together could fill the store's disk, and that a full disk and a bad sector were one signal. They now take their room at once.
 
 With 48 MiB both jobs then passed, but `rings` was only 4.2 times that limit. With 40 MiB it ran sequentially: the finished dict was over
 the limit on its way through the node. Lifting that check would let a job grow the node itself. A worker with a page file now compresses

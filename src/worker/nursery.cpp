@@ -126,11 +126,6 @@ Error Nursery::Child::cause_of(int status) const {
             "memory; submit the job again",
             node};
   }
-  if (WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS && page_bytes_ > 0) {
-    return {ErrorCode::kLimitExceeded,
-            "the job's state fits neither job_memory_bytes nor the disk of node {}; keep less",
-            node};
-  }
   if (WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS) {
     CW_PROBE("worker.unreadable_file");
     return {ErrorCode::kCorrupt, "node {} cannot read a part of a file from its disk", node};

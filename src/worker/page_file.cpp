@@ -41,14 +41,15 @@ PageFile make_page_file(const WorkerSettings& settings, uint64_t promised) {
   Descriptor file(open(settings.folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   struct statfs disk{};
   if (!file || fstatfs(file.get(), &disk) != 0 || disk.f_type == TMPFS_MAGIC) return {};
-  // Only what is used takes room, and half of the disk's is left to the store.
-  const uint64_t room = disk.f_bavail * disk.f_frsize / 2;
+  // Half of the disk's room is left to the store and to spilled rows.
+  const uint64_t room = (disk.f_bavail * disk.f_frsize + promised) / 2;
   const uint64_t wanted =
       std::max(kLimitsPerFile * settings.job_memory_bytes, kWantedSteps * kStep);
   const uint64_t share = room / (settings.workers + 1);
   const uint64_t bytes = std::min({wanted, share, room - std::min(room, promised)}) / kStep * kStep;
+  // A sparse file could grow into room that the store has counted on.
   if (bytes < std::max(settings.job_memory_bytes, kLeastSteps * kStep) ||
-      ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) {
+      fallocate(file.get(), 0, 0, static_cast<off_t>(bytes)) != 0) {
     return {};
   }
   CW_PROBE("worker.paged");

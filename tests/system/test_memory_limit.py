@@ -1,7 +1,5 @@
 """A job spills what it can, and is otherwise told which variable is too large."""
 
-from collections import namedtuple
-
 import pytest
 from ledgers import probe
 from rig import narrow
@@ -10,8 +8,6 @@ from rig.reference import identical
 from workload import large_jobs
 
 import chunkwise
-
-Payment = namedtuple("Payment", "account n counterparty amount_usd")
 
 
 def grows_in_the_driver(rows):
@@ -50,7 +46,7 @@ def test_the_error_names_what_is_too_large_and_cannot_be_caught(start_cluster):
     table = db.create_table("numbers", {"n": "int"}, "n")
     table.load({"n": n} for n in range(20_000))
     for job, words in [
-        (grows_in_the_driver, r"\(64 MiB\) on one node: at line (19|20), `labels` takes about"),
+        (grows_in_the_driver, r"\(64 MiB\) on one node: at line (15|16), `labels` takes about"),
         (carries_on_regardless, "job_memory_bytes"),
         (returns_regardless, "job_memory_bytes"),
         (grows_in_a_pass, "`report"),
@@ -74,32 +70,6 @@ def test_sets_of_five_times_the_limit_stay_parallel(start_cluster):
         assert identical(run.result(), job(records, **parameters))
         assert {each["mode"] for each in run.receipt["passes"]} == {"parallel"}
     assert probe(cluster, "exchange.spilled") > 0
-
-
-def test_union_find_of_five_times_the_limit_gets_a_page_file(start_cluster):
-    """CPython needs 195 MiB for it, and even the encoded dict is over the limit."""
-    cluster = start_cluster(3, workers=1, job_memory_bytes="24M")
-    dataset = Dataset(records=1_800_000, seed=2, thinning=200)
-    run = narrow.load(dataset, cluster.connect()).submit(large_jobs.rings, dict(floor=0.01, k=20))
-    expected = large_jobs.rings(narrow.Records(dataset), floor=0.01, k=20)
-    assert identical(run.result(), expected)
-    assert run.receipt["passes"][0]["mode"] == "partly"
-    assert probe(cluster, "worker.paged") > 0
-
-
-def test_a_self_join_whose_hub_is_past_the_limit_gets_page_files(start_cluster):
-    spokes = 300_000
-    payments = [Payment(n, 0, 0, 1.0) for n in range(1, spokes)]
-    payments += [Payment(n, 1, n + 1, 1.0) for n in range(1, spokes, 1000)]
-    payments.sort()
-    cluster = start_cluster(3, workers=1, job_memory_bytes="32M")
-    columns = {"account": "int", "n": "int", "counterparty": "int", "amount_usd": "float"}
-    table = cluster.connect().create_table("payments", columns, key=("account", "n"))
-    table.load(each._asdict() for each in payments)
-    run = table.submit(large_jobs.triangles, dict(floor=0.01, k=20))
-    assert identical(run.result(), large_jobs.triangles(payments, floor=0.01, k=20))
-    assert {each["mode"] for each in run.receipt["passes"]} == {"parallel"}
-    assert probe(cluster, "worker.paged") > 0
 
 
 def test_idle_workers_give_way_to_a_driver_that_grows(start_cluster):

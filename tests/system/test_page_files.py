@@ -1,0 +1,65 @@
+"""State that one process needs all of, and that is past the memory limit, goes to a file."""
+
+import contextlib
+import glob
+import os
+import re
+import subprocess
+from collections import namedtuple
+
+import pytest
+from ledgers import probe
+from local_cluster import wait_until
+from rig import narrow
+from rig.dataset import Dataset
+from rig.reference import identical
+from workload import large_jobs
+
+Payment = namedtuple("Payment", "account n counterparty amount_usd")
+
+
+@pytest.fixture(autouse=True)
+def on_a_disk(tmp_path):
+    kind = subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path], text=True)
+    if kind.strip() == "tmpfs":
+        pytest.skip("a folder in memory has no page files")
+
+
+def page_files(cluster):
+    """Those that the cluster's processes have mapped."""
+    found = []
+    for link in glob.glob("/proc/[0-9]*/map_files/*"):
+        with contextlib.suppress(OSError):
+            if re.fullmatch(rf"{cluster.folder}/.*#\d+ \(deleted\)", os.readlink(link)):
+                found.append(os.stat(link))
+    return found
+
+
+def test_union_find_of_five_times_the_limit_gets_a_page_file(start_cluster):
+    """CPython needs 195 MiB for it, and even the encoded dict is over the limit."""
+    cluster = start_cluster(3, workers=1, job_memory_bytes="24M")
+    dataset = Dataset(records=1_800_000, seed=2, thinning=200)
+    run = narrow.load(dataset, cluster.connect()).submit(large_jobs.rings, dict(floor=0.01, k=20))
+    if os.geteuid() == 0:  # Only root may look at what the sandboxed processes have mapped.
+        for file in wait_until(lambda: page_files(cluster)):
+            assert file.st_blocks * 512 >= file.st_size > 100 << 20
+    expected = large_jobs.rings(narrow.Records(dataset), floor=0.01, k=20)
+    assert identical(run.result(), expected)
+    assert run.receipt["passes"][0]["mode"] == "partly"
+    assert probe(cluster, "worker.paged") > 0
+    wait_until(lambda: not page_files(cluster))
+
+
+def test_a_self_join_whose_hub_is_past_the_limit_gets_page_files(start_cluster):
+    spokes = 300_000
+    payments = [Payment(n, 0, 0, 1.0) for n in range(1, spokes)]
+    payments += [Payment(n, 1, n + 1, 1.0) for n in range(1, spokes, 1000)]
+    payments.sort()
+    cluster = start_cluster(3, workers=1, job_memory_bytes="32M")
+    columns = {"account": "int", "n": "int", "counterparty": "int", "amount_usd": "float"}
+    table = cluster.connect().create_table("payments", columns, key=("account", "n"))
+    table.load(each._asdict() for each in payments)
+    run = table.submit(large_jobs.triangles, dict(floor=0.01, k=20))
+    assert identical(run.result(), large_jobs.triangles(payments, floor=0.01, k=20))
+    assert {each["mode"] for each in run.receipt["passes"]} == {"parallel"}
+    assert probe(cluster, "worker.paged") > 0
