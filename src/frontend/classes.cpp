@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "cpython/convert.h"
 #include "frontend/place.h"
 
@@ -60,7 +61,8 @@ bool is_extra_of_enum(const std::string& name, py::handle member) {
 // Pieces take a named tuple's fields, and what a loop over it gives, to be its items.
 bool hides_items(py::handle type, const std::string& name, py::handle member) {
   return kind_of_class(type) == ClassKind::kNamedTuple &&
-         (name == "__iter__" || (type.attr("_fields").contains(name) && !is_field_getter(member)));
+         (among(name, {"__iter__", "__len__", "__getitem__"}) ||
+          (type.attr("_fields").contains(name) && !is_field_getter(member)));
 }
 
 std::string why_not_plain_members(py::handle type, const JobSource& source) {
@@ -129,6 +131,16 @@ bool is_rebuilt_otherwise(py::handle type, py::handle field) {
   return !(compared && shown) && is_job_class(find_member(type, "__str__")->owner);
 }
 
+// Whether the constructor leaves a default in the class depends on how the class got its slots.
+bool is_stored_otherwise(py::handle type, py::handle field) {
+  if (role_of(field) != "_FIELD") return false;
+  const auto name = field.attr("name").cast<std::string>();
+  const auto member = find_member(type, name);
+  const bool is_slot = member && Py_IS_TYPE(member->value.ptr(), &PyMemberDescr_Type);
+  return !takes_attribute(type, name) || (is_slot && !field.attr("init").cast<bool>() &&
+                                          (has_dict(type) || !member->owner.is(type)));
+}
+
 std::string why_not_plain_dataclass(py::handle type) {
   if (!type.attr("__dict__").contains("__dataclass_fields__")) return "which extends a dataclass";
   const py::object options = type.attr("__dataclass_params__");
@@ -136,10 +148,56 @@ std::string why_not_plain_dataclass(py::handle type) {
   if (!options.attr("init").cast<bool>()) return "which has no generated __init__";
   for (py::handle field : type.attr("__dataclass_fields__").attr("values")()) {
     if (!field.attr("hash").is_none() || role_of(field) == "_FIELD_INITVAR" ||
-        is_rebuilt_otherwise(type, field))
+        is_rebuilt_otherwise(type, field) || is_stored_otherwise(type, field))
       return fmt::format("whose field {} is special", field.attr("name").cast<std::string>());
   }
   return "";
+}
+
+bool assigns_after_construction(const JobSource& source, bool by_syntax) {
+  const auto assigns = [&](const Node& node) {
+    if (node.kind != Syntax::kAttribute) return false;
+    const Node& scope = node.enclosing_scope();
+    const bool constructs = scope.kind == Syntax::kFunctionDef &&
+                            among(scope.word("name"), {"__init__", "__post_init__"});
+    return !constructs &&
+           (node.word("attr") == "__setattr__" || (by_syntax && node.word("ctx") != "Load"));
+  };
+  return std::ranges::any_of(source.units(), [&](const auto& unit) {
+    return std::ranges::any_of(unit->tree->nodes, assigns);
+  });
+}
+
+// Passes copy named tuples and frozen dataclasses freely, so nothing may tell a copy.
+std::string why_not_plain_value(py::handle type, const JobSource& source) {
+  const Class outline = outline_of(type);
+  const bool is_tuple = outline.kind == ClassKind::kNamedTuple;
+  if (!is_tuple && !(outline.frozen && outline.equality)) return "";
+  // A container finds an object by its identity before it asks.
+  const py::object code = py::getattr(find_member(type, "__eq__")->value, "__code__", py::none());
+  if (!code.is_none() && source.definition_of(code) != nullptr) return "which defines __eq__";
+  for (py::handle base : type.attr("__mro__")) {
+    for (auto [name, member] : py::dict(base.attr("__dict__"))) {
+      if (std::string_view(Py_TYPE(member.ptr())->tp_name) == "cached_property") {
+        return "which caches " + name.cast<std::string>();
+      }
+    }
+  }
+  const bool may_change =
+      (!is_tuple || has_dict(type)) && assigns_after_construction(source, is_tuple);
+  return may_change ? "whose attributes may yet be assigned" : "";
+}
+
+// A rebuilt class has its own copy of each method, so `base + derived` would ask `derived` first.
+bool inherits_reflected_operator(py::handle type) {
+  static const Names reflected = {"__radd__",     "__rsub__",      "__rmul__",    "__rmatmul__",
+                                  "__rtruediv__", "__rfloordiv__", "__rmod__",    "__rdivmod__",
+                                  "__rpow__",     "__rlshift__",   "__rrshift__", "__rand__",
+                                  "__ror__",      "__rxor__"};
+  return std::ranges::any_of(reflected, [&](const std::string& name) {
+    const auto member = find_member(type, name);
+    return member && is_job_class(member->owner) && !member->owner.is(type);
+  });
 }
 
 }  // namespace
@@ -160,6 +218,12 @@ bool is_special(std::string_view name) {
 
 bool has_dict(py::handle type) {
   return reinterpret_cast<PyTypeObject*>(type.ptr())->tp_dictoffset != 0;
+}
+
+bool takes_attribute(py::handle type, const std::string& name) {
+  const auto member = find_member(type, name);
+  if (member && Py_IS_TYPE(member->value.ptr(), &PyMemberDescr_Type)) return true;
+  return has_dict(type) && (!member || Py_TYPE(member->value.ptr())->tp_descr_get == nullptr);
 }
 
 bool is_code(py::handle object) {
@@ -250,6 +314,8 @@ std::string why_not_plain(py::handle type, const JobSource& source) {
   }
   if (why.empty() && kind == ClassKind::kDataclass) why = why_not_plain_dataclass(type);
   if (why.empty() && kind == ClassKind::kEnum) why = why_not_plain_enum(type);
+  if (why.empty()) why = why_not_plain_value(type, source);
+  if (why.empty() && inherits_reflected_operator(type)) why = "which inherits a reflected operator";
   if (why.empty()) return why;
   return fmt::format("an instance of {}, {}", type.attr("__name__").cast<std::string>(), why);
 }

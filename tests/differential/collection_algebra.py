@@ -18,7 +18,18 @@ KEYS = dict(
         "0 -0.0 b'' () '' (0,False) Decimal('0.0')",
     ),
 )
-ODD_KEYS = ["1.0", "True", "None", "'a'", "2**70", "[]", "(1, 2)", "Decimal(2)", "float('nan')"]
+NONE_AS_KEY = "(None or None)"  # Spelled so that a job can be searched for it.
+ODD_KEYS = [
+    "1.0",
+    "True",
+    NONE_AS_KEY,
+    "'a'",
+    "2**70",
+    "[]",
+    "(1, 2)",
+    "Decimal(2)",
+    "float('nan')",
+]
 
 NESTED = ["Edge(t.tag, (t.k, t.at))", "(t.small, (t.price, t.k))", "(t.seq % 7, t)", "Edge(t.k, t)"]
 # By the kind of value: the same.

@@ -149,7 +149,17 @@ def answer_of(run):
     return canonical(pickle.loads(run.value)), run.printed
 
 
-def check(source, table=None, function="job", parameters=None, *, seed=1, cuts=None, **more):
+def check(
+    source,
+    table=None,
+    function="job",
+    parameters=None,
+    *,
+    seed=1,
+    cuts=None,
+    thresholds=(0, 0, 20, 300),
+    **more,
+):
     """Asserts CPython's answer in both engines, under each mean piece size in `cuts`.
 
     Each runs with all state in the driver, and with some or all of it held in the cluster. Other
@@ -162,7 +172,7 @@ def check(source, table=None, function="job", parameters=None, *, seed=1, cuts=N
         for size in sorted(cuts or (1, 7, max(8, len(table.rows) // 5))):
             for native, held in itertools.product((False, True), (True, False)):
                 seed += not held
-                threshold = (0, 0, 20, 300)[(seed + size) % 4] if held else NEVER_HELD
+                threshold = thresholds[(seed + size) % len(thresholds)] if held else NEVER_HELD
                 options = dict(native=native, piece_records=size, seed=seed, threshold=threshold)
                 run = split(source, table, function, parameters, **options)
                 context = "\n".join([source, str(options), str(run.passes[:5]), *run.programs[:3]])

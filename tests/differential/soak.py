@@ -23,7 +23,9 @@ def without_one_statement(source):
 
 def blocks_of(tree):
     for node in ast.walk(tree):
-        if isinstance(node, (ast.Module, ast.FunctionDef, ast.For, ast.While, ast.If, ast.Try)):
+        if isinstance(
+            node, (ast.Module, ast.ClassDef, ast.FunctionDef, ast.For, ast.While, ast.If, ast.Try)
+        ):
             yield node.body
 
 
@@ -37,7 +39,9 @@ def complaint(check, source):
 
 def shrink(check, source):
     def is_wrong(smaller):
-        return "def job(" in smaller and complaint(check, smaller)
+        found = "def job(" in smaller and complaint(check, smaller)
+        # A class that has lost its __repr__ shows an address, which no two runs share.
+        return found and " object at 0x" not in found
 
     while smaller := next(filter(is_wrong, without_one_statement(source)), None):
         source = smaller

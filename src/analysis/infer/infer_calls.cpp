@@ -12,6 +12,33 @@ Kinds numeric_result(Kinds operands) {
   return kInts | (operands & kScalars & ~kNone);
 }
 
+// Whether the instruction could tell a copy of an instance from the original. `is_operand` is false
+// for one inside a container.
+bool may_go_by_identity(const Instruction& instruction, const Class& type, bool is_operand) {
+  const Op op = instruction.op;
+  const std::string& name = instruction.name;
+  const bool orders = name.starts_with("heapq.") || name.starts_with("bisect.") ||
+                      is_among(name, "< <= > >= sort builtins.sorted builtins.min builtins.max");
+  if (op == Op::kIf || op == Op::kUnary || op == Op::kBinary || op == Op::kInPlace ||
+      op == Op::kFormat || name == "builtins.bool" || (orders && type.methods.contains("__lt__"))) {
+    return false;
+  }
+  if (!type.methods.contains("__eq__") &&
+      (type.kind == ClassKind::kPlain || (type.kind == ClassKind::kDataclass && !type.equality))) {
+    return true;
+  }
+  // A container tries identity before `__eq__`, and its copy hashes and compares the keys anew.
+  return type.kind != ClassKind::kEnum &&
+         (type.methods.contains("__eq__") || type.methods.contains("__hash__")) &&
+         !(is_operand && is_among(name, "== != builtins.len builtins.str builtins.repr"));
+}
+
+bool is_question(std::string_view method) {
+  return is_among(method,
+                  "__str__ __repr__ __format__ __bool__ __len__ __hash__ __eq__ __ne__ __lt__ "
+                  "__le__ __gt__ __ge__");
+}
+
 }  // namespace
 
 bool is_among(std::string_view word, std::string_view words) {
@@ -148,15 +175,10 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
   for (const uint32_t id : everything.objects) {
     if (heap_[id].kind != Kind::kObject) continue;
     const Class& type = loop_.program.classes[heap_[id].index];
-    const bool by_identity =
-        !type.methods.contains("__eq__") &&
-        (type.kind == ClassKind::kPlain || (type.kind == ClassKind::kDataclass && !type.equality));
-    const Op op = instruction_->op;
-    if (by_identity && op != Op::kIf && op != Op::kUnary && op != Op::kBinary &&
-        op != Op::kInPlace && op != Op::kFormat && instruction_->name != "builtins.bool" &&
-        !type.methods.contains("__lt__")) {
+    if (may_go_by_identity(*instruction_, type, operands.objects.contains(id))) {
       refuse(fmt::format("it compares or hashes `{}` objects by their identity", type.name));
     }
+    const Op op = instruction_->op;
     for (const auto& [name, method] : type.methods) {
       if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
       // The front end inlines these, but for where `in` or the library goes through the object.
@@ -171,8 +193,8 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
         if (i == 0 || !operands.objects.contains(id)) arguments[i] = {0, {id}};
       }
       result.merge(call_function(method, arguments));
-      // Native code has CPython run these on a copy, and remembers the text.
-      if (is_among(name, "__str__ __repr__ __format__") && has_lasting_effect(method, everything)) {
+      // A piece may ask such a question more or less often than CPython, or ask it of a copy.
+      if (is_question(name) && has_lasting_effect(method, everything)) {
         refuse(fmt::format("`{}.{}` changes something", type.name, name));
       }
     }

@@ -7,6 +7,19 @@
 #include "analysis/prove/walker.h"
 
 namespace chunkwise::analysis {
+namespace {
+
+// A member of an IntEnum or the like is as true as its value.
+bool is_always_true(const Class& type) {
+  const auto is_plain = [](const Value& base) {
+    return base.kind() == Kind::kLibrary && base.text() == "enum.Enum";
+  };
+  return !type.methods.contains("__bool__") && !type.methods.contains("__len__") &&
+         (type.kind != ClassKind::kEnum || std::ranges::all_of(type.bases, is_plain)) &&
+         (type.kind != ClassKind::kNamedTuple || !type.fields.empty());
+}
+
+}  // namespace
 
 const Term* Path::written(const Term* slot) const {
   const auto found = std::ranges::find(writes, slot, [](const auto& write) { return write.first; });
@@ -262,6 +275,8 @@ const Term* Walker::evaluate(const Instruction& instruction, const TermList& arg
       (!now_->stores.empty() || now_->loads.intersects(terms_.inference().written))) {
     return give_up();
   }
+  // The job's own `+=` is neither `+` nor sure to give back the object that it changes.
+  if (now_->runs_job_code && instruction.op == Op::kInPlace) return give_up();
   switch (instruction.op) {
     case Op::kMove:
       return first;
@@ -417,7 +432,8 @@ std::optional<bool> Walker::evident_truth(const Term* value) {
   if (value->is(Op::kUnary, "bool")) return decide(value->parts[0]);
   if (value->is(Op::kMakeTuple)) return !value->parts.empty();
   if (const Fresh* object = fresh(value); object != nullptr && !object->is_opaque) {
-    return object->kind == Kind::kObject || !object->entries.empty();
+    if (object->kind != Kind::kObject) return !object->entries.empty();
+    if (is_always_true(terms_.heap().program().classes[object->maker->code.index])) return true;
   }
   if (value->form == Form::kConstant) {
     const Value& constant = value->code.constant;
@@ -425,8 +441,9 @@ std::optional<bool> Walker::evident_truth(const Term* value) {
   }
   const auto is_never_empty = [&](uint32_t id) {
     const Object& object = terms_.heap()[id];
-    return object.kind == Kind::kObject ||
-           (!object.loses_items && std::ranges::any_of(object.parts, &Object::Part::from_birth));
+    if (object.kind == Kind::kObject)
+      return is_always_true(terms_.heap().program().classes[object.index]);
+    return !object.loses_items && std::ranges::any_of(object.parts, &Object::Part::from_birth);
   };
   if (value->is_slot() && (value->type.kinds & ~(kNone | kRecord)) == 0 &&
       std::ranges::all_of(value->type.objects, is_never_empty)) {

@@ -7,6 +7,11 @@
 namespace chunkwise::analysis {
 namespace {
 
+bool holds_fresh(const Term* term) {
+  return term->form == Form::kFresh ||
+         (term->is(Op::kMakeTuple) && std::ranges::any_of(term->parts, holds_fresh));
+}
+
 std::optional<Kind> kind_made_by(const Term* maker) {
   static const std::map<std::string, Kind> kEmpty = {{"builtins.list", Kind::kList},
                                                      {"builtins.set", Kind::kSet},
@@ -187,7 +192,7 @@ const Term* Walker::slot_of(const Term* container, const Term* key) {
   const Term* replacement = path_.written(container);
   const bool fits =
       (kinds_of(*kind_of(container)) & kSequences) == 0 || key->type.only(kWhole | kNone);
-  if (key->stateful || key->form == Form::kFresh || !fits || replacement != nullptr) give_up();
+  if (key->stateful || holds_fresh(key) || !fits || replacement != nullptr) give_up();
   return enter(terms_.item(container, key));
 }
 

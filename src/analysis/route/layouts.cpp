@@ -85,7 +85,9 @@ Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
 bool Layouts::is_possible() const {
   return !calls_.empty() && std::ranges::none_of(calls_, [&](const Call& call) {
     const Sink& sink = loop_.program.sinks[call.sink];
-    return sink.fold == Fold::kExactSum ||
+    // A cell's sink has no position, and state that the job's methods use can put it in any log.
+    const bool lacks_position = !log_.has_entries && call.position >= call.arguments.size();
+    return lacks_position || sink.fold == Fold::kExactSum ||
            (sink.fold == Fold::kSum && has_kind(call.arguments[sink.keys].type, Kind::kList)) ||
            std::ranges::any_of(call.arguments, [&](const Argument& argument) {
              return holds_code(argument.type) || (shows_sets_ && argument.holds_loose_set);

@@ -220,9 +220,9 @@ void Lowerer::check_receivers() {
       const py::object& type = result_.definitions.classes[index];
       const auto member = find_member(type, name);
       // A rebuilt class has no slots, so it would take the assignment.
-      const bool is_of_class =
-          member ? is_job_class(member->owner) && needs_class(*member)
-                 : assigns && !has_dict(type) && kind_of_class(type) != ClassKind::kNamedTuple;
+      const bool is_of_class = (member && is_job_class(member->owner) && needs_class(*member)) ||
+                               (assigns && !takes_attribute(type, name) &&
+                                kind_of_class(type) != ClassKind::kNamedTuple);
       if (!is_of_class && !has_member_attribute(type, name)) {
         rest.other = true;
       } else if (std::ranges::none_of(types,

@@ -164,7 +164,7 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
       return call(Operand::live(member->value.attr("fset")), {{target, value}});
     }
 
-    if (is_frozen(type) || (member ? is_behaviour(member->value) : !has_dict(type))) {
+    if (is_frozen(type) || !takes_attribute(type, name)) {
       throw Unsupported{"an assignment to " + name};
     }
     if (!exploded || !has_own(target.object, name)) return plain(target);
@@ -254,9 +254,8 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
     if (is_docstring(*body.front())) continue;
     const auto attributes = initialised_attributes(*body.front(), self);
     const auto is_new_data = [&](const auto& attribute) {
-      const auto member = find_member(type, attribute.first);
       return std::ranges::count(names, attribute.first) == 0 &&
-             (member ? !is_behaviour(member->value) : has_dict(type));
+             takes_attribute(type, attribute.first);
     };
     if (attributes.empty() || !std::ranges::all_of(attributes, is_new_data)) break;
     const Scoped current(here_, &callee);

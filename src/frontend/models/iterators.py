@@ -183,7 +183,9 @@ def grouped(iterable: Items, key: Any = None) -> Iterator[Any]:
         label = item if key is None else key(item)
         if not group:
             current = label
-        elif current != label:
+        elif not current == label:  # CPython never asks `__ne__`.
+            if not label == label:
+                raise ValueError("CPython would go by identity, which a copy loses")
             yield current, members(group)
             group.clear()
             group = []
