@@ -56,7 +56,7 @@ in [balancing](balancing.md#ranges-under-churn).
 Commit `df1adc2` passed 15½ minutes on 32 machines, but its table was smaller than the default `hold_above`, so that run
 was no test of state kept in the cluster. I added a regrouping job and a join, and had the report count held collections.
 Commit `cd0270f` then ran once, for 18 minutes on 34 machines with `hold_above=30`, and had no violation
-([the figures](../docs/checking.md#results)). Two things showed that no rule judges:
+in 41,709 acknowledged batches and 9,183 jobs. Two things showed that no rule judges:
 
 - While tiny ranges split and move all the time, `status` almost never counts no range short of copies: in 2 of 744
   samples, with a median of 21. It reached none 33 s after the load ended. So the machines were destroyed two minutes or more
@@ -68,6 +68,39 @@ Both were faults of reporting. A new range has a new id, which no heartbeat can 
 copies. A holder whose last report is older than the range now counts if it then had everything. My first rule, "if it reported
 nothing missing", also counted a node that had just come back with an empty disk, and the new test caught that. In a local run with
 faults, 23 of 28 samples then counted none. The `load` had passed on the log's words for a page's staging, and now has its own.
+
+## With gates, long windows and large values
+
+Comparing the user documentation with the workload showed paths that no history had reached: a window or a balance that spans the hot
+account's pieces, a result that streams, a large argument, a load staged on several nodes, a new column and a detached job. I added them.
+Recording a result of up to 8 MB whole would have swamped the record, so a long answer is kept as a digest. A mismatch then does not show
+where the answers differ. Retention rules stayed out: the model would need the time of each expiry.
+
+Commit `3fc8680` then ran once on 32 machines, with gates and a dedicated log, and had no violation
+([the figures](../docs/checking.md#results)). The nodes' counters show at least 26,534 calls passed through gates, 69,875 carries handed
+from holder to holder, and 1,016 fetches of large arguments. What no rule judges:
+
+- The closing scan of 20,306 records in about 500 ranges took 9 s on the healed cluster. The recorder gives a scan 9 s, so it gave up four
+  times, and the closing round used 52 of its 90 s. A `scan` by the Python client took 9.3 s too. I did not find out why; my guess is one page
+  for each range, read in turn. A slower cluster would fail `recovery` for this alone.
+- Two errors name a misleading cause. Eleven batches with a timeout of 10 ms were told that their cell "has more writes than it can take",
+  at about 40 batches a second in all. Six gets, each just after all machines had lost power, were told that a holder "does not know the table or its columns".
+- Jobs dropped a duplicate result for 3.1% of their pieces, against 0.04% in the run before. The workload differs too, and I did not find the cause.
+
+## Reviewing changed tests
+
+Two scheduling tests had compared one job's wait with another's, and were changed to medians of seven. The old tests were wrong: over 20 seeds
+a plain scan alone waited from 139 to 466 ms. But a median lets three of seven jobs wait for any time. The tests now take 30 jobs, and hold both
+the mean and the longest wait to the old limits. Every lookup must keep to its limit. Over 24 seeds:
+
+| against a plain scan | limit | means, at most | longest waits, at most |
+|---|--:|--:|--:|
+| three rounds | 1.5 | 1.32 | 1.34 |
+| sixteen rounds | 3 | 2.30 | 1.94 |
+| a scan beside 30 iterations | 1.75 | 1.73 | 1.74 |
+
+The same commit had given `simulate_scale`'s clients 2 s for a first attempt, where the real client gives 0.6 s. That flattered it: on 300 nodes
+with 1,500 batches a second, the median job around a leader's death waited 310 ms, against 698 ms with 0.6 s. It is 0.6 s again.
 
 ## What it would miss
 
