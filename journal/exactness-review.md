@@ -180,4 +180,42 @@ collections had its threshold at zero.
 
 Two seeds of `random_collections.py`, 90054317 and 90084899, differed from the reference. Both list a set that holds None, whose hash
 is an address in Python 3.11, and the reference runs in another executable. Each gave the same answer split as in a plain run of the
-embedded interpreter. The generator can still write such jobs.
+embedded interpreter. The generator now uses None as a key only in jobs that make no set.
+
+## A generator for the job's own classes
+
+Probes written by hand were still finding faults in classes, so `random_classes.py` draws a class (plain, dataclass, named tuple, enum
+or container) and uses it as a key, an accumulator, carried state or a sort item. Each job runs in both engines, with nothing held and
+with everything held. The generator and the fixes changed between runs.
+
+| run | jobs | parallel or partly | wrong or crashed |
+|---|--:|--:|--:|
+| before any fix | 9,000 | 2,660 | 19 |
+| after the first fixes | 9,000 | 2,186 | 3 |
+| with changes after the loop, and a second loop | 9,000 | 2,030 | 2, and 2 that printed an address |
+| new seeds | 20,000 | 4,678 | 2 |
+| without most parts that are always refused | 15,000 | 4,650 | 6 |
+
+Two more runs of the last kind were cut short by a job that added a container to itself, which plain CPython did not finish. The generator
+now leaves those out. The two runs found one fault, the table's last.
+Each fault has a case in `rebuilt_classes.txt`. The 520 jobs of batches 1 to 13 kept their modes and engines.
+
+| job | what went wrong | fix |
+|---|---|---|
+| `total += Money(...)`, where `__post_init__` assigns | it was taken for a change in place, so the sum was lost | the job's own `+=` is never part of a fold |
+| instances with only `__lt__`, as keys | `__lt__` switched off the check on identity, and each copy was a new key | it does so only for ordering |
+| `first.get(k) or Level(0)`, for an `IntEnum` | every instance was taken to be true | only those of plain classes are |
+| `groupby` on keys with `__eq__` or `__ne__`, or on one NaN | the model used `!=`, and ignored identity | it uses `==`, and is given up at a key that differs from itself |
+| a `__bool__` or `__eq__` that changes something | pieces and models asked more often, or asked a copy | plain Python |
+| keys that change, or whose `__eq__` is no equivalence | a copy of the table compared them anew | pieces hash no instance with its own `__eq__` or `__hash__` |
+| a `cached_property` on a frozen dataclass; an attribute on a named tuple | a value that was copied freely could change | sequential |
+| `base + derived`, with an inherited `__radd__` | the rebuilt subclass seemed to override it | sequential |
+| a named tuple with `__len__`; a class attribute or a default beside slots | the rebuilt class acted otherwise | sequential, or the driver runs the record |
+| `counts[new_object, flag]` | a crash: only the top of a key was checked for new objects | tuples are too |
+| a special method that reads a list which the loop appends to, beside state by key | a write past a vector's end: a cell's sink joined a log that needs positions | such a log has no route |
+| a property over a base's slot | restoring the slot ran the setter | sequential |
+
+- **The rate is not yet zero.** Every widening of the generator found something, and the last fix has had no long run.
+- **About two thirds of the jobs run sequentially.** They still test the refusals, and the models, which run either way.
+- **Keys with their own `__hash__`** were first refused only if the loop changed them, then also if they were older than the loop. An
+  `__eq__` that is not symmetric got past both. Such keys were never merged in parallel, so the blunt rule costs little.

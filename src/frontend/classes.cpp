@@ -188,6 +188,20 @@ std::string why_not_plain_value(py::handle type, const JobSource& source) {
   return may_change ? "whose attributes may yet be assigned" : "";
 }
 
+// Slots are read and restored by name.
+bool hides_slot(py::handle type) {
+  for (py::handle base : type.attr("__mro__")) {
+    for (auto [name, member] : py::dict(base.attr("__dict__"))) {
+      if (is_job_class(base) && Py_IS_TYPE(member.ptr(), &PyMemberDescr_Type) &&
+          !Py_IS_TYPE(find_member(type, name.cast<std::string>())->value.ptr(),
+                      &PyMemberDescr_Type)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 // A rebuilt class has its own copy of each method, so `base + derived` would ask `derived` first.
 bool inherits_reflected_operator(py::handle type) {
   static const Names reflected = {"__radd__",     "__rsub__",      "__rmul__",    "__rmatmul__",
@@ -316,6 +330,7 @@ std::string why_not_plain(py::handle type, const JobSource& source) {
   if (why.empty() && kind == ClassKind::kEnum) why = why_not_plain_enum(type);
   if (why.empty()) why = why_not_plain_value(type, source);
   if (why.empty() && inherits_reflected_operator(type)) why = "which inherits a reflected operator";
+  if (why.empty() && hides_slot(type)) why = "which hides a slot of its base";
   if (why.empty()) return why;
   return fmt::format("an instance of {}, {}", type.attr("__name__").cast<std::string>(), why);
 }

@@ -162,7 +162,8 @@ class Writer:
             results.append(f"out.append(({result}))")
         for change in self.some(parts.CHANGES, 0.25):
             steps.insert(self.random.randint(0, len(steps)), self.guarded(change))
-        source = self.pick(["NEW"] * 5 + ["known[t.k % 3]"])
+        # A container that came twice could be added to itself, and double at each record.
+        source = self.pick(["NEW"] * 5 + ["known[t.k % 3]"] * (self.kind != "container"))
         if "known" in source:
             starts.append("known = [FIRST, FIRST, FIRST]")
         loop = ["for t in txns:", indent("\n".join([f"v = {source}", *steps]))]
