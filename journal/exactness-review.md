@@ -195,8 +195,9 @@ with everything held. The generator and the fixes changed between runs.
 | with changes after the loop, and a second loop | 9,000 | 2,030 | 2, and 2 that printed an address |
 | new seeds | 20,000 | 4,678 | 2 |
 | without most parts that are always refused | 15,000 | 4,650 | 6 |
+| new seeds, after every fix | 9,000 | 2,116 | 0 |
 
-Two more runs of the last kind were cut short by a job that added a container to itself, which plain CPython did not finish. The generator
+Two more runs without the refused parts were cut short by a job that added a container to itself, which plain CPython did not finish. The generator
 now leaves those out. The two runs found one fault, the table's last.
 Each fault has a case in `rebuilt_classes.txt`. The 520 jobs of batches 1 to 13 kept their modes and engines.
 
@@ -215,7 +216,7 @@ Each fault has a case in `rebuilt_classes.txt`. The 520 jobs of batches 1 to 13 
 | a special method that reads a list which the loop appends to, beside state by key | a write past a vector's end: a cell's sink joined a log that needs positions | such a log has no route |
 | a property over a base's slot | restoring the slot ran the setter | sequential |
 
-- **The rate is not yet zero.** Every widening of the generator found something, and the last fix has had no long run.
+- **One clean run says little.** Every widening of the generator found something, and the lost sum came up once in 20,000 jobs.
 - **About two thirds of the jobs run sequentially.** They still test the refusals, and the models, which run either way.
 - **Keys with their own `__hash__`** were first refused only if the loop changed them, then also if they were older than the loop. An
   `__eq__` that is not symmetric got past both. Such keys were never merged in parallel, so the blunt rule costs little.
