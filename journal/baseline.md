@@ -1,6 +1,6 @@
 # The baseline
 
-Later versions are measured against commit `611f60178fce1f27ba812cd99746d71090494d6d`, tagged `baseline`.
+Later versions are measured against commit `611f60178fce1f27ba812cd99746d71090494d6d`.
 
 It is the first commit with the whole path: a replicated cluster, all 11 benchmark jobs exact, parallel and
 native, and `./dev bench`. It is not untuned. Piece sizes, the allocator and the scan had already had one pass

@@ -13,6 +13,10 @@ Batches of 40 model-written, model-labelled jobs. In batches 1 to 5, 32 are spli
 | 7 | 201074f | 17 | 17 | 17, 15 | 0 |
 | 8 | f8e3117 | 18 | 18 | 18, in one run on a busy machine | 0 |
 | 9 | f8e3117 | 18 | 18 | 16, likewise | 0 |
+| 10 and 11 | before 684fb9c | | | 32 of 36 | |
+| 12 and 13 | c7e0fb1 | 35 of 36 | 35 | 29, at a load average of 40 to 60 | 0 |
+| 14 | 14f51dc | 16 | 18 | 15, in one run | 0 |
+| 15 | 14f51dc | 18 | 18 | 18, likewise | 0 |
 
 Batch 1 first scored 26: the scorer sent jobs as text, and the client then refused four results that held the
 job's own classes. With the jobs imported as an analyst would, the same binary scored 30.
@@ -110,3 +114,34 @@ The probes also showed two faults.
 A count over eight batches found only eight such calls made for over one record in twenty. The worst job kept `[time, points]` in
 a list, so that each item might be either, and the compiler specialised only on numbers. With times as well it went from 584 ns to 117
 (9 and 1.8 million records). The rest is a long tail of text operations at 30 to 100 ns each.
+
+## Batches 10 to 13
+
+With large state, 21 of the 40 jobs of batches 10 and 11 gained 3 times, and 12 of batch 12's 20. Only one table of batch 13 was timed: 4 of 5.
+[Hubs and lengths](hubs-and-lengths.md) follows up those misses.
+
+Without large state, batches 12 and 13 fell to 81%, and I first put that down to the machine's load once more. But four of the seven misses
+[returned a long list](large-results.md), and that found a real fault. Of the others, `worsening_payers` called a function that was not known to be pure,
+`receivables_ageing` gained 2.6 times, and `first_facility_breach` stops after 0.01 s.
+
+The scorer changed after these batches, again in our favour. It timed `submit`, which keeps a result on the node and sends it whole, and each run's time included
+freeing the last one's result. It now times `run`, as an analyst would call it. Batches 14 and 15 were written after that change.
+
+## Batches 14 and 15
+
+Their answers and modes were checked at 53d0d0a, and they were timed at 14f51dc. Nothing in between was written with sight of them. None of these misses has been profiled.
+
+| job | miss |
+|---|---|
+| `scheme_monitoring_status` | its carried state never forgets, which showed only on the large table |
+| `app_scam_scorecard` | a collection whose entries depend on one another |
+| `card_testing_bursts` | 1.8 times |
+| `payee_alias_count` | sequential: a function under `lru_cache` was not known to be pure, as in batch 13's `intra_group_invoicing` |
+| `card_rings_union_find`, `identity_rings` | union-find |
+| `card_crews`, `atm_crews`, `captive_outlets`, `device_handover_speed` | 0.9, 1.3, 1.4 and 1.8 times |
+| ten more with large state | 2.3 to 2.9 times; seven of them take under 1.5 s on one core |
+
+The large-state share has hardly moved over four pairs (55, 53, about 64 and 58%), though some of each pair's misses were fixed. Every pass is parallel in
+nine jobs of ten; what is left is the driver's share between passes, and it has a different cause in nearly every job.
+
+All four jobs labelled unsplittable have the receipt `parallel` on 150,000 records, where a pass has few pieces.
