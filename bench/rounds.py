@@ -127,9 +127,8 @@ def main() -> None:
         sample = [{"account": row.account, "ts": row.ts} for row in rows[::100]]
         ranges = table.presplit(sample, total_bytes=options.ranges * (45 << 20))
         table.load(row._asdict() for row in rows)
-        print(
-            f"{len(rows)} records in {ranges} ranges\n{'':26} rounds  most  pieces        kB      ms"
-        )
+        print(f"{len(rows)} records in {ranges} ranges")
+        print(f"{'':26} rounds  most  pieces        kB      ms")
         measure(table, rows, options.runs, histogram)
         measure(table, rows, options.runs, sum_by_category)
         for seconds in (6_000, 60_000, 140_000, 400_000):
