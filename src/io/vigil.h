@@ -21,7 +21,11 @@ class Vigil {
     using Reply = typename Request::Reply;
     Completions<Reply> race;
     race.add(env_.rpc().call(to, request, timeout));
-    race.add([&]() -> Task<Reply> { throw co_await until_silent(to); });
+    race.add([&]() -> Task<Reply> {
+      // `throw co_await` would allocate the exception first, and leak it when this is cancelled.
+      Error silence = co_await until_silent(to);
+      throw std::move(silence);
+    });
     co_return (co_await race.next()).result.take();
   }
 
