@@ -61,6 +61,12 @@ I also tried making workers nicer than 6, on a disk in memory:
 That suggests a gain, but within the spread, and jobs would then starve beside any other busy program. They stay at 6. While other programs kept the same disk busy,
 each of the two syncs took 70 to 90 ms, and the cluster took under half of the writes. Not tried: intake files that are written in place, so that a sync needs no journal commit.
 
+## The full rate on one machine
+
+I had scaled 80,000 records a second on 8 threads to 250,000 on 25, and that was wrong. On 32 threads three nodes reach only about 205,000, with the data on disk or in memory,
+while 15% of the machine is idle: each node's main thread is at 100%, and more cores do not help it. Its profile is flat (waking other threads 9%, copying 8%, allocating 6%, comparing keys 4%).
+Eight nodes, each with three eighths of the records, keep up, at a p99 of 0.6 to 0.9 s. A node with several event loops, each owning some ranges, would be the next design.
+
 ## Scans under heavy writes
 
 Each worker keeps its own splices, so every new or merged layer is searched into the blocks below it by
