@@ -1,0 +1,1 @@
+"""The wide set: ordinary jobs, written without sight of the implementation."""

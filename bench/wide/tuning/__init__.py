@@ -1,0 +1,1 @@
+"""Jobs that have been looked into, and so no longer count for a score."""
