@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "io/combine.h"
 #include "io/disk.h"
+#include "io/memory_budget.h"
 #include "io/random.h"
 #include "io/rpc.h"
 #include "io/sync.h"
@@ -29,6 +30,7 @@ class Env : public Scheduler {
   // Lets everything else that is ready run first.
   [[nodiscard]] Sleep yield() { return {*this, now()}; }
 
+  MemoryBudget& memory() { return memory_; }
   virtual Random& random() = 0;
   virtual Disk& disk() = 0;
   virtual Marks& marks() = 0;
@@ -59,6 +61,9 @@ class Env : public Scheduler {
 
  protected:
   virtual Future<> run_in_pool(Haste haste, std::function<void()> work) = 0;
+
+ private:
+  MemoryBudget memory_;
 };
 
 }  // namespace chunkwise
