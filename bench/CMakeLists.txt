@@ -1,6 +1,7 @@
-add_library(txns STATIC generator/txns.cpp)
+add_library(txns STATIC generator/generated_table.cpp generator/txns.cpp generator/payments.cpp
+                        generator/payment_texts.cpp)
 target_include_directories(txns PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(txns PUBLIC cw_base)
+target_link_libraries(txns PUBLIC cw_base absl::strings)
 
 add_executable(generate_txns generator/main.cpp)
 target_link_libraries(generate_txns PRIVATE txns cw_api CLI11::CLI11)

@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import math
 import os
 import random
 import signal
@@ -21,7 +20,7 @@ from rig.processes import cluster_cpu_seconds
 from rig.reference import wrong_answers
 from rig.scorecard import US, Rounds
 from rig.target import Target
-from rig.traffic import JOBS, Mix, Run, draw_params, run_job
+from rig.traffic import JOBS, Mix, Run, draw_params, fixed_shares, run_job
 from run import RECORDS_PER_SECOND_PER_NODE, choose_checked, positive
 
 PEERS = {"duck": "DuckDB", "native": "C++", "spark": "PySpark"}
@@ -90,7 +89,7 @@ class Comparison:
         )
 
     def _run(self, job: str, rng: random.Random) -> Run:
-        self.runs.append(run_job(self.table, job, draw_params(job, rng, self.dataset.accounts)))
+        self.runs.append(run_job(self.table, job, draw_params(job, rng, self.dataset)))
         return self.runs[-1]
 
     def _our_turn(self, job: str, turn: int) -> tuple[list[Run], float]:
@@ -113,7 +112,7 @@ class Comparison:
 
     def time_mix(self) -> None:
         options = self.options
-        jobs = [job for job in options.jobs if job != NOT_IN_SQL]
+        jobs = fixed_shares(job for job in options.jobs if job != NOT_IN_SQL)
         results = defaultdict(list)
         for _ in range(options.rounds if "mix" in options.parts else 0):
             results[US].append(self._our_mix(jobs))
@@ -126,23 +125,20 @@ class Comparison:
             self.log = ingest.log
         scorecard.print_mix(
             {name: [turn.jobs_per_second for turn in turns] for name, turns in results.items()},
-            {name: [_p99(turn.waits) for turn in turns] for name, turns in results.items()},
+            {name: [turn.p99() for turn in turns] for name, turns in results.items()},
             {
-                name: [_p99(turn.waits, NOT_INTERACTIVE) for turn in turns]
+                name: [turn.p99(NOT_INTERACTIVE) for turn in turns]
                 for name, turns in results.items()
             },
             options.clients,
         )
 
-    def _our_mix(self, jobs: list[str]) -> MixResult:
+    def _our_mix(self, shares: dict[str, float]) -> MixResult:
         clients, seconds = self.options.clients, self.options.seconds
-        mix = Mix(self.target, self.dataset.accounts, self.dataset.seed, jobs, clients, seconds)
+        mix = Mix(self.target, self.dataset, shares, clients, seconds)
         runs, start = mix.run()
         self.runs += runs
-        answered = sum(run.error is None and run.finished <= start + seconds for run in runs)
-        return MixResult(
-            answered / seconds, [(r.job, math.inf if r.error else r.seconds) for r in runs]
-        )
+        return MixResult.of(runs, start, seconds)
 
     def check(self) -> bool:
         report.print_failures(self.runs)
@@ -152,11 +148,6 @@ class Comparison:
             print(f"WRONG: {fault}")
         print(f"{len(checked) - len(faults)} of {len(checked)} checked answers are CPython's")
         return not (faults or self.disagreements or any(run.error for run in self.runs))
-
-
-def _p99(waits: list[tuple[str, float]], without: str = "") -> float:
-    kept = sorted(seconds for job, seconds in waits if job != without)
-    return kept[math.ceil(0.99 * len(kept)) - 1] if kept else math.nan
 
 
 def main() -> int:

@@ -114,7 +114,7 @@ def steady_jobs(table: chunkwise.Table, dataset: Dataset, rate: float) -> Iterat
             due = start + number / rate
             if stopping.wait(due - time.monotonic()):
                 return
-            params = draw_params(job, rng, dataset.accounts)
+            params = draw_params(job, rng, dataset)
             submitted.append(pool.submit(run_job, table, job, params, due))
 
     with ThreadPoolExecutor(MOST_JOBS_IN_FLIGHT) as pool:
@@ -130,7 +130,7 @@ def steady_jobs(table: chunkwise.Table, dataset: Dataset, rate: float) -> Iterat
 def warm_up(table: chunkwise.Table, dataset: Dataset, nodes: int) -> None:
     """Has the nodes that the client uses compile every job."""
     for job in JOBS:
-        params = draw_params(job, random.Random(dataset.seed), dataset.accounts)
+        params = draw_params(job, random.Random(dataset.seed), dataset)
         with ThreadPoolExecutor(4) as pool:
             for _ in range(nodes):
                 pool.submit(run_job, table, job, params)

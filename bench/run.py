@@ -17,7 +17,7 @@ from rig.dataset import Dataset
 from rig.ingest import Ingest, WriteLog
 from rig.reference import wrong_answers
 from rig.target import Target
-from rig.traffic import JOBS, Mix, Run
+from rig.traffic import JOBS, Mix, Run, fixed_shares
 
 RECORDS_PER_SECOND_PER_NODE = 250
 
@@ -71,9 +71,8 @@ def cluster(options: argparse.Namespace) -> Iterator[Target]:
 def run_mix(options: argparse.Namespace, dataset: Dataset, target: Target) -> list[Run]:
     mix = Mix(
         target,
-        dataset.accounts,
-        dataset.seed,
-        options.jobs,
+        dataset,
+        fixed_shares(options.jobs),
         options.clients,
         options.seconds,
         options.arrivals,

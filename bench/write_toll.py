@@ -16,7 +16,7 @@ from rig.dataset import Dataset
 from rig.ingest import Ingest
 from rig.processes import cluster_processes, cpu_seconds_with_ended_children, family_of, nodes_of
 from rig.target import Target
-from rig.traffic import JOBS, Mix
+from rig.traffic import JOBS, Mix, fixed_shares
 
 RECORDS_PER_NODE = 1_250_000
 RECORDS_PER_SECOND_PER_NODE = 250
@@ -70,9 +70,7 @@ def main() -> None:
         assert db.folder is not None
         table, _ = dataset.load(db)
         pin(db.folder)
-        mix = Mix(
-            Target(db.folder), dataset.accounts, dataset.seed, options.jobs, 40, options.seconds
-        )
+        mix = Mix(Target(db.folder), dataset, fixed_shares(options.jobs), 40, options.seconds)
         measure("warming up", mix, options.nodes)
         measure("no writes", mix, options.nodes)
         with Ingest(table, dataset, options.nodes * RECORDS_PER_SECOND_PER_NODE):

@@ -93,7 +93,7 @@ class Driver:
     def _run_job(self, phase: Phase, due: float) -> None:
         rng = self._rng
         (job,) = rng.choices(phase.jobs, [SHARES[name] for name in phase.jobs])
-        run = run_job(rng.choice(self._clients), job, draw_params(job, rng, self._dataset.accounts))
+        run = run_job(rng.choice(self._clients), job, draw_params(job, rng, self._dataset))
         wait = time.time() - due
         fields: dict[str, object] = {"error": run.error} if run.error else {}
         if run.receipt:

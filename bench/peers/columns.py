@@ -21,20 +21,24 @@ CHOICES = {"country": COUNTRIES, "channel": CHANNELS}
 
 
 def _array(column: PackedColumn) -> pa.Array:
-    if column.type == "str":
+    mask = np.frombuffer(column.nulls, bool) if column.nulls else None
+    if column.type in ("str", "decimal"):
         buffers = pa.py_buffer(column.offsets), pa.py_buffer(column.text)
         entries = pa.StringArray.from_buffers(len(column.offsets) // 4 - 1, *buffers)
-        return entries.take(np.frombuffer(column.values, np.uint32)) if column.values else entries
-    values = np.frombuffer(column.values, {"int": "i8", "float": "f8", "bool": "?"}[column.type])
-    return pa.array(values, mask=np.frombuffer(column.nulls, bool) if column.nulls else None)
+        codes = (
+            np.frombuffer(column.values, np.uint32) if column.values else np.arange(len(entries))
+        )
+        return entries.take(pa.array(codes, mask=mask))
+    kind = {"int": "i8", "float": "f8", "bool": "?", "timestamp": "M8[us]"}[column.type]
+    return pa.array(np.frombuffer(column.values, kind), mask=mask)
 
 
-def arrow_table(dataset: Dataset) -> pa.Table:
+def arrow_table(dataset: Dataset, columns: list[str] = USED) -> pa.Table:
     """In key order."""
 
     def page_at(begin: int) -> pa.RecordBatch:
         (page,) = dataset.pages(
-            USED, begin=begin, end=begin + PAGE_RECORDS, page_records=PAGE_RECORDS
+            columns, begin=begin, end=begin + PAGE_RECORDS, page_records=PAGE_RECORDS
         )
         return pa.record_batch({column.name: _array(column) for column in unpack_columns(page)[1]})
 

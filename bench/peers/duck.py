@@ -17,7 +17,7 @@ from .columns import CHANNELS, CORES, COUNTRIES, arrow_table
 Connection = Any
 
 
-def load(dataset: Dataset, scratch: Path) -> Callable[[], Connection]:
+def connect(scratch: Path) -> Connection:
     db = duckdb.connect(
         config={
             "threads": CORES,
@@ -27,6 +27,11 @@ def load(dataset: Dataset, scratch: Path) -> Callable[[], Connection]:
         }
     )
     db.execute("set enable_progress_bar=false")
+    return db
+
+
+def load(dataset: Dataset, scratch: Path) -> Callable[[], Connection]:
+    db = connect(scratch)
     db.execute(f"create type country_t as enum {tuple(COUNTRIES)}")
     db.execute(f"create type channel_t as enum {tuple(CHANNELS)}")
     db.register("records", arrow_table(dataset))

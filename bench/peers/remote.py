@@ -1,5 +1,6 @@
 """A peer, in a process of its own: it needs packages that the rest of the project does not."""
 
+import math
 import os
 import pickle
 import subprocess
@@ -12,7 +13,9 @@ from rig.traffic import Run
 
 BENCH = Path(__file__).resolve().parents[1]
 DEFAULT_ENVIRONMENT = BUILD / "peers"
-PACKAGES = "python=3.11 numpy pyarrow pandas python-duckdb=1.5.1 pyspark=4.1.2 openjdk=17".split()
+PACKAGES = (
+    "python=3.11 numpy pyarrow pandas pytz python-duckdb=1.5.1 pyspark=4.1.2 openjdk=17".split()
+)
 
 
 def install(environment: Path) -> None:
@@ -25,6 +28,16 @@ def install(environment: Path) -> None:
 class MixResult:
     jobs_per_second: float  # Of those that ended in time.
     waits: list[tuple[str, float]]  # Of all that started in time, each after its job's name.
+
+    @staticmethod
+    def of(runs: list[Run], start: float, seconds: float) -> "MixResult":
+        answered = sum(run.error is None and run.finished <= start + seconds for run in runs)
+        waits = [(run.job, math.inf if run.error else run.seconds) for run in runs]
+        return MixResult(answered / seconds, waits)
+
+    def p99(self, without: str = "") -> float:
+        kept = sorted(seconds for job, seconds in self.waits if job != without)
+        return kept[math.ceil(0.99 * len(kept)) - 1] if kept else math.nan
 
 
 class Peer:
@@ -54,8 +67,11 @@ class Peer:
         run: Run = self._call("run", job, params)
         return run
 
-    def mix(self, jobs: list[str], clients: int, seconds: float) -> MixResult:
-        result: MixResult = self._call("mix", jobs, clients, seconds)
+    def cpu_seconds(self) -> float:
+        return float(self._call("cpu_seconds"))
+
+    def mix(self, shares: dict[str, float], clients: int, seconds: float) -> MixResult:
+        result: MixResult = self._call("mix", shares, clients, seconds)
         return result
 
     def _call(self, *request: object) -> Any:

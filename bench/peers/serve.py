@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from rig.dataset import Dataset
-from rig.traffic import SHARES, Run, draw_params
+from rig.traffic import Run, draw_job, draw_params
 
 from .remote import MixResult
 
@@ -34,11 +34,19 @@ class Server:
 
     def run(self, job: str, params: dict[str, Any], session: Any = None) -> Run:
         started = time.monotonic()
-        value = self._peer.JOBS[job](session or self._session, **params)
-        finished = time.monotonic()
-        return Run(job, params, finished - started, finished, value)
+        run = Run(job, params)
+        try:
+            run.value = self._peer.JOBS[job](session or self._session, **params)
+        except Exception as error:
+            run.error = f"{type(error).__name__}: {error}"
+        run.finished = time.monotonic()
+        run.seconds = run.finished - started
+        return run
 
-    def mix(self, jobs: list[str], clients: int, seconds: float) -> MixResult:
+    def cpu_seconds(self) -> float:
+        return time.process_time()
+
+    def mix(self, shares: dict[str, float], clients: int, seconds: float) -> MixResult:
         """Each client draws the same jobs as it does in rig.traffic."""
         end = time.monotonic() + seconds
 
@@ -46,14 +54,13 @@ class Server:
             rng, session = random.Random(f"{self._dataset.seed} {client}"), self._open_session()
             runs = []
             while time.monotonic() < end:
-                (job,) = rng.choices(jobs, [SHARES[name] for name in jobs])
-                runs.append(self.run(job, draw_params(job, rng, self._dataset.accounts), session))
+                job = draw_job(shares, rng)
+                runs.append(self.run(job, draw_params(job, rng, self._dataset), session))
             return runs
 
         with ThreadPoolExecutor(clients) as pool:
             runs = [run for part in pool.map(run_client, range(clients)) for run in part]
-        answered = sum(run.finished <= end for run in runs)
-        return MixResult(answered / seconds, [(run.job, run.seconds) for run in runs])
+        return MixResult.of(runs, end - seconds, seconds)
 
 
 def main() -> None:

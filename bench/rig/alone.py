@@ -41,7 +41,7 @@ def time_cpython(seed: int, records: int, jobs: Sequence[str]) -> dict[str, floa
     rng = random.Random(seed)
 
     def once(job: str) -> float:
-        params = draw_params(job, rng, dataset.accounts)
+        params = draw_params(job, rng, dataset)
         started = time.process_time()
         JOBS[job](rows, **params)
         return (time.process_time() - started) * 1e9 / len(rows)
@@ -60,7 +60,7 @@ def time_alone(
     rng = random.Random(f"{dataset.seed} {job}")
 
     def once() -> Run:
-        return run_job(table, job, draw_params(job, rng, dataset.accounts))
+        return run_job(table, job, draw_params(job, rng, dataset))
 
     first = once()
     runs: list[Run] = []

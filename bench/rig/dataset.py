@@ -1,4 +1,4 @@
-"""The `txns` table of a given size and seed, as generate_txns makes it."""
+"""A table of a given size and seed, as generate_txns makes it."""
 
 import os
 import subprocess
@@ -10,6 +10,8 @@ from pathlib import Path
 
 import chunkwise
 from chunkwise.records import unpack
+from wide import table as payments
+from wide.job import Facts
 from workload import data
 
 BUILD = Path(os.environ.get("CHUNKWISE_BUILD") or Path(__file__).resolve().parents[2] / "build")
@@ -26,6 +28,16 @@ class Dataset:
     seed: int
     hot_account: bool = True
     thinning: int = 1  # Every nth record of a table n times as large, so more accounts.
+    kind: str = "txns"  # The fixed mix's table, or "payments" for the wide set's.
+
+    @property
+    def columns(self) -> dict[str, str]:
+        return data.COLUMNS if self.kind == "txns" else payments.COLUMNS
+
+    @property
+    def facts(self) -> Facts:
+        """Of a `payments` table."""
+        return Facts(self.records * self.thinning)
 
     @property
     def accounts(self) -> int:
@@ -37,7 +49,7 @@ class Dataset:
         for name in options.keys() & {"records", "begin", "end", "stride"}:
             options[name] *= self.thinning
         options["hot_account"] = int(self.hot_account)
-        line = [str(BUILD / "bin" / "generate_txns")]
+        line = [str(BUILD / "bin" / "generate_txns"), f"--table={self.kind}"]
         line += [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
         line += [f"--columns={','.join(columns)}"] if columns else []
         with subprocess.Popen(line, stdout=subprocess.PIPE, pipesize=1 << 20) as generator:
@@ -56,11 +68,12 @@ class Dataset:
 
     def create(self, db: chunkwise.Database, name: str) -> chunkwise.Table:
         """An empty table, cut into the ranges that it will need."""
-        table = db.create_table(name, data.COLUMNS, data.KEY)
+        table = db.create_table(name, self.columns, data.KEY)
         stride = min(max(1, self.records // SAMPLE_RECORDS), MOST_SAMPLE_STRIDE)
         sample = self.pages(data.KEY, stride=stride)
+        record_bytes = RECORD_BYTES if self.kind == "txns" else payments.RECORD_BYTES
         table.presplit(
-            [key for page in sample for key in unpack(page)], self.records * RECORD_BYTES
+            [key for page in sample for key in unpack(page)], self.records * record_bytes
         )
         return table
 

@@ -1,6 +1,7 @@
 """A local cluster's processes, and what they have used."""
 
 import json
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -35,9 +36,10 @@ def own_cpu_seconds(pid: int) -> float:
 
 
 def cpu_seconds_with_ended_children(process: psutil.Process) -> float:
-    with suppress(psutil.Error):
+    with suppress(psutil.Error, OSError):
         times = process.cpu_times()
-        return float(times.user + times.system + times.children_user + times.children_system)
+        own = time.clock_gettime(~process.pid << 3 | 2)  # Its processor clock, which has no ticks.
+        return float(own + times.children_user + times.children_system)
     return 0.0
 
 

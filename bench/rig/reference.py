@@ -5,14 +5,21 @@ They are streamed a page at a time, so memory follows the writes and not the tab
 """
 
 import bisect
+import contextlib
+import dataclasses
+import functools
+import hashlib
 import inspect
 import itertools
 import multiprocessing
+import pickle
 import struct
 from collections import namedtuple
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from types import CodeType
+from decimal import Decimal
+from pathlib import Path
+from types import CodeType, SimpleNamespace
 from typing import Any
 
 from chunkwise.records import unpack_columns
@@ -20,13 +27,15 @@ from workload import data
 
 from .dataset import Dataset
 from .ingest import WriteLog
-from .traffic import JOBS, Run
+from .traffic import Run, function_of
 
 Row = tuple[Any, ...]  # The key columns come first.
 KEY_SIZE = len(data.KEY)
 
 
-def columns_read_by(function: Callable[..., Any]) -> list[str]:
+def columns_read_by(
+    function: Callable[..., Any], columns: Iterable[str] = data.COLUMNS
+) -> list[str]:
     """The key, and the columns that it or its helpers name. Missing one fails loudly."""
     names: set[str] = set()
     pending = [function.__code__]
@@ -36,7 +45,7 @@ def columns_read_by(function: Callable[..., Any]) -> list[str]:
         pending += [helper.__code__ for helper in helpers if inspect.isfunction(helper)]
         pending += [constant for constant in code.co_consts if isinstance(constant, CodeType)]
         names.update(code.co_names)
-    return [*data.KEY, *(name for name in data.COLUMNS if name in names and name not in data.KEY)]
+    return [*data.KEY, *(name for name in columns if name in names and name not in data.KEY)]
 
 
 def _columns(page: bytes) -> list[list[Any]]:
@@ -56,6 +65,11 @@ class Snapshot:
             for page in dataset.pages(columns, end=batches, **log.generator_options(writer)):
                 latest.update((row[:KEY_SIZE], row) for row in zip(*_columns(page)))
         self._written = [latest[key] for key in sorted(latest)]
+
+    def __len__(self) -> int:
+        """An overwrite keeps its record's id, and new records have higher ones."""
+        records = self._dataset.records
+        return records + sum(row[2] >= records * self._dataset.thinning for row in self._written)
 
     def __iter__(self) -> Iterator[Any]:
         rows = itertools.chain.from_iterable(self._runs())
@@ -86,9 +100,15 @@ class Snapshot:
 
 
 def identical(a: Any, b: Any) -> bool:
-    """Equal, with the same types, the same bits in floats and the same order in dicts."""
+    """Equal, with the same types, the same digits in numbers and the same order in dicts."""
+    if isinstance(a, SimpleNamespace) and hasattr(b, "_asdict"):  # A record.
+        return identical(vars(a), b._asdict())
     if type(a) is not type(b):
         return False
+    if isinstance(a, Decimal):
+        return a.as_tuple() == b.as_tuple()
+    if dataclasses.is_dataclass(a):
+        return all(identical(getattr(a, f.name), getattr(b, f.name)) for f in dataclasses.fields(a))
     if isinstance(a, float):
         return struct.pack("d", a) == struct.pack("d", b)
     if isinstance(a, dict):
@@ -98,21 +118,41 @@ def identical(a: Any, b: Any) -> bool:
     return bool(a == b)
 
 
-def _fault_of(dataset: Dataset, log: WriteLog, run: Run) -> str | None:
-    job = JOBS[run.job]
-    expected = job(Snapshot(dataset, log, run.snapshot, columns_read_by(job)), **run.params)
-    if identical(run.value, expected):
+def _answer(dataset: Dataset, log: WriteLog, run: Run) -> Any:
+    """Reads only the columns that the job names, unless it turns out to need others."""
+    job = function_of(run.job)
+    with contextlib.suppress(AttributeError):
+        named = columns_read_by(job, dataset.columns)
+        answer = job(Snapshot(dataset, log, run.snapshot, named), **run.params)
+        if identical(run.value, answer):
+            return run.value
+    return job(Snapshot(dataset, log, run.snapshot, list(dataset.columns)), **run.params)
+
+
+def _fault_of(dataset: Dataset, log: WriteLog, kept: Path | None, run: Run) -> str | None:
+    question = repr((dataset, log, run.job, run.params)).encode()
+    path = kept / hashlib.sha256(question).hexdigest() if kept else None
+    if path and path.exists() and identical(run.value, pickle.loads(path.read_bytes())):
         return None
-    return (
-        f"{run.job}(**{run.params}) at snapshot {run.snapshot} gave {run.value!r:.300}\n"
-        f"  but CPython gives {expected!r:.300}"
-    )
+    expected = _answer(dataset, log, run)
+    if not identical(run.value, expected):
+        return (
+            f"{run.job}(**{run.params}) at snapshot {run.snapshot} gave {run.value!r:.300}\n"
+            f"  but CPython gives {expected!r:.300}"
+        )
+    if path:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(pickle.dumps(run.value))
+    return None
 
 
 def wrong_answers(
-    dataset: Dataset, log: WriteLog, runs: Sequence[Run], processes: int
+    dataset: Dataset, log: WriteLog, runs: Sequence[Run], processes: int, kept: Path | None = None
 ) -> list[str]:
-    """Describes each run that is not exactly right. Every write must have been acknowledged."""
+    """Describes each run that is not exactly right. Every write must have been acknowledged.
+
+    Answers that were found right stay in the folder `kept`, which spares CPython a second run.
+    """
     with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-        faults = pool.map(_fault_of, itertools.repeat(dataset), itertools.repeat(log), runs)
+        faults = pool.map(functools.partial(_fault_of, dataset, log, kept), runs)
         return [fault for fault in faults if fault is not None]

@@ -85,7 +85,7 @@ def print_mix(
         for name in rates
     ]
     if "DuckDB" in rates:
-        rate, p99 = 4 * statistics.median(rates["DuckDB"]), statistics.median(p99s["DuckDB"]) / 5
+        rate, p99 = 5 * statistics.median(rates["DuckDB"]), statistics.median(p99s["DuckDB"]) / 5
         rows.append(
             [
                 "target",

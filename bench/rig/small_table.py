@@ -33,7 +33,7 @@ def measure(db: chunkwise.Database, seed: int) -> bool:
     checked: list[Run] = []
     for job in JOBS:
         first, *later = (
-            run_job(table, job, draw_params(job, rng, dataset.accounts)) for _ in range(1 + REPEATS)
+            run_job(table, job, draw_params(job, rng, dataset)) for _ in range(1 + REPEATS)
         )
         checked.append(first)
         median = statistics.median(run.seconds for run in later)

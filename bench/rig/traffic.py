@@ -1,16 +1,18 @@
-"""Clients that draw jobs from the workload's mix, with fresh parameters each time."""
+"""Clients that draw jobs from a mix, with fresh parameters each time."""
 
 import multiprocessing
 import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
 import chunkwise
+from wide import catalog
 from workload import jobs
 
+from .dataset import Dataset
 from .target import Target
 
 CLIENTS_PER_PROCESS = 8  # Each process has its own interpreter lock.
@@ -43,17 +45,36 @@ class Run:
         return list(self.receipt["passes"]) if self.receipt else []
 
 
-def draw_params(job: str, rng: random.Random, accounts: int) -> dict[str, Any]:
-    return dict(_DRAWS[job](rng, accounts))
+def function_of(job: str) -> Callable[..., Any]:
+    """Here and below, a job is of the fixed mix or of the wide set."""
+    return JOBS[job] if job in JOBS else catalog.job_named(job).function
+
+
+def draw_params(job: str, rng: random.Random, dataset: Dataset) -> dict[str, Any]:
+    if job in JOBS:
+        return dict(_DRAWS[job](rng, dataset.accounts))
+    return catalog.job_named(job).params(rng, dataset.facts)
+
+
+def draw_job(shares: Mapping[str, float], rng: random.Random) -> str:
+    return rng.choices(list(shares), list(shares.values()))[0]
+
+
+def fixed_shares(jobs: Iterable[str]) -> dict[str, float]:
+    return {job: SHARES[job] for job in jobs}
 
 
 def run_job(
-    table: chunkwise.Table, job: str, params: dict[str, Any], due: float | None = None
+    table: chunkwise.Table,
+    job: str,
+    params: dict[str, Any],
+    due: float | None = None,
+    timeout: float = JOB_TIMEOUT,
 ) -> Run:
     """The wait counts from `due`, if it is given. A failure is part of the result."""
     run = Run(job, params)
     started = due or time.monotonic()
-    submitted = table.submit(JOBS[job], params, timeout=JOB_TIMEOUT)
+    submitted = table.submit(function_of(job), params, timeout=timeout)
     try:
         run.value = submitted.result()
     except Exception as error:
@@ -66,9 +87,8 @@ def run_job(
 @dataclass(frozen=True)
 class Mix:
     target: Target
-    accounts: int
-    seed: int
-    jobs: Sequence[str]
+    dataset: Dataset
+    shares: Mapping[str, float]
     clients: int
     seconds: float
     # Jobs a second, arriving at random. With none, each client submits as soon as it has an answer.
@@ -93,7 +113,7 @@ class Mix:
             return [run for part in parts for run in part]
 
     def _run_client(self, table: chunkwise.Table, client: int, start: float) -> list[Run]:
-        rng = random.Random(f"{self.seed} {client}")
+        rng = random.Random(f"{self.dataset.seed} {client}")
         runs: list[Run] = []
         due = start
         while True:
@@ -103,7 +123,7 @@ class Mix:
                 due += rng.expovariate(self.arrival_rate / self.clients)
             if due >= start + self.seconds:
                 return runs
-            (job,) = rng.choices(self.jobs, [SHARES[name] for name in self.jobs])
-            params = draw_params(job, rng, self.accounts)
+            job = draw_job(self.shares, rng)
+            params = draw_params(job, rng, self.dataset)
             time.sleep(max(0.0, due - time.monotonic()))
             runs.append(run_job(table, job, params, due))

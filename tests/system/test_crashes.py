@@ -66,7 +66,7 @@ class Load:
         while not self._stopping.wait(PAUSE_BETWEEN_JOBS):
             job = rng.choice(JOBS)
             least = max(snapshot, self.ingest.log.last_snapshot)
-            run = run_job(self.table, job, draw_params(job, rng, DATASET.accounts))
+            run = run_job(self.table, job, draw_params(job, rng, DATASET))
             self.runs.append(run)
             if not run.error:
                 snapshot = run.snapshot

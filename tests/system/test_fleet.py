@@ -53,7 +53,7 @@ def test_exact_answers_agrees_with_cpython():
     }
     rng = random.Random(3)
     jobs = [
-        dict(job=job, params=draw_params(job, rng, dataset.accounts), snapshot=snapshot)
+        dict(job=job, params=draw_params(job, rng, dataset), snapshot=snapshot)
         for job in JOBS
         for snapshot in (4, 8)
     ]

@@ -38,9 +38,7 @@ def workload(tmp_path_factory):
         rng = random.Random(1)
         with Ingest(table, DATASET, records_per_second=2000) as ingest:
             wait_until(lambda: ingest.log.records > 1000)
-            runs = {
-                job: run_job(table, job, draw_params(job, rng, DATASET.accounts)) for job in JOBS
-            }
+            runs = {job: run_job(table, job, draw_params(job, rng, DATASET)) for job in JOBS}
         records = [tuple(record.values()) for record in table.scan()]
         yield SimpleNamespace(
             cluster=cluster, table=table, runs=runs, log=ingest.log, records=records

@@ -1,0 +1,31 @@
+"""The columns of the `payments` table. TABLE.md says what they hold."""
+
+COLUMNS = {
+    "account": "int",
+    "ts": "timestamp",
+    "txn_id": "int",
+    "kind": "str",
+    "channel": "str",
+    "status": "str",
+    "decline_reason": "str?",
+    "amount": "decimal",
+    "currency": "str",
+    "amount_usd": "float",
+    "fee": "decimal?",
+    "card": "str",
+    "merchant": "str?",
+    "mcc": "int?",
+    "counterparty": "int?",
+    "country": "str",
+    "home_country": "str",
+    "device": "str?",
+    "ip": "str?",
+    "lat": "float?",
+    "lon": "float?",
+    "risk_score": "float?",
+    "is_fraud": "bool",
+    "latency_ms": "int",
+    "descriptor": "str",
+    "memo": "str?",
+}
+RECORD_BYTES = 250
