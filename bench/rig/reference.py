@@ -69,7 +69,9 @@ class Snapshot:
     def __len__(self) -> int:
         """An overwrite keeps its record's id, and new records have higher ones."""
         records = self._dataset.records
-        return records + sum(row[2] >= records * self._dataset.thinning for row in self._written)
+        return records + sum(
+            int(row[2]) >= records * self._dataset.thinning for row in self._written
+        )
 
     def __iter__(self) -> Iterator[Any]:
         rows = itertools.chain.from_iterable(self._runs())
@@ -106,7 +108,7 @@ def identical(a: Any, b: Any) -> bool:
     if type(a) is not type(b):
         return False
     if isinstance(a, Decimal):
-        return a.as_tuple() == b.as_tuple()
+        return bool(a.as_tuple() == b.as_tuple())
     if dataclasses.is_dataclass(a):
         return all(identical(getattr(a, f.name), getattr(b, f.name)) for f in dataclasses.fields(a))
     if isinstance(a, float):
