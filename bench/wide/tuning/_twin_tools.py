@@ -1,10 +1,28 @@
 """Shared by the descriptions: ways to draw parameters, and to lay an answer out as rows."""
 
-from dataclasses import astuple, is_dataclass
+import re
+from dataclasses import astuple, is_dataclass, replace
 from datetime import timedelta
 
 COUNTRIES = "US GB DE FR ES BR NG IN CA MX RO JP".split()
 IN_PERIOD = "ts >= $since AND ts < $until"
+ENUM_TEST = re.compile(
+    r"\b(kind|channel|status|decline_reason|currency|country) (==?|<>|!=) ('\w+'|\$\w+)"
+)
+
+
+def typed_enums(jobs):
+    """Casts the constants that twins compare with ENUM columns.
+
+    DuckDB otherwise casts the column to text, which makes such a filter three times slower.
+    """
+
+    def typed(sql):
+        if callable(sql):
+            return lambda params: typed(sql(params))
+        return sql and ENUM_TEST.sub(r"\1 \2 cast_to_type(\3, \1)", sql)
+
+    return [replace(job, sql=typed(job.sql)) for job in jobs]
 
 
 def period(rng, facts, shortest, longest):

@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import aml as jobs
-from wide.tuning._twin_tools import COUNTRIES, IN_PERIOD, each, keyed, period, quoted
+from wide.tuning._twin_tools import COUNTRIES, IN_PERIOD, each, keyed, period, quoted, typed_enums
 
 JOBS = [
     Job(
@@ -142,3 +142,5 @@ JOBS = [
         rows=each,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

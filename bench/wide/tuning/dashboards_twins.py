@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import dashboards as jobs
-from wide.tuning._twin_tools import IN_PERIOD, day, keyed, period, single
+from wide.tuning._twin_tools import IN_PERIOD, day, keyed, period, single, typed_enums
 
 ZONES = [
     dict(country="US", zone="America/New_York"),
@@ -125,3 +125,5 @@ JOBS = [
         """,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

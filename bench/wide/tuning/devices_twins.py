@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import devices as jobs
-from wide.tuning._twin_tools import IN_PERIOD, day, keyed, period, quoted, single
+from wide.tuning._twin_tools import IN_PERIOD, day, keyed, period, quoted, single, typed_enums
 
 
 def blocklist_sql(p):
@@ -133,3 +133,5 @@ JOBS = [
         rows=keyed,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import drilldown as jobs
-from wide.tuning._twin_tools import IN_PERIOD, day, each, keyed, period, single
+from wide.tuning._twin_tools import IN_PERIOD, day, each, keyed, period, single, typed_enums
 
 
 def ordinary_account(r, f):
@@ -21,7 +21,7 @@ JOBS = [
         large_state=False,
         sql="""
             SELECT count(*), min(ts), max(ts), sum(amount_usd), median(amount_usd),
-                count(DISTINCT card), count(*) FILTER (status = 'declined')
+                count(DISTINCT card), count_if(status = 'declined')
             FROM payments WHERE account = $account HAVING count(*) > 0
         """,
         rows=lambda a: single(a) if a else [],
@@ -44,7 +44,7 @@ JOBS = [
         weights=(1, 14, 0.2),
         large_state=False,
         sql=f"""
-            SELECT date_trunc('hour', ts), count(*), count(*) FILTER (status = 'declined'),
+            SELECT date_trunc('hour', ts), count(*), count_if(status = 'declined'),
                 sum(amount_usd)
             FROM payments WHERE account = $account AND {IN_PERIOD} GROUP BY 1
         """,
@@ -123,3 +123,5 @@ JOBS = [
         rows=keyed,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

@@ -4,7 +4,7 @@ from decimal import Decimal
 
 from wide.job import Job
 from wide.tuning import finance as jobs
-from wide.tuning._twin_tools import IN_PERIOD, keyed, month, period, single
+from wide.tuning._twin_tools import IN_PERIOD, keyed, month, period, single, typed_enums
 
 
 def price_list(r, f):
@@ -170,3 +170,5 @@ JOBS = [
         rows=single,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import fraud as jobs
-from wide.tuning._twin_tools import COUNTRIES, IN_PERIOD, day, keyed, period, single
+from wide.tuning._twin_tools import COUNTRIES, IN_PERIOD, day, keyed, period, single, typed_enums
 
 
 def rulebook(r, f):
@@ -26,7 +26,7 @@ def rulebook_sql(p):
     counts = []
     for conditions in p["rules"].values():
         test = " AND ".join(f"{field} {op} {value!r}" for field, op, value in conditions)
-        counts.append(f"count(*) FILTER ({test}), count(*) FILTER ({test} AND is_fraud)")
+        counts.append(f"count_if({test}), count_if({test} AND is_fraud)")
     return f"SELECT {', '.join(counts)} FROM payments"
 
 
@@ -41,7 +41,7 @@ JOBS = [
         weights=(10, 5, 2),
         large_state=False,
         sql="""
-            SELECT count(*), count(*) FILTER (is_fraud),
+            SELECT count(*), count_if(is_fraud),
                 coalesce(sum(amount_usd) FILTER (is_fraud), 0)
             FROM payments WHERE amount_usd > $min_usd AND risk_score > $min_score
         """,
@@ -109,7 +109,7 @@ JOBS = [
         weights=(3, 3, 0.5),
         large_state=False,
         sql=lambda p: f"""
-            SELECT kind, count(*), count(*) FILTER (is_fraud) FROM (
+            SELECT kind, count(*), count_if(is_fraud) FROM (
                 SELECT kind, is_fraud FROM payments
                 WINDOW w AS (PARTITION BY account ORDER BY ts, txn_id)
                 QUALIFY status = 'approved' AND {declined_before(p['streak'])})
@@ -151,10 +151,12 @@ JOBS = [
         weights=(3, 1, 0.5),
         large_state=False,
         sql="""
-            SELECT country, count(*), count(*) FILTER (fraud) FROM (
+            SELECT country, count(*), count_if(fraud) FROM (
                 SELECT country, arg_min(amount_usd, ts) AS usd, arg_min(is_fraud, ts) AS fraud
                 FROM payments WHERE country <> home_country GROUP BY account, country)
             WHERE usd >= $min_usd GROUP BY 1
         """,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import graphs as jobs
-from wide.tuning._twin_tools import IN_PERIOD, day, keyed, month, nested
+from wide.tuning._twin_tools import IN_PERIOD, day, keyed, month, nested, typed_enums
 
 TRANSFER = "kind = 'transfer' AND status = 'approved'"
 
@@ -184,3 +184,5 @@ JOBS = [
         rows=nested,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

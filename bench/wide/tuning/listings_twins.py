@@ -5,7 +5,7 @@ from decimal import Decimal
 
 from wide.job import Job
 from wide.tuning import listings as jobs
-from wide.tuning._twin_tools import COUNTRIES, IN_PERIOD, day, each, month, period
+from wide.tuning._twin_tools import COUNTRIES, IN_PERIOD, day, each, month, period, typed_enums
 
 REASONS = ["insufficient_funds", "do_not_honor", "expired_card", "suspected_fraud"]
 
@@ -145,3 +145,5 @@ JOBS = [
         """,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import merchants as jobs
-from wide.tuning._twin_tools import IN_PERIOD, day, each, keyed, month, period, single
+from wide.tuning._twin_tools import IN_PERIOD, day, each, keyed, month, period, single, typed_enums
 
 
 def large(r, f):
@@ -23,7 +23,7 @@ JOBS = [
         large_state=False,
         sql="""
             SELECT d::VARCHAR, * EXCLUDE (d) FROM (
-                SELECT ts::DATE AS d, count(*), count(*) FILTER (status = 'declined'),
+                SELECT ts::DATE AS d, count(*), count_if(status = 'declined'),
                     count(*) FILTER (is_fraud), sum(amount_usd)
                 FROM payments WHERE merchant = $merchant AND ts >= $since GROUP BY 1)
         """,
@@ -110,9 +110,13 @@ JOBS = [
         weights=(2, 1, 2),
         large_state=False,
         sql="""
+            WITH r AS MATERIALIZED (
+                SELECT account, merchant, ts, mcc, amount_usd FROM payments WHERE kind = 'refund'),
+            p AS (
+                SELECT account, merchant, ts FROM payments SEMI JOIN r USING (account, merchant)
+                WHERE kind = 'purchase')
             SELECT mcc, count(*), sum(amount_usd)
-            FROM (FROM payments WHERE kind = 'refund') r
-            ASOF LEFT JOIN (SELECT account, merchant, ts FROM payments WHERE kind = 'purchase') p
+            FROM r ASOF LEFT JOIN p
                 ON r.account = p.account AND r.merchant = p.merchant AND r.ts >= p.ts
             WHERE p.ts IS NULL OR r.ts > p.ts + to_days($days) GROUP BY 1
         """,
@@ -127,7 +131,7 @@ JOBS = [
         large_state=False,
         sql="""
             SELECT epoch_us(ts) // ($minutes::BIGINT * 60000000) * $minutes * 60,
-                count(*) FILTER (status = 'declined') AS declined, count(*)
+                count_if(status = 'declined') AS declined, count(*)
             FROM payments WHERE merchant = $merchant AND ts >= $since
             GROUP BY 1 HAVING declined > 0 ORDER BY 2 DESC, 1 LIMIT 20
         """,
@@ -145,3 +149,5 @@ JOBS = [
         rows=each,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

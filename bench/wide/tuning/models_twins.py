@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import models as jobs
-from wide.tuning._twin_tools import IN_PERIOD, day, each, keyed, period, single
+from wide.tuning._twin_tools import IN_PERIOD, day, each, keyed, period, single, typed_enums
 
 SPLITS = {
     "amount_usd": (5, 500),
@@ -27,8 +27,8 @@ def challenger(r, f):
 def challenger_sql(p):
     c = {name: f"{value:.17e}" for name, value in p["coef"].items()}
     return f"""
-        SELECT count(*) FILTER (hit AND is_fraud), count(*) FILTER (hit AND NOT is_fraud),
-            count(*) FILTER (is_fraud AND NOT hit), count(*) FILTER (NOT hit AND NOT is_fraud)
+        SELECT count_if(hit AND is_fraud), count_if(hit AND NOT is_fraud),
+            count_if(is_fraud AND NOT hit), count_if(NOT hit AND NOT is_fraud)
         FROM (
             SELECT is_fraud, {c['log_amount']} * ln(1 + amount_usd)
                 + if(country <> home_country, {c['abroad']}, 0) + if(hour(ts) < 6, {c['night']}, 0)
@@ -199,3 +199,5 @@ JOBS = [
         splittable=False,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

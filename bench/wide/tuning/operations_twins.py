@@ -3,7 +3,16 @@
 
 from wide.job import Job
 from wide.tuning import operations as jobs
-from wide.tuning._twin_tools import COUNTRIES, IN_PERIOD, day, keyed, month, period, single
+from wide.tuning._twin_tools import (
+    COUNTRIES,
+    IN_PERIOD,
+    day,
+    keyed,
+    month,
+    period,
+    single,
+    typed_enums,
+)
 
 NULLABLE = ["fee", "merchant", "mcc", "counterparty", "device", "ip", "lat", "risk_score", "memo"]
 
@@ -33,7 +42,7 @@ JOBS = [
         sql="""
             SELECT week(d), sum(n), 100 * (1 - sum(late) / sum(n)) FROM (
                 SELECT ts::DATE AS d, count(*) AS n,
-                count(*) FILTER (latency_ms > $target_ms) AS late
+                count_if(latency_ms > $target_ms) AS late
                 FROM payments GROUP BY 1)
             GROUP BY 1
         """,
@@ -86,12 +95,12 @@ JOBS = [
         weights=(4, 1, 5),
         large_state=False,
         sql="""
-            SELECT count(*) FILTER (status = 'declined' AND decline_reason IS NULL),
-                count(*) FILTER (fee IS NOT NULL AND status <> 'approved'),
-                count(*) FILTER (counterparty = account),
-                count(*) FILTER (channel IN ('web', 'app') AND coalesce(device, '') = ''),
-                count(*) FILTER (risk_score IS NULL AND status = 'approved'),
-                count(*) FILTER (length(descriptor) > 32)
+            SELECT count_if(status = 'declined' AND decline_reason IS NULL),
+                count_if(fee IS NOT NULL AND status <> 'approved'),
+                count_if(counterparty = account),
+                count_if(channel IN ('web', 'app') AND coalesce(device, '') = ''),
+                count_if(risk_score IS NULL AND status = 'approved'),
+                count_if(length(descriptor) > 32)
             FROM payments WHERE ts >= $since
         """,
         rows=single,
@@ -119,3 +128,5 @@ JOBS = [
         """,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import product as jobs
-from wide.tuning._twin_tools import IN_PERIOD, day, each, keyed, nested, period, single
+from wide.tuning._twin_tools import IN_PERIOD, day, each, keyed, nested, period, single, typed_enums
 
 
 def funnel_sql(p):
@@ -135,11 +135,17 @@ JOBS = [
         weights=(1, 0, 1),
         large_state=True,
         sql="""
+            WITH charges AS MATERIALIZED (
+                SELECT account, merchant, ts::DATE AS d FROM payments
+                WHERE kind = 'purchase' AND status = 'approved' AND channel <> 'pos'),
+            plausible AS (
+                SELECT account, merchant FROM charges GROUP BY 1, 2
+                HAVING count(*) >= $min_charges
+                    AND abs(max(d) - min(d) - 30 * (count(*) - 1)) <= $slack_days * (count(*) - 1))
             SELECT merchant, count(*) FROM (
-                SELECT merchant, list_sort(list(ts::DATE)) AS d FROM payments
-                WHERE kind = 'purchase' AND status = 'approved' AND channel <> 'pos'
-                GROUP BY account, merchant HAVING count(*) >= $min_charges)
-            WHERE list_max(list_transform(range(1, len(d)), lambda i: abs(d[i + 1] - d[i] - 30)))
+                SELECT account, merchant, list_sort(list(d)) AS ds
+                FROM charges SEMI JOIN plausible USING (account, merchant) GROUP BY ALL)
+            WHERE list_max(list_transform(range(1, len(ds)), lambda i: abs(ds[i + 1] - ds[i] - 30)))
                 <= $slack_days
             GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 50
         """,
@@ -173,3 +179,5 @@ JOBS = [
         rows=keyed,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

@@ -3,7 +3,16 @@
 
 from wide.job import Job
 from wide.tuning import screening as jobs
-from wide.tuning._twin_tools import COUNTRIES, IN_PERIOD, day, keyed, period, quoted, single
+from wide.tuning._twin_tools import (
+    COUNTRIES,
+    IN_PERIOD,
+    day,
+    keyed,
+    period,
+    quoted,
+    single,
+    typed_enums,
+)
 
 WORDS = ["crypto", "bitcoin", "loan", "urgent", "casino", "prize", "refund", "gift card"]
 CLEAN_NAME = r"""trim(regexp_replace(
@@ -12,7 +21,7 @@ CLEAN_NAME = r"""trim(regexp_replace(
 
 def keyword_sql(p):
     sums = ", ".join(
-        f"count(*) FILTER (contains(m, '{word}')),"
+        f"count_if(contains(m, '{word}')),"
         f" coalesce(sum(amount_usd) FILTER (contains(m, '{word}')), 0)"
         for word in p["keywords"]
     )
@@ -46,9 +55,9 @@ JOBS = [
         weights=(1, 0.3, 2),
         large_state=False,
         sql=f"""
-            SELECT count(*) FILTER (regexp_matches(memo, '{jobs.PII['email'].pattern}')),
-                count(*) FILTER (regexp_matches(memo, '{jobs.PII['phone'].pattern}')),
-                count(*) FILTER (regexp_matches(memo, '{jobs.PII['url'].pattern}', 'i'))
+            SELECT count_if(regexp_matches(memo, '{jobs.PII['email'].pattern}')),
+                count_if(regexp_matches(memo, '{jobs.PII['phone'].pattern}')),
+                count_if(regexp_matches(memo, '{jobs.PII['url'].pattern}', 'i'))
             FROM payments WHERE memo IS NOT NULL AND ts >= $since
         """,
         rows=single,
@@ -82,7 +91,7 @@ JOBS = [
             SELECT CASE WHEN descriptor ^@ 'SQ *' THEN 'Square'
                 WHEN descriptor ^@ 'PAYPAL *' THEN 'PayPal' WHEN descriptor ^@ 'TST* ' THEN 'Toast'
                 WHEN descriptor ^@ 'SP ' THEN 'Shopify' ELSE 'direct' END,
-                count(*), sum(amount_usd), count(*) FILTER (is_fraud)
+                count(*), sum(amount_usd), count_if(is_fraud)
             FROM payments WHERE kind = 'purchase' AND {IN_PERIOD} GROUP BY 1
         """,
         rows=keyed,
@@ -140,3 +149,5 @@ JOBS = [
         """,
     ),
 ]
+
+JOBS = typed_enums(JOBS)

@@ -3,7 +3,7 @@
 
 from wide.job import Job
 from wide.tuning import windows as jobs
-from wide.tuning._twin_tools import day, each, keyed, single
+from wide.tuning._twin_tools import day, each, keyed, single, typed_enums
 
 IN_ORDER = "PARTITION BY account ORDER BY ts, txn_id"
 
@@ -28,10 +28,12 @@ JOBS = [
         large_state=True,
         sql=f"""
             SELECT kind, count(*) FROM (
-                SELECT kind FROM payments
-                WINDOW w AS ({IN_ORDER} ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
-                QUALIFY count(*) OVER w >= $min_history
-                    AND amount_usd > avg(amount_usd) OVER w + $sigmas * stddev(amount_usd) OVER w)
+                SELECT kind, amount_usd AS x, row_number() OVER w - 1 AS n,
+                    sum(amount_usd) OVER w - x AS s,
+                    sum(amount_usd * amount_usd) OVER w - x * x AS ss
+                FROM payments WINDOW w AS ({IN_ORDER} ROWS UNBOUNDED PRECEDING))
+            WHERE n >= $min_history
+                AND x > s / n + $sigmas * sqrt(greatest((ss - s * s / n) / (n - 1), 0))
             GROUP BY 1
         """,
         rows=keyed,
@@ -41,15 +43,23 @@ JOBS = [
         params=lambda r, f: dict(alpha=r.uniform(0.1, 0.3), factor=r.uniform(5, 12)),
         weights=(2.5, 1, 0.5),
         large_state=False,
-        sql="""
-            SELECT sum(s[2]), sum(s[3]) FROM (
-                SELECT list_reduce(
-                    list_transform(list_sort(list((ts, txn_id, amount_usd, is_fraud))),
-                        lambda e: [e[3], 0, 0, e[4]::INT]),
-                    lambda s, e: [$alpha * e[1] + (1 - $alpha) * s[1],
-                        s[2] + (e[1] > $factor * s[1])::INT,
-                        s[3] + if(e[1] > $factor * s[1], e[4], 0)]) AS s
-                FROM payments GROUP BY account)
+        sql=f"""
+            -- The average in closed form, in blocks of 256 records: older blocks no longer count.
+            WITH terms AS MATERIALIZED (
+                SELECT account, amount_usd, is_fraud, i, i // 256 AS block,
+                    pow(1 - $alpha, i % 256) AS decay,
+                    if(i = 0, 1, $alpha) * amount_usd / decay AS term
+                FROM (SELECT *, row_number() OVER ({IN_ORDER}) - 1 AS i FROM payments)),
+            carried AS (
+                SELECT account, block + 1 AS block, sum(term) * pow(1 - $alpha, 256) AS carry
+                FROM terms GROUP BY account, terms.block HAVING count(*) = 256)
+            SELECT count(*), count_if(is_fraud) FROM (
+                SELECT *, sum(term) OVER (PARTITION BY account, block ORDER BY i
+                    ROWS UNBOUNDED PRECEDING) - term AS earlier
+                FROM terms)
+            LEFT JOIN carried USING (account, block)
+            WHERE i > 0
+                AND amount_usd > $factor * (earlier + coalesce(carry, 0)) * decay / (1 - $alpha)
         """,
         rows=single,
     ),
@@ -152,3 +162,5 @@ JOBS = [
         rows=keyed,
     ),
 ]
+
+JOBS = typed_enums(JOBS)
