@@ -16,11 +16,13 @@ std::string_view name_of(ErrorCode code) {
     case ErrorCode::kSnapshotExpired:
       return "SnapshotExpired";
     case ErrorCode::kLimitExceeded:
+    case ErrorCode::kOutOfMemory:
       return "LimitExceeded";
     case ErrorCode::kDenied:
       return "Denied";
     case ErrorCode::kUnavailable:
     case ErrorCode::kScratchLost:
+    case ErrorCode::kCrowdedOut:
     case ErrorCode::kTimeout:
     case ErrorCode::kUnreachable:
     case ErrorCode::kStale:

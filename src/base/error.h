@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/ids.h"
+
 namespace chunkwise {
 
 enum class ErrorCode : uint8_t {
@@ -23,6 +25,11 @@ enum class ErrorCode : uint8_t {
   kCancelled = 9,
   // A job's scratch tables are gone with a node. The driver's node starts the job again.
   kScratchLost = 16,
+  // A job needs more memory than it may have. Its node may start it again in a thriftier way; if
+  // not, the client sees kLimitExceeded.
+  kOutOfMemory = 17,
+  // Other jobs have the memory or the disk that a job needs. Its node starts it again later.
+  kCrowdedOut = 18,
   // These stay between nodes, where the caller tries again or elsewhere.
   kTimeout = 32,      // No reply came; the request may have run.
   kUnreachable = 33,  // The connection failed; the request may have run.
@@ -35,6 +42,11 @@ enum class ErrorCode : uint8_t {
 // The client's name for the error, such as "InvalidInput".
 std::string_view name_of(ErrorCode code);
 
+// Whether a client would see kLimitExceeded.
+inline bool is_over_a_limit(ErrorCode code) {
+  return code == ErrorCode::kLimitExceeded || code == ErrorCode::kOutOfMemory;
+}
+
 class Error : public std::runtime_error {
  public:
   template <class... Args>
@@ -43,8 +55,16 @@ class Error : public std::runtime_error {
 
   ErrorCode code() const { return code_; }
 
+  // The node whose failure caused it, if that is known. It crosses the wire with the code.
+  NodeId culprit() const { return culprit_; }
+  Error blaming(NodeId node) && {
+    culprit_ = node;
+    return std::move(*this);
+  }
+
  private:
   ErrorCode code_;
+  NodeId culprit_;
 };
 
 [[noreturn]] void check_failed(const char* condition, const char* file, int line);

@@ -140,9 +140,12 @@ class Launch {
   std::vector<std::string> arguments_for(size_t index) const {
     const size_t cores_each = (usable_cores() + wanted_nodes_ - 1) / wanted_nodes_;
     std::vector<std::string> arguments = {
-        "--address=" + file_.nodes[index].address, "--credentials=" + file_.folder.string(),
-        fmt::format("--socket={}", kInheritedSocket), fmt::format("--set=workers={}", cores_each),
-        fmt::format("--set=cpu_threads={}", cores_each + 1)};
+        "--address=" + file_.nodes[index].address,
+        "--credentials=" + file_.folder.string(),
+        fmt::format("--socket={}", kInheritedSocket),
+        fmt::format("--set=workers={}", cores_each),
+        fmt::format("--set=cpu_threads={}", cores_each + 1),
+        fmt::format("--set=node_memory_bytes={}", default_node_memory_bytes(wanted_nodes_))};
     for (size_t seed = 0; seed < std::min(kSeeds, file_.nodes.size()); ++seed) {
       arguments.push_back("--seed=" + file_.nodes[seed].address);
     }

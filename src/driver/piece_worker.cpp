@@ -115,7 +115,7 @@ PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, c
         .run(piece, source, writer, keeping);
   } catch (const std::bad_alloc&) {
     cache_->clear();
-    throw Error(ErrorCode::kLimitExceeded,
+    throw Error(ErrorCode::kOutOfMemory,
                 "a piece of the job ran out of memory; keep less state, or raise job_memory_bytes");
   }
 }

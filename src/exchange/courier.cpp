@@ -1,24 +1,13 @@
 #include "exchange/courier.h"
 
-#include <charconv>
-
 #include "base/probe.h"
 #include "cluster/seats.h"
 
 namespace chunkwise::exchange {
 
-constexpr std::string_view kLostOn = "the job's state on node ";
-
 Error lost_on(NodeId node, std::string_view how) {
-  return {ErrorCode::kScratchLost, "{}{} was lost: {}", kLostOn, node.value, how};
-}
-
-NodeId node_lost_in(std::string_view message) {
-  NodeId node;
-  if (message.starts_with(kLostOn)) {
-    std::from_chars(&message[kLostOn.size()], std::to_address(message.end()), node.value);
-  }
-  return node;
+  return Error(ErrorCode::kScratchLost, "the job's state on node {} was lost: {}", node, how)
+      .blaming(node);
 }
 
 NodeId Courier::counterpart(NodeId node, CellId cell) const {

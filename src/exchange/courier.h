@@ -16,8 +16,6 @@ using IsDown = std::function<bool(NodeId node, Time since)>;
 
 // kScratchLost: what the job kept on `node` is gone, or out of reach.
 Error lost_on(NodeId node, std::string_view how);
-// The node that such an error names, if it names one.
-NodeId node_lost_in(std::string_view message);
 
 class Courier {
  public:

@@ -140,7 +140,7 @@ Task<ImagePtr> Shelf::spill(Bytes bytes) {
     const DiskSpace space = co_await disk.space();
     if (files_.size() >= kMostFiles ||
         space.free_bytes < size + std::min(kReservedBytes, space.total_bytes / 20)) {
-      throw Error(ErrorCode::kLimitExceeded,
+      throw Error(ErrorCode::kOutOfMemory,
                   "the job's state fits neither job_memory_bytes nor the disk of node {}, which "
                   "has {} MiB of jobs' state in {} files and {} MiB free; keep less, or add nodes",
                   env_.address(), spilled_ >> 20, files_.size(), space.free_bytes >> 20);
@@ -152,7 +152,7 @@ Task<ImagePtr> Shelf::spill(Bytes bytes) {
     if (image->bytes().size() != size) throw Error(ErrorCode::kCorrupt, "{} is cut short", name);
     co_return tie(image, use);
   } catch (const Error& error) {
-    if (error.code() == ErrorCode::kLimitExceeded) throw;
+    if (error.code() == ErrorCode::kOutOfMemory) throw;
     throw Error(ErrorCode::kScratchLost, "node {} cannot spill the job's state: {}", env_.address(),
                 error.what());
   }

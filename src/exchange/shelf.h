@@ -41,7 +41,7 @@ class Shelf {
   // In memory.
   bool has_room(const Account& job, uint64_t bytes) const;
 
-  // These throw kLimitExceeded if the disk has no room.
+  // These throw kOutOfMemory if the disk has no room.
   Task<std::vector<Parcel>> keep(Account job, std::vector<RecordBatch> batches);
   // The image can be handed to a worker.
   Task<ImagePtr> keep(Account job, Bytes bytes);

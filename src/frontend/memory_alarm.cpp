@@ -204,7 +204,7 @@ Error out_of_memory(PyFrameObject* frame) {
   } catch (const std::exception&) {
     cause.clear();  // There is too little memory even to look.
   }
-  return {ErrorCode::kLimitExceeded, "{}", message_for(cause)};
+  return {ErrorCode::kOutOfMemory, "{}", message_for(cause)};
 }
 
 MemoryUse::MemoryUse(const std::string& what)

@@ -36,7 +36,7 @@ class MemoryUse {
   MemoryUse(const MemoryUse&) = delete;
   ~MemoryUse();
 
-  Error error() const { return {ErrorCode::kLimitExceeded, "{}", message_}; }
+  Error error() const { return {ErrorCode::kOutOfMemory, "{}", message_}; }
 
  private:
   const std::string message_;

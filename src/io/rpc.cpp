@@ -22,8 +22,9 @@ struct Trailer {
   uint64_t call = 0;
   std::string method;
   ErrorCode code = ErrorCode::kInternal;  // Of a failure, whose body is the error's message.
+  NodeId culprit;
 
-  CW_FIELDS(kind, call, method, code)
+  CW_FIELDS(kind, call, method, code, culprit)
 };
 
 void attach(const Trailer& trailer, Bytes& body) {
@@ -184,7 +185,7 @@ class Rpc::Impl final : public Network::Receiver {
   }
 
   void fail(const Address& to, uint64_t call, const Error& error) {
-    send(to, {Kind::kFailure, call, "", error.code()}, error.what());
+    send(to, {Kind::kFailure, call, "", error.code(), error.culprit()}, error.what());
   }
 
   void dispatch(const Address& from, const Trailer& trailer, Bytes body) {
@@ -198,7 +199,7 @@ class Rpc::Impl final : public Network::Receiver {
     } else if (trailer.kind == Kind::kReply) {
       call->second->finish(Result<Bytes>(std::move(body)));
     } else {
-      call->second->fail(Error(trailer.code, "{}", body));
+      call->second->fail(Error(trailer.code, "{}", body).blaming(trailer.culprit));
     }
   }
 

@@ -38,11 +38,11 @@ struct Context {
     if (view.epoch() < epoch) co_await within(lag_limit(), view.reach(epoch));
   }
 
-  // Throws kLimitExceeded if a round's results on this node have grown to too many `bytes`.
+  // Throws kOutOfMemory if a round's results on this node have grown to too many `bytes`.
   void check_results(uint64_t bytes) const {
     if (bytes <= settings.job_memory_bytes) return;
     throw Error(
-        ErrorCode::kLimitExceeded,
+        ErrorCode::kOutOfMemory,
         "a loop's results are over job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
         settings.job_memory_bytes >> 20, env.address());
   }

@@ -8,7 +8,6 @@
 #include "base/probe.h"
 #include "catalog/intervals.h"
 #include "jobs/merge.h"
-#include "jobs/out_of_memory.h"
 #include "jobs/outline.h"
 #include "jobs/pages.h"
 #include "jobs/scratch_reads.h"
@@ -342,7 +341,7 @@ Error HolderRole::cut_smaller_if_it_helps(const Work& work, const PlannedPiece& 
   const Round& round = work.round;
   const uint64_t overflow = context_.settings.job_memory_bytes / 2;
   const std::optional<exchange::Placement>& table = round.source.table;
-  if (!is_out_of_memory(error.code(), error.what())) return error;
+  if (error.code() != ErrorCode::kOutOfMemory) return error;
   spdlog::info("job {} ran out of memory on a piece of {:.0f} records in round {}", round.job,
                planned.cost, round.number);
   // One that was known to be too large when it was planned is a single block or key.

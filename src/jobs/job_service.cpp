@@ -5,7 +5,6 @@
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "jobs/admission.h"
-#include "jobs/out_of_memory.h"
 #include "jobs/read_ahead.h"
 #include "jobs/reader.h"
 #include "jobs/result_taker.h"
@@ -62,14 +61,14 @@ struct JobService::Parts {
       const std::optional<JobFailure> failure =
           outcome.ok() ? outcome->failure
                        : JobFailure{outcome.error().code(), outcome.error().what()};
-      if (failure && jobs::is_out_of_memory(failure->code, failure->message) &&
-          point.progress->rounds > 0 && reader.be_thriftier()) {
+      if (failure && failure->code == ErrorCode::kOutOfMemory && point.progress->rounds > 0 &&
+          reader.be_thriftier()) {
         // Collections are held by their number of entries, and these may be large.
         CW_PROBE("jobs.started_again_to_hold_more");
         spdlog::info("starting job {} again, to hold more: {}", point.progress->job,
                      failure->message);
       } else if (!outcome.ok() && failure->code == ErrorCode::kScratchLost) {
-        co_await outlive_loss(point, losses++, failure->message);
+        co_await outlive_loss(point, losses++, outcome.error());
       } else if (!outcome.ok() && failure->code == ErrorCode::kUnreachable) {
         CW_PROBE("jobs.driver_killed");
         if (++kills == kMostKills) throw killed_error(context.env.address());
@@ -83,17 +82,17 @@ struct JobService::Parts {
   }
 
   // The job is the lineage of its scratch tables: at one snapshot it makes the same ones again.
-  Task<> outlive_loss(const ReadPoint& point, int earlier_losses, std::string what) {
+  Task<> outlive_loss(const ReadPoint& point, int earlier_losses, Error loss) {
     if (earlier_losses == kMostLosses) {
       throw Error(ErrorCode::kUnavailable,
                   "the job was started {} times, and each time {}; check the nodes and try again",
-                  earlier_losses + 1, what);
+                  earlier_losses + 1, loss.what());
     }
     CW_PROBE("jobs.started_again");
-    spdlog::info("starting job {} again: {}", point.progress->job, what);
+    spdlog::info("starting job {} again: {}", point.progress->job, loss.what());
     // The next attempt does without the node, even if it is in another cell and the heartbeats have
     // yet to name it.
-    if (const NodeId node = exchange::node_lost_in(what)) context.peers.lost(node);
+    if (loss.culprit()) context.peers.lost(loss.culprit());
     co_await context.env.sleep(earlier_losses * context.settings.silence_limit);
   }
 
@@ -166,6 +165,9 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   } else {
     report.outcome.failure =
         failure_of(outcome.ok() ? timeout_error(point, reader) : outcome.error());
+  }
+  if (auto& failure = report.outcome.failure; failure && is_over_a_limit(failure->code)) {
+    failure->code = ErrorCode::kLimitExceeded;
   }
   report.plan_seconds = reader.plan_seconds();
   report.compile_seconds = reader.compile_seconds();

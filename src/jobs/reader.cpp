@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "cluster/seats.h"
-#include "jobs/out_of_memory.h"
 #include "jobs/pages.h"
 #include "storage/scanner.h"
 
@@ -240,9 +239,8 @@ Task<Answer> Reader::gather_all(const Order& order, Route route) {
       co_return {};
     });
     Result<Answer> answer = (co_await first.next()).result;
-    has_uncut_state_ |=
-        source.table->one_part ||
-        (!answer.ok() && is_out_of_memory(answer.error().code(), answer.error().what()));
+    has_uncut_state_ |= source.table->one_part ||
+                        (!answer.ok() && answer.error().code() == ErrorCode::kOutOfMemory);
     co_return answer.take();
   }
   reading_ = order.share.keys;

@@ -15,7 +15,8 @@ void JobSettings::declare(Settings& settings) {
   settings.add("silence_limit", silence_limit,
                "How long a node may leave a ping unanswered before its work is sent elsewhere.");
   settings.add("job_memory_bytes", job_memory_bytes,
-               "The most memory that one job may use on one node.", 1 << 20);
+               "The most memory that one job may use on one node. 0: half of "
+               "node_memory_bytes.");
   settings.add(
       "reused_result_bytes", reused_result_bytes,
       "Memory for pieces' results, which a repeated pass reuses if their records are unchanged.");

@@ -9,8 +9,6 @@ namespace chunkwise {
 
 class Settings;
 
-inline constexpr uint64_t kDefaultJobMemoryBytes = uint64_t{4} << 30;
-
 struct JobSettings {
   uint32_t running_jobs = 64;
   uint32_t waiting_jobs = 1024;
@@ -20,7 +18,7 @@ struct JobSettings {
   Duration silence_limit = 400ms;
   uint64_t reused_result_bytes = 0;
   bool cut_ranges = true;
-  uint64_t job_memory_bytes = kDefaultJobMemoryBytes;
+  uint64_t job_memory_bytes = uint64_t{4} << 30;  // A real node works out its own.
 
   void declare(Settings& settings);
 };

@@ -84,9 +84,11 @@ void run_node(const NodeOptions& options) {
   const Credentials credentials(options.credentials);
   RealEnv env(options.address, open_socket(options, credentials), options.folder, credentials,
               settings.io);
+  env.memory().set_limit(settings.node_memory_bytes);
   env.run(claim_folder(env, options.folder));
 
-  spdlog::info("starting at {} in {}", options.address, options.folder.string());
+  spdlog::info("starting at {} in {}, with {} MiB of memory", options.address,
+               options.folder.string(), settings.node_memory_bytes >> 20);
   const Scheduler::Scope scope(env);
   Node node(env, options, settings);
   try {

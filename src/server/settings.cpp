@@ -1,8 +1,38 @@
 #include "server/settings.h"
 
+#include "io/real/machine_memory.h"
 #include "server/logging.h"
 
 namespace chunkwise {
+namespace {
+
+// What a node, its zygote, a driver and a worker need before any job has grown.
+constexpr uint64_t kLeastNodeMemory = 256 << 20;
+
+void fit_to_memory(ServerSettings& values) {
+  uint64_t& node = values.node_memory_bytes;
+  if (node == 0) node = default_node_memory_bytes(1);
+  if (node < kLeastNodeMemory) {
+    throw Error(ErrorCode::kInvalidInput, "node_memory_bytes must be at least {}M, or 0",
+                kLeastNodeMemory >> 20);
+  }
+  const auto cap = [](uint64_t& bytes, uint64_t most) { bytes = std::min(bytes, most); };
+  uint64_t& job = values.jobs.job_memory_bytes;
+  if (job == 0) job = node / 2;
+  cap(job, node / 4 * 3);
+  job = std::max<uint64_t>(job, 1 << 20);
+  values.worker.job_memory_bytes = job;
+  cap(values.jobs.reused_result_bytes, node / 8);
+  cap(values.store.ingest.chunk_cache_bytes, node / 16);
+  cap(values.store.ingest.relay_cache_bytes, node / 32);
+}
+
+}  // namespace
+
+// The rest is for the kernel, its cache of segments, and other programs.
+uint64_t default_node_memory_bytes(size_t nodes) {
+  return std::max(kLeastNodeMemory, (usable_memory() / 5 * 4 / nodes) >> 20 << 20);
+}
 
 ServerSettings ServerSettings::from(const std::vector<std::string>& assignments) {
   ServerSettings values;
@@ -12,6 +42,7 @@ ServerSettings ServerSettings::from(const std::vector<std::string>& assignments)
     settings.apply(assignment);
   }
   check_logging(values.log_format, values.log_level);
+  fit_to_memory(values);
   return values;
 }
 
@@ -21,6 +52,9 @@ void ServerSettings::declare(Settings& settings) {
   balance.declare(settings);
   jobs.declare(settings);
   worker.declare(settings);
+  settings.add("node_memory_bytes", node_memory_bytes,
+               "The most memory that a node and all its processes may use, apart from the kernel's "
+               "file cache. 0: four fifths of the machine's, or of its cgroup's.");
   settings.add("request_memory_bytes", request_memory_bytes,
                "The most bytes of clients' requests that a node works on at once. Others wait.", 1);
   settings.add("kept_result_bytes", kept_result_bytes,

@@ -50,7 +50,7 @@ void MemoryWatch::Seat::leave() {
 }
 
 Error MemoryWatch::too_large() const {
-  return {ErrorCode::kLimitExceeded,
+  return {ErrorCode::kOutOfMemory,
           "the job needs more than job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
           limit_ >> 20, env_.address()};
 }

@@ -13,6 +13,7 @@ namespace chunkwise::worker {
 
 inline constexpr std::string_view kZygoteArgument = "--zygote";
 inline constexpr int kPipeDescriptor = 3;
+inline constexpr int kExitNoMemoryExplained = 96;  // Its standard error has the message.
 inline constexpr int kExitNoSandbox = 97;
 inline constexpr int kExitNoMemory = 98;
 inline constexpr int kExitStuck = 99;

@@ -12,7 +12,6 @@
 #include <cstring>
 
 #include "base/probe.h"
-#include "jobs/out_of_memory.h"
 #include "worker/heap.h"
 #include "worker/page_file.h"
 #include "worker/watchdog.h"
@@ -134,11 +133,11 @@ Error Nursery::Child::cause_of(int status) const {
     return {ErrorCode::kRefused, "node {} runs no jobs, because it cannot set up their sandbox: {}",
             node, words};
   }
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kExitNoMemoryExplained) {
+    return {ErrorCode::kOutOfMemory, "{}", words};
+  }
   if (WIFEXITED(status) && WEXITSTATUS(status) == kExitNoMemory) {
-    if (jobs::is_out_of_memory(ErrorCode::kLimitExceeded, words)) {
-      return {ErrorCode::kLimitExceeded, "{}", words};
-    }
-    return {ErrorCode::kLimitExceeded,
+    return {ErrorCode::kOutOfMemory,
             "the job needs more than job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
             nursery_.settings_.job_memory_bytes >> 20, node};
   }

@@ -6,7 +6,6 @@
 #include "codegen/compile.h"
 #include "exchange/space.h"
 #include "io/real/real_env.h"
-#include "jobs/out_of_memory.h"
 #include "runtime/partial.h"
 #include "worker/driver_pool.h"
 #include "worker/worker_pool.h"
@@ -38,7 +37,8 @@ template <class Reply>
 ToDriver reply_of(Result<Reply> result) {
   if (result.ok()) return result.take();
   const Error error = result.error();
-  if (error.code() == ErrorCode::kScratchLost) throw error;
+  if (error.code() == ErrorCode::kScratchLost || error.code() == ErrorCode::kCrowdedOut)
+    throw error;
   return JobFailure{error.code(), error.what()};
 }
 
@@ -52,7 +52,7 @@ Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
       reply = reply_of(co_await attempt(link.run_round(std::move(*round))));
       // The driver would run the loop by itself. Starting again and holding more is far quicker.
       const auto* failure = std::get_if<JobFailure>(&reply);
-      if (failure != nullptr && jobs::is_out_of_memory(failure->code, failure->message) &&
+      if (failure != nullptr && failure->code == ErrorCode::kOutOfMemory &&
           link.memory().thrift < last) {
         throw Error(failure->code, "{}", failure->message);
       }

@@ -6,8 +6,6 @@ namespace chunkwise {
 
 void WorkerSettings::declare(Settings& settings) {
   settings.add("workers", workers, "Pieces that a node runs at once; 0 is one for each core.");
-  settings.add("job_memory_bytes", job_memory_bytes,
-               "The most memory that one job may use on one node.", 1 << 20);
   settings.add("hold_above", hold_above,
                "A dict, set or list with more entries than this stays in the cluster if it can.");
   settings.add(

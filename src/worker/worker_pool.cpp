@@ -23,7 +23,7 @@ constexpr size_t kSampledViews = 6;
 // A worker may fail a piece only in ways that a piece can fail.
 Error believable(const JobFailure& failure) {
   const bool known = failure.code == ErrorCode::kCorrupt || failure.code == ErrorCode::kRefused ||
-                     failure.code == ErrorCode::kLimitExceeded;
+                     is_over_a_limit(failure.code);
   return {known ? failure.code : ErrorCode::kInternal, "{:.2000}", failure.message};
 }
 

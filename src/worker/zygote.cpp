@@ -131,7 +131,7 @@ class Zygote {
     check_call(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the process to its parent");
     if (getppid() != pid_) _exit(1);
     // The sandbox's own descriptor goes last; the others may be other jobs' pipes.
-    if (!is_worker) install_memory_alarm(kExitNoMemory);
+    if (!is_worker) install_memory_alarm(kExitNoMemoryExplained);
     sandbox_->enter({.bytes = order.memory_bytes + kAddressSlack, .maps_data = is_worker});
     check_call(close_range(kPipeDescriptor + 1, ~0U, 0), "close descriptors");
   }

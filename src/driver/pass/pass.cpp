@@ -116,7 +116,7 @@ std::variant<PassOutcome, PassFailed> try_pass(Pass pass, const KeySet& keys) {
     failure.reason = "merging it raised " + error.type().attr("__name__").cast<std::string>();
   } catch (const Error& error) {
     // Pieces may run records that CPython never would, so their failure proves nothing.
-    if (error.code() != ErrorCode::kLimitExceeded) throw;
+    if (!is_over_a_limit(error.code())) throw;
     failure.reason = error.what();
   } catch (const StopRequested&) {
     failure.reason = "whether it leaves the loop depends on merged state";

@@ -89,7 +89,7 @@ std::optional<Sieve> sift(const Narrowing& narrowing, std::span<const ColumnInde
   } catch (const PassFailed&) {
     return std::nullopt;
   } catch (const Error& error) {
-    if (error.code() != ErrorCode::kLimitExceeded) throw;
+    if (!is_over_a_limit(error.code())) throw;
     return std::nullopt;
   }
 }

@@ -41,7 +41,7 @@ class StandIn {
   bool has_groups() const { return has_groups_; }
   bool is_filled() const { return !remote_ && !has_groups_; }
 
-  // `why` completes "it was brought to the driver for ...". Throws kLimitExceeded.
+  // `why` completes "it was brought to the driver for ...". Throws kOutOfMemory.
   py::handle fill(std::string_view why);
 
   // Whether the job has set or deleted an entry. It may also have changed a value that it got.
