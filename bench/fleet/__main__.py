@@ -41,6 +41,7 @@ def parse_options() -> argparse.Namespace:
     add(f"{data} tend", "--address", str, "HOST:PORT,...")
     add(f"{data} tend", "--credentials", Path, "the folder with the token and ca.pem")
     add(data, "--table", str, "its name", "txns")
+    add(data, "--kind", str, "`payments` for the wide set's mixes", "txns")
     add(data, "--records", int, "the table's size")
     add(data, "--seed", int, "of the table")
     add(data, "--hot-account", int, "0 leaves it out", 1)
@@ -58,6 +59,7 @@ def parse_options() -> argparse.Namespace:
     add("report", "--phases", str, "NAME,... to show by job and by method", "")
     add("plot", "--to", Path, "the picture's file")
     add("verify", "--each", int, "answers of each job: so many at faults, and so many others", 1)
+    add("verify", "--jobs", str, "NAME,... to check, or else all", "")
     return parser.parse_args()
 
 
@@ -90,7 +92,7 @@ def drive(options: argparse.Namespace, target: Target, dataset: Dataset) -> None
 
 def use_table(options: argparse.Namespace) -> None:
     target = Target(options.credentials, options.address.split(","), options.table)
-    dataset = Dataset(options.records, options.seed, bool(options.hot_account))
+    dataset = Dataset(options.records, options.seed, bool(options.hot_account), kind=options.kind)
     if options.command == "create":
         with target.connect() as db:
             dataset.create(db, target.table)
@@ -105,7 +107,7 @@ def use_table(options: argparse.Namespace) -> None:
 def main() -> int:
     options = parse_options()
     if options.command == "verify":
-        return 0 if verify.verify(logbook.read(options.logs), options.each) else 1
+        return 0 if verify.verify(logbook.read(options.logs), options.each, options.jobs) else 1
     if options.command == "report":
         print_report(logbook.read(options.logs), options.phases.split(","))
     elif options.command == "plot":

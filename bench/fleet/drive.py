@@ -1,7 +1,9 @@
 """One process's share of a plan's jobs and writes. Waits count from when each was due."""
 
+import base64
 import contextlib
 import math
+import pickle
 import random
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -15,7 +17,7 @@ import chunkwise
 from rig.dataset import Dataset
 from rig.ingest import BATCH_INTERVAL, WRITE_TIMEOUT
 from rig.target import Target
-from rig.traffic import SHARES, draw_params, run_job
+from rig.traffic import JOBS, Run, draw_job, draw_params, run_job
 
 from .logbook import Logbook
 from .plan import Phase, Plan, sleep_until
@@ -30,6 +32,12 @@ def plain(value: Any) -> Any:
     if isinstance(value, dict):
         return plain(list(value.items()))
     return [plain(part) for part in value] if isinstance(value, list | tuple) else value
+
+
+def _kept(run: Run) -> dict[str, object]:
+    if run.job in JOBS:
+        return {"params": run.params, "value": plain(run.value)}
+    return {"value": base64.b64encode(pickle.dumps(run)).decode()}
 
 
 @dataclass(frozen=True)
@@ -62,8 +70,10 @@ class Driver:
             tasks += [partial(self._write, crew, number, writers, first_batch) for number in mine]
         tasks.append(self._arrive)
         if self._part == 0:
-            log.add("run", nodes=self._nodes, **asdict(self._dataset), **asdict(self._plan))
-            tasks.append(self._watch)
+            table = asdict(self._dataset)
+            table["table_kind"] = table.pop("kind")  # An entry has a kind of its own.
+            log.add("run", nodes=self._nodes, **table, **asdict(self._plan))
+            tasks += [self._watch, self._run_each_alone]
         with ThreadPoolExecutor(len(tasks)) as pool:
             for task in [pool.submit(task) for task in tasks]:
                 task.result()
@@ -90,17 +100,24 @@ class Driver:
         for job in jobs:
             job.result()
 
-    def _run_job(self, phase: Phase, due: float) -> None:
+    def _run_each_alone(self) -> None:
+        for phase in self._plan.follow():
+            for job in phase.jobs if phase.each_alone else ():
+                if time.time() < phase.end:
+                    self._run_job(phase, time.time(), job)
+
+    def _run_job(self, phase: Phase, due: float, job: str = "") -> None:
         rng = self._rng
-        (job,) = rng.choices(phase.jobs, [SHARES[name] for name in phase.jobs])
-        run = run_job(rng.choice(self._clients), job, draw_params(job, rng, self._dataset))
+        job = job or draw_job(phase.shares, rng)
+        params = draw_params(job, rng, self._dataset)
+        run = run_job(rng.choice(self._clients), job, params, timeout=phase.timeout)
         wait = time.time() - due
         fields: dict[str, object] = {"error": run.error} if run.error else {}
         if run.receipt:
             fields.update(snapshot=run.snapshot, **_summary(run.receipt))
         is_slowest = wait > self._slowest.get((phase.name, job), 0)
         if not run.error and (is_slowest or rng.random() < KEPT_SHARE):
-            fields.update(params=run.params, value=plain(run.value))
+            fields.update(_kept(run))
         if is_slowest:
             self._slowest[phase.name, job] = wait
         self._log.add("job", job=job, due=round(due, 4), wait=round(wait, 4), **fields)

@@ -6,7 +6,8 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from rig.traffic import JOBS
+from rig.traffic import JOB_TIMEOUT, JOBS, fixed_shares
+from wide import catalog
 
 
 @dataclass(frozen=True)
@@ -16,6 +17,9 @@ class Phase:
     in_flight: int = 0  # Jobs that are submitted again as soon as they are answered.
     arrivals: float = 0.0  # Jobs a second, at random times.
     jobs: Sequence[str] = tuple(JOBS)
+    mix: str = ""  # One of the wide set's, whose jobs then take the place of the fixed ones.
+    each_alone: bool = False  # Runs the jobs once each, in turn, for as long as the phase lasts.
+    timeout: float = JOB_TIMEOUT
     writes: float = 0.0  # Records a second for each node.
     hot_writes: float = 0.0  # Records a second in all, to one account.
     slow_every: int = 0  # Every Nth machine gives half of a core to a busy loop.
@@ -27,6 +31,10 @@ class Phase:
     @property
     def end(self) -> float:
         return self.begin + self.seconds
+
+    @property
+    def shares(self) -> dict[str, float]:
+        return catalog.shares(self.jobs, self.mix) if self.mix else fixed_shares(self.jobs)
 
 
 @dataclass(frozen=True)
@@ -42,6 +50,9 @@ class Plan:
         for fields in text["phases"]:
             fields = {**text.get("defaults", {}), **fields}
             times, without = fields.pop("times", 1), fields.pop("leave_out", ())
+            if "mix" in fields:
+                batches = fields.pop("batches", catalog.BATCHES)
+                fields["jobs"] = catalog.select(batches, fields.get("jobs", ()))
             phase = Phase(**fields)
             jobs = [job for job in phase.jobs if job not in without]
             for number in range(1, times + 1):

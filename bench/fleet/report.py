@@ -9,12 +9,30 @@ from collections.abc import Sequence
 from operator import itemgetter
 
 from rig.report import CLASSES, percentile, print_table
+from wide import catalog
 
 from .logbook import Entries, Entry
 from .plan import Phase
 
-INTERACTIVE = {job for name, jobs in CLASSES.items() if name != "whole graph" for job in jobs}
+WIDE_CLASSES = {
+    name: [
+        job
+        for job in catalog.select(catalog.BATCHES)
+        if catalog.job_named(job).large_state == large
+    ]
+    for name, large in (("small state", False), ("large state", True))
+}
+INTERACTIVE = {
+    job
+    for name, jobs in (CLASSES | WIDE_CLASSES).items()
+    if name not in ("whole graph", "large state")
+    for job in jobs
+}
 AFTERMATH = 30.0
+
+
+def classes_of(entries: Entries) -> dict[str, list[str]]:
+    return WIDE_CLASSES if any(phase.mix for phase in phases_of(entries)) else CLASSES
 
 
 def wait_of(entry: Entry) -> float:
@@ -58,10 +76,11 @@ def _spread(entries: Sequence[Entry]) -> str:
 
 def print_waits(entries: Entries) -> None:
     jobs, writes = Timeline(entries["job"]), Timeline(entries["write"])
+    classes = classes_of(entries)
     rows = []
     for phase in phases_of(entries):
         due = jobs.due_in(phase.begin, phase.end)
-        groups = [*CLASSES.values(), INTERACTIVE]
+        groups = [*classes.values(), INTERACTIVE]
         rows.append(
             [
                 phase.name,
@@ -71,7 +90,7 @@ def print_waits(entries: Entries) -> None:
                 _spread(writes.due_in(phase.begin, phase.end)),
             ]
         )
-    print_table(["p50 / p99, ms", "jobs/s", *CLASSES, "interactive", "records/s", "write"], rows)
+    print_table(["p50 / p99, ms", "jobs/s", *classes, "interactive", "records/s", "write"], rows)
 
 
 def print_jobs(entries: Entries, phase: Phase) -> None:
@@ -80,7 +99,7 @@ def print_jobs(entries: Entries, phase: Phase) -> None:
     answered = [one for one in due if "error" not in one]
     groups = {
         job: [one for one in answered if one["job"] == job]
-        for jobs in CLASSES.values()
+        for jobs in classes_of(entries).values()
         for job in jobs
     }
     interactive = sorted((one for one in answered if one["job"] in INTERACTIVE), key=wait_of)

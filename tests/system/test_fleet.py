@@ -13,6 +13,7 @@ from rig.dataset import Dataset
 from rig.ingest import WriteLog
 from rig.reference import Snapshot, columns_read_by, identical
 from rig.traffic import JOBS, draw_params
+from wide import catalog
 
 PLAN = """
 batch_records = 50
@@ -22,6 +23,12 @@ phases = [
   { name = "closed", seconds = 5, in_flight = 3, writes = 200, fault = "pause leader" },
 ]
 defaults = { calm = 2, down = 1 }
+"""
+WIDE_PLAN = """
+batch_records = 50
+clients = 2
+phases = [{ name = "alone", each_alone = true }, { name = "closed", in_flight = 2 }]
+defaults = { seconds = 2, writes = 100, mix = "everyday", batches = ["tuning"], jobs = JOBS }
 """
 
 
@@ -90,3 +97,20 @@ def test_a_plan_runs_and_its_answers_are_checked(start_cluster, tmp_path):
     for write in entries["write"]:
         write["snapshot"] += 10**6
     assert not verify.verify(entries, each=2)
+
+
+def test_a_plan_of_the_wide_set_runs_and_its_answers_are_checked(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    names = [job.name for job in catalog.jobs_of("tuning").values() if job.weights[0]][:3]
+    (tmp_path / "plan").write_text(WIDE_PLAN.replace("JOBS", repr(names)))
+    table = dict(address=cluster.nodes[0]["address"], credentials=cluster.folder)
+    table.update(kind="payments", records=20_000, seed=5)
+    finish(fleet("create", **table))
+    finish(fleet("stage", part=0, parts=1, **table))
+    finish(fleet("commit", **table))
+    run = dict(plan=tmp_path / "plan", start=time.time() + 2, logs=tmp_path / "logs")
+    finish(fleet("drive", part=0, parts=1, nodes=3, **run, **table))
+
+    report = finish(fleet("report", logs=tmp_path / "logs", phases="alone"))
+    assert "small state" in report and names[0] in report and "\n0 of " in report, report
+    assert verify.verify(logbook.read(tmp_path / "logs"), each=1)
