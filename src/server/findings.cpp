@@ -135,6 +135,7 @@ Task<Json> read_vitals(ApiContext& context) {
                  {"disk_size_bytes", space.ok() ? space->total_bytes : 0},
                  {"resident_bytes", resident_bytes()},
                  {"cpu_seconds_total", cpu_seconds()},
+                 {"longest_stall_seconds", to_seconds(context.env.reactor().longest_stall())},
                  {"peer_connections", context.env.peer_connections()},
                  {"peer_sent_bytes_total", rpc.bytes_sent},
                  {"peer_received_bytes_total", rpc.bytes_received}};

@@ -6,6 +6,18 @@
 #include "io/task_group.h"
 
 namespace chunkwise {
+namespace {
+
+// The thread's clock takes a system call to read, which would slow a run of short turns.
+constexpr Duration kStallResolution = 1ms;
+
+Duration thread_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
 
 // A descriptor that somebody else owns, known to Asio only while a task waits for it.
 class Reactor::Impl::Watched {
@@ -40,7 +52,14 @@ void Reactor::run(Scheduler& scheduler, Task<> main) {
   const Scheduler::Scope scope(scheduler);
   TaskGroup group;
   group.spawn(std::move(main));
+  Time measured_at = scheduler.now();
+  Duration used = thread_time();
   for (scheduler.run_turn(); !group.empty(); scheduler.run_turn()) {
+    if (const Time now = scheduler.now(); now - measured_at >= kStallResolution) {
+      measured_at = now;
+      const Duration before = std::exchange(used, thread_time());
+      longest_stall_ = std::max(longest_stall_, used - before);
+    }
     const std::optional<Time> next = scheduler.next_turn();
     if (next && *next <= scheduler.now()) {
       impl_->context.poll();

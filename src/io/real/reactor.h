@@ -28,10 +28,15 @@ class Reactor {
   // Takes over SIGTERM and SIGINT, and waits for one.
   Task<> wait_for_stop_signal();
 
+  // The most processor time that the thread has spent between two looks at its sockets and timers.
+  // Time in which it waited for a core does not count. It may be a millisecond too high.
+  Duration longest_stall() const { return longest_stall_; }
+
   Impl& impl() { return *impl_; }
 
  private:
   std::unique_ptr<Impl> impl_;
+  Duration longest_stall_{};
 };
 
 // For programs that are not nodes.
