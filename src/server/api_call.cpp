@@ -7,6 +7,14 @@ namespace chunkwise {
 namespace {
 
 constexpr double kMaxTimeoutSeconds = 30 * 86'400;
+// Room for a table with the most columns, and the longest names.
+constexpr size_t kMaxShortJsonBytes = 1 << 20;
+constexpr size_t kMaxShortJsonValues = 20'000;
+constexpr size_t kMaxLongJsonValues = 2'000'000;
+// What a page is taken to need until it is there, with its copy in the response.
+constexpr uint64_t kLikelyPageBytes = 16 << 20;
+constexpr uint64_t kLikelyRecordBytes = 1 << 20;
+constexpr Duration kPromptRead = 1s;
 
 using TextPair = std::pair<std::string, std::string>;
 
@@ -54,12 +62,27 @@ std::string show_seen(Stamp stamp) {
   return fmt::format("{}.{}", stamp.epoch, stamp.hash);
 }
 
+JsonObject parse_body(std::string_view body, std::initializer_list<std::string_view> allowed,
+                      size_t most_bytes, const JsonLimits& limits) {
+  if (body.size() > most_bytes) {
+    throw Error(ErrorCode::kInvalidInput, "this request is over its limit of {} MiB",
+                most_bytes >> 20);
+  }
+  return {body.empty() ? Json::object() : parse_json(body, limits), allowed};
+}
+
 }  // namespace
 
-ApiCall::ApiCall(ApiContext& context, HttpConnection& connection, HttpRequest request,
+JsonObject parse_long_json(std::string_view body, std::initializer_list<std::string_view> allowed,
+                           std::vector<std::string_view> unread) {
+  return parse_body(body, allowed, kMaxLongJsonBytes, {kMaxLongJsonValues, std::move(unread)});
+}
+
+ApiCall::ApiCall(ApiContext& context, HttpConnection& connection, ClientPool::Client& client, HttpRequest request,
                  std::string subject, std::string_view allowed, Duration default_timeout)
     : context(context),
       connection(connection),
+      client(client),
       request(std::move(request)),
       subject(std::move(subject)),
       parameters_(parse_query(this->request.target, allowed)),
@@ -97,12 +120,7 @@ uint64_t ApiCall::required_number(const std::string& parameter, uint64_t least) 
 }
 
 JsonObject ApiCall::json_body(std::initializer_list<std::string_view> allowed) const {
-  constexpr size_t kMaxControlBytes = 16 << 20;
-  if (request.body.size() > kMaxControlBytes) {
-    throw Error(ErrorCode::kInvalidInput, "this request is over its limit of {} MiB",
-                kMaxControlBytes >> 20);
-  }
-  return {request.body.empty() ? Json::object() : parse_json(request.body), allowed};
+  return parse_body(request.body, allowed, kMaxShortJsonBytes, {kMaxShortJsonValues});
 }
 
 Task<> ApiCall::check_right(const TableInfo& table) const {
@@ -132,6 +150,22 @@ Task<ReadPoint> ApiCall::open_table() const {
   ReadPoint point = co_await context.jobs.open(subject, options);
   co_await check_right(point.table);
   co_return point;
+}
+
+Task<Page> ApiCall::read_page(const ReadPoint& point, PageRequest page) const {
+  const uint64_t records = std::min(page.max_records, kLikelyPageBytes / kLikelyRecordBytes);
+  const uint64_t before = client.held();
+  co_await client.reserve(before + records * kLikelyRecordBytes, deadline());
+  Completions<Page> read;
+  read.add(context.jobs.read_page(point, std::move(page)));
+  auto done = co_await read.next_within(kPromptRead);
+  if (!done) {
+    // Reads that wait for a range which is down must leave the memory to others.
+    client.hold(before);
+    done = co_await read.next();
+  }
+  client.hold(before + 2 * done->result.value().records.byte_size());
+  co_return done->result.take();
 }
 
 Task<HttpResponse> ApiCall::acknowledge(Task<Epoch> write, Json body) const {

@@ -2,6 +2,7 @@
 // kInvalidInput. For the node's thread only.
 #pragma once
 
+#include "server/client_pool.h"
 #include "server/findings.h"
 #include "server/job_book.h"
 #include "server/settings.h"
@@ -15,9 +16,10 @@ struct ApiContext {
   const ServerSettings& settings;
   std::filesystem::path folder;
   Access access{env, store, settings.user_requests_per_second};
+  ClientPool clients{env, settings.io.max_client_connections, settings.request_memory_bytes};
   Metrics metrics;
   AuditLog audit{env, store.view(), folder, settings.audit_bytes};
-  JobBook book{env, store.view(), jobs, access, audit, metrics, settings.kept_result_bytes};
+  JobBook book{env, store.view(), jobs, access, audit, metrics, settings};
   Inquirer inquirer{env, store.view(),
                     [this](Inquiry inquiry) { return find_locally(*this, std::move(inquiry)); }};
   bool joined = false;
@@ -25,10 +27,15 @@ struct ApiContext {
   std::vector<BatchId> idle_writers;
 };
 
+// For the bodies of routes that take them with ApiCall::take_body. Throws kInvalidInput.
+inline constexpr size_t kMaxLongJsonBytes = 16 << 20;
+JsonObject parse_long_json(std::string_view body, std::initializer_list<std::string_view> allowed,
+                           std::vector<std::string_view> unread = {});
+
 class ApiCall {
  public:
   // `allowed` lists the query's parameters, besides timeout, between spaces.
-  ApiCall(ApiContext& context, HttpConnection& connection, HttpRequest request, std::string subject,
+  ApiCall(ApiContext& context, HttpConnection& connection, ClientPool::Client& client, HttpRequest request, std::string subject,
           std::string_view allowed, Duration default_timeout);
 
   // Empty if it is absent.
@@ -37,7 +44,16 @@ class ApiCall {
   std::optional<uint64_t> number(const std::string& parameter) const;
   uint64_t required_number(const std::string& parameter, uint64_t least) const;
   Time deadline() const { return started_ + timeout_; }
+  // For a route whose body is short enough to be read on the node's thread.
   JsonObject json_body(std::initializer_list<std::string_view> allowed) const;
+  // Takes the body, and gives what `read` makes of it, on another thread if it is long.
+  template <class Read>
+  auto take_body(Read read) {
+    const size_t size = request.body.size();
+    return compute(size, [read = std::move(read), body = std::move(request.body)]() mutable {
+      return read(std::exchange(body, {}));
+    });
+  }
 
   bool is_admin() const { return context.access.is_admin(user); }
   bool may_read(TableId table) const {
@@ -48,6 +64,8 @@ class ApiCall {
   Task<TableInfo> find_table() const;
   // The table at the snapshot that the client asked for.
   Task<ReadPoint> open_table() const;
+  // Reads a page when there is memory for it.
+  Task<Page> read_page(const ReadPoint& point, PageRequest page) const;
   // Runs `write`, which gives an epoch, and answers with it. First it checks, as reads do, that
   // the log still has all that the client has seen.
   Task<HttpResponse> acknowledge(Task<Epoch> write, Json body = Json::object()) const;
@@ -64,6 +82,7 @@ class ApiCall {
 
   ApiContext& context;
   HttpConnection& connection;
+  ClientPool::Client& client;
   HttpRequest request;
   const std::string subject;  // What the path names: a table, a user or a job.
   std::string user;

@@ -6,8 +6,11 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kLingerTimeout = 10s;
-// Smaller bodies do not queue for memory behind large ones; the limit on connections bounds them.
-constexpr uint64_t kSmallBodyBytes = 64 << 10;
+// However short its timeout, a request has this long to arrive.
+constexpr Duration kLeastTimeForBody = 1s;
+// A body gets memory for this many times what has arrived, so a length that is only announced
+// keeps nobody waiting.
+constexpr uint64_t kBodyGrowth = 16;
 constexpr size_t kMostAuditedBodyBytes = 2000;
 
 Task<HttpResponse> throw_when_closed(HttpConnection& connection) {
@@ -23,11 +26,29 @@ Task<HttpResponse> unless_closed(HttpConnection& connection, Task<HttpResponse> 
   co_return (co_await race.next()).result.take();
 }
 
+Task<Bytes> read_body(ApiCall& call) {
+  HttpConnection& connection = call.connection;
+  const Time deadline = std::max(call.deadline(), call.context.env.now() + kLeastTimeForBody);
+  const uint64_t size = connection.body_size();
+  for (uint64_t room = kSmallMessageBytes;; room *= kBodyGrowth) {
+    co_await call.client.reserve(std::min(room, size), deadline);
+    auto read = co_await until(deadline, connection.read_body(std::min(room, size + 1)));
+    if (!read) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the request's body did not arrive within its timeout; send less at a time, or "
+                  "give a longer one");
+    }
+    if (!*read) continue;
+    call.client.hold((*read)->size());
+    co_return std::move(**read);
+  }
+}
+
 }  // namespace
 
 ApiServer::ApiServer(RealEnv& env, StoreNode& store, JobService& jobs,
                      const ServerSettings& settings, const std::filesystem::path& folder)
-    : context_{env, store, jobs, settings, folder}, request_memory_(settings.request_memory_bytes) {
+    : context_{env, store, jobs, settings, folder} {
   tasks_.spawn(
       env.serve_clients([this](Stream stream) { return serve_connection(std::move(stream)); }));
   tasks_.spawn([this]() -> Task<> {
@@ -38,15 +59,20 @@ ApiServer::ApiServer(RealEnv& env, StoreNode& store, JobService& jobs,
 }
 
 Task<> ApiServer::serve_connection(Stream stream) {
+  if (!context_.clients.make_place()) co_return;
   HttpConnection connection(std::move(stream));
-  co_await attempt(serve_requests(connection));
+  ClientPool::Client client(context_.clients, connection);
+  Completions<> race;
+  race.add(serve_requests(connection, client));
+  race.add(client.evicted());
+  co_await race.next();
 }
 
-Task<> ApiServer::serve_requests(HttpConnection& connection) {
+Task<> ApiServer::serve_requests(HttpConnection& connection, ClientPool::Client& client) {
   do {
     HttpResponse response;
     try {
-      response = co_await answer_next(connection);
+      response = co_await answer_next(connection, client);
     } catch (const Error& error) {
       // A request that never came gets no answer: the client could take it for its next one's.
       if (!connection.request_begun()) throw;
@@ -55,12 +81,14 @@ Task<> ApiServer::serve_requests(HttpConnection& connection) {
       spdlog::error("a request failed: {}", error.what());
       response = error_response(Error(ErrorCode::kInternal, "{}", error.what()));
     }
+    client.hold(response.size());
     co_await connection.respond(std::move(response));
+    client.hold(0);
   } while (connection.reusable());
   co_await within(kLingerTimeout, connection.discard_input());
 }
 
-Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection) {
+Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool::Client& client) {
   HttpRequest request = co_await connection.read_head();
   const Time started = context_.env.now();
   auto [route, subject, status] = find_route(request);
@@ -69,49 +97,51 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection) {
                         request.target);
     co_return error_response(unknown, status);
   }
-  ApiCall call(context_, connection, std::move(request), std::move(subject), route->parameters,
+  ApiCall call(context_, connection, client, std::move(request), std::move(subject), route->parameters,
                route->timeout);
   HttpResponse response;
+  Bytes audited_body;
   try {
-    response = co_await answer(*route, call);
+    co_await receive(*route, call);
+    if (route->audited) audited_body = call.request.body.substr(0, kMostAuditedBodyBytes);
+    response = co_await unless_closed(connection, route->handler(call));
   } catch (const Error& error) {
     response = error_response(error);
     if (error.code() == ErrorCode::kDenied && !call.user.empty()) response.status = 403;
   }
   context_.metrics.count_request(route->path, response.status, context_.env.now() - started);
-  record(*route, call, response);
+  record(*route, call, audited_body, response.status);
   co_return response;
 }
 
-Task<HttpResponse> ApiServer::answer(const ApiRoute& route, ApiCall& call) {
+Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
   HttpConnection& connection = call.connection;
   if (route.need != Need::kNothing || connection.body_size() > 0) {
     call.user = co_await context_.access.authenticate(call.request.header("authorization"),
                                                       call.deadline());
+    call.client.identify(call.user);
   }
   if (route.need == Need::kAdmin)
     co_await context_.access.require_admin(call.user, call.deadline());
   call.right = right_for(route.need);
-  std::optional<Semaphore::Permit> memory;
-  if (connection.body_size() > kSmallBodyBytes) {
-    memory = co_await until(call.deadline(), request_memory_.acquire(connection.body_size()));
-    if (!memory) throw Error(ErrorCode::kUnavailable, "the node is busy with other large requests");
+  if (connection.body_size() == 0) co_return;
+  // The handler checks the right too, but by then the body has taken memory.
+  if (route.is_on_table() && connection.body_size() > kSmallMessageBytes) {
+    co_await call.find_table();
   }
-  call.request.body = co_await connection.read_body();
-  co_return co_await unless_closed(connection, route.handler(call));
+  call.request.body = co_await read_body(call);
 }
 
 // Jobs are recorded by their book.
-void ApiServer::record(const ApiRoute& route, const ApiCall& call, const HttpResponse& response) {
-  if (call.user.empty() || !(route.audited || response.status == 403)) return;
+void ApiServer::record(const ApiRoute& route, const ApiCall& call, std::string_view body, unsigned status) {
+  if (call.user.empty() || !(route.audited || status == 403)) return;
   const std::string& target = call.request.target;
-  const bool on_table = route.path.starts_with("/v1/tables/");
   context_.audit.add(
       {{"user", call.user},
-       {"table", on_table ? call.subject : ""},
+       {"table", route.is_on_table() ? call.subject : ""},
        {"action", fmt::format("{} {}", route.method, target.substr(0, target.find('?')))},
-       {"body", route.audited ? call.request.body.substr(0, kMostAuditedBodyBytes) : ""},
-       {"status", response.status}});
+       {"body", body},
+       {"status", status}});
 }
 
 }  // namespace chunkwise

@@ -15,13 +15,12 @@ class ApiServer {
 
  private:
   Task<> serve_connection(Stream stream);
-  Task<> serve_requests(HttpConnection& connection);
-  Task<HttpResponse> answer_next(HttpConnection& connection);
-  Task<HttpResponse> answer(const ApiRoute& route, ApiCall& call);
-  void record(const ApiRoute& route, const ApiCall& call, const HttpResponse& response);
+  Task<> serve_requests(HttpConnection& connection, ClientPool::Client& client);
+  Task<HttpResponse> answer_next(HttpConnection& connection, ClientPool::Client& client);
+  Task<> receive(const ApiRoute& route, ApiCall& call);
+  void record(const ApiRoute& route, const ApiCall& call, std::string_view body, unsigned status);
 
   ApiContext context_;
-  Semaphore request_memory_;
   TaskGroup tasks_;
 };
 

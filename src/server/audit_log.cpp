@@ -18,6 +18,7 @@ constexpr size_t kFiles = 8;
 constexpr size_t kMostParameterBytes = 2000;
 constexpr size_t kDigestDigits = 16;
 constexpr size_t kFurtherCopies = 2;
+constexpr size_t kCopyBytes = 1 << 20;  // A message ends with the line that passes this.
 
 struct CopyEvents {
   static constexpr std::string_view kMethod = "server.copy_audit_events";
@@ -206,24 +207,34 @@ Task<> AuditLog::flush() {
   const Semaphore::Permit alone = co_await flushing_.acquire();
   if (waiting_.empty()) co_return;
   try {
-    send_copies(co_await env_.offload(
-        [files = files_, events = std::exchange(waiting_, {})] { return files->write(events); }));
+    std::vector<std::string> lines = co_await env_.offload(
+        [files = files_, events = std::exchange(waiting_, {})] { return files->write(events); });
+    co_await send_copies(std::move(lines));
   } catch (const std::exception& error) {
     CW_PROBE("server.audit_event_lost");
     spdlog::warn("the audit record cannot be written: {}", error.what());
   }
 }
 
-void AuditLog::send_copies(std::vector<std::string> lines) {
+Task<> AuditLog::send_copies(std::vector<std::string> lines) {
   const auto cell = view_.layout().cells().find(view_.cell());
-  if (lines.empty() || cell == view_.layout().cells().end()) return;
+  if (lines.empty() || cell == view_.layout().cells().end()) co_return;
   std::vector<NodeId> nodes = cell->second;
   std::ranges::rotate(nodes, std::ranges::find(nodes, view_.self()));
   std::erase_if(nodes, [&](NodeId node) { return node == view_.self() || view_.is_suspect(node); });
   nodes.resize(std::min(nodes.size(), kFurtherCopies));
-  const CopyEvents copy{std::move(lines)};
-  for (const NodeId node : nodes) {
-    env_.rpc().notify(view_.address_of(node), copy);
+  std::vector<Address> addresses;
+  std::ranges::transform(nodes, std::back_inserter(addresses),
+                         [&](NodeId node) { return view_.address_of(node); });
+  for (auto line = lines.begin(); line != lines.end();) {
+    CopyEvents copy;
+    for (size_t bytes = 0; line != lines.end() && bytes < kCopyBytes; ++line) {
+      bytes += copy.lines.emplace_back(std::move(*line)).size();
+    }
+    for (const Address& address : addresses) {
+      env_.rpc().notify(address, copy);
+      co_await env_.yield();
+    }
   }
 }
 

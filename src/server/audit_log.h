@@ -28,7 +28,7 @@ class AuditLog {
   using Event = std::function<void(Files&)>;
 
   void queue(Event event);
-  void send_copies(std::vector<std::string> lines);
+  Task<> send_copies(std::vector<std::string> lines);
 
   RealEnv& env_;
   const ClusterView& view_;

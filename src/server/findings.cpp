@@ -136,6 +136,8 @@ Task<Json> read_vitals(ApiContext& context) {
                  {"resident_bytes", resident_bytes()},
                  {"cpu_seconds_total", cpu_seconds()},
                  {"longest_stall_seconds", to_seconds(context.env.reactor().longest_stall())},
+                 {"client_connections", context.clients.connections()},
+                 {"client_memory_bytes", context.clients.held_bytes()},
                  {"peer_connections", context.env.peer_connections()},
                  {"peer_sent_bytes_total", rpc.bytes_sent},
                  {"peer_received_bytes_total", rpc.bytes_received}};

@@ -52,13 +52,14 @@ void Findings::merge(Findings other, const Inquiry& inquiry) {
   silent.insert(silent.end(), other.silent.begin(), other.silent.end());
 }
 
-HttpResponse Findings::to_response(std::string_view name) const {
-  std::vector<std::string_view> texts(found.size());
-  std::ranges::transform(found, texts.begin(), &Finding::json);
-  HttpResponse response = json_response(nullptr);
-  response.body = fmt::format("{{\"{}\":[{}],\"silent\":[{}]}}\n", name, fmt::join(texts, ","),
-                              fmt::join(silent, ","));
-  return response;
+HttpResponse Findings::to_response(std::string_view name) && {
+  Rope text(fmt::format("{{\"{}\":[", name));
+  for (Finding& finding : found) {
+    if (&finding != &found.front()) text.append(",");
+    text.append(std::move(finding.json));
+  }
+  text.append(fmt::format("],\"silent\":[{}]}}\n", fmt::join(silent, ",")));
+  return json_text_response(std::move(text));
 }
 
 Inquirer::Inquirer(Env& env, ClusterView& view, Answerer answer)

@@ -43,7 +43,7 @@ struct Findings {
 
   void merge(Findings other, const Inquiry& inquiry);
   // {name: [...], "silent": [NODE, ...]}
-  HttpResponse to_response(std::string_view name) const;
+  HttpResponse to_response(std::string_view name) &&;
 
   CW_FIELDS(found, silent)
 };

@@ -3,6 +3,9 @@
 #include <absl/time/clock.h>
 
 #include "base/probe.h"
+#include "ingest/offload.h"
+#include "server/client_pool.h"
+#include "server/job_request.h"
 
 namespace chunkwise {
 namespace {
@@ -11,23 +14,35 @@ constexpr size_t kMostOnShelf = 1000;
 constexpr Duration kShelfLife = 24h;
 constexpr Duration kTendInterval = 1s;
 constexpr Duration kReplyWait = 250ms;
-constexpr size_t kReplyPartBytes = 8 << 20;
 constexpr size_t kMostCauseBytes = 500;
 constexpr size_t kMostParameterBytesShown = 10'000;
 constexpr int64_t kRankOfRunning = int64_t{1} << 60;
-
-uint64_t size_of(const JobRequest& request) {
-  uint64_t bytes = request.parameters.size();
-  for (const SourceUnit& unit : request.sources) {
-    bytes += unit.module.size() + unit.filename.size() + unit.text.size();
-  }
-  return bytes;
-}
 
 // An exception's message may hold records, which the audit record's readers need not see.
 std::string cause_of(const JobOutcome& outcome) {
   if (outcome.failure) return outcome.failure->message.substr(0, kMostCauseBytes);
   return outcome.exception ? outcome.exception->type.substr(0, kMostCauseBytes) : "";
+}
+
+uint64_t size_of(const JobOutcome& outcome) {
+  constexpr uint64_t kBytesPerPass = 500;
+  uint64_t bytes =
+      outcome.value.size() + outcome.printed.size() + outcome.passes.size() * kBytesPerPass;
+  if (outcome.failure) bytes += outcome.failure->message.size();
+  if (const auto& raised = outcome.exception) {
+    bytes += raised->message.size() + raised->traceback.size() + raised->pickle.size();
+  }
+  return bytes;
+}
+
+void keep_part(Rope& kept, ResultPart part, uint64_t most) {
+  if (part.first) kept = {};
+  kept.append(std::move(part.bytes));
+  if (kept.size() <= most) return;
+  throw Error(ErrorCode::kLimitExceeded,
+              "the job's result is over job_memory_bytes ({} MiB), too much to keep for later; "
+              "run the job without keeping it, or save the result as a table",
+              most >> 20);
 }
 
 }  // namespace
@@ -38,14 +53,15 @@ Error no_such_job_error(JobId job) {
 }
 
 JobBook::JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& access,
-                 AuditLog& audit, Metrics& metrics, uint64_t kept_bytes)
+                 AuditLog& audit, Metrics& metrics, const ServerSettings& settings)
     : env_(env),
       view_(view),
       jobs_(jobs),
       access_(access),
       audit_(audit),
       metrics_(metrics),
-      kept_bytes_(kept_bytes),
+      most_kept_bytes_(settings.kept_result_bytes),
+      most_result_bytes_(settings.jobs.job_memory_bytes),
       service_(env.rpc()) {
   service_.serve<DescribeJob>([this](const DescribeJob& ask) { return describe(ask.name); });
   service_.serve<ReadReply>([this](ReadReply ask) { return read_reply(std::move(ask)); });
@@ -63,6 +79,14 @@ JobBook::JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& ac
 
 JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, bool keep) {
   const auto job = std::make_shared<JobEntry>();
+  if (const uint64_t bytes = size_of(request); bytes > kSmallMessageBytes) {
+    if (request_bytes_ > 0 && request_bytes_ + bytes > env_.memory().reservable() / 4) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the node is busy with other jobs that have large sources or parameters");
+    }
+    job->memory = env_.memory().charge(bytes);
+    request_bytes_ += bytes;
+  }
   const JobId id = point.progress->job = new_job_id(view_.self(), env_.random());
   job->summary = {id,          std::move(user),     point.table.name, request.function,
                   absl::Now(), point.snapshot.epoch};
@@ -79,26 +103,37 @@ JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, boo
 
 Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
   JobReport report;
+  ValueParts parts;
   const auto send = point.take_part;
   std::optional<ResultPart> last_sent;
-  if (send) {
-    point.take_part = [&](ResultPart part) {
-      if (!part.bytes.empty()) last_sent = {false, part.total_entries, part.total_entries};
-      if (part.bytes.empty() && part.first) last_sent.reset();
-      return send(std::move(part));
-    };
-  }
+  point.take_part = [&](ResultPart part) -> Task<> {
+    if (!send) co_return keep_part(parts.kept, std::move(part), most_result_bytes_);
+    if (!part.bytes.empty()) last_sent = {false, part.total_entries, part.total_entries};
+    if (part.bytes.empty() && part.first) last_sent.reset();
+    co_await send(std::move(part));
+  };
   try {
-    report = co_await jobs_.run(std::move(point), job.summary.user, *job.request);
+    JobRequest request = co_await offload_if_large(
+        env_, size_of(*job.request), [request = job.request] { return *request; }, Haste::kJob);
+    report = co_await jobs_.run(std::move(point), job.summary.user, std::move(request));
     if (last_sent && final_state(report.outcome) == JobState::kDone) {
       last_sent->bytes = std::exchange(report.outcome.value, {});
-      job.streamed = true;
+      parts.streamed = true;
       co_await send(std::move(*last_sent));
     }
   } catch (const std::exception& error) {
     report.outcome.failure = {ErrorCode::kInternal, error.what()};
   }
-  finish(job, std::move(report));
+  const uint64_t bytes = parts.kept.size() + size_of(report.outcome);
+  auto [brief, reply] = co_await offload_if_large(
+      env_, bytes,
+      [request = job.request, report = std::move(report), snapshot = job.summary.snapshot,
+       parts = std::move(parts)]() mutable {
+        Rope reply = format_report(*request, report, snapshot, std::exchange(parts, {}));
+        return std::pair(std::move(report), std::move(reply));
+      },
+      Haste::kJob);
+  finish(job, std::move(brief), std::move(reply));
 }
 
 void JobBook::cancel(JobEntry& job, std::string_view why) {
@@ -107,14 +142,16 @@ void JobBook::cancel(JobEntry& job, std::string_view why) {
   job.task.cancel();
   JobReport report{.total_seconds = to_seconds(env_.now() - job.started)};
   report.outcome.failure = {ErrorCode::kCancelled, fmt::format("the job was cancelled: {}", why)};
-  finish(job, std::move(report));
+  Rope reply = format_report(*job.request, report, job.summary.snapshot, {});
+  finish(job, std::move(report), std::move(reply));
 }
 
-void JobBook::finish(JobEntry& job, JobReport report) {
+void JobBook::finish(JobEntry& job, JobReport report, Rope reply) {
+  request_bytes_ -= std::exchange(job.memory, {}).bytes();
   job.summary.state = final_state(report.outcome);
   job.summary.seconds = report.total_seconds;
   job.summary.cause = cause_of(report.outcome);
-  job.reply = format_report(*job.request, report, job.summary.snapshot, job.streamed);
+  job.reply = std::move(reply);
   report.outcome = {.passes = std::move(report.outcome.passes)};
   job.report = std::move(report);
   job.ended.set();
@@ -123,13 +160,17 @@ void JobBook::finish(JobEntry& job, JobReport report) {
   shelve(running_.extract(job.summary.id).mapped());
 }
 
+uint64_t JobBook::kept_bytes() const {
+  return std::min(most_kept_bytes_, env_.memory().reservable() / 2);
+}
+
 // The newest job stays, whatever its size.
 void JobBook::shelve(const JobPtr& job) {
   job->bytes = size_of(*job->request) + (job->keep ? job->reply.size() : 0) +
                job->report.outcome.passes.size() * sizeof(PassReceipt);
   const bool unclaimed = job->keep && job->followers == 0;
   Shelf& shelf = unclaimed ? unclaimed_ : recent_;
-  const uint64_t budget = unclaimed ? kept_bytes_ : kept_bytes_ / 4;
+  const uint64_t budget = unclaimed ? kept_bytes() : kept_bytes() / 4;
   while (!shelf.jobs.empty() &&
          (shelf.jobs.size() >= kMostOnShelf || shelf.bytes + job->bytes > budget)) {
     forget(shelf, unclaimed ? oldest_of_greediest_user() : shelf.jobs.begin());
@@ -148,7 +189,7 @@ std::deque<JobPtr>::iterator JobBook::oldest_of_greediest_user() {
   CW_PROBE("server.unclaimed_result_dropped");
   std::map<std::string, uint64_t> weights;
   for (const JobPtr& job : unclaimed_.jobs) {
-    weights[job->summary.user] += job->bytes + kept_bytes_ / kMostOnShelf;
+    weights[job->summary.user] += job->bytes + kept_bytes() / kMostOnShelf;
   }
   return std::ranges::max_element(unclaimed_.jobs, {},
                                   [&](const JobPtr& job) { return weights[job->summary.user]; });
@@ -232,15 +273,20 @@ JobPtr JobBook::find(const JobName& name) const {
   return found->second;
 }
 
-JobDetails JobBook::describe(const JobName& name) const {
+Task<JobDetails> JobBook::describe(JobName name) const {
   const JobPtr job = find(name);
-  Json json = to_json(summarize(*job));
-  json["timeout"] = to_seconds(job->deadline - job->started);
-  json["result_format"] = name_of(job->request->result_format);
-  json["sources"] = describe_sources(*job->request);
-  json["parameters"] = job->request->parameters.substr(0, kMostParameterBytesShown);
-  if (job->summary.ended()) json["receipt"] = describe_receipt(job->report, job->summary.snapshot);
-  return {to_text(json), job->summary.ended(), *job->progress};
+  const uint64_t bytes = size_of(*job->request) + size_of(job->report.outcome);
+  auto write = [summary = summarize(*job), timeout = job->deadline - job->started,
+                request = job->request, report = job->report, progress = *job->progress] {
+    Json json = to_json(summary);
+    json["timeout"] = to_seconds(timeout);
+    json["result_format"] = name_of(request->result_format);
+    json["parameters"] = request->parameters.substr(0, kMostParameterBytesShown);
+    if (summary.ended()) json["receipt"] = describe_receipt(report, summary.snapshot);
+    json["sources"] = describe_sources(*request);
+    return JobDetails{to_text(json), summary.ended(), progress};
+  };
+  co_return co_await offload_if_large(env_, bytes, std::move(write), Haste::kJob);
 }
 
 Task<ReplyPart> JobBook::read_reply(ReadReply request) {
@@ -256,7 +302,7 @@ Task<ReplyPart> JobBook::read_reply(ReadReply request) {
     co_return ReplyPart{.progress = *job->progress};
   }
   const uint64_t offset = std::min<uint64_t>(request.offset, job->reply.size());
-  co_return ReplyPart{job->reply.substr(offset, kReplyPartBytes),
+  co_return ReplyPart{job->reply.read(offset, kReplyPartBytes),
                       job->reply.size() - offset <= kReplyPartBytes};
 }
 

@@ -9,6 +9,7 @@
 #include "server/audit_log.h"
 #include "server/job_calls.h"
 #include "server/metrics.h"
+#include "server/settings.h"
 
 namespace chunkwise {
 
@@ -31,13 +32,13 @@ struct JobEntry {
   Time started;
   Time deadline;
   bool keep = false;      // Its reply can be picked up.
-  bool streamed = false;  // Its value has gone to the client in parts.
   bool audited_running = false;
   int followers = 0;
 
   Promise<> ended;
   JobReport report;  // Only what the receipt needs.
-  Bytes reply;
+  MemoryBudget::Reservation memory;  // For a large request, until the job ends.
+  Rope reply;
   uint64_t bytes = 0;  // That keeping it costs.
   TaskGroup task;
 };
@@ -49,8 +50,9 @@ Error no_such_job_error(JobId job);
 class JobBook {
  public:
   JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& access, AuditLog& audit,
-          Metrics& metrics, uint64_t kept_bytes);
+          Metrics& metrics, const ServerSettings& settings);
 
+  // Throws kUnavailable if the request is large, and too many such jobs have yet to end.
   JobPtr start(ReadPoint point, std::string user, JobRequest request, bool keep);
   // Does nothing to a job that has ended.
   void cancel(JobEntry& job, std::string_view why);
@@ -67,7 +69,8 @@ class JobBook {
   };
 
   Task<> drive(JobEntry& job, ReadPoint point);
-  void finish(JobEntry& job, JobReport report);
+  void finish(JobEntry& job, JobReport report, Rope reply);
+  uint64_t kept_bytes() const;
   void shelve(const JobPtr& job);
   void forget(Shelf& shelf, std::deque<JobPtr>::iterator job);
   std::deque<JobPtr>::iterator oldest_of_greediest_user();
@@ -76,7 +79,7 @@ class JobBook {
 
   JobSummary summarize(const JobEntry& job) const;
   JobPtr find(const JobName& name) const;
-  JobDetails describe(const JobName& name) const;
+  Task<JobDetails> describe(JobName name) const;
   Task<ReplyPart> read_reply(ReadReply request);
 
   Env& env_;
@@ -85,7 +88,9 @@ class JobBook {
   const Access& access_;
   AuditLog& audit_;
   Metrics& metrics_;
-  uint64_t kept_bytes_;
+  uint64_t most_kept_bytes_;
+  uint64_t most_result_bytes_;
+  uint64_t request_bytes_ = 0;  // Reserved by jobs that have yet to end.
   std::map<JobId, JobPtr> all_;
   std::map<JobId, JobPtr> running_;
   Shelf recent_;

@@ -31,6 +31,8 @@ struct DescribeJob {
   CW_FIELDS(name)
 };
 
+inline constexpr size_t kReplyPartBytes = 2 << 20;
+
 struct ReplyPart {
   Bytes bytes;  // Empty while the job runs.
   bool last = false;

@@ -113,33 +113,39 @@ Json describe_receipt(const JobReport& report, Epoch snapshot) {
           {"collections", collections}};
 }
 
-Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot,
-                    bool streamed) {
-  const JobOutcome& outcome = report.outcome;
+Rope format_report(const JobRequest& request, JobReport& report, Epoch snapshot, ValueParts parts) {
+  JobOutcome& outcome = report.outcome;
+  Rope& value = parts.kept;
+  value.append(std::move(outcome.value));
   Json line = {{"printed", outcome.printed},
                {"python_version", outcome.python_version},
                {"receipt", describe_receipt(report, snapshot)}};
-  std::string_view pickle;
+  Rope pickle;
   if (outcome.failure) {
     line["error"] = to_json(Error(outcome.failure->code, "{}", outcome.failure->message));
-  } else if (const auto& exception = outcome.exception) {
+  } else if (auto& exception = outcome.exception) {
     line["exception"] = {{"type", exception->type},
                          {"message", exception->message},
                          {"traceback", exception->traceback}};
-    pickle = exception->pickle;
-  } else if (streamed) {
+    pickle.append(std::move(exception->pickle));
+  } else if (parts.streamed) {
     line["streamed"] = true;
   } else if (request.explain || request.result_format == ResultFormat::kRepr) {
-    line["value"] = outcome.value;
+    line["value"] = value.read(0, value.size());
   } else if (request.result_format == ResultFormat::kPickle) {
-    pickle = outcome.value;
+    pickle = std::move(value);
   } else {
     // Python's own JSON goes in unread, as the last member.
-    Bytes text = to_text(line);
-    text.pop_back();
-    return fmt::format("{},\"value\":{}}}\n", text, outcome.value);
+    Bytes members = to_text(line);
+    members.pop_back();
+    Rope text(std::move(members) + ",\"value\":");
+    text.append(value);
+    text.append("}\n");
+    return text;
   }
-  return (to_text(line) += '\n') += pickle;
+  Rope text(to_text(line) + '\n');
+  text.append(pickle);
+  return text;
 }
 
 }  // namespace chunkwise

@@ -40,8 +40,14 @@ Json to_json(const JobSummary& job);
 Json describe_sources(const JobRequest& request);
 Json describe_receipt(const JobReport& report, Epoch snapshot);
 
-// What ends the response to a job: a line of JSON, and perhaps a pickle.
-Bytes format_report(const JobRequest& request, const JobReport& report, Epoch snapshot,
-                    bool streamed);
+// What became of the start of a large value. The outcome has the rest.
+struct ValueParts {
+  Rope kept;
+  bool streamed = false;  // All of it has gone to the client.
+};
+
+// What ends the response to a job: a line of JSON, and perhaps a pickle. It takes the value and
+// the pickle out of `report`.
+Rope format_report(const JobRequest& request, JobReport& report, Epoch snapshot, ValueParts parts);
 
 }  // namespace chunkwise

@@ -73,6 +73,12 @@ TEST(JsonRecords, RawMemberKeepsItsDigits) {
               R"({"n":123456789012345678901234567890})");
 }
 
+TEST(JsonRecords, FindsTheLargestMember) {
+  const auto largest = largest_json_member(R"({"a":[1],"b":"long enough","c":{"d":2}})");
+  EXPECT_EQ(largest.value_or(JsonMemberSize()).name, "b");
+  EXPECT_FALSE(largest_json_member("[1]"));
+}
+
 TEST(Packed, RoundTrips) {
   const Operations back = unpack(schema(), pack(schema(), parse(kEveryType), {"\0\1", 2}));
   EXPECT_EQ(records_to_json(schema(), back.records), kEveryType);

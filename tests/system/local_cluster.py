@@ -1,8 +1,10 @@
 """A cluster of real processes that a test can kill, pause and restart."""
 
 import contextlib
+import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -65,6 +67,15 @@ class LocalCluster:
 
     def status(self):
         return json.loads(self.command("status", "--json").stdout)
+
+    def metrics(self, node):
+        """Those without labels, by their names less "chunkwise_"."""
+        connection = http.client.HTTPConnection(self.nodes[node]["address"], timeout=60)
+        with contextlib.closing(connection):
+            connection.request("GET", "/metrics", None, {"Authorization": f"Bearer {self.token}"})
+            text = connection.getresponse().read().decode()
+        samples = re.findall(r"^chunkwise_(\w+) (\S+)$", text, re.MULTILINE)
+        return {name: float(value) for name, value in samples}
 
     @property
     def nodes(self):

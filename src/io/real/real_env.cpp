@@ -70,9 +70,7 @@ void RealEnv::run(Task<> main) {
 Task<> RealEnv::serve_clients(std::function<Task<>(Stream)> handler) {
   TaskGroup clients;
   while (true) {
-    Stream stream = co_await new_clients_.pop();
-    if (clients.size() < settings_.max_client_connections)
-      clients.spawn(handler(std::move(stream)));
+    clients.spawn(handler(co_await new_clients_.pop()));
   }
 }
 
@@ -97,17 +95,22 @@ Future<> RealEnv::run_in_pool(Haste haste, std::function<void()> work) {
 }
 
 Task<> RealEnv::accept_forever() {
-  TaskGroup greetings;
+  std::list<TaskGroup> greetings;
   while (true) {
     Result<Stream> stream = co_await attempt(listener_.accept());
     if (!stream) {
       spdlog::warn("cannot accept a connection: {}", stream.error().what());
       co_await sleep(kAcceptRetryDelay);
-    } else if (greetings.size() < settings_.max_client_connections) {
-      greetings.spawn([this, stream = stream.take()]() mutable -> Task<> {
-        co_await attempt(with_timeout(kGreetingTimeout, greet(std::move(stream))));
-      });
+      continue;
     }
+    // Connections that say nothing must not keep out those that will.
+    if (greetings.size() == settings_.max_client_connections) greetings.pop_front();
+    const auto place = greetings.emplace(greetings.end());
+    place->spawn([this, &greetings, place, stream = stream.take()]() mutable -> Task<> {
+      co_await attempt(with_timeout(kGreetingTimeout, greet(std::move(stream))));
+      greetings.erase(place);
+    });
+    co_await yield();
   }
 }
 

@@ -1,5 +1,6 @@
 #include "server/api/http.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
@@ -15,7 +16,9 @@ namespace http = boost::beast::http;
 
 constexpr uint32_t kMaxHeadBytes = 32 << 10;
 constexpr Duration kIdleLimit = 1h;
-constexpr Duration kBodySilenceLimit = 30s;
+constexpr Duration kHeadLimit = 10s;
+constexpr Duration kSilenceLimit = 30s;
+constexpr uint64_t kStepBytes = 128 << 10;
 constexpr std::string_view kLastChunk = "0\r\n\r\n";
 
 void copy_headers(const http::fields& fields, HttpMessage& message) {
@@ -32,10 +35,8 @@ Bytes format_head(Bytes first_line, const HttpMessage& message, std::string_view
   return head.append("\r\n").append(framing).append("\r\n\r\n");
 }
 
-Bytes format_whole(Bytes first_line, const HttpMessage& message) {
-  return format_head(std::move(first_line), message,
-                     fmt::format("content-length: {}", message.body.size())) +
-         message.body;
+Bytes length_header(uint64_t bytes) {
+  return fmt::format("content-length: {}", bytes);
 }
 
 Bytes status_line(unsigned status) {
@@ -43,8 +44,16 @@ Bytes status_line(unsigned status) {
   return fmt::format("HTTP/1.1 {} {}", status, reason);
 }
 
-Bytes format_chunk(std::string_view part) {
-  return part.empty() ? "" : fmt::format("{:x}\r\n{}\r\n", part.size(), part);
+Rope format_chunk(const Rope& part) {
+  if (part.empty()) return {};
+  Rope chunk(fmt::format("{:x}\r\n", part.size()));
+  chunk.append(part);
+  chunk.append("\r\n");
+  return chunk;
+}
+
+Time now() {
+  return Scheduler::current().now();
 }
 
 Error malformed(const boost::system::error_code& code) {
@@ -85,39 +94,51 @@ std::string_view HttpMessage::header(const std::string& name) const {
 
 struct HttpConnection::Incoming {
   http::request_parser<http::string_body> parser;
+  bool continued = false;
   bool response_begun = false;
 
   bool takes_chunks() const { return parser.get().version() >= 11; }
 };
 
-HttpConnection::HttpConnection(Stream stream) : stream_(std::move(stream)) {}
+HttpConnection::HttpConnection(Stream stream)
+    : stream_(std::move(stream)), incoming_(std::make_unique<Incoming>()) {}
 
 HttpConnection::~HttpConnection() = default;
 
-template <class Parser>
-Task<> HttpConnection::feed(Parser& parser, bool head_only, Duration silence,
-                            const std::function<void()>& on_input) {
+// `done` is asked whenever the parser has got further.
+template <class Parser, class Done>
+Task<> HttpConnection::feed(Parser& parser, Duration silence, Done done) {
   parser.header_limit(kMaxHeadBytes);
-  bool starved = false;
-  while (!(head_only ? parser.is_header_done() : parser.is_done())) {
-    if (starved || unparsed_.empty()) {
+  size_t parsed = 0;
+  const absl::Cleanup drop_parsed = [&] { unparsed_.erase(0, parsed); };
+  for (bool starved = false; !done();) {
+    if (starved || parsed == unparsed_.size()) {
+      unparsed_.erase(0, std::exchange(parsed, 0));
       if (unparsed_.size() > kMaxHeadBytes) throw malformed(http::error::header_limit);
       const std::string_view input = co_await with_timeout(silence, stream_.peek());
       unparsed_ += input;
       stream_.consume(input.size());
     }
     boost::system::error_code code;
-    unparsed_.erase(0, parser.put(boost::asio::buffer(unparsed_), code));
+    parsed += parser.put(boost::asio::buffer(unparsed_) + parsed, code);
     starved = code == http::error::need_more;
     if (code && !starved) throw malformed(code);
-    if (on_input) on_input();
   }
 }
 
 Task<HttpRequest> HttpConnection::read_head() {
   incoming_ = std::make_unique<Incoming>();
-  incoming_->parser.body_limit(kMaxRequestBytes);
-  co_await feed(incoming_->parser, true, kIdleLimit);
+  auto& parser = incoming_->parser;
+  parser.body_limit(kMaxRequestBytes);
+  reading_since_ = now();
+  const absl::Cleanup stop_reading = [this] { reading_since_.reset(); };
+  co_await feed(parser, kIdleLimit, [&] { return parser.got_some(); });
+  reading_since_ = now();
+  const auto is_whole = [&] { return parser.is_header_done(); };
+  if (!is_whole() && !co_await within(kHeadLimit, feed(parser, kIdleLimit, is_whole))) {
+    throw Error(ErrorCode::kUnavailable, "the request's head did not arrive within {} s",
+                to_seconds(kHeadLimit));
+  }
   const auto& head = incoming_->parser.get();
   HttpRequest request{{}, head.method_string(), head.target()};
   copy_headers(head, request);
@@ -133,12 +154,57 @@ uint64_t HttpConnection::body_size() const {
   return incoming_->parser.content_length().value_or(kMaxRequestBytes);
 }
 
-Task<Bytes> HttpConnection::read_body() {
-  if (boost::beast::iequals(incoming_->parser.get()[http::field::expect], "100-continue")) {
-    co_await stream_.write(status_line(100) + "\r\n\r\n");
+Task<std::optional<Bytes>> HttpConnection::read_body(uint64_t enough) {
+  auto& parser = incoming_->parser;
+  if (!std::exchange(incoming_->continued, true) &&
+      boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+    co_await send(Rope(status_line(100) + "\r\n\r\n"));
   }
-  co_await feed(incoming_->parser, false, kBodySilenceLimit);
-  co_return std::move(incoming_->parser.get().body());
+  Bytes& body = parser.get().body();
+  // Otherwise a body in chunks would be moved each time that it doubles.
+  if (parser.chunked()) body.reserve(enough + 2 * kStepBytes);
+  const absl::Cleanup stop_reading = [this] { reading_since_.reset(); };
+  while (!parser.is_done() && body.size() < enough) {
+    reading_since_ = now();
+    const uint64_t step_end = std::min(enough, body.size() + kStepBytes);
+    co_await feed(parser, kSilenceLimit,
+                  [&] { return parser.is_done() || body.size() >= step_end; });
+  }
+  if (!parser.is_done()) co_return std::nullopt;
+  co_return std::move(body);
+}
+
+std::optional<Time> HttpConnection::awaited_since() const {
+  return sending_since_ ? sending_since_ : reading_since_;
+}
+
+Task<> HttpConnection::send(const Rope& bytes) {
+  unsent_.append(bytes);
+  if (sender_.empty()) sender_.spawn(send_forever());
+  sending_changed_.wake_all();
+  return as_task([this]() -> Task<> {
+    while (!send_failure_ && (sending_since_ || !unsent_.empty())) {
+      co_await sending_changed_.wait();
+    }
+    if (send_failure_) throw Error(*send_failure_);
+  });
+}
+
+Task<> HttpConnection::send_forever() {
+  while (true) {
+    while (send_failure_ || unsent_.empty()) {
+      co_await sending_changed_.wait();
+    }
+    sending_since_ = now();
+    const Result<> sent =
+        co_await attempt(with_timeout(kSilenceLimit, stream_.write(unsent_.take_front(kStepBytes))));
+    sending_since_.reset();
+    if (!sent) {
+      send_failure_ =
+          Error(ErrorCode::kUnreachable, "the client stopped reading: {}", sent.error().what());
+    }
+    if (send_failure_ || unsent_.empty()) sending_changed_.wake_all();
+  }
 }
 
 bool HttpConnection::reusable() const {
@@ -148,15 +214,15 @@ bool HttpConnection::reusable() const {
 Task<> HttpConnection::begin_response(const HttpResponse& head) {
   if (!incoming_->takes_chunks()) co_return;
   incoming_->response_begun = true;
-  co_await stream_.write(format_head(status_line(head.status), head, "transfer-encoding: chunked"));
+  co_await send(Rope(format_head(status_line(head.status), head, "transfer-encoding: chunked")));
 }
 
 bool HttpConnection::takes_parts() const {
   return incoming_->takes_chunks();
 }
 
-Task<> HttpConnection::send_part(std::string_view part) {
-  if (incoming_->response_begun) co_await stream_.write(format_chunk(part));
+Task<> HttpConnection::send_part(Rope part) {
+  if (incoming_->response_begun) co_await send(format_chunk(std::exchange(part, {})));
 }
 
 Task<> HttpConnection::respond(HttpResponse response) {
@@ -164,9 +230,17 @@ Task<> HttpConnection::respond(HttpResponse response) {
     // What has been sent must not pass for a whole answer.
     throw Error(ErrorCode::kUnreachable, "the response failed after it had begun");
   }
-  if (incoming_->response_begun) return stream_.write(format_chunk(response.body) += kLastChunk);
+  Rope body(std::move(response.body));
+  body.append(response.long_body);
+  if (incoming_->response_begun) {
+    Rope end = format_chunk(body);
+    end.append(Bytes(kLastChunk));
+    return send(end);
+  }
   if (!reusable()) response.headers["connection"] = "close";
-  return stream_.write(format_whole(status_line(response.status), response));
+  Rope whole(format_head(status_line(response.status), response, length_header(body.size())));
+  whole.append(body);
+  return send(whole);
 }
 
 Task<> HttpConnection::closed() {
@@ -178,6 +252,7 @@ Task<> HttpConnection::closed() {
 
 Task<> HttpConnection::discard_input() {
   if (incoming_->parser.is_done()) co_return;
+  reading_since_ = now();
   while (Result<std::string_view> input = co_await attempt(stream_.peek())) {
     stream_.consume(input->size());
   }
@@ -185,15 +260,14 @@ Task<> HttpConnection::discard_input() {
 
 Task<HttpResponse> HttpConnection::exchange(const HttpRequest& request, Duration silence,
                                             BodyWatcher watch) {
-  co_await with_timeout(
-      std::max(silence, kBodySilenceLimit),
-      stream_.write(
-          format_whole(fmt::format("{} {} HTTP/1.1", request.method, request.target), request)));
+  const Bytes head = format_head(fmt::format("{} {} HTTP/1.1", request.method, request.target),
+                                 request, length_header(request.body.size()));
+  co_await with_timeout(std::max(silence, kSilenceLimit), stream_.write(head + request.body));
   http::response_parser<http::string_body> parser;
   parser.body_limit(UINT64_MAX);
-  if (watch) watch("");
-  co_await feed(parser, false, silence, [&] {
+  co_await feed(parser, silence, [&] {
     if (watch) watch(parser.get().body());
+    return parser.is_done();
   });
   HttpResponse response{{{}, std::move(parser.get().body())}, parser.get().result_int()};
   copy_headers(parser.get(), response);

@@ -1,11 +1,15 @@
 // HTTP/1.1 on one stream, for either side. A stream that fails throws kUnreachable, and a malformed
-// message kInvalidInput. For the reactor's thread only.
+// message kInvalidInput. Long messages move in steps of 128 KiB, for each of which the other side
+// has a limited time. For the reactor's thread only.
 #pragma once
 
 #include <functional>
 #include <map>
 
 #include "io/real/stream.h"
+#include "io/sync.h"
+#include "io/task_group.h"
+#include "server/api/rope.h"
 
 namespace chunkwise {
 
@@ -33,6 +37,9 @@ struct HttpRequest : HttpMessage {
 
 struct HttpResponse : HttpMessage {
   unsigned status = 200;
+  Rope long_body;  // A server sends it after `body`.
+
+  uint64_t size() const { return body.size() + long_body.size(); }
 };
 
 class HttpConnection {
@@ -46,33 +53,45 @@ class HttpConnection {
   bool request_begun() const;
   // What the head announced; the limit if it does not say.
   uint64_t body_size() const;
-  Task<Bytes> read_body();
+  // Reads on until the body is whole, and then gives it, or until it has `enough` bytes.
+  Task<std::optional<Bytes>> read_body(uint64_t enough);
   // Whether another request may follow this one.
   bool reusable() const;
   // Sends the status and headers ahead of a body whose length is not known yet.
   Task<> begin_response(const HttpResponse& head);
   // If not, the next does nothing.
   bool takes_parts() const;
-  Task<> send_part(std::string_view part);
+  Task<> send_part(Rope part);
   // After begin_response, only the body counts.
   Task<> respond(HttpResponse response);
   // Ends when the other side has closed the connection.
   Task<> closed();
   // Reads and drops what is still coming: closing with input unread could destroy our response.
   Task<> discard_input();
+  // Since when it has been waiting for the client's next request, or next step. None if it is the
+  // server's turn.
+  std::optional<Time> awaited_since() const;
 
   // The client's side. Throws kTimeout if the server sends nothing for as long as `silence`.
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence, BodyWatcher watch = {});
 
  private:
   struct Incoming;
-  template <class Parser>
-  Task<> feed(Parser& parser, bool head_only, Duration silence,
-              const std::function<void()>& on_input = {});
+  template <class Parser, class Done>
+  Task<> feed(Parser& parser, Duration silence, Done done);
+  // Goes on if it is cancelled, and is never mixed with another's bytes.
+  Task<> send(const Rope& bytes);
+  Task<> send_forever();
 
   Stream stream_;
   Bytes unparsed_;
   std::unique_ptr<Incoming> incoming_;
+  std::optional<Time> reading_since_;
+  Rope unsent_;
+  std::optional<Time> sending_since_;
+  std::optional<Error> send_failure_;
+  WaitList sending_changed_;
+  TaskGroup sender_;
 };
 
 }  // namespace chunkwise

@@ -3,8 +3,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr int kMaxDepth = 100;
-
 constexpr std::pair<ErrorCode, unsigned> kStatusOfCode[] = {
     {ErrorCode::kInvalidInput, 400},    {ErrorCode::kDenied, 401},
     {ErrorCode::kSnapshotExpired, 410}, {ErrorCode::kRefused, 422},
@@ -37,29 +35,6 @@ std::string_view describe(Json::value_t type) {
 
 }  // namespace
 
-Json parse_json(std::string_view text) {
-  std::vector<std::set<std::string>> names;
-  const auto check = [&](int depth, Json::parse_event_t event, const Json& parsed) {
-    if (depth > kMaxDepth) {
-      throw Error(ErrorCode::kInvalidInput, "the JSON nests over {} levels deep", kMaxDepth);
-    }
-    if (event == Json::parse_event_t::object_start) names.emplace_back();
-    if (event == Json::parse_event_t::object_end) names.pop_back();
-    if (event == Json::parse_event_t::key &&
-        !names.back().insert(parsed.get<std::string>()).second) {
-      throw Error(ErrorCode::kInvalidInput, "the JSON has the member {} twice", to_text(parsed));
-    }
-    return true;
-  };
-  try {
-    return Json::parse(text, check);
-  } catch (const Json::exception& error) {
-    const std::string_view what = error.what();
-    throw Error(ErrorCode::kInvalidInput, "the body is not valid JSON:{:.200}",
-                what.substr(what.find(']') + 1));
-  }
-}
-
 std::string to_text(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -72,7 +47,7 @@ JsonObject::JsonObject(Json object, std::initializer_list<std::string_view> allo
   }
   for (const auto& member : object_.items()) {
     if (std::ranges::count(allowed, member.key()) > 0) continue;
-    throw Error(ErrorCode::kInvalidInput, "unknown member '{}'; expected members among: {}",
+    throw Error(ErrorCode::kInvalidInput, "unknown member '{:.200}'; expected members among: {}",
                 member.key(), fmt::join(allowed, ", "));
   }
 }
@@ -121,8 +96,10 @@ uint64_t JsonObject::count(const std::string& name, uint64_t fallback) const {
 
 Json to_json(const Schema& schema) {
   Json json = {{"columns", Json::object()}, {"key", Json::array()}};
+  auto& columns = json["columns"].get_ref<Json::object_t&>();
+  columns.reserve(schema.columns.size());
   for (const Column& column : schema.columns) {
-    json["columns"][column.name] = column.type_name();
+    columns.emplace_back(column.name, column.type_name());
   }
   for (const ColumnIndex index : schema.key) {
     json["key"].push_back(schema.columns[index].name);
@@ -153,6 +130,10 @@ Error error_from_json(const Json& error) {
 
 HttpResponse json_response(const Json& body, unsigned status) {
   return {{{{"content-type", std::string(kJsonType)}}, to_text(body) + '\n'}, status};
+}
+
+HttpResponse json_text_response(Rope text) {
+  return {{{{"content-type", std::string(kJsonType)}}}, 200, std::move(text)};
 }
 
 HttpResponse error_response(const Error& error, std::optional<unsigned> status) {

@@ -16,8 +16,14 @@ constexpr bool is_for_clients(ErrorCode code) {
 
 using Json = nlohmann::ordered_json;
 
+struct JsonLimits {
+  size_t values = SIZE_MAX;
+  // Members of the outermost object whose arrays and objects are checked, but left empty.
+  std::vector<std::string_view> unread;
+};
+
 // Throws kInvalidInput, also for deep nesting or a member that is given twice.
-Json parse_json(std::string_view text);
+Json parse_json(std::string_view text, const JsonLimits& limits = {});
 // Never throws: bytes that are not UTF-8 are replaced.
 std::string to_text(const Json& json);
 
@@ -49,6 +55,7 @@ Json to_json(const Error& error);
 Error error_from_json(const Json& error);
 
 HttpResponse json_response(const Json& body, unsigned status = 200);
+HttpResponse json_text_response(Rope text);
 HttpResponse error_response(const Error& error, std::optional<unsigned> status = std::nullopt);
 
 }  // namespace chunkwise

@@ -155,6 +155,23 @@ Key key_from_json(const Schema& schema, std::string_view json) {
   return key;
 }
 
+std::optional<JsonMemberSize> largest_json_member(std::string_view object) {
+  const simdjson::padded_string text(object);
+  ondemand::parser parser;
+  std::optional<JsonMemberSize> largest;
+  try {
+    ondemand::document document = parser.iterate(text);
+    for (ondemand::field field : document.get_object()) {
+      const std::string_view name = field.unescaped_key();
+      const size_t bytes = simdjson::to_json_string(field.value()).value().size();
+      if (!largest || bytes > largest->bytes) largest = {std::string(name), bytes};
+    }
+  } catch (const simdjson::simdjson_error&) {
+    return std::nullopt;
+  }
+  return largest;
+}
+
 std::string raw_json_member(std::string_view object, std::string_view name) {
   const simdjson::padded_string text(object);
   ondemand::parser parser;

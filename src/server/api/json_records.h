@@ -31,6 +31,14 @@ Bytes records_to_json(const Schema& schema, const RecordBatch& records);
 // An array with the values of the first key columns.
 Key key_from_json(const Schema& schema, std::string_view json);
 
+struct JsonMemberSize {
+  std::string name;
+  size_t bytes = 0;
+};
+
+// None unless `object` is one, with members.
+std::optional<JsonMemberSize> largest_json_member(std::string_view object);
+
 // The text of a member of a valid JSON object. It must exist, and be an object or an array.
 std::string raw_json_member(std::string_view object, std::string_view name);
 

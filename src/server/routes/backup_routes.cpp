@@ -38,16 +38,34 @@ Bytes as_one_page(const Schema& schema, std::vector<RecordBatch> pages) {
   return compress(pack(schema, pages.front()), kCompressionLevel);
 }
 
-UserInfo parse_user(const Layout& layout, const Json& json) {
+using TableIds = std::map<std::string, TableId>;
+
+UserInfo parse_user(const TableIds& tables, const Json& json) {
   const JsonObject fields(json, {"name", "admin", "rights", "tokens"});
   UserInfo user{.name = fields.text("name"), .admin = fields.flag("admin", false)};
   validate_user_name(user.name);
   for (const auto& [name, value] : fields.require("rights", Json::value_t::object).items()) {
     const Right right = parse_right(value.is_string() ? value.get<std::string>() : "");
     if (name == "*") user.on_all_tables = right;
-    if (const TableInfo* table = layout.table_named(name)) user.rights[table->id] = right;
+    if (const auto table = tables.find(name); table != tables.end()) {
+      user.rights[table->second] = right;
+    }
   }
   return user;
+}
+
+Error too_many_users() {
+  return {ErrorCode::kLimitExceeded, "a cluster can have {} users", kMaxUsers};
+}
+
+std::vector<UserInfo> parse_users(const TableIds& tables, std::string_view text) {
+  const JsonObject body = parse_long_json(text, {"users"});
+  std::vector<UserInfo> users;
+  for (const Json& json : body.require("users", Json::value_t::array)) {
+    if (users.size() == kMaxUsers) throw too_many_users();
+    users.push_back(parse_user(tables, json));
+  }
+  return users;
 }
 
 }  // namespace
@@ -55,15 +73,20 @@ UserInfo parse_user(const Layout& layout, const Json& json) {
 Task<HttpResponse> begin_backup(ApiCall& call) {
   StoreNode& store = call.context.store;
   const Epoch snapshot = co_await store.client().refresh(call.deadline());
-  const Layout& layout = store.view().layout();
-  Json backup = {{"snapshot", snapshot.value}, {"tables", Json::array()}, {"users", Json::array()}};
-  for (const auto& [id, table] : layout.tables()) {
-    backup["tables"].push_back(describe_for_backup(layout, table));
-  }
-  for (const auto& [name, user] : layout.users().all()) {
-    backup["users"].emplace_back(describe_user(layout, user)).erase("tokens");
-  }
-  co_return json_response(backup);
+  const ClusterView& view = store.view();
+  Listing backup(call, {{"snapshot", snapshot.value}});
+  co_await backup.add("tables", keys_of(view.layout().tables()), [&](TableId id) {
+    const TableInfo* table = view.layout().table(id);
+    return table != nullptr ? describe_for_backup(view.layout(), *table) : Json();
+  });
+  co_await backup.add("users", keys_of(view.layout().users().all()), [&](const std::string& name) {
+    const UserInfo* user = view.layout().users().named(name);
+    if (user == nullptr) return Json();
+    Json json = describe_user(view.layout(), *user);
+    json.erase("tokens");
+    return json;
+  });
+  co_return backup.finish();
 }
 
 Task<HttpResponse> export_page(ApiCall& call) {
@@ -85,7 +108,7 @@ Task<HttpResponse> export_page(ApiCall& call) {
   uint64_t records = 0;
   size_t bytes = 0;
   while (from && bytes < kExportBytes && records < kExportRecords) {
-    Page page = co_await call.context.jobs.read_page(
+    Page page = co_await call.read_page(
         point, {KeySet(KeyInterval{*from, before}), columns, kExportRecords});
     records += page.records.size;
     bytes += page.records.byte_size();
@@ -102,9 +125,12 @@ Task<HttpResponse> export_page(ApiCall& call) {
 }
 
 Task<HttpResponse> cut_table(ApiCall& call) {
-  const auto tokens = call.json_body({"cuts"}).texts("cuts").value_or(std::vector<std::string>());
-  std::vector<Key> cuts(tokens.size());
-  std::ranges::transform(tokens, cuts.begin(), parse_key);
+  std::vector<Key> cuts = co_await call.take_body([](const Bytes& body) {
+    const auto tokens = parse_long_json(body, {"cuts"}).texts("cuts");
+    std::vector<Key> keys;
+    if (tokens) std::ranges::transform(*tokens, std::back_inserter(keys), parse_key);
+    return keys;
+  });
   ClusterClient& client = call.context.store.client();
   co_await client.refresh(call.deadline());
   co_await client.presplit((co_await call.find_table()).id, std::move(cuts), call.deadline());
@@ -130,21 +156,21 @@ Task<HttpResponse> import_page(ApiCall& call) {
 
 // They get no tokens, and a user who exists is left alone.
 Task<HttpResponse> import_users(ApiCall& call) {
-  const JsonObject body = call.json_body({"users"});
   StoreNode& store = call.context.store;
   co_await store.client().refresh(call.deadline());
-  const Layout& layout = store.view().layout();
-  UsersChange change{.version = layout.users().version()};
-  for (const Json& json : body.require("users", Json::value_t::array)) {
-    UserInfo user = parse_user(layout, json);
-    if (layout.users().named(user.name) != nullptr || layout.users().is_retired(user.name))
-      continue;
-    change.users.push_back(std::move(user));
+  TableIds tables;
+  for (const auto& [id, table] : store.view().layout().tables()) {
+    tables.emplace(table.name, id);
   }
-  if (layout.users().all().size() + change.users.size() > kMaxUsers) {
-    throw Error(ErrorCode::kLimitExceeded, "a cluster can have {} users", kMaxUsers);
-  }
-  const size_t added = change.users.size();
+  std::vector<UserInfo> users = co_await call.take_body(
+      [tables = std::move(tables)](const Bytes& body) { return parse_users(tables, body); });
+  const Users& known = store.view().layout().users();
+  std::erase_if(users, [&](const UserInfo& user) {
+    return known.named(user.name) != nullptr || known.is_retired(user.name);
+  });
+  if (known.all().size() + users.size() > kMaxUsers) throw too_many_users();
+  const size_t added = users.size();
+  UsersChange change{.version = known.version(), .users = std::move(users)};
   if (added > 0) co_await store.client().submit(ChangeUsers{std::move(change)}, call.deadline());
   co_return json_response({{"added", added}});
 }

@@ -51,17 +51,19 @@ Json describe_log(const std::vector<LogStatus>& members) {
   return log;
 }
 
-Json describe_ranges_without_majority(const ApiCall& call) {
+Task<> add_ranges_without_majority(const ApiCall& call, Listing& listing) {
   const ClusterView& view = call.context.store.view();
-  Json ranges = Json::array();
+  std::vector<RangeId> ids;
   for (const auto& [id, range] : view.layout().ranges()) {
     const auto live = static_cast<size_t>(std::ranges::count_if(
         range.holders, [&](const Holder& holder) { return !view.is_suspect(holder.node); }));
-    if (live >= majority_of(range.holders.size())) continue;
-    ranges.push_back(call.may_read(range.table) ? view.layout().describe(range)
-                                                : fmt::format("range {}", id));
+    if (live < majority_of(range.holders.size())) ids.push_back(id);
   }
-  return ranges;
+  co_await listing.add("ranges_without_majority", std::move(ids), [&](RangeId id) {
+    const Range* range = view.layout().range(id);
+    const bool named = range != nullptr && call.may_read(range->table);
+    return Json(named ? view.layout().describe(*range) : fmt::format("range {}", id));
+  });
 }
 
 Json describe_methods(const RpcStatistics& rpc) {
@@ -107,7 +109,7 @@ Task<HttpResponse> status(ApiCall& call) {
   Json short_ranges;
   if (serving) short_ranges = co_await count_short_ranges(call.context.env, store.log().leader());
   const ClusterView& view = store.view();
-  co_return json_response({{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
+  Listing listing(call, {{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
                            {"serving", serving},
                            {"user", call.user},
                            {"epoch", view.epoch().value},
@@ -115,10 +117,11 @@ Task<HttpResponse> status(ApiCall& call) {
                            {"oldest_snapshot", view.retention().value},
                            {"log", describe_log(members)},
                            {"nodes", describe_nodes(view)},
-                           {"tables", describe_tables(call)},
                            {"copies", view.layout().copies()},
-                           {"ranges_short_of_copies", short_ranges},
-                           {"ranges_without_majority", describe_ranges_without_majority(call)}});
+                           {"ranges_short_of_copies", short_ranges}});
+  co_await add_ranges_without_majority(call, listing);
+  co_await add_tables(call, listing);
+  co_return listing.finish();
 }
 
 Task<HttpResponse> node_counters(ApiCall& call) {

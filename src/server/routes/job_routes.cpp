@@ -1,14 +1,11 @@
 #include <absl/cleanup/cleanup.h>
 
-#include "server/api/json_records.h"
 #include "server/job_calls.h"
+#include "server/job_request.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {
-
-using Type = Json::value_t;
-using Names = std::vector<std::string>;
 
 constexpr Duration kSignOfLifeInterval = 250ms;
 // Measuring progress asks every node, which a job that ends within a second should not pay for.
@@ -17,63 +14,6 @@ constexpr Duration kJobNodePatience = 10s;
 constexpr uint64_t kDefaultListed = 100;
 constexpr uint64_t kMostListed = 2000;
 constexpr uint64_t kMostSharesShown = 4000;
-
-std::vector<SourceUnit> read_sources(const JsonObject& body) {
-  const Json* units = body.find("sources", Type::array);
-  if (units == nullptr) return {{"job", body.text("filename", "job.py"), body.text("source")}};
-  if (units->empty() || body.find("source", Type::string) != nullptr) {
-    throw Error(ErrorCode::kInvalidInput, "give either 'source' or at least one of 'sources'");
-  }
-  std::vector<SourceUnit> sources;
-  for (const Json& json : *units) {
-    const JsonObject unit(json, {"module", "filename", "text"});
-    sources.push_back({unit.text("module"), unit.text("filename"), unit.text("text")});
-  }
-  return sources;
-}
-
-// The text is passed on as it came, so that big integers keep their digits.
-void read_parameters(const JsonObject& body, std::string_view text, JobRequest& request) {
-  int given = 0;
-  for (const auto& [name, format] : {std::pair("parameters", ParameterFormat::kJson),
-                                     std::pair("word_parameters", ParameterFormat::kWords),
-                                     std::pair("python_parameters", ParameterFormat::kPython)}) {
-    const bool is_python = format == ParameterFormat::kPython;
-    if (body.find(name, is_python ? Type::string : Type::object) == nullptr) continue;
-    if (++given > 1) throw Error(ErrorCode::kInvalidInput, "give the parameters in one form only");
-    request.parameters = is_python ? body.text(name) : raw_json_member(text, name);
-    request.parameter_format = format;
-  }
-}
-
-ResultFormat parse_result_format(const std::string& name) {
-  if (name == "json") return ResultFormat::kJson;
-  if (name == "repr") return ResultFormat::kRepr;
-  if (name == "pickle") return ResultFormat::kPickle;
-  throw Error(ErrorCode::kInvalidInput, "'result_format' must be json, repr or pickle, not '{}'",
-              name);
-}
-
-JobRequest read_request(const ApiCall& call) {
-  const JsonObject body = call.json_body({"source", "filename", "sources", "function", "parameters",
-                                          "python_parameters", "word_parameters", "result_format",
-                                          "explain", "python_minor", "save_as"});
-  JobRequest request{.sources = read_sources(body),
-                     .function = body.text("function"),
-                     .result_format = parse_result_format(body.text("result_format", "json")),
-                     .explain = body.flag("explain", false),
-                     .python_minor = static_cast<uint32_t>(body.count("python_minor", 0))};
-  if (request.function.size() > kMaxNameBytes) {
-    throw Error(ErrorCode::kInvalidInput, "a function's name has up to {} bytes", kMaxNameBytes);
-  }
-  if (const Json* json = body.find("save_as", Type::object)) {
-    const JsonObject save_as(*json, {"table", "columns", "key"});
-    request.save_as = {save_as.text("table"), save_as.texts("columns").value_or(Names()),
-                       save_as.texts("key").value_or(Names())};
-  }
-  read_parameters(body, call.request.body, request);
-  return request;
-}
 
 // Tells a client that its job is alive and, if it has asked, how far the job has got.
 class Heartbeat {
@@ -84,7 +24,7 @@ class Heartbeat {
     if (wanted_ && ++beats_ % kBeatsPerMeasure == 0 && measuring_.empty()) {
       measuring_.spawn(measure(progress));
     }
-    co_await call_.connection.send_part(std::exchange(next_, " "));
+    co_await call_.connection.send_part(Rope(std::exchange(next_, " ")));
   }
 
   void stop_measuring() { wanted_ = false; }
@@ -102,13 +42,21 @@ class Heartbeat {
   TaskGroup measuring_;
 };
 
-Task<> send_result_part(HttpConnection& connection, ResultPart part) {
+Task<> send_part(const ApiCall& call, Rope part) {
+  call.client.hold(part.size());
+  co_await call.connection.send_part(std::move(part));
+  call.client.hold(0);
+}
+
+Task<> send_result_part(const ApiCall& call, ResultPart part) {
   const Json progress = describe_progress("running", static_cast<double>(part.entries),
                                           static_cast<double>(part.total_entries),
                                           fmt::format("result: {} entries", part.entries));
   const Json line = {{"progress", progress},
                      {"part", {{"bytes", part.bytes.size()}, {"first", part.first}}}};
-  co_await connection.send_part(fmt::format("{}\n{}", to_text(line), part.bytes));
+  Rope text(to_text(line) + '\n');
+  text.append(std::move(part.bytes));
+  co_await send_part(call, std::move(text));
 }
 
 JobName name_job(const ApiCall& call, std::string_view id) {
@@ -148,7 +96,7 @@ Inquiry listing(const ApiCall& call, Topic topic) {
 }  // namespace
 
 Task<HttpResponse> run_job(ApiCall& call) {
-  JobRequest request = read_request(call);
+  JobRequest request = co_await call.take_body(read_job_request);
   const bool detach = call.flag("detach");
   const bool keep = detach || call.flag("keep");
   Heartbeat heartbeat(call);
@@ -159,11 +107,12 @@ Task<HttpResponse> run_job(ApiCall& call) {
     // Such a job is cancelled when this call ends.
     point.take_part = [&](ResultPart part) {
       heartbeat.stop_measuring();
-      return send_result_part(call.connection, std::move(part));
+      return send_result_part(call, std::move(part));
     };
   }
   JobBook& book = call.context.book;
   const JobPtr job = book.start(std::move(point), call.user, std::move(request), keep);
+  call.client.hold(0);  // The book answers for the request from here on.
   response.headers["chunkwise-job"] = to_text(job->summary.id);
   if (detach) {
     response.body = to_text(to_json(job->summary)) + '\n';
@@ -177,7 +126,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   while (!job->summary.ended() && !co_await within(kSignOfLifeInterval, job->ended.future())) {
     co_await heartbeat.send(*job->progress);
   }
-  response.body = keep ? job->reply : std::exchange(job->reply, {});
+  response.long_body = keep ? job->reply : std::exchange(job->reply, {});
   co_return response;
 }
 
@@ -190,7 +139,8 @@ Task<HttpResponse> job_result(ApiCall& call) {
   for (uint64_t offset = 0; !part.last;) {
     offset += part.bytes.size();
     co_await (part.bytes.empty() ? heartbeat.send(part.progress)
-                                 : call.connection.send_part(part.bytes));
+                                 : send_part(call, Rope(std::move(part.bytes))));
+    if (offset > 0) co_await call.client.reserve(kReplyPartBytes, call.deadline());
     part = co_await ask_job(call, ReadReply{name, offset});
   }
   response.body = std::move(part.bytes);
@@ -198,10 +148,17 @@ Task<HttpResponse> job_result(ApiCall& call) {
 }
 
 Task<HttpResponse> show_job(ApiCall& call) {
-  const JobDetails details = co_await ask_job(call, DescribeJob{name_job(call, call.subject)});
-  Json job = Json::parse(details.json);
-  if (!details.ended) job["progress"] = co_await measure_progress(call.context, details.progress);
-  co_return json_response(job);
+  JobDetails details = co_await ask_job(call, DescribeJob{name_job(call, call.subject)});
+  call.client.hold(details.json.size());
+  Bytes end = "}\n";
+  if (!details.ended) {
+    const Json progress = co_await measure_progress(call.context, details.progress);
+    end = fmt::format(",\"progress\":{}{}", to_text(progress), end);
+  }
+  details.json.pop_back();
+  Rope text(std::move(details.json));
+  text.append(std::move(end));
+  co_return json_text_response(std::move(text));
 }
 
 Task<HttpResponse> job_shares(ApiCall& call) {
@@ -224,6 +181,7 @@ Task<HttpResponse> list_jobs(ApiCall& call) {
 Task<HttpResponse> read_audit(ApiCall& call) {
   Inquiry inquiry = listing(call, Topic::kAudit);
   inquiry.source = call.text("source");
+  if (!inquiry.source.empty()) inquiry.limit = 1;  // It is long, and the same every time.
   co_return (co_await call.context.inquirer.ask_all(inquiry)).to_response("events");
 }
 

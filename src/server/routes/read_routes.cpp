@@ -8,6 +8,8 @@ namespace chunkwise::routes {
 namespace {
 
 constexpr uint64_t kDefaultPageRecords = 65'536;
+// JSON repeats the columns' names in each record, and they can far outweigh the values.
+constexpr uint64_t kMostNameBytesInPage = 16 << 20;
 
 std::optional<Key> key_member(const ApiCall& call, const JsonObject& body, const Schema& schema,
                               const std::string& name) {
@@ -32,6 +34,9 @@ std::vector<ColumnIndex> columns_to_scan(const JsonObject& body, const Schema& s
   const auto names = body.texts("columns");
   if (!names) return schema.all_columns();
   std::vector<ColumnIndex> columns;
+  if (names->size() > kMaxColumns) {
+    throw Error(ErrorCode::kInvalidInput, "'columns' has over {} names", kMaxColumns);
+  }
   for (const std::string& name : *names) {
     const ColumnIndex index = schema.index_of(name);
     if (std::ranges::count(columns, index) == 0) columns.push_back(index);
@@ -39,8 +44,20 @@ std::vector<ColumnIndex> columns_to_scan(const JsonObject& body, const Schema& s
   return columns;
 }
 
+uint64_t name_bytes(const Schema& schema, const std::vector<ColumnIndex>& columns) {
+  uint64_t bytes = 1;
+  for (const ColumnIndex column : columns) {
+    bytes += schema.columns[column].name.size();
+  }
+  return bytes;
+}
+
+bool wants_packed(const ApiCall& call) {
+  return call.request.header("accept") == kPackedType;
+}
+
 Task<HttpResponse> respond_with(const ApiCall& call, const ReadPoint& point, Page page) {
-  const bool packed = call.request.header("accept") == kPackedType;
+  const bool packed = wants_packed(call);
   HttpResponse response = response_for(point, packed ? kPackedType : kJsonType);
   Json resume;
   if (page.resume) {
@@ -68,9 +85,10 @@ Task<HttpResponse> get(ApiCall& call) {
     throw Error(ErrorCode::kInvalidInput, "the key of '{}' is {}, but {} values were given",
                 point.table.name, to_text(to_json(schema)["key"]), values);
   }
-  RecordBatch record =
-      co_await call.context.jobs.get(point, *key_member(call, body, schema, "key"));
-  co_return co_await respond_with(call, point, {std::move(record)});
+  const Key key = *key_member(call, body, schema, "key");
+  Page page = co_await call.read_page(
+      point, {KeySet(KeyInterval{key, key.successor()}), schema.all_columns(), 1});
+  co_return co_await respond_with(call, point, {std::move(page.records)});
 }
 
 Task<HttpResponse> scan(ApiCall& call) {
@@ -80,10 +98,13 @@ Task<HttpResponse> scan(ApiCall& call) {
   if (limit == 0) throw Error(ErrorCode::kInvalidInput, "'limit' must be at least 1");
   const ReadPoint point = co_await call.open_table();
   const Schema& schema = point.table.schema;
-  const PageRequest request{KeySet(keys_to_scan(call, body, schema)), columns_to_scan(body, schema),
-                            std::min<uint64_t>(limit, kMaxWriteRecords)};
-  co_return co_await respond_with(call, point,
-                                  co_await call.context.jobs.read_page(point, request));
+  PageRequest request{KeySet(keys_to_scan(call, body, schema)), columns_to_scan(body, schema),
+                      std::min<uint64_t>(limit, kMaxWriteRecords)};
+  if (!wants_packed(call)) {
+    const uint64_t most = kMostNameBytesInPage / name_bytes(schema, request.columns);
+    request.max_records = std::min(request.max_records, most);
+  }
+  co_return co_await respond_with(call, point, co_await call.read_page(point, std::move(request)));
 }
 
 }  // namespace chunkwise::routes

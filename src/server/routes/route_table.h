@@ -25,6 +25,8 @@ struct ApiRoute {
   bool audited = false;
   std::string_view parameters;
   Duration timeout = 30s;
+
+  bool is_on_table() const { return path.starts_with("/v1/tables/"); }
 };
 
 struct RouteMatch {

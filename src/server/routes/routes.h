@@ -1,7 +1,7 @@
 // The handlers of the client API, one for each row of docs/http-api.md. For the node's thread only.
 #pragma once
 
-#include "server/api_call.h"
+#include "server/listing.h"
 
 namespace chunkwise::routes {
 
@@ -17,7 +17,7 @@ Task<HttpResponse> trust_disks(ApiCall& call);
 // table_routes.cpp
 Json describe_table(const Layout& layout, const TableInfo& table);
 // Those that the user may read.
-Json describe_tables(const ApiCall& call);
+Task<> add_tables(const ApiCall& call, Listing& listing);
 Task<HttpResponse> list_tables(ApiCall& call);
 Task<HttpResponse> create_table(ApiCall& call);
 Task<HttpResponse> show_table(ApiCall& call);

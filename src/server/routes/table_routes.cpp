@@ -24,22 +24,24 @@ Json describe_table(const Layout& layout, const TableInfo& table) {
   return json;
 }
 
-Json describe_tables(const ApiCall& call) {
-  const Layout& layout = call.context.store.view().layout();
-  std::map<std::string, const TableInfo*> by_name;
-  for (const auto& [id, table] : layout.tables()) {
-    if (call.may_read(id)) by_name.emplace(table.name, &table);
+Task<> add_tables(const ApiCall& call, Listing& listing) {
+  const ClusterView& view = call.context.store.view();
+  std::vector<std::pair<std::string, TableId>> by_name;
+  for (const auto& [id, table] : view.layout().tables()) {
+    if (call.may_read(id)) by_name.emplace_back(table.name, id);
   }
-  Json tables = Json::array();
-  for (const auto& [name, table] : by_name) {
-    tables.push_back(describe_table(layout, *table));
-  }
-  return tables;
+  std::ranges::sort(by_name);
+  co_await listing.add("tables", std::move(by_name), [&](const auto& named) {
+    const TableInfo* table = view.layout().table(named.second);
+    return table != nullptr ? describe_table(view.layout(), *table) : Json();
+  });
 }
 
 Task<HttpResponse> list_tables(ApiCall& call) {
   co_await fresh_layout(call);
-  co_return json_response({{"tables", describe_tables(call)}});
+  Listing listing(call);
+  co_await add_tables(call, listing);
+  co_return listing.finish();
 }
 
 Task<HttpResponse> create_table(ApiCall& call) {

@@ -117,8 +117,9 @@ Json describe_user(const Layout& layout, const UserInfo& user) {
   if (user.on_all_tables != Right::kNone) {
     json["rights"][std::string(kAllTables)] = name_of(user.on_all_tables);
   }
+  auto& rights = json["rights"].get_ref<Json::object_t&>();
   for (const auto& [id, right] : user.rights) {
-    if (const TableInfo* table = layout.table(id)) json["rights"][table->name] = name_of(right);
+    if (const TableInfo* table = layout.table(id)) rights.emplace_back(table->name, name_of(right));
   }
   for (const auto& [digest, label] : user.tokens) {
     json["tokens"].push_back({{"id", digest.substr(0, kTokenIdDigits)}, {"label", label}});
@@ -128,11 +129,13 @@ Json describe_user(const Layout& layout, const UserInfo& user) {
 
 Task<HttpResponse> list_users(ApiCall& call) {
   co_await call.context.store.client().refresh(call.deadline());
-  Json users = Json::array();
-  for (const auto& [name, user] : layout_of(call).users().all()) {
-    if (call.is_admin() || name == call.user) users.push_back(describe_user(layout_of(call), user));
-  }
-  co_return json_response({{"you", call.user}, {"admin", call.is_admin()}, {"users", users}});
+  Listing listing(call, {{"you", call.user}, {"admin", call.is_admin()}});
+  auto names = call.is_admin() ? keys_of(layout_of(call).users().all()) : std::vector{call.user};
+  co_await listing.add("users", std::move(names), [&](const std::string& name) {
+    const UserInfo* user = layout_of(call).users().named(name);
+    return user != nullptr ? describe_user(layout_of(call), *user) : Json();
+  });
+  co_return listing.finish();
 }
 
 Task<HttpResponse> add_user(ApiCall& call) {

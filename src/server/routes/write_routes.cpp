@@ -7,6 +7,7 @@ namespace chunkwise::routes {
 namespace {
 
 constexpr uint64_t kMaxPresplitRanges = 100'000;
+constexpr size_t kColumnsOfPlainRecord = 32;
 constexpr Duration kRefreshTimeout = 1s;
 
 enum class Content : uint8_t { kRecords, kKeys };
@@ -21,8 +22,9 @@ class Body {
   template <class Finish>
   auto read(const Schema& schema, Content content, Finish finish, Haste haste = Haste::kJob) const {
     const bool packed = call_.request.header("content-type") == kPackedType;
+    // Columns that are left out make a short body a lot of work.
     return call_.compute(
-        bytes_->size(),
+        bytes_->size() * std::max<size_t>(1, schema.columns.size() / kColumnsOfPlainRecord),
         [=, bytes = bytes_] {
           if (packed) return finish(schema, unpack(schema, *bytes));
           const auto columns = content == Content::kKeys ? schema.key : schema.all_columns();
@@ -142,9 +144,12 @@ LoadId load_id(const ApiCall& call) {
 
 Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const TableInfo& table) {
   const uint64_t ranges = ranges_wanted(call);
-  const WriteBatch sample = co_await body.read(table.schema, Content::kKeys, as_deletes);
+  std::vector<Key> cuts =
+      co_await body.read(table.schema, Content::kKeys, [=](const Schema& schema, Operations keys) {
+        return even_cuts(schema, as_deletes(schema, std::move(keys)), ranges);
+      });
   StoreNode& store = call.context.store;
-  co_await store.client().presplit(table.id, even_cuts(table.schema, sample, ranges),
+  co_await store.client().presplit(table.id, std::move(cuts),
                                    call.deadline());
   co_return json_response({{"ranges", store.view().layout().ranges_in(table.id).size()}});
 }

@@ -1,0 +1,176 @@
+#include "server/client_pool.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/probe.h"
+#include "server/access.h"
+
+namespace chunkwise {
+namespace {
+
+// How long a client may take over one step of a transfer (api/http.h) while others wait.
+constexpr Duration kStall = 2s;
+// Time makes a client stalled, and others give memory back to the node's budget, without notice.
+constexpr Duration kRecheckInterval = 100ms;
+// A request up to this size passes a larger one that is waiting.
+constexpr uint64_t kPassingBytes = 1 << 20;
+
+}  // namespace
+
+ClientPool::Client::Client(ClientPool& pool, const HttpConnection& connection)
+    : pool_(pool),
+      connection_(connection),
+      place_(pool.clients_.insert(pool.clients_.end(), this)),
+      account_(pool.accounts_.try_emplace("").first),
+      memory_(pool.env_.memory().charge(0)) {
+  ++account_->second.connections;
+}
+
+ClientPool::Client::~Client() {
+  leave();
+  hold(0);
+  --account_->second.connections;
+}
+
+void ClientPool::Client::identify(const std::string& user) {
+  if (account_->first == user) return;
+  CW_CHECK(held() == 0);
+  --account_->second.connections;
+  account_ = pool_.accounts_.try_emplace(user).first;
+  ++account_->second.connections;
+}
+
+Task<> ClientPool::Client::reserve(uint64_t bytes, Time deadline) {
+  if (bytes <= std::max(held(), kSmallMessageBytes)) co_return;
+  if (held() == 0) first_asked_ = pool_.env_.now();
+  if (pool_.waiters_.empty() && pool_.fits(bytes - held())) co_return set_held(bytes);
+
+  CW_PROBE("server.waited_for_memory");
+  wanted_ = bytes;
+  pool_.waiters_.push_back(this);
+  pool_.changed_.notify();
+  const absl::Cleanup stop_waiting = [this] {
+    if (std::erase(pool_.waiters_, this) > 0) pool_.changed_.notify();
+  };
+  co_await until(deadline, [&]() -> Task<> {
+    if (held() < bytes) co_await granted_.wait();
+  });
+  if (held() >= bytes) co_return;
+  throw Error(ErrorCode::kUnavailable, "the node is busy with other large requests");
+}
+
+void ClientPool::Client::hold(uint64_t bytes) {
+  if (bytes <= kSmallMessageBytes) bytes = 0;
+  if (bytes < held() && !pool_.waiters_.empty()) pool_.changed_.notify();
+  set_held(bytes);
+}
+
+void ClientPool::Client::set_held(uint64_t bytes) {
+  pool_.held_ += bytes - held();
+  account_->second.bytes += bytes - held();
+  memory_.resize(bytes);
+}
+
+bool ClientPool::Client::has_stalled(Time now) const {
+  const std::optional<Time> since = connection_.awaited_since();
+  return since && now - *since >= kStall;
+}
+
+void ClientPool::Client::leave() {
+  if (place_) pool_.clients_.erase(*std::exchange(place_, std::nullopt));
+  eviction_.notify();
+}
+
+ClientPool::ClientPool(Env& env, size_t places, uint64_t bytes)
+    : env_(env), places_(places), most_bytes_(bytes) {
+  tasks_.spawn(serve_waiters());
+}
+
+// First go strangers, then connections that are idle or have stalled, and then those of a user who
+// has most of the places.
+bool ClientPool::make_place() {
+  if (clients_.size() < places_) return true;
+  enum class Claim : uint8_t { kStranger, kIdle, kGreedy, kSound };
+  const Time now = env_.now();
+  const auto claim_of = [&](const Client* client) {
+    const auto& [user, account] = *client->account_;
+    const std::optional<Time> since = client->connection_.awaited_since();
+    if (since && user.empty()) return std::pair(Claim::kStranger, *since);
+    if (since && (client->has_stalled(now) || !client->connection_.request_begun())) {
+      return std::pair(Claim::kIdle, *since);
+    }
+    const bool greedy = account.connections > places_ / 2 && user != kRootUser;
+    return std::pair(greedy ? Claim::kGreedy : Claim::kSound, now);
+  };
+  Client* weakest = *std::ranges::min_element(clients_, {}, claim_of);
+  if (claim_of(weakest).first == Claim::kSound) return false;
+  CW_PROBE("server.evicted_for_a_place");
+  weakest->leave();
+  return true;
+}
+
+bool ClientPool::fits(uint64_t more) const {
+  const MemoryBudget& budget = env_.memory();
+  return held_ + more <= std::min(most_bytes_, budget.reservable() / 2) &&
+         budget.reserved() + more <= budget.reservable();
+}
+
+// Users who hold least go first, and of one user's requests the oldest, so that it can finish.
+void ClientPool::grant() {
+  std::ranges::sort(waiters_, {}, [](const Client* waiter) {
+    return std::pair(waiter->account_->second.bytes, waiter->first_asked_);
+  });
+  uint64_t held_by_waiters = 0;
+  for (const Client* waiter : waiters_) {
+    held_by_waiters += waiter->held();
+  }
+  bool blocked = false;
+  std::erase_if(waiters_, [&](Client* waiter) {
+    // If no other client is going to give memory back, waiting would never end.
+    const bool alone = held_ == held_by_waiters;
+    const bool may_pass = !blocked || waiter->wanted_ <= kPassingBytes;
+    if (!alone && !(may_pass && fits(waiter->wanted_ - waiter->held()))) {
+      blocked = true;
+      return false;
+    }
+    held_by_waiters -= waiter->held();
+    waiter->set_held(waiter->wanted_);
+    waiter->granted_.wake_all();
+    return true;
+  });
+}
+
+// A client that moves just fast enough not to stall may not keep out another user for long either.
+void ClientPool::evict_for(const Client& waiter) {
+  const Time now = env_.now();
+  const bool overdue = now - waiter.first_asked_ >= kStall;
+  const uint64_t fair_share = waiter.account_->second.bytes + waiter.wanted_;
+  std::vector<Client*> holders;
+  for (Client* client : clients_) {
+    if (client->held() == 0 || !client->connection_.awaited_since()) continue;
+    const bool greedy = client->account_->second.bytes > fair_share;
+    if (client->has_stalled(now) || (overdue && greedy)) holders.push_back(client);
+  }
+  std::ranges::sort(holders, {},
+                    [](const Client* client) { return client->connection_.awaited_since(); });
+  for (Client* holder : holders) {
+    if (fits(waiter.wanted_ - waiter.held())) break;
+    CW_PROBE("server.evicted_for_memory");
+    holder->hold(0);
+    holder->leave();
+  }
+}
+
+Task<> ClientPool::serve_waiters() {
+  while (true) {
+    if (waiters_.empty()) {
+      co_await changed_.wait();
+    } else {
+      co_await within(kRecheckInterval, changed_.wait());
+    }
+    grant();
+    if (!waiters_.empty()) evict_for(*waiters_.front());
+  }
+}
+
+}  // namespace chunkwise

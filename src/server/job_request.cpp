@@ -1,0 +1,108 @@
+#include "server/job_request.h"
+
+#include "server/api/json_records.h"
+#include "server/api_call.h"
+
+namespace chunkwise {
+namespace {
+
+using Type = Json::value_t;
+using Names = std::vector<std::string>;
+
+constexpr size_t kMaxSources = 10'000;
+
+std::vector<SourceUnit> read_sources(const JsonObject& body) {
+  const Json* units = body.find("sources", Type::array);
+  if (units == nullptr) return {{"job", body.text("filename", "job.py"), body.text("source")}};
+  if (units->empty() || body.find("source", Type::string) != nullptr) {
+    throw Error(ErrorCode::kInvalidInput, "give either 'source' or at least one of 'sources'");
+  }
+  if (units->size() > kMaxSources) {
+    throw Error(ErrorCode::kInvalidInput, "a job has up to {} 'sources'", kMaxSources);
+  }
+  std::vector<SourceUnit> sources;
+  for (const Json& json : *units) {
+    const JsonObject unit(json, {"module", "filename", "text"});
+    sources.push_back({unit.text("module"), unit.text("filename"), unit.text("text")});
+  }
+  return sources;
+}
+
+// The text is passed on as it came, so that big integers keep their digits.
+void read_parameters(const JsonObject& body, std::string_view text, JobRequest& request) {
+  int given = 0;
+  for (const auto& [name, format] : {std::pair("parameters", ParameterFormat::kJson),
+                                     std::pair("word_parameters", ParameterFormat::kWords),
+                                     std::pair("python_parameters", ParameterFormat::kPython)}) {
+    const bool is_python = format == ParameterFormat::kPython;
+    if (body.find(name, is_python ? Type::string : Type::object) == nullptr) continue;
+    if (++given > 1) throw Error(ErrorCode::kInvalidInput, "give the parameters in one form only");
+    request.parameters = is_python ? body.text(name) : raw_json_member(text, name);
+    request.parameter_format = format;
+  }
+}
+
+ResultFormat parse_result_format(const std::string& name) {
+  if (name == "json") return ResultFormat::kJson;
+  if (name == "repr") return ResultFormat::kRepr;
+  if (name == "pickle") return ResultFormat::kPickle;
+  throw Error(ErrorCode::kInvalidInput, "'result_format' must be json, repr or pickle, not '{}'",
+              name);
+}
+
+// Names the part that takes the most room.
+Error too_large(std::string_view text) {
+  std::optional<JsonMemberSize> largest = largest_json_member(text);
+  std::string part = "member";
+  if (largest && (largest->name == "parameters" || largest->name == "word_parameters")) {
+    auto members = capture([&] { return raw_json_member(text, largest->name); });
+    if (auto parameter = members.ok() ? largest_json_member(*members) : std::nullopt) {
+      largest = std::move(parameter);
+      part = "parameter";
+    }
+  }
+  const auto mebibytes = [](size_t bytes) { return static_cast<double>(bytes) / (1 << 20); };
+  return {ErrorCode::kInvalidInput,
+          "the job's source and parameters take {:.1f} MiB, over the limit of {} MiB{}; send less",
+          mebibytes(text.size()), kMaxLongJsonBytes >> 20,
+          largest ? fmt::format(", and the {} '{:.200}' takes {:.1f} MiB of that", part,
+                                largest->name, mebibytes(largest->bytes))
+                  : ""};
+}
+
+}  // namespace
+
+JobRequest read_job_request(std::string_view text) {
+  if (text.size() > kMaxLongJsonBytes) throw too_large(text);
+  const JsonObject body = parse_long_json(text, {"source", "filename", "sources", "function", "parameters",
+                                          "python_parameters", "word_parameters", "result_format",
+                                          "explain", "python_minor", "save_as"}, {"parameters", "word_parameters"});
+  JobRequest request{.sources = read_sources(body),
+                     .function = body.text("function"),
+                     .result_format = parse_result_format(body.text("result_format", "json")),
+                     .explain = body.flag("explain", false),
+                     .python_minor = static_cast<uint32_t>(body.count("python_minor", 0))};
+  if (request.function.size() > kMaxNameBytes) {
+    throw Error(ErrorCode::kInvalidInput, "a function's name has up to {} bytes", kMaxNameBytes);
+  }
+  if (const Json* json = body.find("save_as", Type::object)) {
+    const JsonObject save_as(*json, {"table", "columns", "key"});
+    request.save_as = {save_as.text("table"), save_as.texts("columns").value_or(Names()),
+                       save_as.texts("key").value_or(Names())};
+    if (std::max(request.save_as->columns.size(), request.save_as->key.size()) > kMaxColumns) {
+      throw Error(ErrorCode::kInvalidInput, "'save_as' has over {} columns", kMaxColumns);
+    }
+  }
+  read_parameters(body, text, request);
+  return request;
+}
+
+uint64_t size_of(const JobRequest& request) {
+  uint64_t bytes = request.parameters.size();
+  for (const SourceUnit& unit : request.sources) {
+    bytes += unit.module.size() + unit.filename.size() + unit.text.size();
+  }
+  return bytes;
+}
+
+}  // namespace chunkwise
