@@ -78,8 +78,9 @@ JsonObject parse_long_json(std::string_view body, std::initializer_list<std::str
   return parse_body(body, allowed, kMaxLongJsonBytes, {kMaxLongJsonValues, std::move(unread)});
 }
 
-ApiCall::ApiCall(ApiContext& context, HttpConnection& connection, ClientPool::Client& client, HttpRequest request,
-                 std::string subject, std::string_view allowed, Duration default_timeout)
+ApiCall::ApiCall(ApiContext& context, HttpConnection& connection, ClientPool::Client& client,
+                 HttpRequest request, std::string subject, std::string_view allowed,
+                 Duration default_timeout)
     : context(context),
       connection(connection),
       client(client),

@@ -35,8 +35,9 @@ JsonObject parse_long_json(std::string_view body, std::initializer_list<std::str
 class ApiCall {
  public:
   // `allowed` lists the query's parameters, besides timeout, between spaces.
-  ApiCall(ApiContext& context, HttpConnection& connection, ClientPool::Client& client, HttpRequest request, std::string subject,
-          std::string_view allowed, Duration default_timeout);
+  ApiCall(ApiContext& context, HttpConnection& connection, ClientPool::Client& client,
+          HttpRequest request, std::string subject, std::string_view allowed,
+          Duration default_timeout);
 
   // Empty if it is absent.
   std::string text(const std::string& parameter) const;

@@ -97,8 +97,8 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
                         request.target);
     co_return error_response(unknown, status);
   }
-  ApiCall call(context_, connection, client, std::move(request), std::move(subject), route->parameters,
-               route->timeout);
+  ApiCall call(context_, connection, client, std::move(request), std::move(subject),
+               route->parameters, route->timeout);
   HttpResponse response;
   Bytes audited_body;
   try {
@@ -133,7 +133,8 @@ Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
 }
 
 // Jobs are recorded by their book.
-void ApiServer::record(const ApiRoute& route, const ApiCall& call, std::string_view body, unsigned status) {
+void ApiServer::record(const ApiRoute& route, const ApiCall& call, std::string_view body,
+                       unsigned status) {
   if (call.user.empty() || !(route.audited || status == 403)) return;
   const std::string& target = call.request.target;
   context_.audit.add(

@@ -31,12 +31,12 @@ struct JobEntry {
   std::shared_ptr<JobProgress> progress;
   Time started;
   Time deadline;
-  bool keep = false;      // Its reply can be picked up.
+  bool keep = false;  // Its reply can be picked up.
   bool audited_running = false;
   int followers = 0;
 
   Promise<> ended;
-  JobReport report;  // Only what the receipt needs.
+  JobReport report;                  // Only what the receipt needs.
   MemoryBudget::Reservation memory;  // For a large request, until the job ends.
   Rope reply;
   uint64_t bytes = 0;  // That keeping it costs.

@@ -74,9 +74,11 @@ Error too_large(std::string_view text) {
 
 JobRequest read_job_request(std::string_view text) {
   if (text.size() > kMaxLongJsonBytes) throw too_large(text);
-  const JsonObject body = parse_long_json(text, {"source", "filename", "sources", "function", "parameters",
-                                          "python_parameters", "word_parameters", "result_format",
-                                          "explain", "python_minor", "save_as"}, {"parameters", "word_parameters"});
+  const JsonObject body = parse_long_json(
+      text,
+      {"source", "filename", "sources", "function", "parameters", "python_parameters",
+       "word_parameters", "result_format", "explain", "python_minor", "save_as"},
+      {"parameters", "word_parameters"});
   JobRequest request{.sources = read_sources(body),
                      .function = body.text("function"),
                      .result_format = parse_result_format(body.text("result_format", "json")),

@@ -55,8 +55,10 @@ void ServerSettings::declare(Settings& settings) {
   settings.add("node_memory_bytes", node_memory_bytes,
                "The most memory that a node and all its processes may use, apart from the kernel's "
                "file cache. 0: four fifths of the machine's, or of its cgroup's.");
-  settings.add("request_memory_bytes", request_memory_bytes,
-               "The most bytes of clients' requests and responses that a node holds at once. Others wait.", 1);
+  settings.add(
+      "request_memory_bytes", request_memory_bytes,
+      "The most bytes of clients' requests and responses that a node holds at once. Others wait.",
+      1);
   settings.add("kept_result_bytes", kept_result_bytes,
                "Memory for results that wait to be picked up.");
   settings.add("audit_bytes", audit_bytes,

@@ -196,8 +196,8 @@ Task<> HttpConnection::send_forever() {
       co_await sending_changed_.wait();
     }
     sending_since_ = now();
-    const Result<> sent =
-        co_await attempt(with_timeout(kSilenceLimit, stream_.write(unsent_.take_front(kStepBytes))));
+    const Result<> sent = co_await attempt(
+        with_timeout(kSilenceLimit, stream_.write(unsent_.take_front(kStepBytes))));
     sending_since_.reset();
     if (!sent) {
       send_failure_ =

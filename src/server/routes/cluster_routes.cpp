@@ -110,15 +110,15 @@ Task<HttpResponse> status(ApiCall& call) {
   if (serving) short_ranges = co_await count_short_ranges(call.context.env, store.log().leader());
   const ClusterView& view = store.view();
   Listing listing(call, {{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
-                           {"serving", serving},
-                           {"user", call.user},
-                           {"epoch", view.epoch().value},
-                           {"trim_epoch", view.trim().value},
-                           {"oldest_snapshot", view.retention().value},
-                           {"log", describe_log(members)},
-                           {"nodes", describe_nodes(view)},
-                           {"copies", view.layout().copies()},
-                           {"ranges_short_of_copies", short_ranges}});
+                         {"serving", serving},
+                         {"user", call.user},
+                         {"epoch", view.epoch().value},
+                         {"trim_epoch", view.trim().value},
+                         {"oldest_snapshot", view.retention().value},
+                         {"log", describe_log(members)},
+                         {"nodes", describe_nodes(view)},
+                         {"copies", view.layout().copies()},
+                         {"ranges_short_of_copies", short_ranges}});
   co_await add_ranges_without_majority(call, listing);
   co_await add_tables(call, listing);
   co_return listing.finish();

@@ -149,8 +149,7 @@ Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const T
         return even_cuts(schema, as_deletes(schema, std::move(keys)), ranges);
       });
   StoreNode& store = call.context.store;
-  co_await store.client().presplit(table.id, std::move(cuts),
-                                   call.deadline());
+  co_await store.client().presplit(table.id, std::move(cuts), call.deadline());
   co_return json_response({{"ranges", store.view().layout().ranges_in(table.id).size()}});
 }
 
