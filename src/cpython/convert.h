@@ -57,6 +57,12 @@ Value to_value(py::handle object, Definitions& definitions,
 std::string sentinel_name(py::handle sentinel, bool may_add);
 void free_unused_sentinels();  // Between jobs, when no Value names one.
 
+// Whether it crosses as a kBuilt or as a class's method, of which each arrival makes another.
+bool is_rebuilt(py::handle object);
+
+// A bound method, a partial or one of `operator`'s getters. Like a function, it goes by identity.
+bool is_adapter(py::handle object);
+
 // Whether something else holds the object's __dict__, and so may read or change its attributes.
 bool shares_attributes(py::handle object);
 

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "cpython/nans.h"
 
 namespace chunkwise {
 
@@ -39,6 +40,7 @@ void start_python() {
   for (const char* name : preloaded_modules()) {
     pybind11::module_::import(name);
   }
+  watch_nans();
   pybind11::module_::import("site").attr("setquit")();  // For exit() and quit().
   // A collection in a forked child would otherwise copy every page that these objects are on.
   pybind11::module_::import("gc").attr("freeze")();

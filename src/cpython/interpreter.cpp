@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "cpython/nans.h"
 #include "cpython/objects.h"
 #include "cpython/routine.h"
 #include "runtime/progress.h"
@@ -506,10 +507,14 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     if (function < definitions_.functions.size() && definitions_.functions[function]) {
       return definitions_.functions[function];
     }
+    if (const auto made = live_.find(function); made != live_.end()) return made->second;
+    const bool is_live = program_.functions[function].is_live;
     const py::capsule closure(new Closure{weak_from_this(), static_cast<FunctionIndex>(function),
-                                          std::move(captures), live_closures},
+                                          std::move(captures), is_live ? nullptr : live_closures},
                               [](void* pointer) { delete static_cast<Closure*>(pointer); });
-    return checked(PyCFunction_New(&method, closure.ptr()));
+    py::object made = checked(PyCFunction_New(&method, closure.ptr()));
+    if (is_live) live_[function] = made;
+    return made;
   }
 
   Value read_closure(py::handle object) {
@@ -531,6 +536,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   std::vector<py::object>& variables_;
   Emit emit_;
   std::vector<std::unique_ptr<Routine>> routines_;
+  std::map<uint64_t, py::object> live_;  // The one object of each live function, in a worker.
   const bool keeps_identity_;
   decltype(Definitions::make_function) outer_make_;
   decltype(Definitions::read_function) outer_read_;

@@ -21,10 +21,6 @@ inline void checked(int status) {
   if (status < 0) throw py::error_already_set();
 }
 
-inline bool is_nan(py::handle object) {
-  return PyFloat_CheckExact(object.ptr()) && std::isnan(PyFloat_AS_DOUBLE(object.ptr()));
-}
-
 inline py::object interned(const std::string& name) {
   return checked(PyUnicode_InternFromString(name.c_str()));
 }

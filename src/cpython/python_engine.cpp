@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "cpython/classes.h"
+#include "cpython/nans.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "program/value_head.h"
@@ -48,6 +49,7 @@ PythonEngine::PythonEngine(const Program& program)
 template <class Body>
 bool PythonEngine::attempt(Body body) {
   last_raised_.clear();
+  const PieceAtWork at_work;
   try {
     if (definitions_.classes.size() != program_.classes.size()) {
       rebuild_classes(program_, definitions_);

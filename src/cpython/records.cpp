@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cpython/convert.h"
+#include "cpython/nans.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 

@@ -5,7 +5,9 @@
 #include <chrono>
 
 #include "cpython/convert.h"
+#include "cpython/nans.h"
 #include "cpython/objects.h"
+#include "program/compare.h"
 
 namespace chunkwise {
 namespace {
@@ -119,12 +121,14 @@ py::object scalar_to_python(const Value& value) {
     case Kind::kBigInt:
       return checked(PyNumber_Long(decimal_type()(text()).ptr()));
     case Kind::kFloat:
+      if (std::isnan(value.as_float())) note_copied_nan();
       return checked(PyFloat_FromDouble(value.as_float()));
     case Kind::kStr:
       return text();
     case Kind::kBytes:
       return py::bytes(value.text().data(), value.text().size());
     case Kind::kDecimal:
+      if (holds_nan(value)) note_copied_nan();
       return decimal_type()(text());
     case Kind::kTimestamp:
     case Kind::kDatetime:

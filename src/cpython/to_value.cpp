@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
@@ -30,6 +31,13 @@ std::optional<uint32_t> index_in(const std::vector<py::object>& objects, py::han
   const auto found = std::ranges::find(objects, object.ptr(), [](auto& o) { return o.ptr(); });
   if (found == objects.end()) return std::nullopt;
   return found - objects.begin();
+}
+
+bool is_built_type(std::string_view name) {
+  return among(name, {"builtins.complex", "builtins.range", "builtins.slice", "datetime.datetime",
+                      "datetime.time", "datetime.timedelta", "datetime.timezone", "fractions.Fraction",
+                      "operator.attrgetter", "operator.itemgetter", "re.Pattern",
+                      "statistics.NormalDist", "zoneinfo.ZoneInfo"});
 }
 
 class ValueReader {
@@ -62,8 +70,8 @@ class ValueReader {
     }
     if (const auto index = index_in(definitions_.classes, type))
       return read_instance(object, *index);
-    if (const auto index = index_in(definitions_.functions, object)) {
-      return Value::of_items(Kind::kFunction, {}, *index);
+    if (Value function = listed_function(object); function.bound() && !PyType_Check(raw)) {
+      return function;
     }
     if (definitions_.read_function) {
       if (Value function = definitions_.read_function(object); function.bound()) return function;
@@ -76,7 +84,7 @@ class ValueReader {
       return Value::of_text(Kind::kBuilt, std::string(kClassValue),
                             {Value::integer(class_index(object))});
     }
-    if (PyFunction_Check(raw) && definitions_.add_function) {
+    if (definitions_.add_function && (PyFunction_Check(raw) || is_adapter(object))) {
       return Value::of_items(Kind::kFunction, {}, definitions_.add_function(object));
     }
     if (const auto name = library_name(type)) return read_built(object, *name);
@@ -84,6 +92,11 @@ class ValueReader {
       refuse(object);
     }
     return read_instance(object, class_index(type));
+  }
+
+  Value listed_function(py::handle object) const {
+    const auto index = index_in(definitions_.functions, object);
+    return index ? Value::of_items(Kind::kFunction, {}, *index) : Value();
   }
 
   Value read_container(py::handle object) {
@@ -103,7 +116,10 @@ class ValueReader {
     }
     if (type.is(known().default_dict)) {
       std::vector<Value> items = entries_of(object);
-      items.push_back(read(object.attr("default_factory")));
+      // Only here does a class count as the function that makes its instances.
+      const py::object factory = object.attr("default_factory");
+      const Value listed = listed_function(factory);
+      items.push_back(listed.bound() ? listed : read(factory));
       return Value::of_items(Kind::kDefaultDict, std::move(items));
     }
     if (type.is(known().deque)) {
@@ -121,20 +137,21 @@ class ValueReader {
     if (type == "re.Pattern") {
       return built(py::make_tuple(object.attr("pattern"), object.attr("flags")), "re.compile");
     }
-    if (type == "zoneinfo.ZoneInfo") return built(py::make_tuple(object.attr("key")), type);
+    if (type == "zoneinfo.ZoneInfo") {
+      // Zones go by identity, and only the cache's own is one object wherever it is asked for.
+      const py::object key = object.attr("key");
+      const bool is_cached = !key.is_none() && object.attr("__reduce__")()[py::int_(1)][py::int_(1)].cast<bool>();
+      if (!is_cached || !object.get_type()(key).is(object)) throw NotPlainData("an uncached time zone");
+      return built(py::make_tuple(key), type);
+    }
     if (type == "statistics.NormalDist") {
       return built(py::make_tuple(object.attr("mean"), object.attr("stdev")), type);
     }
     if (type == "builtins.complex") {
       return built(py::make_tuple(object.attr("real"), object.attr("imag")), type);
     }
-    for (const char* immutable :
-         {"builtins.range", "builtins.slice", "fractions.Fraction", "datetime.timezone",
-          "datetime.datetime", "datetime.time", "datetime.timedelta", "operator.itemgetter",
-          "operator.attrgetter"}) {
-      // Protocol 4 keeps a datetime's fold.
-      if (type == immutable) return built(object.attr("__reduce_ex__")(4)[py::int_(1)], type);
-    }
+    // Protocol 4 keeps a datetime's fold.
+    if (is_built_type(type)) return built(object.attr("__reduce_ex__")(4)[py::int_(1)], type);
     // Flags such as re.IGNORECASE.
     if (py::isinstance(object, known().enumeration)) {
       return built(py::make_tuple(object.attr("value")), type);
@@ -227,6 +244,17 @@ class ValueReader {
 };
 
 }  // namespace
+
+bool is_rebuilt(py::handle object) {
+  if (PyCFunction_Check(object.ptr()) || PyMethod_Check(object.ptr())) return library_name(object).has_value();
+  return is_built_type(library_name(object.get_type()).value_or(""));
+}
+
+bool is_adapter(py::handle object) {
+  const std::string_view type = Py_TYPE(object.ptr())->tp_name;
+  return PyMethod_Check(object.ptr()) || among(type, {"operator.attrgetter", "operator.itemgetter",
+                                                      "operator.methodcaller", "functools.partial"});
+}
 
 bool shares_attributes(py::handle object) {
   const py::object attributes = py::getattr(object, "__dict__", py::handle());

@@ -203,6 +203,7 @@ bool is_plain_like(const Value& key, const Value& model) {
 
 bool holds_nan(const Value& value) {
   if (value.kind() == Kind::kFloat) return std::isnan(value.as_float());
+  if (value.kind() == Kind::kDecimal) return value.text().find('N') != std::string_view::npos;
   return value.kind() != Kind::kRecord && std::ranges::any_of(value.items(), holds_nan);
 }
 
@@ -238,6 +239,10 @@ std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
     }
     case Kind::kObject:
       return hash_object(key, classes);
+    case Kind::kFunction:
+      // The analysis lets only the job's live functions be keys, and each has one number.
+      if (!key.items().empty()) return std::nullopt;
+      return mix_hash(mix_hash(0, kind), key.number());
     default:
       return std::nullopt;
   }

@@ -44,7 +44,8 @@ inline uint64_t hash_integer(int64_t value) {
 }
 
 // Appends bytes that are the same exactly when keys are equal (1, 1.0 and True are), and are the
-// start of no other key's. They are in no useful order. False where hash_key gives none.
+// start of no other key's. They are in no useful order. False where hash_key gives none, and for a
+// function, since programs number those differently.
 bool append_identity(Bytes& out, const Value& key, std::span<const Class> classes = {});
 // As for a tuple of `items`.
 bool append_tuple_identity(Bytes& out, std::span<const Value> items,

@@ -115,10 +115,13 @@ struct Function {
   uint32_t parameters = 0;
   uint32_t registers = 0;
   Block body;
+  // It stands for one callable that the job held at loop entry, so its index is its identity. Any
+  // other is a new object each time that it is made.
+  bool is_live = false;
 
   Register new_register() { return registers++; }
 
-  CW_FIELDS(name, captures, parameters, registers, body)
+  CW_FIELDS(name, captures, parameters, registers, body, is_live)
 };
 
 // Calls `visit` on every instruction, a parent before its blocks.

@@ -12,17 +12,27 @@ Kinds numeric_result(Kinds operands) {
   return kInts | (operands & kScalars & ~kNone);
 }
 
+// Whether the instruction neither hashes its operands nor asks if they are equal.
+bool is_blind_to_identity(const Instruction& instruction) {
+  const Op op = instruction.op;
+  return op == Op::kIf || op == Op::kUnary || op == Op::kBinary || op == Op::kInPlace ||
+         op == Op::kFormat || instruction.name == "builtins.bool";
+}
+
+// A closure, getter or bound method that the loop makes. Nothing tells one from the next.
+bool is_nameless_callable(const Object& object, const Program& program) {
+  if (object.kind == Kind::kFunction) return !program.functions[object.index].is_live;
+  return object.kind == Kind::kBuilt &&
+         (object.name.starts_with("operator.") || object.name.starts_with("."));
+}
+
 // Whether the instruction could tell a copy of an instance from the original. `is_operand` is false
 // for one inside a container.
 bool may_go_by_identity(const Instruction& instruction, const Class& type, bool is_operand) {
-  const Op op = instruction.op;
   const std::string& name = instruction.name;
   const bool orders = name.starts_with("heapq.") || name.starts_with("bisect.") ||
                       is_among(name, "< <= > >= sort builtins.sorted builtins.min builtins.max");
-  if (op == Op::kIf || op == Op::kUnary || op == Op::kBinary || op == Op::kInPlace ||
-      op == Op::kFormat || name == "builtins.bool" || (orders && type.methods.contains("__lt__"))) {
-    return false;
-  }
+  if (is_blind_to_identity(instruction) || (orders && type.methods.contains("__lt__"))) return false;
   if (!type.methods.contains("__eq__") &&
       (type.kind == ClassKind::kPlain || (type.kind == ClassKind::kDataclass && !type.equality))) {
     return true;
@@ -173,6 +183,12 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
   const Abstract everything = heap_.everything_in(operands);
   Abstract result;
   for (const uint32_t id : everything.objects) {
+    const auto holds_it = [&](uint32_t other) { return heap_.contents(heap_[other]).objects.contains(id); };
+    // No comparison looks at a defaultdict's factory.
+    if (is_nameless_callable(heap_[id], loop_.program) && !is_blind_to_identity(*instruction_) &&
+        (operands.objects.contains(id) || std::ranges::any_of(everything.objects, holds_it))) {
+      refuse("it compares or hashes a function that is made in the loop; make it before the loop");
+    }
     if (heap_[id].kind != Kind::kObject) continue;
     const Class& type = loop_.program.classes[heap_[id].index];
     if (may_go_by_identity(*instruction_, type, operands.objects.contains(id))) {

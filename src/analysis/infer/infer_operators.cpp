@@ -168,6 +168,7 @@ Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
       for (const uint32_t id : value.objects) {
         const Object& object = heap_[id];
         holds &= object.kind == Kind::kLibrary || object.name == "class" ||
+                 (object.kind == Kind::kFunction && loop_.program.functions[object.index].is_live) ||
                  (object.kind == Kind::kObject &&
                   loop_.program.classes[object.index].kind == ClassKind::kEnum);
       }

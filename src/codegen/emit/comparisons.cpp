@@ -124,6 +124,10 @@ Ref identical(Flow& f, Ref left, Ref right) {
   if (shared.within(Tag::kNone | Tag::kBool | Tag::kLibrary | kMutables)) {
     return f.boolean(same_words(f, left, right));
   }
+  // The analysis allows it only where one is live, and those are equal only to themselves.
+  if ((left->tags() | right->tags()).within(Tag::kFunction | Tag::kLibrary | Tag::kNone)) {
+    return f.boolean(relate(f, kEqual, left, right));
+  }
   return f.boolean(by_machine(f, "is", left, right));
 }
 

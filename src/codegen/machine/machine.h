@@ -47,6 +47,9 @@ class Machine {
   Machine(const Program& program, const Manifest& manifest, Library& library, int64_t& alarm);
 
   const Program& program() const { return program_; }
+  bool is_live_function(Cell cell) const {
+    return cell.tag == Tag::kFunction && program_.functions[object_of(cell).number].is_live;
+  }
   const Class& class_of(Cell object) const { return program_.classes[object_of(object).number]; }
   Heap& heap() { return heap_; }
 

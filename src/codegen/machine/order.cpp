@@ -128,6 +128,9 @@ bool equal(const Machine& machine, Cell left, Cell right, int depth) {
   if (left.tag == Tag::kDecimal || right.tag == Tag::kDecimal) {
     if (const auto ordering = compare_decimals(left, right)) return *ordering == 0;
   }
+  if (machine.is_live_function(left) && machine.is_live_function(right)) {
+    return object_of(left).number == object_of(right).number;
+  }
   if (is(left, kForeign) || is(right, kForeign) || depth > kMaxNesting) give_up();
   if (same_family(left, right)) {
     return same_items(machine, sequence_of(left).cells(), sequence_of(right).cells(), depth);

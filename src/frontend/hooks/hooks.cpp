@@ -60,7 +60,7 @@ PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_
 bool is_copied(py::handle object) {
   if (PyTuple_Check(object.ptr()) || PyFrozenSet_Check(object.ptr())) return true;
   const py::handle type = py::type::handle_of(object);
-  if (!is_job_class(type)) return scalar_to_value(object).bound();
+  if (!is_job_class(type)) return scalar_to_value(object).bound() || is_rebuilt(object);
   const py::object options = py::getattr(type, "__dataclass_params__", py::none());
   return !options.is_none() && options.attr("frozen").cast<bool>();
 }

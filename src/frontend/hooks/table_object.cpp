@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "cpython/convert.h"
+#include "cpython/nans.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/shell.h"
 #include "frontend/place.h"
@@ -260,9 +261,15 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
   CW_CHECK(!the_run());
   the_run() = std::make_unique<TableRun>(
       TableRun{std::move(open), schema, source, banned, find_rare_feature(source, banned)});
+  on_doubt_about_nan([] {
+    if (!current_run().may_hold_copies) return true;
+    interrupt_job(std::make_exception_ptr(ModelUnfaithful{kCopies}));
+    return false;
+  });
 }
 
 JobTable::~JobTable() {
+  on_doubt_about_nan(nullptr);
   // Ending one may free others, which then take themselves off these lists.
   while (!the_run()->streams.empty()) {
     the_run()->streams.extract(the_run()->streams.begin()).value()->reset();

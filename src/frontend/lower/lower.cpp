@@ -307,7 +307,8 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
   }
   if (current_run().banned.contains(kCopies)) {
     return NotLowered{
-        "the job asks whether two equal values are one object, with `is` or id(); use == instead"};
+        "the job asks whether two equal values are one object, with `is` or id(), or looks for a "
+        "NaN in a container; use == instead, and None or math.isnan for NaNs"};
   }
   current_run().may_hold_copies = true;
   Assumptions assumptions;

@@ -225,6 +225,12 @@ Operand Lowerer::compare(const std::string& relation, const Operand& left, const
       return Operand::constant(py::bool_(*same == (relation == "is")));
     }
   }
+  const auto is_function = [](const Operand& side) {
+    return side.form == Form::kLive && PyFunction_Check(side.object.ptr());
+  };
+  if ((relation == "==" || relation == "!=") && is_function(left) && is_function(right)) {
+    return Operand::constant(py::bool_(left.object.is(right.object) == (relation == "==")));
+  }
   if (relation.ends_with("in")) return membership(relation, left, right);
   return emit(Op::kCompare, {left, right}, relation);
 }

@@ -70,6 +70,7 @@ void Lowerer::define_function(FunctionIndex index, const std::string& name, uint
     emitter.stop("pieces cannot run " + unsupported.what);
   }
   program_.functions[index] = emitter.finish(captures, parameters);
+  program_.functions[index].is_live = static_cast<bool>(result_.definitions.functions[index]);
 }
 
 // It takes every parameter by position.
@@ -95,20 +96,44 @@ FunctionIndex Lowerer::stopping_function(const std::string& name) {
   return index;
 }
 
-// For a function of the job's, or a class that serves as a factory.
+// How many arguments the callers of a function or adapter pass.
+uint32_t Lowerer::arity_as_value(const py::object& callable) const {
+  if (const Node* node = definition(Operand::live(callable))) return required_arity(*node);
+  if (!is_adapter(callable)) throw Unsupported{"the function " + name_for_people(callable)};
+  const bool is_method = PyMethod_Check(callable.ptr());
+  if (!is_method && !py::hasattr(callable, "func")) return 1;
+  const py::object inner = callable.attr(is_method ? "__func__" : "func");
+  const Node* node = definition(Operand::live(inner));
+  if (node == nullptr) throw Unsupported{"the function " + name_for_people(inner)};
+  const size_t bound = is_method ? 1 : py::len(callable.attr("args"));
+  const py::dict keywords = is_method ? py::dict() : py::dict(callable.attr("keywords"));
+  const std::vector<std::string> names = signature_of(*node).names;
+  size_t end = bound;
+  while (end < required_arity(*node) && !keywords.contains(names[end])) {
+    ++end;
+  }
+  return static_cast<uint32_t>(end - bound);
+}
+
+// For a function or adapter of the job's, or a class that serves as a factory.
 FunctionIndex Lowerer::function_value(const py::object& callable) {
   const Operand function = Operand::live(callable);
   const Node* node = definition(function);
-  if (node == nullptr && !is_job_class(callable)) {
-    throw NotPlainData("the function " + name_for_people(callable));
+  // Each look-up of a method makes another object, which equals the others.
+  const auto is_twin = [&](const py::object& other) {
+    return other && PyMethod_Check(other.ptr()) && !other.is(callable) && other.equal(callable);
+  };
+  if (PyMethod_Check(callable.ptr()) && std::ranges::any_of(result_.definitions.functions, is_twin)) {
+    throw NotPlainData("a method that was looked up twice");
   }
   try {
-    const uint32_t arity = node != nullptr ? required_arity(*node) : 0;
+    const uint32_t arity = is_job_class(callable) ? 0 : arity_as_value(callable);
     if (node != nullptr && arity == fixed_arity(*node)) return function_of(callable);
     const auto [entry, added] = functions_.try_emplace({callable.ptr(), Py_None});
     if (!added) return entry->second;
     const FunctionIndex index = entry->second = reserve_function(callable);
-    defaults_dropped_ = defaults_dropped_ || node != nullptr;
+    defaults_dropped_ = defaults_dropped_ || node != nullptr || PyMethod_Check(callable.ptr()) ||
+ (is_adapter(callable) && py::hasattr(callable, "func"));
     define_function(index, name_for_people(callable), 0, arity, [&](std::vector<Operand> values) {
       return call(function, {std::move(values)});
     });
@@ -140,6 +165,11 @@ Register Lowerer::sort_key(const Operand& key) {
   if (key.form == Form::kClosure) return make_closure(key, true);
   if (key.form != Form::kLive) return reg(key);
   const std::string kind = library_name(py::type::handle_of(key.object)).value_or("");
+  // Only its result is seen, and the analysis knows this form.
+  if (kind == "operator.itemgetter") {
+    const Value keys = plain_value(keys_of_getter(key.object));
+    return out_->constant(Value::of_text(Kind::kBuilt, kind, {keys.items().begin(), keys.items().end()}));
+  }
   if (!among(kind, {"operator.attrgetter", "operator.methodcaller", "functools.partial"}) &&
       !library_name(key.object).value_or("").starts_with("operator.")) {
     return reg(key);

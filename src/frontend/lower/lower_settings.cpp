@@ -5,6 +5,7 @@
 
 #include "frontend/lower/lowerer.h"
 #include "frontend/lower/sharing.h"
+#include "program/compare.h"
 
 namespace chunkwise {
 namespace {
@@ -41,6 +42,8 @@ class AttributeCensus {
       values.insert(values.end(), sources.values.begin(), sources.values.end());
       makers.insert(makers.end(), sources.makers.begin(), sources.makers.end());
     }
+    // Each instance may have a NaN of its own.
+    if (std::ranges::any_of(values, holds_nan)) return {};
     if (makers.empty()) {
       const bool alike =
           !values.empty() && std::ranges::count(values, values[0]) == std::ssize(values);

@@ -245,6 +245,7 @@ class Lowerer {
                        const std::function<Operand(std::vector<Operand>)>& body);
   FunctionIndex function_of(const py::object& callable, const py::object& self_type = {});
   FunctionIndex stopping_function(const std::string& name);
+  uint32_t arity_as_value(const py::object& callable) const;
   FunctionIndex function_value(const py::object& callable);
   Register make_closure(const Operand& closure, bool used_at_once);
   Operand key_function(const Node& node);

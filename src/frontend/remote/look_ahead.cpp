@@ -6,6 +6,7 @@
 #include <array>
 #include <span>
 
+#include "cpython/nans.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"

@@ -1,0 +1,84 @@
+#include "cpython/nans.h"
+
+#include <cmath>
+
+#include "cpython/convert.h"
+#include "cpython/objects.h"
+
+namespace chunkwise {
+namespace {
+
+struct Watch {
+  PyTypeObject* decimal = nullptr;
+  PyObject* is_nan = nullptr;  // Decimal's method.
+  int pieces = 0;
+  bool has_copies = false;
+  bool (*doubt)() = nullptr;
+
+  bool is_wary() const { return pieces > 0 || (has_copies && doubt != nullptr); }
+};
+
+constinit Watch watch;
+
+// False with Python's error set.
+bool may_answer() {
+  if (watch.pieces == 0) return watch.doubt();
+  static PyObject* const kStop = PyErr_NewException("chunkwise.Stop", PyExc_BaseException, nullptr);
+  PyErr_SetNone(kStop);
+  return false;
+}
+
+template <int kSlots>
+void watch_type(PyTypeObject* type) {
+  static const richcmpfunc compare = type->tp_richcompare;
+  static const hashfunc hash = type->tp_hash;
+  type->tp_richcompare = [](PyObject* left, PyObject* right, int relation) -> PyObject* {
+    // Containers ask only for equality, and only of two objects.
+    const bool asks = relation == Py_EQ && left != right && watch.is_wary() &&
+                      Py_TYPE(left) == Py_TYPE(right) && is_nan(left) && is_nan(right);
+    return !asks || may_answer() ? compare(left, right, relation) : nullptr;
+  };
+  type->tp_hash = [](PyObject* object) -> Py_hash_t {
+    return !watch.is_wary() || !is_nan(object) || may_answer() ? hash(object) : -1;
+  };
+}
+
+}  // namespace
+
+bool is_nan(py::handle object) {
+  PyObject* const raw = object.ptr();
+  if (PyFloat_CheckExact(raw)) return std::isnan(PyFloat_AS_DOUBLE(raw));
+  if (PyComplex_CheckExact(raw)) {
+    return std::isnan(PyComplex_RealAsDouble(raw)) || std::isnan(PyComplex_ImagAsDouble(raw));
+  }
+  return Py_IS_TYPE(raw, watch.decimal) &&
+         py::reinterpret_steal<py::object>(PyObject_CallOneArg(watch.is_nan, raw)).ptr() == Py_True;
+}
+
+void watch_nans() {
+  const py::handle decimal = for_ever(library_object("decimal.Decimal"));
+  watch.decimal = reinterpret_cast<PyTypeObject*>(decimal.ptr());
+  watch.is_nan = for_ever(decimal.attr("is_nan")).ptr();
+  watch_type<0>(&PyFloat_Type);
+  watch_type<1>(&PyComplex_Type);
+  watch_type<2>(watch.decimal);
+}
+
+PieceAtWork::PieceAtWork() {
+  ++watch.pieces;
+}
+
+PieceAtWork::~PieceAtWork() {
+  --watch.pieces;
+}
+
+void note_copied_nan() {
+  watch.has_copies |= watch.pieces == 0;
+}
+
+void on_doubt_about_nan(bool (*doubt)()) {
+  watch.doubt = doubt;
+  watch.has_copies = false;
+}
+
+}  // namespace chunkwise

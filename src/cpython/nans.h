@@ -1,0 +1,32 @@
+// A container finds a NaN only by its identity, which a Value does not keep. So whenever CPython
+// hashes a NaN, or asks whether two are equal, the answer may not be that of a plain run. This
+// notices those questions in the types' own slots, whatever container or library asks them.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+namespace chunkwise {
+
+// A float, Decimal or complex that differs from itself.
+bool is_nan(pybind11::handle object);
+
+// Call it once, when the interpreter has started.
+void watch_nans();
+
+// While one exists, such a question raises an error that no job catches, so that the piece leaves
+// its record to the driver.
+class PieceAtWork {
+ public:
+  PieceAtWork();
+  PieceAtWork(const PieceAtWork&) = delete;
+  ~PieceAtWork();
+};
+
+// A NaN has been made from a Value.
+void note_copied_nan();
+
+// Outside pieces, `doubt` hears of each such question once a NaN has been copied after this call.
+// It returns false if it has set a Python error. Null for nobody.
+void on_doubt_about_nan(bool (*doubt)());
+
+}  // namespace chunkwise
