@@ -25,6 +25,9 @@ void start_python() {
   preconfig.utf8_mode = 1;
   CW_CHECK(PyStatus_Exception(Py_PreInitialize(&preconfig)) == 0);
 
+  // Before 3.12 it is None's address, which would order a set otherwise in each process.
+  Py_TYPE(Py_None)->tp_hash = [](PyObject* /*none*/) -> Py_hash_t { return 0xfca86420; };
+
   PyConfig config;
   PyConfig_InitIsolatedConfig(&config);
   config.use_hash_seed = 1;

@@ -13,6 +13,7 @@ struct Watch {
   PyObject* is_nan = nullptr;  // Decimal's method.
   int pieces = 0;
   bool has_copies = false;
+  bool shows_bits = false;
   bool (*doubt)() = nullptr;
 
   bool is_wary() const { return pieces > 0 || (has_copies && doubt != nullptr); }
@@ -28,7 +29,14 @@ bool may_answer() {
   return false;
 }
 
-template <int kSlots>
+void check_bits() {
+  if (watch.shows_bits && watch.has_copies && watch.doubt != nullptr && !watch.doubt()) {
+    throw py::error_already_set();
+  }
+}
+
+// Each `kInstance` has statics of its own.
+template <int kInstance>
 void watch_type(PyTypeObject* type) {
   static const richcmpfunc compare = type->tp_richcompare;
   static const hashfunc hash = type->tp_hash;
@@ -73,12 +81,19 @@ PieceAtWork::~PieceAtWork() {
 }
 
 void note_copied_nan() {
-  watch.has_copies |= watch.pieces == 0;
+  if (watch.pieces > 0) return;
+  watch.has_copies = true;
+  check_bits();
+}
+
+void note_that_bits_may_show() {
+  watch.shows_bits = true;
+  check_bits();
 }
 
 void on_doubt_about_nan(bool (*doubt)()) {
   watch.doubt = doubt;
-  watch.has_copies = false;
+  watch.has_copies = watch.shows_bits = false;
 }
 
 }  // namespace chunkwise

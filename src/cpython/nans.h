@@ -25,6 +25,10 @@ class PieceAtWork {
 // A NaN has been made from a Value.
 void note_copied_nan();
 
+// The job has a way to read a float's bits, so that any copied NaN raises a doubt: pieces may have
+// given it another sign. This and note_copied_nan throw Python's error if `doubt` sets one.
+void note_that_bits_may_show();
+
 // Outside pieces, `doubt` hears of each such question once a NaN has been copied after this call.
 // It returns false if it has set a Python error. Null for nobody.
 void on_doubt_about_nan(bool (*doubt)());

@@ -55,7 +55,7 @@ JobWorld::JobWorld(const JobRequest& request)
   sys_.attr("stdout") = output_;
   sys_.attr("stderr") = output_;
   library_object("decimal.setcontext")(library_object("decimal.DefaultContext"));
-  reset_guards();
+  reset_guards(output_);
   free_unused_sentinels();
 }
 

@@ -91,7 +91,7 @@ QUESTIONS = [
     "{v} in ({x}, {y})",
     "{v} not in listed",
     "listed.count({v})",
-    "[{v}, {w}].index({w})",
+    "[{x}, {v}].count({w})",
     "({v}, 1) < ({v}, 2)",
 ]
 HASH_QUESTIONS = [

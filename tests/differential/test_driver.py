@@ -34,6 +34,30 @@ def job(*lines):
         ("import os; os.environ.get('NAME')", "read the environment"),
         ("import pandas", "import pandas; only the standard library"),
         ("input()", "read input"),
+        ("import logging; logging.makeLogRecord({}).created", "read the clock"),
+        ("import logging; vars(logging.makeLogRecord({}))['msecs'] + 1", "read the clock"),
+        ("import logging; logging.makeLogRecord({}).process", "look at the machine"),
+        (
+            "import logging as g; g.Formatter('%(asctime)s').format(g.makeLogRecord({}))",
+            "read the clock",
+        ),
+        (
+            "import logging as g; g.Formatter('%(process)d').format(g.makeLogRecord({}))",
+            "look at the machine",
+        ),
+        ("import logging; logging.FileHandler('no-such-folder/log')", "use files"),
+        ("import linecache, sys; linecache.getline(sys.executable, 1)", "use files"),
+        ("import importlib; importlib.import_module('posix').getpid()", "look at the machine"),
+        ("import importlib; importlib.import_module('resource').getrusage(0)", "the machine"),
+        ("import importlib; importlib.import_module('_random').Random()", "unseeded randomness"),
+        ("import os; os.sched_getaffinity(0)", "look at the machine"),
+        ("import os; os.statvfs('.')", "use files"),
+        ("import pwd; pwd.getpwall()", "look at the machine"),
+        ("import ssl; ssl.RAND_bytes(4)", "unseeded randomness"),
+        ("import threading; threading.get_ident()", "look at the machine"),
+        ("import timeit; timeit.default_timer()", "read the clock"),
+        ("import gzip; gzip.compress(b'')", "read the clock"),
+        ("import gc; gc.get_count()", "look at the machine"),
     ],
 )
 def test_refusals_name_the_line_and_cannot_be_caught(statement, what):
@@ -46,6 +70,27 @@ def test_refusals_name_the_line_and_cannot_be_caught(statement, what):
     run = split(job("for _ in range(2):", *guarded))
     assert run.failure[0] == "Refused" and run.printed == ""
     assert run.failure[1].startswith("job.py, line 4: a job may not") and what in run.failure[1]
+
+
+def test_a_job_may_log_to_its_output_but_not_return_the_time():
+    run = split(
+        "import logging, sys\n"
+        + job(
+            "log, handler = logging.Logger('job'), logging.StreamHandler(sys.stderr)",
+            "handler.setFormatter(logging.Formatter('%(asctime)s %(process)d %(message)s'))",
+            "log.addHandler(handler)",
+            "log.warning('%d records', len(txns))",
+            "return logging.makeLogRecord({'created': 5.0}).created",
+        )
+    )
+    assert run.failure is None and run.printed.endswith(" 2000 records\n")
+    run = split("import logging\n" + job("return vars(logging.makeLogRecord({}))"))
+    assert run.failure[0] == "Refused" and "read the clock" in run.failure[1]
+
+
+def test_a_set_that_holds_none_has_one_order():
+    run = split(job("return hash(None)"))
+    assert pickle.loads(run.value) == 0xFCA86420
 
 
 def test_the_clock_is_refused_inside_a_loop_over_the_table():

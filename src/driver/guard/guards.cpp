@@ -5,6 +5,11 @@
 #include <functional>
 
 #include "base/error.h"
+#include "base/text.h"
+#include "cpython/convert.h"
+#include "cpython/nans.h"
+#include "driver/guard/callers.h"
+#include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
 #include "frontend/interrupt.h"
 
@@ -13,16 +18,10 @@ namespace {
 
 using Test = std::function<bool(const py::args&)>;
 
-constexpr const char* kClock = "read the clock; pass the time as a parameter";
-constexpr const char* kRandom =
-    "use unseeded randomness; call random.seed(n) or use random.Random(n)";
-constexpr const char* kFiles = "use files; pass what it needs as a parameter";
 constexpr const char* kNetwork = "use the network";
-constexpr const char* kProcesses = "start processes or threads";
-constexpr const char* kMachine = "look at the machine that it runs on";
 
 // Python's audit events, by how their names begin. The first match counts.
-constexpr std::array<std::pair<std::string_view, const char*>, 24> kEvents = {{
+constexpr std::array<std::pair<std::string_view, const char*>, 26> kEvents = {{
     {"open", kFiles},
     {"os.system", kProcesses},
     {"os.exec", kProcesses},
@@ -43,34 +42,13 @@ constexpr std::array<std::pair<std::string_view, const char*>, 24> kEvents = {{
     {"pty.", kProcesses},
     {"_thread.start", kProcesses},
     {"syslog.", kMachine},
+    {"ctypes.", kMachine},
+    {"mmap.", kFiles},
     {"builtins.input", "read input"},
     {"builtins.breakpoint", "stop in a debugger"},
     {"sys.settrace", "trace itself"},
     {"sys.setprofile", "profile itself"},
 }};
-
-// Modules whose use of files or the clock does not reach the job's answer.
-bool is_excused(const std::string& module) {
-  return module.starts_with("importlib._bootstrap") || module.starts_with("_frozen_importlib") ||
-         module.starts_with("zoneinfo") || module == "linecache" || module == "logging";
-}
-
-// "file, line n" of the job's code that is calling; empty if none is, or an excused module is.
-std::string calling_line() {
-  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
-  for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
-    auto* raw = reinterpret_cast<PyFrameObject*>(frame.ptr());
-    const auto module =
-        py::str(frame.attr("f_globals").attr("get")("__name__")).cast<std::string>();
-    if (is_job_frame(raw) && module != "<chunkwise>") {
-      return fmt::format("{}, line {}",
-                         frame.attr("f_code").attr("co_filename").cast<std::string>(),
-                         PyFrame_GetLineNumber(raw));
-    }
-    if (is_excused(module)) break;
-  }
-  return "";
-}
 
 // zoneinfo's accelerator opens its files from C, so no excused module is on the stack.
 bool opens_time_zone(std::string_view event, PyObject* arguments) {
@@ -79,12 +57,21 @@ bool opens_time_zone(std::string_view event, PyObject* arguments) {
   return path.starts_with("'/usr/share/zoneinfo/") && path.find("..") == std::string::npos;
 }
 
+// `linecache` would read any file.
+bool opens_source(PyObject* arguments) {
+  return py::repr(PyTuple_GET_ITEM(arguments, 0)).cast<std::string>().ends_with(".py'");
+}
+
 int audit(const char* event, PyObject* arguments, void* /*state*/) {
   const std::string_view name = event;
   const auto found = std::ranges::find_if(
       kEvents, [&](const auto& entry) { return name.starts_with(entry.first); });
   if (found == kEvents.end() || (name == "sys.settrace" && job_interrupted())) return 0;
   const auto done = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
+    if (name == "open" && !opens_source(arguments)) {
+      const Caller caller = find_caller();
+      if (caller.errand == Errand::kSourceLine && !caller.line.empty()) refuse_at(caller.line, kFiles);
+    }
     if (!opens_time_zone(name, arguments)) refuse_for_job(found->second);
     return py::none();
   }));
@@ -108,18 +95,7 @@ void guard(py::handle owner, std::initializer_list<const char*> names, const cha
   }
 }
 
-void guard_clock() {
-  const py::module_ time = py::module_::import("time");
-  guard(time,
-        {"time", "time_ns", "monotonic", "monotonic_ns", "perf_counter", "perf_counter_ns",
-         "process_time", "process_time_ns", "thread_time", "thread_time_ns", "clock_gettime",
-         "clock_gettime_ns"},
-        kClock);
-  guard(time, {"sleep"}, "wait for the clock");
-  guard(time, {"gmtime", "localtime", "ctime", "asctime"}, kClock,
-        [](const py::args& arguments) { return arguments.empty() || arguments[0].is_none(); });
-  guard(time, {"strftime"}, kClock, [](const py::args& arguments) { return arguments.size() < 2; });
-
+void guard_dates() {
   // These classes are immutable from Python.
   const py::module_ module = py::module_::import("datetime");
   for (const auto& [owner, name] :
@@ -163,33 +139,38 @@ void guard_randomness() {
           }));
   guard(random, {"random", "getrandbits", "getstate"}, kRandom,
         [shared](const py::args&) { return shared.attr("__dict__").contains("random"); });
-  guard(random, {"_urandom"}, kRandom);
+  // Its base class seeds itself from the kernel, in C.
+  auto* const base = reinterpret_cast<PyTypeObject*>(library_object("_random.Random").ptr());
+  static const initproc real_init = base->tp_init;
+  base->tp_init = [](PyObject* self, PyObject* arguments, PyObject* keywords) {
+    const auto allowed = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
+      if (Py_SIZE(arguments) == 0 || PyTuple_GET_ITEM(arguments, 0) == Py_None) refuse_for_job(kRandom);
+      return py::none();
+    }));
+    return allowed ? real_init(self, arguments, keywords) : -1;
+  };
   // Without its accelerator, uuid reads the clock and randomness where they are guarded.
   py::module_::import("sys").attr("modules")["_uuid"] = py::none();
 }
 
-void guard_system() {
-  const py::module_ os = py::module_::import("os");
-  guard(os, {"urandom", "getrandom"}, kRandom);
-  guard(os, {"times"}, kClock);
-  guard(os, {"stat", "lstat", "fstat", "access", "readlink", "read", "write", "pipe", "getcwd"},
-        kFiles);
-  guard(os, {"getpid", "getppid", "getuid", "getlogin", "uname", "cpu_count", "getloadavg"},
-        kMachine);
-  guard(py::module_::import("_thread"), {"start_new_thread", "start_new"}, kProcesses);
-  guard(os, {"_exit", "abort"}, "end its process");
-  guard(os.attr("_Environ"), {"__getitem__", "__iter__", "__len__"},
+void guard_environment() {
+  guard(library_object("os._Environ"), {"__getitem__", "__iter__", "__len__"},
         "read the environment; pass what it needs as a parameter");
 }
 
 }  // namespace
 
-void refuse_for_job(const std::string& what) {
-  const std::string line = calling_line();
-  if (line.empty()) return;
+void refuse_at(const std::string& place, const std::string& what) {
   interrupt_job(
-      std::make_exception_ptr(Error(ErrorCode::kRefused, "{}: a job may not {}", line, what)));
+      std::make_exception_ptr(Error(ErrorCode::kRefused, "{}: a job may not {}", place, what)));
   throw py::error_already_set();
+}
+
+void refuse_for_job(const std::string& what) {
+  const Caller caller = find_caller();
+  const bool loads = caller.errand == Errand::kTimeZone || caller.errand == Errand::kSourceLine;
+  if (caller.line.empty() || caller.errand == Errand::kImport || (loads && what == kFiles)) return;
+  refuse_at(caller.line, what);
 }
 
 void check_import(const std::string& module) {
@@ -203,18 +184,22 @@ void check_import(const std::string& module) {
     refuse_for_job(fmt::format("import {}; only the standard library is on the cluster", module));
   } else if (std::ranges::count(kOutward, package) > 0) {
     refuse_for_job(fmt::format("import {}, which reaches outside the job", module));
+  } else if (among(package, {"array", "marshal", "pickle", "struct", "_pickle", "_struct"})) {
+    note_that_bits_may_show();
   }
 }
 
 void install_guards() {
-  guard_clock();
+  guard_system_modules();
+  guard_dates();
   guard_randomness();
-  guard_system();
+  guard_environment();
   install_tripwires();
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);
 }
 
-void reset_guards() {
+void reset_guards(py::handle printed) {
+  set_printed_output(printed);
   mark_seeded(py::module_::import("random").attr("_inst"), false);
 }
 

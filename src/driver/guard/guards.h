@@ -14,12 +14,22 @@ namespace py = pybind11;
 // Once a process. The guards act only on calls that come from a job's code.
 void install_guards();
 
-// Before each run of a job.
-void reset_guards();
+// Before each run of a job, which prints to `printed`.
+void reset_guards(py::handle printed = {});
+
+// These complete "a job may not ...".
+inline constexpr const char* kClock = "read the clock; pass the time as a parameter";
+inline constexpr const char* kRandom =
+    "use unseeded randomness; call random.seed(n) or use random.Random(n)";
+inline constexpr const char* kFiles = "use files; pass what it needs as a parameter";
+inline constexpr const char* kProcesses = "start processes or threads";
+inline constexpr const char* kMachine = "look at the machine that it runs on";
 
 // If a job's code is the caller, interrupts it with kRefused and throws Python's error. `what`
 // completes "a job may not ...".
 void refuse_for_job(const std::string& what);
+// The same, whoever the caller is.
+[[noreturn]] void refuse_at(const std::string& place, const std::string& what);
 
 // A job has only a copy of it.
 inline constexpr const char* kChangeBuiltins = "change the builtins module; use a global";

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/probe.h"
+#include "cpython/nans.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "driver/pass/pass.h"
@@ -75,7 +76,9 @@ py::object Addends::add(py::handle start, size_t row) const {
       scalar_to_value(start) == Value::real(-0.0)) {
     throw PassFailed{.reason = fmt::format("`{}` subtracts ints from -0.0", sink_.name)};
   }
-  return positions_.empty() ? add_total(start, row) : add_listed(start, row);
+  py::object sum = positions_.empty() ? add_total(start, row) : add_listed(start, row);
+  if (sum && is_nan(sum)) note_copied_nan();
+  return sum;
 }
 
 py::object Addends::add_total(py::handle start, size_t row) const {

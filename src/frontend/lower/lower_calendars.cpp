@@ -7,7 +7,6 @@
 namespace chunkwise {
 namespace {
 
-// The driver wraps these functions, so they have no library names.
 bool is_of_time(const py::object& callee, const char* name) {
   return callee.is(library_object("time").attr(name));
 }

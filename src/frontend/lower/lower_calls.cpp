@@ -106,10 +106,10 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (is_job_class(callee)) return construct(callee, std::move(arguments));
   if (const auto name = model_of_sum(callee))
     return call_library(*name, callee, std::move(arguments));
+  if (auto result = call_of_time(callee, arguments)) return *result;
   if (const auto name = library_name(callee)) {
     return call_library(*name, callee, std::move(arguments));
   }
-  if (auto result = call_of_time(callee, arguments)) return *result;
   const py::object self = py::getattr(callee, "__self__", py::none());
   if (self.is_none()) return call_adapter(callee, std::move(arguments));
   const Operand receiver = read_object(self, "self");

@@ -273,6 +273,7 @@ Register Lowerer::reg(const Operand& operand) {
       return make_closure(operand, false);
     case Form::kLive:
       if (is_job_class(operand.object)) throw Unsupported{"a class used as a value"};
+      if (operand.is_fresh) return sort_key(operand);
       [[fallthrough]];
     case Form::kConstant:
       break;

@@ -46,6 +46,7 @@ struct Operand {
   const Node* node = nullptr;
   Activation* activation = nullptr;
   bool is_iterator = false;  // kRegister: iter() made it.
+  bool is_fresh = false;     // kLive: a getter that the loop makes anew each time.
 
   static Operand in(Register reg, py::object type = {}) {
     return {.reg = reg, .object = std::move(type)};

@@ -1,0 +1,33 @@
+// Who is behind a call that reaches outside the interpreter, told from the Python stack.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <string>
+
+namespace chunkwise {
+
+namespace py = pybind11;
+
+// The library's own business, if it is at that between the job's code and the call.
+enum class Errand : uint8_t {
+  kNone,
+  kImport,
+  kTimeZone,    // Loading one.
+  kSourceLine,  // For a traceback or a warning.
+  kLogRecord,   // Making one.
+  kPrintedLog,  // Writing one to the job's printed output.
+};
+
+struct Caller {
+  std::string line;  // "file, line n" of the job's code; empty if none is on the stack.
+  Errand errand = Errand::kNone;
+  bool is_direct = false;  // No library code is between.
+};
+
+Caller find_caller();
+
+// The stream whose text goes to the analyst's terminal, and is no part of the answer.
+void set_printed_output(py::handle stream);
+
+}  // namespace chunkwise
