@@ -35,9 +35,9 @@ std::optional<uint32_t> index_in(const std::vector<py::object>& objects, py::han
 
 bool is_built_type(std::string_view name) {
   return among(name, {"builtins.complex", "builtins.range", "builtins.slice", "datetime.datetime",
-                      "datetime.time", "datetime.timedelta", "datetime.timezone", "fractions.Fraction",
-                      "operator.attrgetter", "operator.itemgetter", "re.Pattern",
-                      "statistics.NormalDist", "zoneinfo.ZoneInfo"});
+                      "datetime.time", "datetime.timedelta", "datetime.timezone",
+                      "fractions.Fraction", "operator.attrgetter", "operator.itemgetter",
+                      "re.Pattern", "statistics.NormalDist", "zoneinfo.ZoneInfo"});
 }
 
 class ValueReader {
@@ -140,8 +140,10 @@ class ValueReader {
     if (type == "zoneinfo.ZoneInfo") {
       // Zones go by identity, and only the cache's own is one object wherever it is asked for.
       const py::object key = object.attr("key");
-      const bool is_cached = !key.is_none() && object.attr("__reduce__")()[py::int_(1)][py::int_(1)].cast<bool>();
-      if (!is_cached || !object.get_type()(key).is(object)) throw NotPlainData("an uncached time zone");
+      const bool is_cached =
+          !key.is_none() && object.attr("__reduce__")()[py::int_(1)][py::int_(1)].cast<bool>();
+      if (!is_cached || !object.get_type()(key).is(object))
+        throw NotPlainData("an uncached time zone");
       return built(py::make_tuple(key), type);
     }
     if (type == "statistics.NormalDist") {
@@ -246,14 +248,16 @@ class ValueReader {
 }  // namespace
 
 bool is_rebuilt(py::handle object) {
-  if (PyCFunction_Check(object.ptr()) || PyMethod_Check(object.ptr())) return library_name(object).has_value();
+  if (PyCFunction_Check(object.ptr()) || PyMethod_Check(object.ptr()))
+    return library_name(object).has_value();
   return is_built_type(library_name(object.get_type()).value_or(""));
 }
 
 bool is_adapter(py::handle object) {
   const std::string_view type = Py_TYPE(object.ptr())->tp_name;
-  return PyMethod_Check(object.ptr()) || among(type, {"operator.attrgetter", "operator.itemgetter",
-                                                      "operator.methodcaller", "functools.partial"});
+  return PyMethod_Check(object.ptr()) ||
+         among(type, {"operator.attrgetter", "operator.itemgetter", "operator.methodcaller",
+                      "functools.partial"});
 }
 
 bool shares_attributes(py::handle object) {

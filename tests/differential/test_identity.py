@@ -1,4 +1,4 @@
-"""Objects that go by identity compare, hash and are found as in CPython, though pieces copy them."""
+"""Objects that go by identity compare, hash and are found as in CPython, despite copies."""
 
 import pytest
 import random_identities

@@ -114,7 +114,8 @@ std::string why_not_carried(const Loop& loop, const Inference& inference, const 
     const Object& object = heap[id];
     const bool changes = inference.mutated.contains(id);
     const bool is_code = object.is(kinds_of(kIterator, Kind::kFunction, Kind::kBuilt));
-    const bool is_live = object.kind == Kind::kFunction && loop.program.functions[object.index].is_live;
+    const bool is_live =
+        object.kind == Kind::kFunction && loop.program.functions[object.index].is_live;
     if (is_code && !is_live && (!object.at_entry || !inference.is_frozen({0, {id}})))
       return "holds an iterator or a closure";
     if (object.is_loose_set() && facts.layout_seen) {

@@ -32,7 +32,8 @@ bool may_go_by_identity(const Instruction& instruction, const Class& type, bool 
   const std::string& name = instruction.name;
   const bool orders = name.starts_with("heapq.") || name.starts_with("bisect.") ||
                       is_among(name, "< <= > >= sort builtins.sorted builtins.min builtins.max");
-  if (is_blind_to_identity(instruction) || (orders && type.methods.contains("__lt__"))) return false;
+  if (is_blind_to_identity(instruction) || (orders && type.methods.contains("__lt__")))
+    return false;
   if (!type.methods.contains("__eq__") &&
       (type.kind == ClassKind::kPlain || (type.kind == ClassKind::kDataclass && !type.equality))) {
     return true;
@@ -183,7 +184,9 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
   const Abstract everything = heap_.everything_in(operands);
   Abstract result;
   for (const uint32_t id : everything.objects) {
-    const auto holds_it = [&](uint32_t other) { return heap_.contents(heap_[other]).objects.contains(id); };
+    const auto holds_it = [&](uint32_t other) {
+      return heap_.contents(heap_[other]).objects.contains(id);
+    };
     // No comparison looks at a defaultdict's factory.
     if (is_nameless_callable(heap_[id], loop_.program) && !is_blind_to_identity(*instruction_) &&
         (operands.objects.contains(id) || std::ranges::any_of(everything.objects, holds_it))) {

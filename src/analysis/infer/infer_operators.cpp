@@ -168,11 +168,13 @@ Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
       for (const uint32_t id : value.objects) {
         const Object& object = heap_[id];
         // Each look-up of a class's method may make another object.
-        const bool is_method = std::ranges::count(object.name, '.') > 1 && object.name != "datetime.timezone.utc";
-        holds &= (object.kind == Kind::kLibrary && !is_method) || object.name == "class" ||
-                 (object.kind == Kind::kFunction && loop_.program.functions[object.index].is_live) ||
-                 (object.kind == Kind::kObject &&
-                  loop_.program.classes[object.index].kind == ClassKind::kEnum);
+        const bool is_method =
+            std::ranges::count(object.name, '.') > 1 && object.name != "datetime.timezone.utc";
+        holds &=
+            (object.kind == Kind::kLibrary && !is_method) || object.name == "class" ||
+            (object.kind == Kind::kFunction && loop_.program.functions[object.index].is_live) ||
+            (object.kind == Kind::kObject &&
+             loop_.program.classes[object.index].kind == ClassKind::kEnum);
       }
       return holds;
     };

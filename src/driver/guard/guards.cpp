@@ -70,7 +70,8 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
   const auto done = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
     if (name == "open" && !opens_source(arguments)) {
       const Caller caller = find_caller();
-      if (caller.errand == Errand::kSourceLine && !caller.line.empty()) refuse_at(caller.line, kFiles);
+      if (caller.errand == Errand::kSourceLine && !caller.line.empty())
+        refuse_at(caller.line, kFiles);
     }
     if (!opens_time_zone(name, arguments)) refuse_for_job(found->second);
     return py::none();
@@ -144,7 +145,8 @@ void guard_randomness() {
   static const initproc real_init = base->tp_init;
   base->tp_init = [](PyObject* self, PyObject* arguments, PyObject* keywords) {
     const auto allowed = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
-      if (Py_SIZE(arguments) == 0 || PyTuple_GET_ITEM(arguments, 0) == Py_None) refuse_for_job(kRandom);
+      if (Py_SIZE(arguments) == 0 || PyTuple_GET_ITEM(arguments, 0) == Py_None)
+        refuse_for_job(kRandom);
       return py::none();
     }));
     return allowed ? real_init(self, arguments, keywords) : -1;

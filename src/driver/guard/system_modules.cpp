@@ -98,8 +98,9 @@ Body guard_of_time(std::string_view name) {
     return refusal(kClock, [](const py::args& arguments) { return arguments.size() < 2; });
   }
   if (!among(name, {"gmtime", "localtime", "ctime", "asctime"})) return withholding(kClock);
-  return refusal(
-      kClock, [](const py::args& arguments) { return arguments.empty() || arguments[0].is_none(); });
+  return refusal(kClock, [](const py::args& arguments) {
+    return arguments.empty() || arguments[0].is_none();
+  });
 }
 
 Body guard_of_posix(std::string_view name) {
@@ -154,8 +155,10 @@ Body guard_of(std::string_view module, std::string_view name) {
 void guard_module(py::handle module) {
   if (!PyModule_Check(module.ptr())) return;
   const std::string owner = checked(PyModule_GetNameObject(module.ptr())).cast<std::string>();
-  for (const auto [name, member] : py::reinterpret_borrow<py::dict>(PyModule_GetDict(module.ptr()))) {
-    if (!PyCFunction_Check(member.ptr()) || PyCFunction_GetSelf(member.ptr()) != module.ptr()) continue;
+  for (const auto [name, member] :
+       py::reinterpret_borrow<py::dict>(PyModule_GetDict(module.ptr()))) {
+    if (!PyCFunction_Check(member.ptr()) || PyCFunction_GetSelf(member.ptr()) != module.ptr())
+      continue;
     if (Body body = guard_of(owner, name.cast<std::string>())) replace(member, std::move(body));
   }
 }

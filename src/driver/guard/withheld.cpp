@@ -11,10 +11,10 @@ namespace {
 py::object make_withheld_type() {
   py::object type = library_object("builtins.type")("withheld", py::tuple(), py::dict());
   for (const char* name :
-       {"abs",      "add",     "bool",     "ceil",  "divmod", "eq",       "float",  "floor",
-        "floordiv", "format",  "ge",       "gt",    "hash",   "index",    "int",    "le",
-        "lt",       "mod",     "mul",      "ne",    "neg",    "radd",     "reduce_ex", "repr",
-        "rmul",     "round",   "rsub",     "rtruediv", "str", "sub",      "truediv", "trunc"}) {
+       {"abs",      "add",    "bool", "ceil",     "divmod", "eq",    "float",     "floor",
+        "floordiv", "format", "ge",   "gt",       "hash",   "index", "int",       "le",
+        "lt",       "mod",    "mul",  "ne",       "neg",    "radd",  "reduce_ex", "repr",
+        "rmul",     "round",  "rsub", "rtruediv", "str",    "sub",   "truediv",   "trunc"}) {
     const std::string method = std::string("__") + name + "__";
     type.attr(method.c_str()) = py::cpp_function(
         [method](py::handle self, const py::args& arguments) {

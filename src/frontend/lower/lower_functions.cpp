@@ -123,7 +123,8 @@ FunctionIndex Lowerer::function_value(const py::object& callable) {
   const auto is_twin = [&](const py::object& other) {
     return other && PyMethod_Check(other.ptr()) && !other.is(callable) && other.equal(callable);
   };
-  if (PyMethod_Check(callable.ptr()) && std::ranges::any_of(result_.definitions.functions, is_twin)) {
+  if (PyMethod_Check(callable.ptr()) &&
+      std::ranges::any_of(result_.definitions.functions, is_twin)) {
     throw NotPlainData("a method that was looked up twice");
   }
   try {
@@ -133,7 +134,7 @@ FunctionIndex Lowerer::function_value(const py::object& callable) {
     if (!added) return entry->second;
     const FunctionIndex index = entry->second = reserve_function(callable);
     defaults_dropped_ = defaults_dropped_ || node != nullptr || PyMethod_Check(callable.ptr()) ||
- (is_adapter(callable) && py::hasattr(callable, "func"));
+                        (is_adapter(callable) && py::hasattr(callable, "func"));
     define_function(index, name_for_people(callable), 0, arity, [&](std::vector<Operand> values) {
       return call(function, {std::move(values)});
     });
@@ -168,7 +169,8 @@ Register Lowerer::sort_key(const Operand& key) {
   // Only its result is seen, and the analysis knows this form.
   if (kind == "operator.itemgetter") {
     const Value keys = plain_value(keys_of_getter(key.object));
-    return out_->constant(Value::of_text(Kind::kBuilt, kind, {keys.items().begin(), keys.items().end()}));
+    return out_->constant(
+        Value::of_text(Kind::kBuilt, kind, {keys.items().begin(), keys.items().end()}));
   }
   if (!among(kind, {"operator.attrgetter", "operator.methodcaller", "functools.partial"}) &&
       !library_name(key.object).value_or("").starts_with("operator.")) {

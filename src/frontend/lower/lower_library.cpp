@@ -252,7 +252,8 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
     for (const Operand& each : given) {
       names.append(each.object);
     }
-    return Operand{.form = Form::kLive, .object = library_object(name.c_str())(*names), .is_fresh = true};
+    return Operand{
+        .form = Form::kLive, .object = library_object(name.c_str())(*names), .is_fresh = true};
   }
   if (name == "builtins.iter" && given.size() == 1) {
     if (is_generator(first)) return first;

@@ -6,8 +6,8 @@
 #include <array>
 #include <span>
 
-#include "cpython/nans.h"
 #include "cpython/convert.h"
+#include "cpython/nans.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "frontend/place.h"
