@@ -139,6 +139,44 @@ TEST_F(RealEnvTest, OperationsOnOneFileKeepTheirOrder) {
   EXPECT_EQ(error_code_of([&] { run(disk.map("absent")); }), ErrorCode::kDiskFailure);
 }
 
+size_t descriptors_of(const fs::path& path) {
+  return std::ranges::count_if(fs::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+    std::error_code closed_meanwhile;
+    return fs::equivalent(entry.path(), path, closed_meanwhile);
+  });
+}
+
+// Linux reports a failed write-back only to the descriptors that were open at the time.
+TEST_F(RealEnvTest, FileStaysOpenFromItsWriteToItsSync) {
+  run(env->disk().append("f", "a"));
+  run(env->disk().truncate("f", 0));
+  EXPECT_EQ(descriptors_of(root / "a/f"), 1);
+  run(env->disk().sync("f"));
+  EXPECT_EQ(descriptors_of(root / "a/f"), 0);
+
+  run(env->disk().append("f", "a"));
+  run(env->disk().replace("f", "b"));
+  run(env->disk().append("f", "c"));
+  EXPECT_EQ(run(env->disk().read("f")), "bc");
+  fs::remove(root / "a/f");
+  EXPECT_EQ(error_code_of([&] { run(env->disk().sync("f")); }), ErrorCode::kDiskFailure);
+
+  run(env->disk().append("scratch/f", "a"));
+  EXPECT_EQ(descriptors_of(root / "a/scratch/f"), 0);
+}
+
+TEST_F(RealEnvTest, NameOfAMachineThatResolvesToLoopbackListensEverywhere) {
+  const auto is_loopback = [&](const Address& address) {
+    return Listener(env->reactor(), listen_on(address, Reach::kAnywhere)).is_loopback();
+  };
+  // To all but the resolver, which makes it 127.0.1.1, this is a name.
+  const Address named = "127.0.257:0";
+  EXPECT_FALSE(is_loopback(named));
+  EXPECT_EQ(error_code_of([&] { listen_on(named, Reach::kLoopback); }), ErrorCode::kInvalidInput);
+  EXPECT_TRUE(is_loopback("127.0.1.1:0"));
+  EXPECT_TRUE(is_loopback("localhost:0"));
+}
+
 TEST_F(RealEnvTest, ImageOutlivesItsFile) {
   run(env->disk().replace("f", "old"));
   const ImagePtr image = run(env->disk().map("f"));

@@ -6,10 +6,11 @@ import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from datetime import datetime, timezone
 from pathlib import Path
 
+import chunkwise
 import pytest
 from local_cluster import LocalCluster, find_program, wait_until
 
@@ -151,6 +152,38 @@ def test_tls_cluster_needs_its_authority_and_token(tmp_path):
         assert "certificate" in complaint(program(*status, "--credentials", tmp_path / "other"))
     finally:
         cluster.destroy()
+
+
+def test_clients_check_the_name_in_a_certificate(tmp_path):
+    keys = tmp_path / "keys"
+    assert program("init", "--dir", keys, "--host", "db1").returncode == 0
+    with socket.create_server(("127.0.0.2", 0)) as probe:
+        address = f"127.0.0.2:{probe.getsockname()[1]}"
+    token = (keys / "token").read_text().strip()
+
+    def status():
+        return program("status", "--address", address, "--credentials", keys)
+
+    def python_status():
+        return chunkwise.connect(address, token=token, ca_file=keys / "ca.pem").status()
+
+    @contextmanager
+    def running_node():
+        line = [find_program(), "node", "--dir", tmp_path / "node", "--address", address]
+        with subprocess.Popen([*line, "--credentials", keys, "--found"]) as node:
+            try:
+                yield
+            finally:
+                node.terminate()
+
+    with running_node():
+        wait_until(lambda: "its certificate is not for 127.0.0.2" in complaint(status()))
+        with pytest.raises(chunkwise.Denied, match="127.0.0.2"):
+            python_status()
+    assert program("init", "--dir", keys, "--host", "db1,127.0.0.2").returncode == 0
+    with running_node():
+        wait_until(lambda: status().returncode == 0)
+        assert python_status()["nodes"]
 
 
 def test_deployment_by_hand(tmp_path, file):

@@ -15,6 +15,21 @@ namespace chunkwise {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+bool is_scratch(const std::string& name) {
+  return fs::path(name).parent_path() == kScratchFolder;
+}
+
+bool is_at(const Descriptor& file, const fs::path& path) {
+  struct stat open{};
+  struct stat named{};
+  return fstat(file.get(), &open) == 0 && stat(path.c_str(), &named) == 0 &&
+         open.st_dev == named.st_dev && open.st_ino == named.st_ino;
+}
+
+}  // namespace
+
 // It holds no descriptor while its path still leads to it.
 class Folder::FileImage : public Image {
  public:
@@ -66,23 +81,30 @@ Folder::Folder(const fs::path& root) : root_(fs::absolute(root)) {
 
 void Folder::write(const std::string& name, uint64_t offset, std::string_view bytes) {
   const fs::path path = prepare(name);
-  const Descriptor file = posix::open(path, O_WRONLY | O_CREAT);
-  posix::write_at(file, offset == Disk::kToEnd ? posix::size_of(file, path) : offset, bytes, path);
+  const OpenFile file = open_to_write(name);
+  posix::write_at(*file, offset == Disk::kToEnd ? posix::size_of(*file, path) : offset, bytes,
+                  path);
 }
 
 void Folder::truncate(const std::string& name, uint64_t size) {
   const fs::path path = prepare(name);
-  const Descriptor file = posix::open(path, O_WRONLY | O_CREAT);
-  if (ftruncate(file.get(), static_cast<off_t>(size)) != 0) posix::fail("truncate", path);
+  if (ftruncate(open_to_write(name)->get(), static_cast<off_t>(size)) != 0)
+    posix::fail("truncate", path);
 }
 
 void Folder::sync(const std::string& name) {
   const fs::path path = prepare(name);
-  const Descriptor file = posix::open(path, O_WRONLY);
-  if (fdatasync(file.get()) != 0) {
-    // Linux now treats the unwritten pages as clean. Later reads should see what the disk has.
-    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-    posix::fail("sync", path);
+  const OpenFile written = take_unsynced(name);
+  const OpenFile file =
+      written ? written : std::make_shared<Descriptor>(posix::open(path, O_WRONLY));
+  const bool synced = fdatasync(file->get()) == 0;
+  // Linux treats pages that it failed to write as clean, and need not report an error from before
+  // the file was opened, as in an earlier process. Later reads should see what the disk has.
+  if (!synced || !written) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (!synced) posix::fail("sync", path);
+  if (!is_at(*file, path)) {
+    throw Error(ErrorCode::kDiskFailure, "cannot sync {}: it was removed or replaced",
+                path.string());
   }
   if (!is_durable(name)) make_durable(name);
 }
@@ -107,7 +129,7 @@ void Folder::remove(const std::string& name) {
   const fs::path path = root_ / name;
   if (unlink(path.c_str()) != 0) {
     if (errno != ENOENT) posix::fail("remove", path);
-  } else if (fs::path(name).parent_path() != kScratchFolder) {
+  } else if (!is_scratch(name)) {
     posix::sync_folder(path.parent_path());
   }
 }
@@ -158,6 +180,20 @@ fs::path Folder::prepare(const std::string& name) {
   return root_ / name;
 }
 
+Folder::OpenFile Folder::open_to_write(const std::string& name) {
+  OpenFile file = take_unsynced(name);
+  if (!file) file = std::make_shared<Descriptor>(posix::open(root_ / name, O_WRONLY | O_CREAT));
+  if (is_scratch(name)) return file;
+  const std::lock_guard lock(mutex_);
+  return unsynced_[name] = file;
+}
+
+Folder::OpenFile Folder::take_unsynced(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = unsynced_.extract(name);
+  return entry ? entry.mapped() : nullptr;
+}
+
 bool Folder::is_durable(const std::string& name) {
   const std::lock_guard lock(mutex_);
   return durable_names_.contains(name);
@@ -170,6 +206,7 @@ void Folder::make_durable(const std::string& name) {
 }
 
 void Folder::detach(const std::string& name) {
+  take_unsynced(name);
   const std::lock_guard lock(mutex_);
   durable_names_.erase(name);
   const auto entry = images_.extract(name);

@@ -30,6 +30,12 @@ class Folder {
 
  private:
   class FileImage;
+  using OpenFile = std::shared_ptr<const Descriptor>;
+
+  // A file stays open from a write until its sync, unless it is scratch. Linux reports a failure to
+  // write pages back only to the descriptors that were open at the time.
+  OpenFile open_to_write(const std::string& name);
+  OpenFile take_unsynced(const std::string& name);  // Null if it is not open.
 
   // Also makes the folders above it.
   posix::Path prepare(const std::string& name);
@@ -42,6 +48,7 @@ class Folder {
   posix::Path root_;
   Descriptor lock_;
   std::mutex mutex_;
+  std::map<std::string, OpenFile> unsynced_;
   std::set<std::string> durable_names_;
   std::map<std::string, std::weak_ptr<FileImage>> images_;
 };

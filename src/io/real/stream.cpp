@@ -1,5 +1,6 @@
 #include "io/real/stream.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
@@ -75,6 +76,15 @@ Task<tcp::endpoint> resolve(Reactor& reactor, HostAndPort where) {
   co_return co_await future;
 }
 
+// As opposed to one interface, or to whichever machine reads the name.
+bool names_a_machine(const std::string& host) {
+  Code not_numeric;
+  asio::ip::make_address(host, not_numeric);
+  const std::string name = absl::AsciiStrToLower(host);
+  return not_numeric && name != "localhost" && name != "ip6-localhost" &&
+         !name.starts_with("localhost.") && !name.ends_with(".localhost");
+}
+
 }  // namespace
 
 HostAndPort HostAndPort::parse(const Address& address) {
@@ -93,6 +103,7 @@ HostAndPort HostAndPort::parse(const Address& address) {
 
 struct Tls::Impl {
   asio::ssl::context context{asio::ssl::context::tlsv13};
+  bool is_node = false;
 };
 
 Tls::Tls(const std::filesystem::path& authority, const std::filesystem::path& identity)
@@ -102,6 +113,7 @@ Tls::Tls(const std::filesystem::path& authority, const std::filesystem::path& id
     context.set_verify_mode(asio::ssl::verify_peer);
     context.load_verify_file(authority);
     if (identity.empty()) return;
+    impl_->is_node = true;
     context.use_certificate_chain_file(identity);
     context.use_private_key_file(identity, asio::ssl::context::pem);
   } catch (const boost::system::system_error& error) {
@@ -128,8 +140,26 @@ struct Stream::Impl : std::enable_shared_from_this<Impl> {
     secure ? operation(*secure) : operation(socket);
   }
 
-  Future<> handshake(const Tls& tls, asio::ssl::stream_base::handshake_type side) {
-    secure.emplace(socket, tls.impl_->context);
+  // Nodes need no names in their certificate: they prove to each other that they have the secret.
+  Task<> connect_tls(Tls tls, std::string host) {
+    SSL* session = secure.emplace(socket, tls.impl_->context).native_handle();
+    SSL_set_hostflags(session, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+    if (!tls.impl_->is_node && (host.empty() || SSL_set1_host(session, host.c_str()) != 1)) {
+      throw Error(ErrorCode::kInvalidInput, "'{}' is not a host name", host);
+    }
+    Result<> shaken = co_await attempt(handshake(asio::ssl::stream_base::client));
+    const auto verdict = SSL_get_verify_result(session);
+    if (verdict == X509_V_ERR_HOSTNAME_MISMATCH || verdict == X509_V_ERR_IP_ADDRESS_MISMATCH) {
+      throw Error(
+          ErrorCode::kUnreachable,
+          "its certificate is not for {0}; use a name that it lists, or make a new one with "
+          "`chunkwise init --host {0},...`",
+          host);
+    }
+    shaken.take();
+  }
+
+  Future<> handshake(asio::ssl::stream_base::handshake_type side) {
     return complete(shared_from_this(),
                     [&](auto handler) { secure->async_handshake(side, std::move(handler)); });
   }
@@ -175,7 +205,8 @@ struct Stream::Impl : std::enable_shared_from_this<Impl> {
 };
 
 Task<Stream> Stream::connect(Reactor& reactor, Address address, std::optional<Tls> tls) {
-  const tcp::endpoint endpoint = co_await resolve(reactor, HostAndPort::parse(address));
+  const HostAndPort where = HostAndPort::parse(address);
+  const tcp::endpoint endpoint = co_await resolve(reactor, where);
   if (!tls && !endpoint.address().is_loopback()) {
     throw Error(ErrorCode::kUnreachable,
                 "{} is not on loopback, so it needs TLS: give the cluster's ca.pem", address);
@@ -185,7 +216,7 @@ Task<Stream> Stream::connect(Reactor& reactor, Address address, std::optional<Tl
   Stream stream(impl);
   co_await complete(
       impl, [&](auto handler) { impl->socket.async_connect(endpoint, std::move(handler)); });
-  if (tls) co_await impl->handshake(*tls, asio::ssl::stream_base::client);
+  if (tls) co_await impl->connect_tls(*tls, where.host);
   co_return stream;
 }
 
@@ -195,7 +226,8 @@ Stream::~Stream() {
 }
 
 Task<> Stream::accept_tls(Tls tls) {
-  co_await impl_->handshake(tls, asio::ssl::stream_base::server);
+  impl_->secure.emplace(impl_->socket, tls.impl_->context);
+  co_await impl_->handshake(asio::ssl::stream_base::server);
 }
 
 bool Stream::peer_is_certified() const {
@@ -247,11 +279,15 @@ Descriptor listen_on(const Address& address, Reach reach) {
   const auto found = tcp::resolver(context).resolve(where.host, std::to_string(where.port),
                                                     tcp::resolver::passive, code);
   if (!code) {
-    const tcp::endpoint endpoint = *found.begin();
+    tcp::endpoint endpoint = *found.begin();
+    // Debian maps a machine's own name to 127.0.1.1, which is not what it means to the others.
+    if (endpoint.address().is_loopback() && names_a_machine(where.host)) {
+      endpoint = {endpoint.protocol(), where.port};
+    }
     if (reach == Reach::kLoopback && !endpoint.address().is_loopback()) {
       throw Error(ErrorCode::kInvalidInput,
                   "a node listens on {} only with certificates, since nodes accept machine code "
-                  "from each other; make them with `chunkwise init --host {}`",
+                  "from each other; make them with `chunkwise init --host {}`, or use 127.0.0.1",
                   address, where.host);
     }
     Descriptor socket = open_socket(endpoint.protocol());

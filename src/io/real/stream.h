@@ -33,6 +33,7 @@ class Tls {
 // One task may read while another writes. Destroying the stream closes it.
 class Stream {
  public:
+  // Unless this side is a node, the other's certificate must name the host of `address`.
   static Task<Stream> connect(Reactor& reactor, Address address, std::optional<Tls> tls);
 
   Stream(Stream&&) noexcept = default;
@@ -64,7 +65,8 @@ class Stream {
 
 enum class Reach : uint8_t { kLoopback, kAnywhere };
 
-// A socket that listens on `address`. Throws kInvalidInput if that is beyond `reach`, and
+// A socket that listens on `address`, or on every interface if that is a machine's name which
+// resolves to loopback here. Throws kInvalidInput if that is beyond `reach`, and
 // kUnavailable if it fails, as when the port is taken.
 Descriptor listen_on(const Address& address, Reach reach = Reach::kLoopback);
 
