@@ -32,7 +32,7 @@ What follows from that, and differs from the starting design:
 
 A cluster is founded on one node and grown. That leaves a moment in which a disk says "I am the only
 member", and a rollback to it would satisfy any quorum. So a recovering candidate also asks its seeds.
-That is best effort, and the hashes catch the rest.
+That was best effort, and not enough: see [earlier voters](earlier-voters.md).
 
 ## Hashes that outlive their entries
 

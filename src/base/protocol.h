@@ -9,7 +9,7 @@
 
 namespace chunkwise {
 
-inline constexpr uint32_t kProtocol = 1;
+inline constexpr uint32_t kProtocol = 2;
 inline constexpr uint32_t kOldestProtocol = 1;
 
 }  // namespace chunkwise

@@ -63,6 +63,7 @@ std::string Ballot::describe(const Address& address) const {
     case Standing::kBlank:
       return address + " came back with an empty or damaged disk";
     case Standing::kDoubtful:
+    case Standing::kWitnessed:
       return address + " was rebooted and cannot vouch for its disk";
     default:
       return address + " is sound";

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "log/detour.h"
 #include "log/entry.h"
+#include "log/landmark.h"
 #include "log/leader_finder.h"
 
 namespace chunkwise {
@@ -46,6 +47,7 @@ class LogClient::Impl {
 
   raft::LeaderFinder& finder() { return finder_; }
   void take_detour(raft::Detour& detour) { detour_ = &detour; }
+  void steer_by(raft::Landmark& landmark) { landmark_ = &landmark; }
   Stamp seen() const { return seen_; }
   bool shares_leader(Stamp stamp) const { return raft::tag_of(stamp) == raft::tag_of(seen_); }
 
@@ -174,6 +176,7 @@ class LogClient::Impl {
     if (answer.refusal) throw Error(*answer.refusal, "{}", answer.reply.bytes);
     note(answer.reply.stamp);
     answered_ = env_.now();
+    if (landmark_ != nullptr) landmark_->note(answer.reply.stamp, answer.members);
     finder_.confirm(std::move(answer.members));
     return std::move(answer.reply);
   }
@@ -192,6 +195,40 @@ class LogClient::Impl {
 
   template <class Request>
   Task<Answer> ask(Request request, bool* sent = nullptr) {
+    if (landmark_ == nullptr) co_return co_await ask_by_any_route(std::move(request), sent);
+    co_await landmark_->loaded();
+    const Stamp seen = request.seen;
+    for (bool rechecked = false;;) {
+      if (!seen.epoch) request.seen = landmark_->stamp();
+      Answer answer = co_await ask_by_any_route(request, sent);
+      if (!answer.missing || rechecked) co_return answer;
+      rechecked = !co_await wait_out_second_history();
+    }
+  }
+
+  // One that has other voters and lacks the landmark. This node is not at fault, so it does not
+  // halt. False if it met none.
+  Task<bool> wait_out_second_history() {
+    for (bool met = false;; met = true) {
+      const Stamp landmark = landmark_->stamp();
+      const Answer answer = co_await ask_by_any_route(raft::Read{landmark}, nullptr);
+      if (!answer.missing || answer.members == landmark_->voters()) co_return met;
+      CW_PROBE("log.stray_leader_met");
+      const Address leader = finder_.leader();
+      if (!leader.empty()) env_.rpc().notify(leader, raft::Disown{landmark});
+      finder_.learn(
+          {{.waiting = fmt::format(
+                "{} leads a log that lacks epoch {}, which {} has seen. If it was started "
+                "on an old disk, stop it. Only if that loss was accepted with "
+                "`trust-disks` must {} start afresh",
+                leader, landmark.epoch, env_.address(), env_.address())}});
+      finder_.forget(finder_.term());
+      co_await env_.sleep(2 * settings_.heartbeat());
+    }
+  }
+
+  template <class Request>
+  Task<Answer> ask_by_any_route(Request request, bool* sent) {
     // A command that is given up and sent again costs the leader twice.
     int hold = is_bare_read(request) ? 2 : kLongestHold / 2;
     for (; has_next_hop(); hold = std::min(2 * hold, kLongestHold)) {
@@ -274,6 +311,7 @@ class LogClient::Impl {
   LogSettings settings_;
   raft::LeaderFinder finder_;
   raft::Detour* detour_ = nullptr;
+  raft::Landmark* landmark_ = nullptr;
   Semaphore slots_{kCallsInCrowd};
   Stamp seen_;
   std::optional<Time> answered_;
@@ -310,6 +348,9 @@ Task<Stamp> LogClient::read_index(Time deadline) {
 }
 Task<> LogClient::verify(Stamp seen, Time deadline) {
   return impl_->verify(seen, deadline);
+}
+void LogClient::steer_by(raft::Landmark& landmark) {
+  impl_->steer_by(landmark);
 }
 void LogClient::take_detour(raft::Detour& detour) {
   impl_->take_detour(detour);

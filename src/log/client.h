@@ -17,6 +17,7 @@ namespace raft {
 struct Call;
 struct PassedAnswer;
 class Detour;
+class Landmark;
 }  // namespace raft
 
 // The state machine's reply, and the epoch at which it gave it.
@@ -51,6 +52,8 @@ class LogClient {
   // in the same way, and halt the node if it fails.
   Task<> verify(Stamp seen, Time deadline);
 
+  // Keeps the node's landmark up to date. Until a log that has it answers, the calls above wait.
+  void steer_by(raft::Landmark& landmark);
   // From now on the calls above go where `detour` says. It must live for as long as any is made.
   void take_detour(raft::Detour& detour);
   // Makes another client's call. Only with `may_detour` can it pass through a further node. At the

@@ -45,4 +45,12 @@ struct Mark {
   CW_FIELDS(serial, state, last, runs)
 };
 
+// See landmark.h.
+struct StoredLandmark {
+  ClusterId cluster;
+  Stamp stamp;
+  std::vector<Address> voters;
+  CW_FIELDS(cluster, stamp, voters)
+};
+
 }  // namespace chunkwise::raft

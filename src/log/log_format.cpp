@@ -112,4 +112,13 @@ std::optional<Mark> read_mark(std::string_view bytes) {
   return decode<Mark>(*payload);
 }
 
+Bytes encode_landmark(const StoredLandmark& landmark) {
+  return frame(encode(landmark));
+}
+
+StoredLandmark read_landmark(std::string_view bytes) {
+  const std::optional<std::string_view> payload = take_frame(bytes);
+  return payload ? decode<StoredLandmark>(*payload) : StoredLandmark{};
+}
+
 }  // namespace chunkwise::raft

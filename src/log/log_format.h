@@ -1,4 +1,4 @@
-// The bytes of a member's file and mark. Both are made of frames:
+// The bytes of a member's file and mark, and of a node's landmark. All are made of frames:
 //
 //   magic (4) | format version (4) | size (8) | payload checksum (8) | header checksum (8) |
 //   payload
@@ -16,6 +16,7 @@
 namespace chunkwise::raft {
 
 inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr const char* kLandmarkFile = "commit-log-voters";
 
 // The state after the last of the file's leading good frames.
 struct FileContents {
@@ -32,5 +33,9 @@ FileContents read_file(std::string_view bytes);
 Bytes encode_mark(const Mark& mark);
 // None if it is damaged.
 std::optional<Mark> read_mark(std::string_view bytes);
+
+Bytes encode_landmark(const StoredLandmark& landmark);
+// The default if it is damaged.
+StoredLandmark read_landmark(std::string_view bytes);
 
 }  // namespace chunkwise::raft

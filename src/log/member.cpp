@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "log/landmark.h"
 #include "log/log_store.h"
 #include "log/proposals.h"
 #include "log/requests.h"
@@ -23,7 +24,11 @@ class LogMember::Impl {
   Address leader() const { return raft_ ? raft_->leader() : Address(); }
   Stamp applied() const { return applied_; }
   Task<> reach(Epoch epoch) { return applied_epoch_.reach(epoch); }
-  void refer_to(const LogClient& client) { referrer_ = &client; }
+
+  void refer_to(LogClient& client) {
+    referrer_ = &client;
+    client.steer_by(landmark_);
+  }
 
   std::vector<Address> voters() const {
     return raft_ ? raft_->log().membership().voters() : std::vector<Address>();
@@ -41,7 +46,7 @@ class LogMember::Impl {
     while (!raft_) {
       co_await changed_.wait();
     }
-    if (raft_->has_history()) co_return false;
+    if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
     for (const auto& reply : co_await raft::ask_all(env_, seeds_, settings_.election_timeout)) {
       if (reply.status.term > 0) co_return false;
     }
@@ -76,8 +81,11 @@ class LogMember::Impl {
     if (start->has_history && start->state.standing != Standing::kSound) {
       spdlog::info("{} cannot vouch for its commit log, and is recovering", env_.address());
     }
+    co_await landmark_.loaded();
     raft_.emplace(start.take(), seeds_, settings_, env_.random().next());
+    raft_->set_landmark(landmark_.stamp());
     serve();
+    tasks_.spawn(call_witnesses());
     tasks_.spawn(run());
     tasks_.spawn(keep_time());
   }
@@ -94,10 +102,56 @@ class LogMember::Impl {
     service_.serve<raft::Read>([this](raft::Read call) { return read(std::move(call)); });
     service_.serve<raft::Locate>([this](raft::Locate call) { return locate(call); });
     service_.serve<raft::TrustDisk>([this](raft::TrustDisk /*call*/) {
-      raft_->trust_disk();
+      if (raft_->trust_disk()) {
+        landmark_.forget();
+        trusted_ = true;
+      }
       work_.notify();
       return status();
     });
+    service_.serve<raft::Testify>([this](raft::Testify /*call*/) {
+      raft::Testimony testimony = raft_->testify();
+      if (referrer_ != nullptr) testimony.add({.committed = referrer_->seen().epoch});
+      return testimony;
+    });
+    service_.serve<raft::Disown>([this](raft::Disown call, const Address& from) {
+      stop_if_astray(call.landmark, from);
+      return Empty{};
+    });
+  }
+
+  // Only a member with no seed that knew better can get this far.
+  void stop_if_astray(Stamp landmark, const Address& witness) {
+    if (!is_leader() || trusted_ || has_applied(landmark) ||
+        !needs_witnesses(raft_->log().membership())) {
+      return;
+    }
+    env_.halt(fmt::format(
+        "this node was started on an old disk: it leads a commit log that lacks epoch {}, which {} "
+        "has seen. Keep a copy of this node's folder, for the writes that it has taken since. Then "
+        "put its newer disk back or empty the folder, and give it other nodes as seeds",
+        landmark.epoch, witness));
+  }
+
+  Task<> call_witnesses() {
+    for (Duration pause = settings_.heartbeat();;
+         pause = std::min(2 * pause, 2 * settings_.election_timeout)) {
+      std::vector<Task<>> calls;
+      for (Address& witness : raft_->next_witnesses()) {
+        calls.push_back(call_witness(std::move(witness)));
+      }
+      if (raft_->state().standing != Standing::kDoubtful) co_return;
+      co_await when_all(std::move(calls));
+      co_await env_.sleep(pause);
+    }
+  }
+
+  Task<> call_witness(Address witness) {
+    auto testimony =
+        co_await attempt(env_.rpc().call(witness, raft::Testify{}, settings_.election_timeout));
+    if (!testimony) co_return;
+    raft_->hear(witness, *testimony);
+    work_.notify();
   }
 
   Task<> keep_time() {
@@ -165,8 +219,14 @@ class LogMember::Impl {
       CW_CHECK(replies.size() == entry.commands.size());
       proposals_.answer(entry.stamp, std::move(replies));
     }
+    if (applied_.epoch > applied_epoch_.get()) landmark_.note(applied_, applied_voters());
+    raft_->set_landmark(landmark_.stamp());
     applied_epoch_.advance(applied_.epoch);
     if (is_snapshot_due()) raft_->compact(applied_.epoch, machine_.save());
+  }
+
+  std::vector<Address> applied_voters() const {
+    return raft_->log().membership_at(applied_.epoch).voters();
   }
 
   bool is_snapshot_due() const {
@@ -247,13 +307,14 @@ class LogMember::Impl {
       if (index > 0) answer.earlier.push_back(std::move(answer.reply));
       answer.reply = co_await replies[index].take();
     }
-    answer.members = voters();
+    // The reply may be from before the last change of voters.
+    if (raft_->log().membership().epoch <= answer.reply.stamp.epoch) answer.members = voters();
     co_return answer;
   }
 
   Task<Answer> read(raft::Read call) {
     co_await confirm_leadership(co_await established_term());
-    Answer answer{{applied_}, voters()};
+    Answer answer{{applied_}, applied_voters()};
     if (!has_applied(call.seen)) {
       answer.missing = call.seen;
     } else if (call.question) {
@@ -283,6 +344,8 @@ class LogMember::Impl {
   LogSettings settings_;
   const LogClient* referrer_ = nullptr;
 
+  raft::Landmark landmark_{env_};
+  bool trusted_ = false;            // By an operator, since its start.
   std::optional<raft::Raft> raft_;  // None until the disk has been read.
   raft::Proposals proposals_;
   Stamp applied_;
@@ -309,7 +372,7 @@ Task<bool> LogMember::bootstrap(std::vector<Bytes> commands) {
   return impl_->bootstrap(std::move(commands));
 }
 
-void LogMember::refer_to(const LogClient& client) {
+void LogMember::refer_to(LogClient& client) {
   impl_->refer_to(client);
 }
 bool LogMember::is_leader() const {

@@ -19,6 +19,7 @@ class LogMember {
  public:
   // Starts at once, from the file and the mark named "commit-log". `machine` must be in its initial
   // state. `seeds` are a few other nodes, which may know more of the log than this node's disk.
+  // After a reboot, a log of one or two voters waits to hear from them all.
   LogMember(Env& env, StateMachine& machine, std::vector<Address> seeds, LogSettings settings = {});
   ~LogMember();
 
@@ -28,8 +29,9 @@ class LogMember {
   Task<bool> bootstrap(std::vector<Bytes> commands);
 
   // Lets a node outside the log tell others, for whom it is a seed, of the members that `client`
-  // knows. The client must live for as long as this member runs.
-  void refer_to(const LogClient& client);
+  // knows, and keeps `client` from a log that has gone back to earlier voters. The client must
+  // live for as long as this member runs, and be used no longer.
+  void refer_to(LogClient& client);
 
   // True from when it has applied all that earlier leaders committed. It may have been replaced
   // without knowing, so a leader's commands must still be conditional.

@@ -21,7 +21,7 @@ Duration arrival_time(uint64_t bytes, const LeaderView& view) {
 void Progress::receive(const Report& report, const LeaderView& view) {
   if (!admit(report, view)) return;
   heard_ = view.now;
-  standing_ = std::max(standing_, report.standing);  // It only rises within an incarnation.
+  standing_ = better_of(standing_, report.standing);  // It only rises within an incarnation.
   round_ = std::max(round_, report.round);
   synced_ = std::max(synced_, report.synced);
   if (report.matched >= sent_ ||

@@ -1,7 +1,8 @@
 // Who is enough to elect, to commit or to confirm a read. One rule serves all three: a majority of
 // sound voters, or one more than a majority of voters that have a disk or a mark to go by. The
 // larger set meets every other quorum in two members, so one of them may have lost writes without
-// knowing. tests/model checks this rule. Plain values.
+// knowing. One or two voters have no such larger set, so there a doubtful one counts only once
+// other nodes have borne witness to it. tests/model checks this rule. Plain values.
 #pragma once
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "log/entry.h"
 #include "log/status.h"
 
 namespace chunkwise::raft {
@@ -19,11 +21,13 @@ class Tally {
 
   size_t majority() const { return voters_ / 2 + 1; }
   size_t wide_quorum() const { return std::min(voters_, majority() + 1); }
+  bool needs_witnesses() const { return wide_quorum() == majority(); }
 
   void add(Standing standing) {
     sound_ += standing == Standing::kSound ? 1 : 0;
     trusted_ += standing == Standing::kTrusted ? 1 : 0;
-    doubtful_ += standing == Standing::kDoubtful ? 1 : 0;
+    doubtful_ += standing == Standing::kDoubtful && !needs_witnesses() ? 1 : 0;
+    doubtful_ += standing == Standing::kWitnessed ? 1 : 0;
   }
 
   bool has_sound_majority() const { return sound_ >= majority(); }
@@ -37,6 +41,10 @@ class Tally {
   size_t trusted_ = 0;
   size_t doubtful_ = 0;
 };
+
+inline bool needs_witnesses(const Membership& membership) {
+  return Tally(std::ranges::count(membership.seats, true, &Seat::voter)).needs_witnesses();
+}
 
 // Given one value for each voter, the greatest that a quorum has reached.
 template <class T>

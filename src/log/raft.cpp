@@ -33,7 +33,12 @@ Raft::Raft(Start start, std::vector<Address> seeds, LogSettings settings, uint64
       state_changed_(has_history_),
       promise_made_(has_history_),
       candidacy_{random_.nonzero()} {
-  if (log_.membership().voters().size() != 1) reset_election_timer(settings_.election_timeout);
+  if (log_.membership().voters().size() != 1) {
+    reset_election_timer(settings_.election_timeout);
+  } else if (standing_ != Standing::kSound) {
+    // If it is not really alone, those that are running call on it by then.
+    reset_election_timer(2 * settings_.election_timeout);
+  }
 }
 
 void Raft::found(std::vector<Bytes> commands) {
@@ -45,12 +50,16 @@ void Raft::found(std::vector<Bytes> commands) {
                  .commands = std::move(commands)});
 }
 
-void Raft::trust_disk() {
-  if (state_.standing == Standing::kSound || has_live_leader()) return;
+bool Raft::trust_disk() {
+  if (has_live_leader()) return false;
+  landmark_ = {};
+  testimony_ = {};
+  if (state_.standing == Standing::kSound) return true;
   CW_PROBE("log.disk_trusted");
   state_.standing = Standing::kTrusted;
   state_.floor = {};
   promise();
+  return true;
 }
 
 void Raft::tick(Duration elapsed) {
@@ -168,6 +177,7 @@ void Raft::finish_recovery() {
   CW_PROBE("log.recovered");
   state_.standing = Standing::kSound;
   state_.floor = {};
+  testimony_ = {};
   state_changed_ = true;
 }
 
@@ -182,6 +192,7 @@ std::string Raft::waiting() const {
         self(), log_.last(), state_.floor.epoch);
   }
   if (removed_at_ > log_.membership().epoch || !log_.membership().is_voter(self())) return "";
+  if (std::string reason = doubts(); !reason.empty()) return reason;
   return last_ballot_.empty() ? "an election is under way" : last_ballot_;
 }
 

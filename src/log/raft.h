@@ -7,6 +7,7 @@
 // - Only a request for votes leaves before the term and vote are synced and marked.
 // - A member becomes sound only by syncing a committed entry that names its incarnation.
 // - Committed entries are never replaced. Being asked to means that history was lost.
+// - It never stands with, votes for or follows a log that is known to lack its node's landmark.
 #pragma once
 
 #include <map>
@@ -16,6 +17,7 @@
 #include "log/ballot.h"
 #include "log/progress.h"
 #include "log/recovery.h"
+#include "log/testimony.h"
 
 namespace chunkwise::raft {
 
@@ -33,7 +35,14 @@ class Raft {
 
   // Makes a member without history the leader of a new log.
   void found(std::vector<Bytes> commands);
-  void trust_disk();
+  // False if it has a leader, and so does nothing.
+  bool trust_disk();
+  void set_landmark(Stamp landmark) { landmark_ = landmark; }
+  // What it knows itself.
+  Testimony testify() const;
+  // Those to ask for testimony next, once all earlier calls have ended.
+  std::vector<Address> next_witnesses();
+  void hear(const Address& witness, const Testimony& testimony);
   void tick(Duration elapsed);
   // Throws kInternal if the leader's log lacks an entry that is committed here.
   void receive(const Address& from, Message message);
@@ -99,6 +108,15 @@ class Raft {
   void finish_recovery();
   std::string waiting() const;
 
+  // raft_witness.cpp
+  std::vector<Address> silent_witnesses() const;
+  Epoch known_committed() const;
+  bool is_witnessed() const;
+  Standing standing_in_term() const;
+  Standing standing_as_voter(Term term, Position candidate) const;
+  bool would_lose_landmark(Epoch replaced) const;
+  std::string doubts() const;
+
   // raft_election.cpp
   void reset_election_timer(Duration least);
   bool may_stand() const;
@@ -154,6 +172,11 @@ class Raft {
   EntryLog log_;
   Epoch committed_;
   bool has_history_;
+
+  Stamp landmark_;
+  bool second_round_ = false;
+  std::map<Address, Testimony> witnesses_;  // Those heard in this round.
+  Testimony testimony_;                     // The sum of all that it has heard.
 
   Serial serial_;
   Epoch synced_;

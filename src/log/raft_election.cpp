@@ -12,7 +12,7 @@ void Raft::reset_election_timer(Duration least) {
 
 bool Raft::may_stand() const {
   return log_.membership().is_voter(self()) && removed_at_ <= log_.membership().epoch &&
-         log_.position() >= state_.floor;
+         log_.position() >= state_.floor && log_.last() >= known_committed();
 }
 
 // A little under the election timeout, or the first to notice a dead leader would be refused.
@@ -39,7 +39,8 @@ void Raft::open_ballot(bool trial) {
     reset_election_timer(settings_.election_timeout * (1 << lost_elections_));
   }
   ballot_.emplace(trial, voters, asked, now_);
-  ballot_->record(self(), Verdict::kGranted, standing_);
+  const Term term = trial ? state_.term.next() : state_.term;
+  ballot_->record(self(), Verdict::kGranted, standing_as_voter(term, log_.position()));
   canvass();
   count_ballot();
 }
@@ -68,14 +69,15 @@ void Raft::count_ballot() {
 Verdict Raft::judge(const VoteRequest& request, Term term) const {
   if (request.last < state_.floor) return Verdict::kMarkIsAhead;
   if (request.last < log_.position()) return may_stand() ? Verdict::kLogIsAhead : Verdict::kRefused;
-  if (term < state_.term) return Verdict::kRefused;
+  if (term < state_.term || request.last.epoch < known_committed()) return Verdict::kRefused;
   const bool may_vote = state_.vote.empty() ? leader_.empty() : voted_for_ == request.candidacy;
   const bool free = request.trial ? !has_live_leader() : may_vote;
   return free ? Verdict::kGranted : Verdict::kRefused;
 }
 
 void Raft::on(const Address& from, Term term, const VoteRequest& request) {
-  VoteReply reply{request.trial, request.candidacy, judge(request, term), standing_};
+  VoteReply reply{request.trial, request.candidacy, judge(request, term),
+                  standing_as_voter(request.trial ? term.next() : term, request.last)};
   const Membership& settled = log_.membership_at(committed_);
   if (settled.epoch > request.membership && !settled.is_voter(from)) {
     reply.removed_at = settled.epoch;

@@ -29,6 +29,13 @@ bool Raft::accept_leader(const Address& from, Term term) {
 
 void Raft::on(const Address& from, Term term, Append append) {
   if (!accept_leader(from, term)) return;
+  const auto strays = [&](Stamp stamp) {
+    return !log_.contains(stamp) && would_lose_landmark(stamp.epoch);
+  };
+  if (strays(append.previous) || std::ranges::any_of(append.entries, strays, &Entry::stamp)) {
+    CW_PROBE("log.stray_leader_ignored");
+    return;
+  }
   following_.round = std::max(following_.round, append.round);
   if (!log_.contains(append.previous)) {
     report(find_mismatch(append.previous.epoch));
@@ -86,9 +93,10 @@ void Raft::on(const Address& from, Term term, const SnapshotPart& part) {
 }
 
 void Raft::install(Snapshot snapshot) {
-  CW_PROBE("log.snapshot_installed");
-  require_uncommitted(snapshot.stamp.epoch);
   EntryLog installed(std::move(snapshot));
+  if (would_lose_landmark(landmark_.epoch) && !installed.contains(landmark_)) return;
+  CW_PROBE("log.snapshot_installed");
+  require_uncommitted(installed.last());
   if (!installed.contains(log_.stamp_at(committed_))) require_uncommitted(committed_);
   cut_back_to(committed_);
   log_ = std::move(installed);
@@ -99,7 +107,7 @@ void Raft::install(Snapshot snapshot) {
 void Raft::report(std::optional<Mismatch> mismatch) {
   if (leader_.empty()) return;
   following_.reported = std::min(synced_, following_.matched);
-  send(leader_, Report{state_.incarnation, standing_, following_.round, following_.matched,
+  send(leader_, Report{state_.incarnation, standing_in_term(), following_.round, following_.matched,
                        following_.reported, mismatch, following_.snapshot,
                        following_.snapshot_bytes.size()});
 }

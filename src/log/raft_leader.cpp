@@ -54,7 +54,7 @@ LeaderView Raft::view() const {
 // The greatest value that a quorum has reached; `read` gives a follower's.
 template <class T, class Read>
 std::optional<T> Raft::agreed(T own, Read read) const {
-  std::vector<std::pair<T, Standing>> voters{{own, standing_}};
+  std::vector<std::pair<T, Standing>> voters{{own, standing_in_term()}};
   for (const auto& [address, progress] : leadership_->followers) {
     if (log_.membership().is_voter(address)) {
       voters.emplace_back(std::invoke(read, progress), progress.standing());

@@ -4,12 +4,13 @@
 
 #include "io/rpc.h"
 #include "log/client.h"
+#include "log/testimony.h"
 
 namespace chunkwise::raft {
 
 struct Answer {
   LogReply reply;
-  std::vector<Address> members;
+  std::vector<Address> members;      // The voters as of the reply, or none.
   std::optional<Stamp> missing;      // A stamp of the request that the log lacks.
   std::optional<ErrorCode> refusal;  // The state machine's; the reply holds its message.
   std::vector<LogReply> earlier;     // To all but the last command of a proposal.
@@ -51,6 +52,21 @@ struct Locate {
 struct TrustDisk : Empty {
   static constexpr std::string_view kMethod = "log.trust_disk";
   using Reply = LogStatus;
+};
+
+// Any node answers.
+struct Testify : Empty {
+  static constexpr std::string_view kMethod = "log.testify";
+  using Reply = Testimony;
+};
+
+// To a leader whose log lacks the sender's landmark. One-way.
+struct Disown {
+  static constexpr std::string_view kMethod = "log.disown";
+  using Reply = Empty;
+
+  Stamp landmark;
+  CW_FIELDS(landmark)
 };
 
 // The answers of those of `nodes` that give one in time, in the same order.

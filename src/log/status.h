@@ -10,13 +10,19 @@
 
 namespace chunkwise {
 
-// How far a member can vouch for its disk. Below kSound it is recovering.
+// How far a member can vouch for its disk. Unless it is sound, it is recovering.
 enum class Standing : uint8_t {
   kBlank,     // Its disk was empty or damaged, and no mark says what it held.
   kDoubtful,  // Its disk has no mark, or is behind a mark that says what it lost.
   kTrusted,   // Blank or doubtful, but an operator has vouched for it.
   kSound,
+  // Doubtful, but since it started all its seeds and voters have told it how far the log had got.
+  // Never stored.
+  kWitnessed,
 };
+
+// The one that counts in more quorums.
+Standing better_of(Standing one, Standing other);
 
 std::string_view name_of(Standing standing);
 

@@ -59,7 +59,11 @@ class Nemesis {
         random_(log.simulator.random()),
         voters_(voters),
         reckless_(reckless),
-        nodes_(log.addresses.size()) {}
+        nodes_(log.addresses.size()) {
+    for (size_t i = 0; i < nodes_.size(); ++i) {
+      nodes_[i].copies = log.past[i];
+    }
+  }
 
   void strike() {
     note_recoveries();

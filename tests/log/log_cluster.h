@@ -85,9 +85,11 @@ class LogCluster {
     for (size_t i = 0; i < voters + spares; ++i) {
       addresses.push_back(fmt::format("n{}", i));
     }
-    for (const Address& address : addresses) {
-      simulator.add_node(address, [this, settings](Env& env) {
-        return std::make_shared<LogNode>(env, history, addresses, settings);
+    seeds.assign(addresses.size(), addresses);
+    past.resize(addresses.size());
+    for (size_t i = 0; i < addresses.size(); ++i) {
+      simulator.add_node(addresses[i], [this, i, settings](Env& env) {
+        return std::make_shared<LogNode>(env, history, seeds[i], settings);
       });
     }
     client = std::make_unique<LogClient>(simulator.env(), addresses, settings);
@@ -116,7 +118,20 @@ class LogCluster {
     return *leader();
   }
 
+  Task<> record_past() {
+    while (true) {
+      for (size_t i = 0; i < addresses.size(); ++i) {
+        if (!is_sound(i)) continue;
+        DiskCopy disk = node(i).copy_disk();
+        if (past[i].empty() || past[i].back() != disk) past[i].push_back(std::move(disk));
+      }
+      co_await simulator.env().sleep(1ms);
+    }
+  }
+
   void set_voters(const std::vector<Address>& voters) {
+    TaskGroup recorder;
+    recorder.spawn(record_past());
     for (int attempts = 0; attempts < 5; ++attempts) {
       const size_t index = wait_for_leader();
       SimNode& machine = node(index);
@@ -144,6 +159,8 @@ class LogCluster {
 
   History history;
   std::vector<Address> addresses;
+  std::vector<std::vector<Address>> seeds;  // Each node's, from its next start.
+  std::vector<std::vector<DiskCopy>> past;  // Each node's disks while set_voters ran.
   Simulator simulator;
   std::unique_ptr<LogClient> client;
 };

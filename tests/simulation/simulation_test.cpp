@@ -65,7 +65,8 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "jobs.retried",
                             "ledger.dropped_duplicate",
                             "log.disk_behind_mark",
-                            "nemesis.damage_repaired"}) {
+                            "nemesis.damage_repaired",
+                            "nemesis.returned_from_the_past"}) {
     EXPECT_GT(probe_counter(probe), 0U) << probe;
   }
 }

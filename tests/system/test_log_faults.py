@@ -1,11 +1,12 @@
 """The commit log on real processes, when disks go back and machines reboot."""
 
 import shutil
+import subprocess
 
 import chunkwise
 import pytest
 from live_writes import COLUMNS, LiveWrites, ids, rows
-from local_cluster import wait_until
+from local_cluster import find_program, wait_until
 
 
 def leader_of(cluster):
@@ -76,6 +77,34 @@ def test_power_cut_with_one_disk_gone_back(start_cluster, tmp_path):
     shutil.rmtree(cluster.nodes[0]["dir"])
     shutil.copytree(tmp_path / "old", cluster.nodes[0]["dir"])
     cluster.up()
+    assert ids(cluster.connect().table("t")) == list(range(100))
+
+
+def test_founder_is_back_first_on_a_disk_from_when_it_was_alone(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    cluster.connect().create_table("t", COLUMNS, ["id"])
+    cluster.command("down")
+    shutil.copytree(cluster.nodes[0]["dir"], tmp_path / "old")
+    cluster.command("up", "--nodes", 3)
+    hundred_writes(cluster.connect().table("t"))
+    cluster.kill(0, 1, 2)
+    erase_marks(cluster, 0, 1, 2)
+    founder = cluster.nodes[0]
+    shutil.rmtree(founder["dir"])
+    shutil.copytree(tmp_path / "old", founder["dir"])
+
+    line = [find_program(), "node", "--dir", founder["dir"], "--address", founder["address"]]
+    line += ["--seed", ",".join(node["address"] for node in cluster.nodes)]
+    with subprocess.Popen([*line, "--credentials", cluster.folder]) as node:
+        try:
+            wait_until(
+                lambda: "until it hears from" in cluster.command("status", check=False).stdout
+            )
+            with pytest.raises(chunkwise.Unavailable):
+                cluster.connect().create_table("fork", COLUMNS, ["id"], timeout=3)
+        finally:
+            node.terminate()
+    cluster.command("up")
     assert ids(cluster.connect().table("t")) == list(range(100))
 
 

@@ -18,7 +18,7 @@ void Nemesis::strike() {
     void (Nemesis::*apply)(Machine&);
     int weight;
   };
-  static constexpr std::array<Fault, 18> kFaults{{
+  static constexpr std::array<Fault, 19> kFaults{{
       {"stop", &Nemesis::stop_process, 6},
       {"pause", &Nemesis::pause, 4},
       {"reboot", &Nemesis::reboot, 2},
@@ -37,6 +37,7 @@ void Nemesis::strike() {
       {"roll back a voter", &Nemesis::roll_back_voter, 2},
       {"ambush", &Nemesis::ambush, 3},
       {"slow disk", &Nemesis::slow_disk, 3},
+      {"return from the past", &Nemesis::return_from_the_past, 2},
   }};
   watch_repair();
   if (random_.chance(0.45)) return recover_something();
@@ -65,7 +66,7 @@ void Nemesis::recover_something() {
   if (random_.chance(0.6)) return relent();
   Machine& machine = random_.pick(world_.machines);
   revive(machine);
-  if (random_.chance(0.5)) old_disks_[machine.node.address()] = machine.node.copy_disk();
+  if (random_.chance(0.5)) machine.past.push_back(machine.node.copy_disk());
 }
 
 void Nemesis::relent() {
@@ -158,7 +159,8 @@ void Nemesis::lose_disk(Machine& machine) {
   if (!begin_damage(machine, /*hidden=*/false)) return;
   CW_PROBE("nemesis.disk_lost");
   random_.chance(0.7) ? machine.node.crash() : machine.node.reboot();
-  machine.node.restore_disk(random_.chance(0.3) ? DiskCopy() : old_disks_[machine.node.address()]);
+  const bool empty = machine.past.empty() || random_.chance(0.3);
+  machine.node.restore_disk(empty ? DiskCopy() : random_.pick(machine.past));
   if (random_.chance(0.7)) revive(machine);
 }
 
@@ -184,6 +186,20 @@ void Nemesis::roll_back_voter(Machine& machine) {
   world_.simulator.heal();
   world_.simulator.partition(laggards);
   world_.simulator.run_for(random_.between(500ms, 2s));
+}
+
+// After a reboot on any of its earlier disks, a node is alone for a while. Often it is the founder.
+void Nemesis::return_from_the_past(Machine& chosen) {
+  Machine& machine = random_.chance(0.5) ? world_.machines.front() : chosen;
+  if (machine.destroyed || machine.past.empty()) return;
+  if (!begin_damage(machine, /*hidden=*/false)) return;
+  CW_PROBE("nemesis.returned_from_the_past");
+  machine.node.reboot();
+  machine.node.restore_disk(random_.chance(0.5) ? machine.past.front()
+                                                : random_.pick(machine.past));
+  world_.simulator.partition({machine.node.address()});
+  revive(machine);
+  world_.simulator.run_for(random_.between(1s, 3s));
 }
 
 void Nemesis::corrupt_disk(Machine& machine) {

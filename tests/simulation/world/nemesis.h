@@ -38,6 +38,7 @@ class Nemesis {
   void fill_disk(Machine& machine);
   void lose_disk(Machine& machine);
   void roll_back_voter(Machine& machine);
+  void return_from_the_past(Machine& machine);
   void corrupt_disk(Machine& machine);
   void destroy(Machine& machine);
   void add_node(Machine& machine);
@@ -57,7 +58,6 @@ class Nemesis {
   const Clients& clients_;
   Random& random_;
   std::optional<Damage> damage_;
-  std::map<Address, DiskCopy> old_disks_;
 };
 
 }  // namespace chunkwise::simulation

@@ -21,6 +21,8 @@ void World::start() {
   while (machines.size() < scenario.nodes) {
     add_machine();
   }
+  TaskGroup recorder;
+  recorder.spawn(record_founding());
   await(
       "the cluster forms",
       [&] {
@@ -29,10 +31,27 @@ void World::start() {
       },
       30s);
   note_founded();
+  recorder.cancel();
 
   std::vector<int64_t> cuts(random().below(4));
   std::ranges::generate(cuts, [&] { return static_cast<int64_t>(random().below(kKeys)); });
   table = create_table(kTable, cuts);
+}
+
+// Whenever a node's idea of the voters has changed.
+Task<> World::record_founding() {
+  std::map<Address, std::vector<Address>> known;
+  while (true) {
+    co_await env().sleep(2ms);
+    for (Machine& machine : machines) {
+      if (!machine.node.running()) continue;
+      const LogMember& member = machine.server().store.member();
+      if (member.status().standing != Standing::kSound) continue;
+      if (std::exchange(known[machine.node.address()], member.voters()) != member.voters()) {
+        machine.past.push_back(machine.node.copy_disk());
+      }
+    }
+  }
 }
 
 TableId World::create_table(std::string_view name, const std::vector<int64_t>& cuts) {

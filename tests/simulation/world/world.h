@@ -36,6 +36,7 @@ struct Machine {
   bool paused = false;
   bool destroyed = false;  // It never runs again.
   bool drained = false;
+  std::vector<DiskCopy> past;  // Its disk at earlier moments, from the founding on.
 
   bool in_service() const { return !destroyed && !drained; }
   Server& server() const { return node.program<Server>(); }
@@ -102,6 +103,8 @@ class World {
   Simulator simulator;
 
  private:
+  Task<> record_founding();
+
   bool founded_ = false;
 };
 

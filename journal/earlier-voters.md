@@ -1,0 +1,44 @@
+# A disk from when the log had other voters
+
+## The problem
+
+After a power cut the founder came back first, on a copy of its disk from when it was alone. It asked its
+seeds, waited 200 ms, and elected itself. A healthy node joined it, and acknowledged writes were gone. The
+deployment steps stop the founder in exactly that state, so a machine image made then has such a disk.
+
+No test saw it because both simulators copied disks only after the cluster had formed, the one named test
+started all nodes at once, and the model had a fixed membership.
+
+The kind is wider than the founder. The wide quorum, a majority plus one, meets the next membership's
+quorums in two members. With one voter or two there is no "plus one". So {A, B} forks too, if B missed
+the entry that added C and A went back. And former members keep their logs for ever, so rollbacks of them
+add up, one at a time, to a quorum of a membership of any size.
+
+## Options
+
+| option | why not |
+|---|---|
+| a rebooted lone voter always waits for an operator | every laptop cluster of one would need `trust-disks` after a reboot |
+| every election after a power cut waits for all seeds | five members could no longer restart with one dead |
+| the candidate's trial must hear from all seeds, with one or two voters | the first design. It guards elections only. A paused leader of {A, B} can still commit with an acknowledgement from A's old disk, since the check came before the rollback |
+| go from one voter to three in one step | needs joint consensus, and does nothing for folders that exist |
+| **the doubtful member asks, after its own start** | chosen. The answers rebuild the mark that the reboot erased: a term and a floor. It covers votes, commits and reads alike, and changes no stored format |
+
+Seeds need not be members, and one that never was had nothing on disk to answer with. So every node keeps a
+landmark. Writing the newest epoch every few seconds would be a better witness, but costs two syncs a node each
+time; one write for each change of voters is enough for this kind. The landmark also disarms former members,
+and keeps a healthy node from joining a fork. It waits instead of stopping, as it is not the one at fault.
+
+A founder whose only seed is itself has the same disk, arguments and silence as a real cluster of one. No rule
+can tell them apart, so that case is only contained: it listens for a second before it elects itself, nobody joins it,
+and the first node to meet it stops it. It does not step back by itself, which would drop what it had acknowledged in silence.
+
+## What Spin found
+
+`voters.pml` refuted the chosen rule as first written, in 117,000 states. A leads {A, C} and sends the entry that adds B
+before its own sync. C acknowledges, goes back, and hears from B before B has the entry. A commits with B and C,
+crashes, and has lost its own copy. Now no witness knows. 
+My first repair made a leader that leaves one or two voters wait for its own sync. With two elections, Spin showed the same race
+on the way down from three. Making every leader wait would let one slow disk hold up all commits, and keep a leader with a full
+disk from replacing itself. So the member asks everybody twice. A leader that is alive in the first round tells of its
+unsynced entries. One that crashed before it has made all its commits, and the second round finds them on its followers.

@@ -1,0 +1,208 @@
+// The commit log when a disk comes back from a time when it had other voters.
+#include <gmock/gmock.h>
+
+#include "log/log_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using ::testing::HasSubstr;
+
+void power_cut(LogCluster& log) {
+  for (size_t i = 0; i < log.addresses.size(); ++i) {
+    log.node(i).reboot();
+  }
+}
+
+// As a node does when it joins.
+void keep_asking(LogCluster& log, size_t index) {
+  SimNode& node = log.node(index);
+  log.simulator.spawn_on(node, [&node]() -> Task<> {
+    while (true) {
+      co_await attempt(node.program<LogNode>().client.read_index(node.env().now() + 1s));
+      co_await node.env().sleep(100ms);
+    }
+  });
+}
+
+void start(LogCluster& log, size_t index) {
+  log.node(index).start();
+  keep_asking(log, index);
+}
+
+void expect_one_history(LogCluster& log, size_t commands) {
+  EXPECT_EQ(log.contents(30s).size(), commands);
+  EXPECT_FALSE(log.history.forked());
+  for (size_t i = 0; i < log.addresses.size(); ++i) {
+    EXPECT_EQ(log.node(i).halt_reason(), "");
+  }
+}
+
+std::string why_it_waits(LogCluster& log, size_t index) {
+  log.simulator.run_for(10s);
+  EXPECT_EQ(log.leader(), std::nullopt);
+  return log.member(index).status().waiting;
+}
+
+TEST(OldVoters, AFounderThatIsBackFirstWaitsForItsSeeds) {
+  LogCluster log(1, 1, 2);
+  const DiskCopy alone = log.node(0).copy_disk();
+  log.set_voters(log.addresses);
+  log.write("kept");
+  power_cut(log);
+  log.node(0).restore_disk(alone);
+  start(log, 0);
+  EXPECT_THAT(why_it_waits(log, 0), HasSubstr("until it hears from n1, n2"));
+  // A restart leaves a mark, which must not make the old disk look good.
+  log.node(0).crash();
+  start(log, 0);
+  start(log, 1);
+  EXPECT_THAT(why_it_waits(log, 0), HasSubstr("n0 has an old disk"));
+  start(log, 2);
+  expect_one_history(log, 2);
+}
+
+TEST(OldVoters, TwoVotersOfWhomOneMissedTheThirdDoNotElect) {
+  LogCluster log(1, 2, 1);
+  const DiskCopy of_two = log.node(0).copy_disk();
+  const DiskCopy laggard = log.node(1).copy_disk();
+  log.set_voters(log.addresses);
+  log.write("kept");
+  power_cut(log);
+  log.node(0).restore_disk(of_two);
+  log.node(1).restore_disk(laggard);
+  start(log, 0);
+  start(log, 1);
+  EXPECT_THAT(why_it_waits(log, 0), HasSubstr("until it hears from n2"));
+  start(log, 2);
+  expect_one_history(log, 2);
+}
+
+TEST(OldVoters, ASeedThatWasNeverAMemberIsAWitness) {
+  LogCluster log(1, 1, 3);
+  const DiskCopy alone = log.node(0).copy_disk();
+  log.set_voters({"n0", "n1", "n2"});
+  log.write("kept");
+  keep_asking(log, 3);
+  log.simulator.run_for(1s);
+  power_cut(log);
+  log.node(0).restore_disk(alone);
+  log.seeds[0] = {"n0", "n3"};
+  start(log, 0);
+  start(log, 3);
+  EXPECT_THAT(why_it_waits(log, 0), HasSubstr("n3 has seen more"));
+  start(log, 1);
+  start(log, 2);
+  expect_one_history(log, 2);
+}
+
+TEST(OldVoters, FormerMembersThatWentBackOneByOneDoNotElect) {
+  LogCluster log(1, 3, 3);
+  std::vector<DiskCopy> old;
+  for (size_t i = 0; i < 3; ++i) {
+    old.push_back(log.node(i).copy_disk());
+  }
+  log.set_voters({"n3", "n4", "n5"});
+  log.write("kept");
+  for (size_t i = 0; i < 3; ++i) {
+    log.replace_disk(i, old[i], /*keep_mark=*/false);
+    keep_asking(log, i);
+    log.simulator.run_for(2s);
+  }
+  power_cut(log);
+  for (size_t i = 0; i < 6; ++i) {
+    if (i == 3) why_it_waits(log, 0);
+    start(log, i);
+  }
+  expect_one_history(log, 2);
+}
+
+TEST(OldVoters, ANodeThatIsReallyAloneGoesOn) {
+  for (const size_t voters : {1, 3}) {
+    LogCluster log(1, voters, 3 - voters);
+    log.set_voters({"n0"});
+    log.write("kept");
+    // Its seeds answer, and know no better.
+    power_cut(log);
+    for (size_t i = 0; i < 3; ++i) {
+      start(log, i);
+    }
+    expect_one_history(log, 2);
+    // They are gone, and the operator vouches for it.
+    power_cut(log);
+    start(log, 0);
+    EXPECT_THAT(why_it_waits(log, 0), HasSubstr("trust-disks"));
+    log.simulator.run(log.client->trust_disks());
+    expect_one_history(log, 2);
+    // It has no other seed.
+    log.simulator.run_for(1s);
+    power_cut(log);
+    log.seeds[0] = {"n0"};
+    start(log, 0);
+    expect_one_history(log, 2);
+  }
+}
+
+// Nothing can tell this founder from one that is really alone, until another node is back.
+TEST(OldVoters, AFounderWithNoOtherSeedIsStoppedAndNobodyJoinsIt) {
+  LogCluster log(1, 1, 2);
+  const DiskCopy alone = log.node(0).copy_disk();
+  log.set_voters(log.addresses);
+  log.write("kept");
+  log.simulator.run_for(1s);
+  power_cut(log);
+  const DiskCopy newest = log.node(0).copy_disk();
+  log.node(0).restore_disk(alone);
+  log.seeds[0] = {};
+  log.node(0).start();
+  log.wait_for_leader();
+  SimNode& founder = log.node(0);
+  log.simulator.spawn_on(founder, [&]() -> Task<> {
+    co_await attempt(log.member(0).set_voters(log.addresses, founder.env().now() + 1min));
+  });
+  log.node(1).start();
+  log.node(2).start();
+  log.simulator.run_for(5s);
+  keep_asking(log, 1);
+  log.simulator.run_for(5s);
+  EXPECT_THAT(founder.halt_reason(), HasSubstr("started on an old disk"));
+  EXPECT_EQ(log.node(1).halt_reason(), "");
+  EXPECT_EQ(log.node(2).halt_reason(), "");
+
+  log.replace_disk(0, newest, /*keep_mark=*/false);
+  EXPECT_TRUE(log.contents().contains("kept"));
+}
+
+// The log grows and shrinks at random. Then one disk goes back to any moment of any change, and the
+// nodes return from a power cut in any order.
+TEST(OldVoters, NoEarlierMomentStartsASecondHistory) {
+  for (uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    LogCluster log(seed, 1, 4);
+    Random& random = log.simulator.random();
+    std::vector<size_t> order{0, 1, 2, 3, 4};
+    size_t commands = 1;
+    for (int round = 0; round < 3; ++round) {
+      for (size_t changes = 1 + random.below(3); changes-- > 0;) {
+        std::vector<Address> voters = log.addresses;
+        random.shuffle(voters);
+        voters.resize(changes == 0 ? 3 + random.below(3) : 1 + random.below(5));
+        log.set_voters(voters);
+        log.write(std::to_string(commands++));
+      }
+      power_cut(log);
+      random.shuffle(order);
+      const size_t victim = order[0];
+      if (!log.past[victim].empty()) log.node(victim).restore_disk(random.pick(log.past[victim]));
+      if (random.chance(0.3)) random.shuffle(order);
+      for (const size_t index : order) {
+        start(log, index);
+        log.simulator.run_for(random.between(0s, 3s));
+      }
+      expect_one_history(log, commands);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise
