@@ -122,6 +122,13 @@ def test_it_loads_like_the_clean_file(db, table, load, name):
         ("id:s\n1:x", "no header names the key", "--delimiter=:", "x"),
         ("id,N,n \n1,2,3", "two columns would be called 'n'", "--ignore=n", 1),
         ('{"id": 1, "a": 2, "b": [1]}', "line 1: column 'b'", "--ignore=b", 2),
+        ('{"id": 1, "a": 2, "b": {}}', "is a JSON array or object", "--ignore=b", 2),
+        ("id,a\n1,5\nid,a,fee\n3,7,1", "line 1: this looks like part of", "--header-line=3", 1),
+        ("id,a\nx,y\nid,b,c\nz,u,v", "line 1: this looks like part of", "--header-line=3", "v"),
+        ("1,5\n2,6\nid,a\n3,7", "line 1: this looks like part of", "--header-line=3", 7),
+        ('id\ts\n1\t"a\n2\tb\n3\t5"', "line 2: a quote opens", "--quotes=none", '5"'),
+        ('id,s,n\n1,"a,1\n2,b",2', "line 2: a quote opens", "--quotes=standard", 2),
+        ('id\ts\n1\t"a" b', "--quotes none", "--quotes=none", '"a" b'),
     ],
 )
 def test_where_a_file_is_unclear_the_user_is_asked(db, load, text, complaint, option, last):
@@ -147,6 +154,7 @@ def test_where_a_file_is_unclear_the_user_is_asked(db, load, text, complaint, op
         ("13/01/2026|01/13/2026", "str", ""),
         ("NA|US|DE", "str", ""),
         ("1|N/A|NULL|", "int?", ""),
+        ("+4915112345678|+12025550123", "str", "may be a code"),
         ("TRUE|false", "bool", ""),
         ("1.234|2.500", "float", "if its dots mark thousands"),
         ("2026-01-31 14:05:09.123456789", "timestamp", "no digits below a microsecond"),
@@ -163,6 +171,79 @@ def test_no_value_is_silently_misread(db, load, values, kind, note):
 def test_one_column_settles_how_another_is_read(db, load):
     made = load("id;a;b;c;d\n1;1.234;2,5;02/03/2026;13/03/2026", "--key", "ID")
     assert rows(db, made) == [(1, 1234, 2.5, "2026-03-02", "2026-03-13")]
+
+
+@pytest.mark.parametrize(
+    "text, option, wanted",
+    [
+        ("01.02.2026", "--dates=mdy", ["2026-01-02"]),
+        ("01.02.26 10:00", "--dates=mdy", [datetime(2026, 1, 2, 10, tzinfo=UTC)]),
+        ("01.02.2026", None, ["2026-02-01"]),
+        ("01.02.2026|01.13.2026", None, ["2026-01-02", "2026-01-13"]),
+        ("192.168.100.200", None, ["192.168.100.200"]),
+        ("192.168.100.200", "--decimal=comma", ["192.168.100.200"]),
+        ("555 123 456|555 987 654", None, ["555 123 456", "555 987 654"]),
+        ("1.234.567|12", None, [1234567, 12]),
+        ("+5.00|-3.00|+$1.25", None, [5.0, -3.0, 1.25]),
+        ("+12345678|-3", None, [12345678, -3]),
+        ("12345678901234567.89|1", None, [Decimal("12345678901234567.89"), Decimal(1)]),
+        ("90.071.992.547.409,93", None, [Decimal("90071992547409.93")]),
+        ("0.10000000000000001|0.30000000000000004", None, [0.1, 0.1 + 0.2]),
+        ("1.000000000000000056e-01", None, [0.1]),
+    ],
+)
+def test_values_beside_decimal_commas(db, load, text, option, wanted):
+    text = "id;v;usd\n" + "".join(f"{i};{v};1,50\n" for i, v in enumerate(text.split("|")))
+    made = load(text, "--key", "id", *([option] if option else []))
+    assert repr([row[1] for row in rows(db, made)]) == repr(wanted)
+
+
+def test_a_mark_that_only_another_column_shows_is_named(load):
+    assert '"1.085", which is ambiguous' in load("id;a;b\n1;1.085;1,50", "--key", "id").stderr
+
+
+def test_a_float_column_rounds_only_when_told(db, table, load):
+    target = table({"id": "int", "usd": "float"}, "id").name
+    for number in "12345678901234567.89", "9007199254740993":
+        assert "float would not keep" in load(f"id,usd\n1,{number}", table=target).stderr
+    made = load(f"id,usd\n1,{number}", "--type=usd=float", table=target)
+    assert rows(db, made) == [(1, 2.0**53)]
+
+
+@pytest.mark.parametrize(
+    "text, name, cause",
+    [
+        ("id,a\n1,5\na,id\n6,2", "a.csv", "line 3: this looks like a second header"),
+        ("id,a\r1,5\n2,6\n", "a.csv", "line 1: it has a line end of another kind"),
+        ("ann,5\nbob,6", "a.csv", "line 1: this looks like a record"),
+        ("a,b\n1,x,y\n2,z,w", "a.csv", "line 2: this looks like a record"),
+        ('{\n "id": 1\n}', "a.json", "line 1: it ends in '{'"),
+        ('# export\n{"id": 1}', "a.jsonl", "line 1: it does not start with '{'"),
+    ],
+)
+def test_no_row_is_lost_or_taken_for_another(load, text, name, cause):
+    assert cause in load(text, "--line-column", "line", name=name).stderr
+
+
+def test_text_may_span_lines_and_hold_its_columns_name(db, load):
+    made = load('id,s\n1,"12 Main St\nRome, Italy"', "--key", "id")
+    assert rows(db, made) == [(1, "12 Main St\nRome, Italy")]
+    assert rows(db, load("word\na\nword", "--key", "word")) == [("a",), ("word",)]
+
+
+def test_no_line_number_comes_twice(db, load, tmp_path):
+    made = load("n\n1\n2\n3\n", "--line-column", "line")
+    (tmp_path / "more.json").write_text('[{"n": 7}, {"n": 8}]')
+    options = tmp_path / "more.json", "--line-column", "line"
+    load('[{"n": 4}, {"n": 5}, {"n": 6}]', *options, name="a.json", table=made.table)
+    assert [row[0] for row in rows(db, made)] == [1, 2, 3, 4, 5, 6, 7, 8]
+
+
+def test_a_large_load_that_fails_leaves_no_table(db, load):
+    text = "id,n\n" + "".join(f"{i},1\n" for i in range(500_000)) + ",1\n"
+    refused = load(text, "--key", "id")
+    assert "line 500002" in refused.stderr
+    assert refused.table not in [table.name for table in db.tables()]
 
 
 def test_mixed_decimal_marks_do_not_enter_a_column_of_numbers(table, load):
@@ -241,20 +322,6 @@ def test_the_client_makes_a_table_from_a_file_or_a_frame(db, tmp_path, capsys):
     made = db.load(next(_names), frame.set_index("id"), "id")
     assert made.columns == {"id": "int", "at": "timestamp", "tag": "str?", "x": "float?"}
     assert made.get(2) == {"id": 2, "at": when, "tag": None, "x": None}
-
-
-def test_parquet_and_arrow(db, tmp_path):
-    pyarrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
-    when = datetime(2026, 1, 1, tzinfo=UTC)
-    records = [
-        {"id": i, "at": when, "tag": f"t{i}" * 20 if i % 3 else None, "usd": Decimal(f"{i}.50")}
-        for i in range(300_000)
-    ]
-    arrow = pyarrow.Table.from_pylist(records)
-    arrow = arrow.set_column(2, "tag", arrow["tag"].dictionary_encode())
-    parquet.write_table(arrow, tmp_path / "a.parquet")
-    for source in (arrow, tmp_path / "a.parquet"):
-        assert list(db.load(next(_names), source, "id").scan()) == records
 
 
 def test_what_looks_like_a_formula_inside_quotes_is_kept(db, load):

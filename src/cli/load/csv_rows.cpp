@@ -3,6 +3,7 @@
 #include <csv.h>
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "cli/load/spellings.h"
@@ -15,7 +16,7 @@ using Sink = std::function<void(Fields, uint64_t)>;
 class CsvReader {
  public:
   CsvReader(const Dialect& dialect, bool strict, const Sink& sink)
-      : dialect_(dialect), sink_(sink) {
+      : dialect_(dialect), strict_(strict), sink_(sink) {
     csv_init(&parser_, strict ? CSV_STRICT | CSV_STRICT_FINI : 0);
     csv_set_delim(&parser_, dialect.delimiter);
     if (dialect.padded) {
@@ -31,6 +32,11 @@ class CsvReader {
     if (!in_row_) {
       row_line_ = number;
       if (split_plain(line)) return emit();
+      first_text_ = line;
+      spanned_ = spanned_like_rows_ = 0;
+    } else if (dialect_.width > 0 && line.find_first_not_of("\r\n") != line.npos) {
+      ++spanned_;
+      spanned_like_rows_ += looks_like_row(line) ? 1 : 0;
     }
     line = without_formula_marks(line);
     in_row_ = true;
@@ -38,14 +44,17 @@ class CsvReader {
     if (failure_) std::rethrow_exception(failure_);
     if (parsed == line.size()) return;
     throw LineError(number, fmt::format("field {} has a stray quote; quote the whole field, and "
-                                        "double the quotes inside it",
+                                        "double the quotes inside it, or say --quotes none",
                                         ends_.size() + 1));
   }
 
   void finish() {
     const int status = csv_fini(&parser_, on_field, on_row, this);
     if (failure_) std::rethrow_exception(failure_);
-    if (status != 0) throw LineError(row_line_, "the file ends inside a quoted field");
+    if (status == 0) return;
+    throw LineError(row_line_,
+                    "the file ends inside a quoted field; if its quotes are plain text, say "
+                    "--quotes none");
   }
 
  private:
@@ -54,8 +63,10 @@ class CsvReader {
     while (line.ends_with('\n') || line.ends_with('\r')) {
       line.remove_suffix(1);
     }
-    if (dialect_.padded || line.find('"') != line.npos || line.find('\r') != line.npos)
+    const char other_newline = dialect_.newline == '\n' ? '\r' : '\n';
+    if (dialect_.quoting && (dialect_.padded || line.find('"') != line.npos || line.find(other_newline) != line.npos)) {
       return false;
+    }
     fields_.clear();
     for (size_t end = 0; (end = line.find(dialect_.delimiter)) != line.npos;) {
       fields_.push_back(line.substr(0, end));
@@ -63,6 +74,27 @@ class CsvReader {
     }
     fields_.push_back(line);
     return true;
+  }
+
+  // Prose has a space after its commas, and rows do not.
+  bool looks_like_row(std::string_view line) const {
+    const std::string spaced = {dialect_.delimiter, ' '};
+    const bool prose = dialect_.delimiter != '\t' && !dialect_.padded && line.find(spaced) != line.npos;
+    return !prose && delimiters_in(line) + 1 == dialect_.width;
+  }
+
+  size_t delimiters_in(std::string_view line) const {
+    return std::ranges::count(line, dialect_.delimiter);
+  }
+
+  // Two stray quotes make one well-formed field of all the rows between them. Text seldom has a
+  // row's worth of tabs, but one of its lines may have as many commas by chance.
+  void check_span() const {
+    if (spanned_like_rows_ == 0 || delimiters_in(first_text_) + 1 < dialect_.width) return;
+    if (dialect_.delimiter != '\t' && spanned_like_rows_ < spanned_) return;
+    throw LineError(row_line_,
+                    "a quote opens a field that takes in the next lines, though they look like "
+                    "rows; say --quotes none if quotes are plain text, or --quotes standard");
   }
 
   // Spreadsheets read ="0012" as the text 0012, so exporters write that to keep leading zeros.
@@ -95,7 +127,10 @@ class CsvReader {
       start = end;
     }
     try {
-      if (!self.failure_) self.emit();
+      if (!self.failure_) {
+        self.check_span();
+        self.emit();
+      }
     } catch (...) {
       self.failure_ = std::current_exception();
     }
@@ -104,8 +139,11 @@ class CsvReader {
     self.in_row_ = false;
   }
 
-  void emit() const {
+  void emit() {
     if (std::ranges::all_of(fields_, [](auto field) { return trim(field).empty(); })) return;
+    if (std::exchange(emitted_line_, row_line_) == row_line_ && strict_) {
+      throw LineError(row_line_, "it has a line end of another kind (CR or LF) outside quotes");
+    }
     try {
       sink_(fields_, row_line_);
     } catch (const Error& error) {
@@ -115,10 +153,15 @@ class CsvReader {
   }
 
   const Dialect& dialect_;
+  bool strict_;
   const Sink& sink_;
   csv_parser parser_{};
   bool in_row_ = false;
   uint64_t row_line_ = 0;
+  uint64_t emitted_line_ = 0;
+  std::string_view first_text_;  // The row's first line.
+  size_t spanned_ = 0;           // Its other lines.
+  size_t spanned_like_rows_ = 0;
   std::string line_;
   std::string text_;
   std::vector<size_t> ends_;

@@ -13,6 +13,9 @@ struct Dialect {
   char delimiter = ',';
   char newline = '\n';
   bool padded = false;  // Spaces after a delimiter are not data.
+  bool quoting = true;  // Otherwise quotes are data.
+  // If not 0, a quoted field may not span lines that each look like a row of this many fields.
+  size_t width = 0;
 };
 
 using Fields = std::span<const std::string_view>;

@@ -90,8 +90,8 @@ class MomentReader {
       year_ = day_;
       return take_number(day_, 2) > 0;
     }
-    // Nobody writes the month first with dots.
-    if (order == DateOrder::kMonthFirst && mark != '.') std::swap(day_, month_);
+    moment_.dotted = mark == '.';
+    if (order == DateOrder::kMonthFirst) std::swap(day_, month_);
     return take_year();
   }
 

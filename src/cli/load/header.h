@@ -27,7 +27,7 @@ struct Header {
 };
 
 // `start` is the file's first whole lines. The header is the widest row that names all of `key`.
-// Throws kInvalidInput.
+// Throws kInvalidInput, also if records would be left out above it.
 Header find_header(std::string_view start, const std::vector<std::string>& key,
                    const LoadOptions& options);
 

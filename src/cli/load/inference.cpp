@@ -25,13 +25,14 @@ Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Example&
 }
 
 // Of two rival readings, the one that a file's other columns prove, if they prove exactly one.
-std::optional<Reading> proven_in(const Survey& survey, Reading one, Reading other) {
+// Dates with dots have a custom of their own, and prove nothing about others.
+std::optional<Reading> proven_in(const Survey& survey, Reading one, Reading other, bool dotted = false) {
   std::set<Reading> proven;
   for (const ColumnSurvey& column : survey.columns) {
     if (column.fits(one) == column.fits(other)) continue;
     const Reading reading = column.fits(one) ? one : other;
     const bool is_number = one == kPoint;
-    if (is_number ? column.has_fraction.at(static_cast<size_t>(reading)) : !column.short_year) {
+    if (is_number ? column.has_fraction.at(static_cast<size_t>(reading)) : !column.short_year && column.all_dotted == dotted) {
       proven.insert(reading);
     }
   }
@@ -49,6 +50,22 @@ Reading likelier(const ColumnSurvey& column, Reading one, Reading other) {
 // Whether nothing in the column shows its decimal mark, though that matters.
 bool is_either_number(const ColumnSurvey& column) {
   return column.fits(kPoint) && column.fits(kComma) && column.two_numbers;
+}
+
+// A value that shows the column to hold codes or addresses, though all read as numbers.
+const Example* code_in(const ColumnSurvey& column) {
+  if (column.identifier) return &column.identifier;
+  if (column.address && column.address.count == column.values) return &column.address;
+  const bool amounts = column.has_negative || std::ranges::any_of(column.has_fraction, std::identity());
+  return column.phone && !amounts ? &column.phone : nullptr;
+}
+
+void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column) {
+  if (!column.nested) return;
+  throw fault(file, column, column.nested,
+              fmt::format(" that is a JSON array or object, which no column can hold; give its "
+                          "parts columns of their own, or say --ignore {}",
+                          column.name));
 }
 
 bool is_number(ColumnType type) {
@@ -113,10 +130,22 @@ Column Inference::infer_column(const std::string& name) {
     rows += file.survey.rows;
     const ColumnSurvey* column = file.survey.find(name);
     if (column == nullptr) continue;
+    refuse_nested(file, *column);
     all.merge(*column);
     if (column->values > 0 && chosen == chosen_.end()) types.insert(infer_type(file, *column));
   }
   if (types.contains(ColumnType::kFloat) && !all.long_whole) types.erase(ColumnType::kInt);
+  if (types.contains(ColumnType::kDecimal)) {
+    types.erase(ColumnType::kInt);
+    types.erase(ColumnType::kFloat);
+  }
+  if (all.currencies.size() > 1 && types.size() == 1 && is_number(*types.begin())) {
+    types.insert(ColumnType::kStr);
+  }
+  if (types.size() > 1) {
+    notes_.push_back(fmt::format(
+        "the files differ in the type or currency of column '{}', so it stays text", name));
+  }
   if (types.size() > 1 && !all.fits(kText)) {
     throw Error(ErrorCode::kInvalidInput,
                 "the files disagree on the type of column '{0}'; choose one with --type {0}=TYPE",
@@ -147,17 +176,22 @@ ColumnType Inference::infer_type(const SurveyedFile& file, const ColumnSurvey& c
 
 std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
                                                  const ColumnSurvey& column) {
-  if (column.identifier || column.currencies.size() > 1) return std::nullopt;
+  if (code_in(column) != nullptr || column.currencies.size() > 1) return std::nullopt;
   if (!column.fits(kPoint) && !column.fits(kComma)) return std::nullopt;
   const Reading reading = decimal_mark(file, column) == '.' ? kPoint : kComma;
   const auto index = static_cast<size_t>(reading);
   if (!column.fits(reading)) return std::nullopt;
   if (column.has_fraction.at(index)) {
-    return column.long_whole ? std::nullopt : std::optional(ColumnType::kFloat);
+    if (column.long_whole) return std::nullopt;
+    if (!column.long_number) return ColumnType::kFloat;
+    notes_.push_back(about(file, column, column.long_number,
+                           ", whose digits a float would not keep, so its type is decimal"));
+    return ColumnType::kDecimal;
   }
-  const bool commas =
-      options_.decimal_mark == "comma" || proven_in(file.survey, kPoint, kComma) == kComma;
-  if (column.has_odd_groups.at(index) && !commas) return std::nullopt;
+  if (!column.has_odd_groups.at(index) || options_.decimal_mark == "comma") return ColumnType::kInt;
+  // Phone and tax numbers are grouped like this too, and then all of them are long.
+  if (column.many_groups.count == column.values) return std::nullopt;
+  if (proven_in(file.survey, kPoint, kComma) != kComma) return std::nullopt;
   return ColumnType::kInt;
 }
 
@@ -176,6 +210,8 @@ void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& col
   } else if (!not_number && (column.identifier || column.long_whole)) {
     note(column.identifier ? column.identifier : column.long_whole,
          ", whose digits a number would not keep");
+  } else if (!not_number && (column.phone || column.many_groups)) {
+    note(column.phone ? column.phone : column.many_groups, ", which may be a code or an address");
   } else if (!not_date && column.short_year) {
     note(column.short_year, ", which is a date only with --dates dmy or --dates mdy");
   } else if (not_number && is_rare(not_number)) {
@@ -208,7 +244,14 @@ char Inference::decimal_mark(const SurveyedFile& file, const ColumnSurvey& colum
 DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& column) const {
   std::optional<Reading> reading = likelier(column, kDayFirst, kMonthFirst);
   const bool unclear = column.fits(kDayFirst) && column.fits(kMonthFirst) && column.two_dates;
-  if (unclear) reading = proven_in(file.survey, kDayFirst, kMonthFirst);
+  if (unclear) reading = proven_in(file.survey, kDayFirst, kMonthFirst, column.all_dotted);
+  // With dots the day comes first, unless the file has the month first elsewhere.
+  if (!reading && column.all_dotted &&
+      std::ranges::none_of(file.survey.columns, [](const ColumnSurvey& other) {
+        return other.fits(kMonthFirst) && !other.fits(kDayFirst) && !other.short_year;
+      })) {
+    reading = kDayFirst;
+  }
   if (column.short_year) reading.reset();
   if (!options_.dates.empty()) reading = options_.dates == "dmy" ? kDayFirst : kMonthFirst;
   if (reading) return reading == kDayFirst ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
@@ -221,6 +264,7 @@ DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& co
 std::vector<Spelling> Inference::spellings(const SurveyedFile& file, const Schema& schema) {
   std::vector<Spelling> spellings;
   for (const ColumnSurvey& column : file.survey.columns) {
+    refuse_nested(file, column);
     if (column.not_utf8) {
       throw fault(file, column, column.not_utf8,
                   " that is not UTF-8; name the file's encoding, as in --encoding windows-1252");
@@ -250,17 +294,27 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
       throw Error(ErrorCode::kInvalidInput, "{}: column '{}' has amounts in several currencies",
                   file.rows.path().string(), column.name);
     }
-    if (column.identifier && !chosen && type != ColumnType::kDecimal) {
+    if (column.long_number && !chosen && type == ColumnType::kFloat) {
+      throw fault(file, column, column.long_number,
+                  fmt::format(", whose digits the table's float would not keep; say --type "
+                              "{}=float to round it",
+                              column.name));
+    }
+    if (const Example* code = code_in(column); code != nullptr && !chosen && type != ColumnType::kDecimal) {
       notes_.push_back(
-          about(file, column, column.identifier,
+          about(file, column, *code,
                 fmt::format(", and the table keeps it as a number ({})", name_of(type))));
     }
     if (spelling.decimal_mark == ',' && column.has_comma) note("has decimal commas");
-    if (column.fits(kText) && is_either_number(column) && options_.decimal_mark.empty() &&
-        !proven_in(file.survey, kPoint, kComma)) {
-      notes_.push_back(about(file, column, column.two_numbers,
-                             ", which is read with a decimal point; if its dots mark thousands, "
-                             "say --decimal comma"));
+    if (column.fits(kText) && is_either_number(column) && options_.decimal_mark.empty()) {
+      const bool point = spelling.decimal_mark == '.';
+      const bool thousands = point == column.has_comma;
+      notes_.push_back(about(
+          file, column, column.two_numbers,
+          fmt::format(", which is ambiguous, and is read with a decimal {}; if its {} mark {}, say "
+                      "--decimal {}",
+                      point ? "point" : "comma", column.has_comma ? "commas" : "dots",
+                      thousands ? "decimals" : "thousands", point ? "comma" : "point")));
     }
     if (!column.currencies.empty()) note(fmt::format("is in {}", *column.currencies.begin()));
   }

@@ -83,13 +83,16 @@ class Loader {
     find_table();
     survey_files();
     decide();
+    number_lines();
     if (options_.dry_run) {
       return fmt::print("would load {} records into {} ({})\n", rows_, options_.table,
                         describe(schema_.columns));
     }
     const bool small = bytes_ <= kMostWriteBytes && rows_ <= kMostWriteRecords &&
                        rows_ * schema_.columns.size() <= kMostWriteFields;
+    absl::Cleanup undo = [this] { capture([&] { drop_empty_table(); }); };
     const Json ack = small ? write() : bulk_load();
+    std::move(undo).Cancel();
     bar_.clear();
     note_repeated_keys();
     fmt::print("loaded {} records into {} at snapshot {}\n", sent_, options_.table,
@@ -143,8 +146,36 @@ class Loader {
           bar_.show(fmt::format("checking: {} records", rows_), std::nullopt);
         });
     bar_.clear();
-    for (size_t i = 1; i < files_.size(); ++i) {
-      files_[i].lines_before = files_[i - 1].lines_before + files_[i - 1].survey.lines;
+  }
+
+  bool lines_are_in_key() const { return std::ranges::count(key_, options_.line_column) > 0; }
+
+  // No line's number may come twice, or its record would replace the other.
+  void number_lines() {
+    uint64_t before = exists_ && lines_are_in_key() ? last_line_in_table() : 0;
+    if (before > 0) {
+      note(fmt::format("the table has lines up to {}, so these are numbered on from there", before));
+    }
+    for (SurveyedFile& file : files_) {
+      file.lines_before = before;
+      before += std::max(file.survey.lines, file.survey.last_line);
+    }
+  }
+
+  uint64_t last_line_in_table() const {
+    int64_t last = 0;
+    Json request = {{"columns", Json::array({options_.line_column})}};
+    while (true) {
+      const Json page = client_->post(table_path(options_.table, "scan"), request);
+      for (const Json& row : page["rows"]) {
+        if (!row.front().is_number_integer()) {
+          throw Error(ErrorCode::kInvalidInput, "--line-column needs an int column, unlike '{}'",
+                      options_.line_column);
+        }
+        last = std::max(last, row.front().get<int64_t>());
+      }
+      if (page["resume"].is_null()) return last;
+      request["resume"] = page["resume"];
     }
   }
 
@@ -220,10 +251,28 @@ class Loader {
   // As late as possible, so that a fault in a small file leaves no empty table behind.
   void create_table() {
     if (std::exchange(exists_, true)) return;
-    Json request = {{"name", options_.table}, {"exist_ok", true}};
+    Json request = {{"name", options_.table}};
     request.update(to_json(schema_));
-    client_->post("/v1/tables", request);
+    Result<Json> made = capture([&] { return client_->post("/v1/tables", request); });
+    created_ = made.ok();
+    if (!created_) {
+      // Another load may have made it meanwhile, and would have the same line numbers.
+      if (lines_are_in_key()) made.take();
+      request["exist_ok"] = true;
+      client_->post("/v1/tables", request);
+    }
     fmt::print("created {} ({})\n", options_.table, describe(schema_.columns));
+  }
+
+  void drop_empty_table() const {
+    if (!created_) return;
+    Json request = {{"limit", 1}};
+    do {
+      const Json page = client_->post(table_path(options_.table, "scan"), request);
+      if (!page["rows"].empty()) return;
+      request["resume"] = page["resume"];
+    } while (!request["resume"].is_null());
+    client_->send("DELETE", table_path(options_.table), "", kJsonType);
   }
 
   Json write() {
@@ -315,6 +364,7 @@ class Loader {
   const LoadOptions& options_;
   std::unique_ptr<ApiClient> client_;
   bool exists_ = false;
+  bool created_ = false;  // By this load.
   Schema schema_;
   std::vector<std::string> key_;
   ColumnNames names_;

@@ -1,6 +1,7 @@
 // What a user can say about a load. Plain values.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -18,7 +19,9 @@ struct LoadOptions {
 
   // Each of these is worked out from the file, or asked for, if it is empty.
   std::vector<std::string> columns;  // For files without a header.
+  uint64_t header_line = 0;
   std::string delimiter;
+  std::string quotes;  // "standard" or "none".
   std::string encoding;
   std::string decimal_mark;  // "point" or "comma".
   std::string dates;         // "dmy" or "mdy".

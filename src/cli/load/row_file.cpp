@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
+#include "base/text.h"
 #include "cli/load/spellings.h"
 #include "cli/load/text_file.h"
 #include "server/api/json_records.h"
@@ -49,13 +51,23 @@ RowFile::RowFile(std::filesystem::path path, const LoadOptions& options,
     TextFile(path_, options.encoding).read(start);
     const size_t first = start.find_first_not_of(" \t\r\n");
     const bool named_json = absl::StrContains(path_.filename().string(), "json");
-    if (first != Bytes::npos && (start[first] == '{' || (start[first] == '[' && named_json))) {
+    const size_t second = start.find_first_not_of(" \t\r\n", first + 1);
+    const bool has_objects = second != Bytes::npos && start[second] == '{';
+    if (first != Bytes::npos &&
+        (start[first] == '{' || (start[first] == '[' && (named_json || has_objects)))) {
       format_ = start[first] == '{' ? Format::kJsonLines : Format::kJsonArray;
       names_ = names;
       return;
     }
     start.resize(std::min(start.size(), start.find('\n', kStartBytes)));
+    if (start.find("\n{\"") != Bytes::npos && absl::StrContains(path_.extension().string(), "json")) {
+      throw LineError(1 + count_of('\n', std::string_view(start).substr(0, first)),
+                      "it does not start with '{', as each line of JSON Lines must; remove it");
+    }
     header_ = find_header(start, key, options);
+    if (options.quotes.empty() && header_.fields.size() > 1) {
+ header_.dialect.width = header_.fields.size();
+}
     name_columns(key, names);
   } catch (const Error& error) {
     throw blame(error);
@@ -129,7 +141,7 @@ void RowFile::for_each_block(size_t block_bytes, const std::function<void(TextBl
 // After the last newline that is outside quotes; 0 if there is none yet.
 size_t RowFile::end_of_block(std::string_view text) const {
   if (format_ == Format::kJsonArray) return 0;
-  const bool quoting = format_ == Format::kDelimited;
+  const bool quoting = format_ == Format::kDelimited && header_.dialect.quoting;
   bool quoted = quoting && count_of('"', text) % 2 != 0;
   for (size_t end = text.size(); end > 0; --end) {
     if (text[end - 1] == header_.dialect.newline && !quoted) return end;
@@ -147,8 +159,38 @@ uint64_t RowFile::read(const TextBlock& block, const LineSink& sink) const {
   return 0;
 }
 
+// Files that were joined each bring a header. Under another one, values would land in the wrong
+// columns. A file of one column may well hold that column's name.
+bool RowFile::is_header_again(Fields fields) const {
+  const auto bare = [](std::string_view field) {
+    if (field.starts_with(kByteOrderMark)) field.remove_prefix(kByteOrderMark.size());
+    return trim(field);
+  };
+  const auto is_name = [&](std::string_view field) {
+    if (field = bare(field); field.empty() || is_digit(field.front())) return false;
+    return std::ranges::any_of(header_.fields, [&](std::string_view name) {
+      name = trim(name);
+      return name.size() == field.size() &&
+             absl::EqualsIgnoreCase({name.data(), name.size()}, {field.data(), field.size()});
+    });
+  };
+  const size_t width = header_.fields.size();
+  if (fields.size() < 2 || width < 2) return false;
+  if (fields.size() >= width && std::ranges::all_of(fields.subspan(width), is_blank) &&
+      std::ranges::equal(fields.first(width), header_.fields, {}, bare, bare)) {
+    return true;
+  }
+  if (!is_name(fields[0]) && !is_name(fields[1])) return false;
+  std::set<std::string_view> names;
+  std::ranges::copy_if(fields, std::inserter(names, names.end()), is_name);
+  if (2 * names.size() <= width) return false;
+  throw Error(ErrorCode::kInvalidInput,
+              "this looks like a second header, unlike the first; save each table in a file of "
+              "its own, and load them together");
+}
+
 bool RowFile::is_left_out(Fields fields) const {
-  if (header_.line != 0 && std::ranges::equal(fields, header_.fields)) return true;
+  if (is_header_again(fields)) return true;
   const std::string_view label = trim(*std::ranges::find_if_not(fields, is_blank));
   if (label.size() > 12 || label.front() < 'A' || !is_totals_label(label)) return false;
   const bool full = fields.size() >= columns_.size() &&
@@ -210,6 +252,13 @@ void RowFile::read_json(const TextBlock& block, const LineSink& sink) const {
     if (format_ == Format::kJsonArray) return reader.read(block.text, take);
     for_each_line(block.text, block.first_line, '\n', [&](std::string_view text, uint64_t number) {
       line = number;
+      const size_t last = text.find_last_not_of(" \t\r\n");
+      if (last != text.npos && among(text.substr(last, 1), {"{", "[", ","})) {
+        throw Error(ErrorCode::kInvalidInput,
+                    "it ends in '{}', so it is not one whole JSON object; put each record on a "
+                    "line of its own, or all of them in one array",
+                    text[last]);
+      }
       reader.read(text, take);
     });
   } catch (const Error& error) {

@@ -41,6 +41,7 @@ class RowFile {
 
   void name_columns(const std::vector<std::string>& key, ColumnNames& names);
   size_t end_of_block(std::string_view text) const;
+  bool is_header_again(Fields fields) const;
   bool is_left_out(Fields fields) const;
   uint64_t read_delimited(const TextBlock& block, const LineSink& sink) const;
   void read_json(const TextBlock& block, const LineSink& sink) const;

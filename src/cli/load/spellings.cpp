@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
+#include <limits>
 #include <utility>
 
 #include "base/error.h"
@@ -63,6 +65,7 @@ bool take_whole_part(std::string_view& text, char decimal_mark, Number& number, 
     if (first.empty() || first.size() > 3 || first[0] == '0' || group.size() != 3) return false;
     if (earlier != 0 && earlier != mark) return false;
     out += group;
+    ++number.group_marks;
   }
   return true;
 }
@@ -105,9 +108,15 @@ std::optional<Number> read_number(std::string_view text, char decimal_mark, std:
     if (text == word) return Number{text};
   }
   Number number;
-  bool negative = take_minus(text);
+  bool negative = false;
+  const auto take_sign = [&] {
+    number.has_plus = take_prefix(text, "+");
+    negative = !number.has_plus && take_minus(text);
+    return negative || number.has_plus;
+  };
+  const bool has_sign = take_sign();
   number.currency = take_currency(text);
-  if (!negative && !number.currency.empty()) negative = take_minus(text);
+  if (!has_sign && !number.currency.empty()) take_sign();
   scratch = negative ? "-" : "";
   if (!take_whole_part(text, decimal_mark, number, scratch)) return std::nullopt;
   number.whole = text.empty();
@@ -122,6 +131,21 @@ std::optional<Number> read_number(std::string_view text, char decimal_mark, std:
   }
   number.plain = scratch;
   return text.empty() ? std::optional(number) : std::nullopt;
+}
+
+bool fits_float(std::string_view plain) {
+  if (plain.size() <= std::numeric_limits<double>::digits10) return true;
+  double real = 0;
+  if (std::from_chars(plain.begin(), plain.end(), real).ec != std::errc()) return false;
+  const std::string shortest = fmt::to_string(real);
+  if (shortest == plain) return true;
+  const std::optional<DecimalValue> written = parse_decimal(plain);
+  if (!written || written->digits.empty()) return written.has_value();
+  // Programs also print floats with more digits than they need, as 0.10000000000000001.
+  const std::string padded = fmt::format("{:.{}e}", real, written->digits.size() - 1);
+  return std::ranges::any_of(std::array{shortest, padded}, [&](const std::string& text) {
+    return parse_decimal(text).value_or(DecimalValue()).digits == written->digits;
+  });
 }
 
 std::string clean_name(std::string_view header) {

@@ -15,13 +15,18 @@ bool is_missing_marker(std::string_view text);
 struct Number {
   std::string_view plain;  // Such as "-1234.5".
   bool whole = false;
+  bool has_plus = false;
+  size_t group_marks = 0;
   char grouped_by = 0;  // The mark between thousands, if any; any kind of space counts as ' '.
   std::string_view currency;
 };
 
-// Reads "1,234.5", "1'234.5", "$12", "(12.50)" and "12.50-"; or with ',' as the mark, "1.234,5" and
+// Reads "1,234.5", "1'234.5", "$12", "+5", "(12.50)" and "12.50-"; or with ',' as the mark, "1.234,5" and
 // "1 234,5". The result lies in `text` or in `scratch`.
 std::optional<Number> read_number(std::string_view text, char decimal_mark, std::string& scratch);
+
+// Whether a float has all the digits of a Number's `plain`.
+bool fits_float(std::string_view plain);
 
 enum class DateOrder : uint8_t { kDayFirst, kMonthFirst };
 
@@ -30,11 +35,13 @@ struct Moment {
   bool has_time = false;
   bool cut_short = false;  // It had digits below a microsecond, other than zeros.
   bool year_first = false;
+  bool dotted = false;  // As in 31.01.2026.
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.
 };
 
 // Reads "2026-01-31", "31.01.2026", "1/31/2026", "31 Jan 2026" and "January 31, 2026", each with an
-// optional time such as "14:05:09.25+01:00" or "2:05 PM". `order` decides only "1/2/2026".
+// optional time such as "14:05:09.25+01:00" or "2:05 PM". `order` decides only "1/2/2026"
+// and its like with dots or dashes.
 std::optional<Moment> read_moment(std::string_view text, DateOrder order);
 
 // "Amount (USD)" becomes "amount_usd".

@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/key.h"
 #include "base/text.h"
-#include "cli/load/spellings.h"
 
 namespace chunkwise {
 namespace {
@@ -17,8 +16,10 @@ using Kind = Cell::Kind;
 
 constexpr size_t kMostSampled = 40'000;
 constexpr size_t kQuotedBytes = 60;
+constexpr std::string_view kMicrosecondTime = "2026-01-31T14:05:09.123456";
 // Every whole number of this many digits is a float exactly.
 constexpr size_t kExactFloatDigits = 15;
+constexpr size_t kLeastPhoneDigits = 7;
 
 bool is_bool(std::string_view text) {
   const absl::string_view word(text.data(), text.size());
@@ -31,6 +32,14 @@ bool is_identifier(const Number& number) {
   if (!number.whole || digits.size() <= kExactFloatDigits) return false;
   int64_t value = 0;
   return std::from_chars(number.plain.begin(), number.plain.end(), value).ec != std::errc();
+}
+
+bool is_address(const Number& number) {
+  if (number.grouped_by != '.' || number.group_marks != 3) return false;
+  for (std::string_view rest = number.plain; rest.size() >= 3; rest.remove_suffix(3)) {
+    if (rest.substr(rest.size() - 3) > "255") return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -69,6 +78,11 @@ void ColumnSurvey::add(const Cell& cell, uint64_t line) {
     }
     return;
   }
+  if (cell.kind == Kind::kNested) nested.add(text, line);
+  if (cell.kind == Kind::kString && text.size() > kMicrosecondTime.size() && is_digit(text[0])) {
+    const auto moment = read_moment(text, DateOrder::kDayFirst);
+    if (moment && moment->cut_short) fine_time.add(text, line);
+  }
   for (const Reading reading : {Reading::kComma, Reading::kDayFirst, Reading::kMonthFirst}) {
     judge(reading, false, text, line);
   }
@@ -88,14 +102,25 @@ void ColumnSurvey::add_number(std::string_view text, uint64_t line) {
     if (!number) continue;
     has_fraction.at(index) |= !number->whole;
     has_odd_groups.at(index) |= number->grouped_by == '.' || number->grouped_by == ' ';
-    if (++readings > 1) continue;
-    if (is_identifier(*number)) identifier.add(text, line);
-    if (number->whole && number->plain.size() > kExactFloatDigits) long_whole.add(text, line);
-    if (!number->currency.empty()) currencies.insert(number->currency);
+    if (++readings == 1) add_shape(*number, text, line);
   }
   if (!marked) return;
   has_comma |= text.find(',') != text.npos;
   if (readings == 2) two_numbers.add(text, line);
+}
+
+void ColumnSurvey::add_shape(const Number& number, std::string_view text, uint64_t line) {
+  if (is_identifier(number)) identifier.add(text, line);
+  if (!fits_float(number.plain)) long_number.add(text, line);
+  if (!number.currency.empty()) currencies.insert(number.currency);
+  const bool negative = number.plain.starts_with('-');
+  has_negative |= negative;
+  if (!number.whole) return;
+  if (number.plain.size() > kExactFloatDigits) long_whole.add(text, line);
+  if (negative || !number.currency.empty() || among({&number.grouped_by, 1}, {",", "'"})) return;
+  if (number.has_plus && number.plain.size() >= kLeastPhoneDigits) phone.add(text, line);
+  if (number.group_marks > 1) many_groups.add(text, line);
+  if (is_address(number)) address.add(text, line);
 }
 
 void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
@@ -108,6 +133,7 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
   if (!moment) return;
   has_time |= moment->has_time;
   all_iso &= settled && text.size() >= std::string_view("2026-01-31").size() && text[4] == '-';
+  all_dotted &= moment->dotted || settled;
   if (moment->cut_short) fine_time.add(text, line);
   if (moment->short_year) short_year.add(text, line);
   if (day_first && month_first && day_first->microseconds != month_first->microseconds) {
@@ -121,7 +147,7 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   for (const auto example :
        {&ColumnSurvey::identifier, &ColumnSurvey::long_whole, &ColumnSurvey::two_numbers,
         &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::fine_time,
-        &ColumnSurvey::not_utf8}) {
+        &ColumnSurvey::not_utf8, &ColumnSurvey::long_number, &ColumnSurvey::phone, &ColumnSurvey::many_groups, &ColumnSurvey::address, &ColumnSurvey::nested}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {
@@ -134,6 +160,8 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   has_comma |= later.has_comma;
   has_time |= later.has_time;
   all_iso &= later.all_iso;
+  all_dotted &= later.all_dotted;
+  has_negative |= later.has_negative;
   currencies.insert(later.currencies.begin(), later.currencies.end());
 }
 
@@ -141,6 +169,7 @@ void Survey::add(Row row, uint64_t line) {
   for (size_t place = 0; place < row.size(); ++place) {
     column_for(row[place].column.value_or(""), place).add(row[place], line);
   }
+  last_line = line;
   if (rows++ % stride != 0) return;
   auto& cells = sample.emplace_back(line, std::vector<OwnedCell>()).second;
   for (const Cell& cell : row) {
@@ -160,6 +189,7 @@ void Survey::thin_sample() {
 void Survey::merge(Survey later) {
   rows += later.rows;
   lines += later.lines;
+  last_line = std::max(last_line, later.last_line);
   bytes += later.bytes;
   left_out += later.left_out;
   for (size_t place = 0; place < later.columns.size(); ++place) {

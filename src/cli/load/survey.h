@@ -5,6 +5,7 @@
 #include <array>
 #include <set>
 
+#include "cli/load/spellings.h"
 #include "server/api/cells.h"
 
 namespace chunkwise {
@@ -36,22 +37,30 @@ struct ColumnSurvey {
   uint64_t blanks = 0;  // Empty fields and markers such as N/A: text in a column of text.
   Example identifier;   // Digits that a number would not keep: leading zeros, or too many.
   Example long_whole;   // An int that a float might not keep.
+  Example long_number;  // A float would not keep its digits.
+  Example phone;        // A plus and many digits.
+  Example many_groups;  // Whole, in three or more groups by dots or spaces.
+  Example address;      // Such as 192.168.100.200.
+  Example nested;       // A JSON array or object.
   Example two_numbers;  // It is another number under each decimal mark.
   Example two_dates;
   Example short_year;
   Example fine_time;  // It has digits below a microsecond.
   Example not_utf8;
   bool has_comma = false;
+  bool has_negative = false;
   std::array<bool, 2> has_fraction{};    // Under kPoint and kComma.
   std::array<bool, 2> has_odd_groups{};  // By dots or spaces, as addresses and phone numbers have.
   bool has_time = false;
   bool all_iso = true;
+  bool all_dotted = true;  // Of the dates that do not start with the year.
   std::set<std::string_view> currencies;
 
  private:
   bool is_tried(Reading reading) const { return misfits(reading).count <= kMostMisfits; }
   void judge(Reading reading, bool fits, std::string_view text, uint64_t line);
   void add_number(std::string_view text, uint64_t line);
+  void add_shape(const Number& number, std::string_view text, uint64_t line);
   void add_date(std::string_view text, uint64_t line);
 
   std::array<Example, 6> misfits_;
@@ -72,6 +81,7 @@ struct Survey {
 
   uint64_t rows = 0;
   uint64_t lines = 0;
+  uint64_t last_line = 0;  // Of a row.
   uint64_t bytes = 0;
   uint64_t left_out = 0;
   std::vector<ColumnSurvey> columns;
