@@ -1,6 +1,6 @@
 """What a caller may write (dicts, a pandas DataFrame, an Arrow table), as one packed batch.
 
-pandas and pyarrow are never imported here: an object of theirs brings its own methods.
+pandas and pyarrow are needed only by those who pass an object of theirs.
 """
 
 import itertools
@@ -11,7 +11,8 @@ from array import array
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
-from .columns import pack_column
+from .arrow import values_of, with_index
+from .columns import OUT_OF_YEARS, pack_column
 from .errors import InvalidInput
 from .records import PackedColumn, pack
 
@@ -19,11 +20,13 @@ Columns = Mapping[str, str]  # Names and types.
 
 _NUMPY_TYPES = {"int": "int64", "float": "float64", "bool": "bool"}
 _NUMPY_KINDS = {"int": "i", "float": "f", "bool": "b"}
+_SECONDS = range(-62_135_596_800, 253_402_300_800)  # Those of the years 1 to 9999.
+_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 # For each type, how the names of Arrow's types that fit it begin, and the one that it is sent as.
 ARROW_TYPES = {
     "bool": (("bool",), "uint8"),
     "int": (("int8", "int16", "int32", "int64", "uint"), "int64"),
-    "float": (("float", "double"), "float64"),
+    "float": (("halffloat", "float", "double"), "float64"),
     "str": (("string", "large_string", "null"), "string"),
     "bytes": (("binary", "large_binary", "fixed_size_binary"), "binary"),
     "timestamp": (("timestamp", "date"), "timestamp[us]"),
@@ -52,6 +55,7 @@ def pack_batch(columns: Columns, rows: Any, first: int = 0) -> bytes:
         _check_names(columns, list(rows.columns))
         packed = [_pack_series(name, columns[name], rows[name], first) for name in rows.columns]
     elif is_arrow(rows):
+        rows = with_index(rows)
         _check_names(columns, rows.schema.names)
         packed = [_pack_arrow(n, columns[n], rows.column(n), first) for n in rows.schema.names]
     else:
@@ -105,15 +109,27 @@ def _nulls_of(declared: str, missing: Any) -> bytes | None:
     return bytes(missing.tobytes()) if declared.endswith("?") else None
 
 
-def _stored_values(kind: str, series: Any) -> Any:
+def _check_years(name: str, counts: Iterable[int], unit: str) -> None:
+    """Before any change of unit, which may overflow in silence."""
+    for count in counts:
+        if count // _PER_SECOND[unit] not in _SECONDS:
+            raise InvalidInput(f"column '{name}': the time {count} {unit} from 1970 {OUT_OF_YEARS}")
+
+
+def _stored_values(name: str, kind: str, series: Any) -> Any:
     """The series as a NumPy array in the column's stored form, if no value needs a look."""
     dtype = series.dtype
     if kind == "timestamp" and dtype.kind == "M":
         times = series.values
+        if len(known := times[times == times].view("int64")):
+            unit = sys.modules["numpy"].datetime_data(times.dtype)[0]
+            _check_years(name, (int(known.min()), int(known.max())), unit)
         whole = times.astype("datetime64[us]")
         return whole if ((whole == times) | (times != times)).all() else None
     fits = dtype.kind == _NUMPY_KINDS.get(kind) or (kind, dtype.kind) == ("int", "u")
-    if not fits or str(dtype).lower() == "uint64" or getattr(dtype, "itemsize", 16) > 8:
+    if not fits or getattr(dtype, "itemsize", 16) > 8:
+        return None
+    if dtype.kind == "u" and series.count() and int(series.max()) >= 2**63:
         return None
     if kind == "float":
         return series.to_numpy("float64", na_value=math.nan)
@@ -125,6 +141,14 @@ def _stored_values(kind: str, series: Any) -> Any:
 def _pack_series(name: str, declared: str, series: Any, first: int) -> PackedColumn:
     """In pandas NaN also means "missing", so it is None except in a column of type `float`."""
     kind = declared.rstrip("?")
+    if hasattr(series.dtype, "pyarrow_dtype"):
+        return _pack_arrow(name, declared, series.array.__arrow_array__(), first)
+    if hasattr(series, "sparse"):
+        series = series.sparse.to_dense()
+    if hasattr(series, "cat"):
+        # pandas would make floats of whole numbers if one is missing.
+        values = [*series.cat.categories.tolist(), math.nan if declared == "float" else None]
+        return pack_column(name, declared, [values[c] for c in series.cat.codes.tolist()], first)
     if kind == "int" and str(series.dtype) == "float64":
         # Whole numbers become floats in pandas as soon as one is missing.
         numbers = series.fillna(0).to_numpy()
@@ -132,7 +156,7 @@ def _pack_series(name: str, declared: str, series: Any, first: int) -> PackedCol
             series = series.astype("Int64")
     if kind == "str" and (packed := _pack_ascii(name, series)):
         return packed
-    if (values := _stored_values(kind, series)) is not None:
+    if (values := _stored_values(name, kind, series)) is not None:
         keeps_nan = declared == "float" and not hasattr(series.dtype, "na_value")
         nulls = b"" if keeps_nan else _nulls_of(declared, series.isna().to_numpy())
         if nulls is not None:
@@ -162,9 +186,11 @@ def _pack_arrow(name: str, declared: str, column: Any, first: int) -> PackedColu
     whole = column.combine_chunks() if hasattr(column, "chunks") else column
     if hasattr(whole, "dictionary_decode"):
         whole = whole.dictionary_decode()
+    if kind == "timestamp" and str(whole.type).startswith(ARROW_TYPES[kind][0]):
+        _check_arrow_years(name, whole)
     stored = _cast_arrow(kind, whole) if len(whole) else None
     if stored is None or (whole.null_count and not declared.endswith("?")):
-        return pack_column(name, declared, whole.to_pylist(), first)
+        return pack_column(name, declared, values_of(name, whole), first)
     nulls = _arrow_buffer(stored.is_null().cast("uint8"), 1) if stored.null_count else b""
     if kind in ("int", "float", "timestamp", "bool"):
         return PackedColumn(name, kind, nulls, _arrow_buffer(stored, 1 if kind == "bool" else 8))
@@ -175,6 +201,15 @@ def _pack_arrow(name: str, declared: str, column: Any, first: int) -> PackedColu
     return PackedColumn(name, kind, nulls, offsets=offsets.tobytes(), text=text)
 
 
+def _check_arrow_years(name: str, times: Any) -> None:
+    import pyarrow.compute
+
+    in_days = times.type.bit_width == 32
+    ends = pyarrow.compute.min_max(times.view("int32" if in_days else "int64")).as_py().values()
+    counts = [count * 86_400 if in_days else count for count in ends if count is not None]
+    _check_years(name, counts, "s" if in_days else getattr(times.type, "unit", "ms"))
+
+
 def _cast_arrow(kind: str, values: Any) -> Any:
     """None unless Arrow can put the values in the column's stored form with no loss."""
     prefixes, stored_as = ARROW_TYPES[kind]
@@ -182,7 +217,7 @@ def _cast_arrow(kind: str, values: Any) -> Any:
         return None
     try:
         return values.cast(stored_as)
-    except ValueError:
+    except (ValueError, NotImplementedError):
         return None
 
 

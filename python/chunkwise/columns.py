@@ -9,7 +9,7 @@ import numbers
 import operator
 from array import array
 from collections.abc import Callable, Sequence
-from datetime import UTC, datetime
+from datetime import MAXYEAR, MINYEAR, UTC, datetime
 from decimal import Decimal
 from typing import Any
 
@@ -17,6 +17,7 @@ from .errors import InvalidInput
 from .records import MICROSECOND, UNIX_EPOCH, PackedColumn
 
 NoneType: type = type(None)
+OUT_OF_YEARS = "is outside the years 1 to 9999"
 
 
 def plain(value: Any) -> Any:
@@ -26,9 +27,10 @@ def plain(value: Any) -> Any:
 
 
 def _to_int(value: Any) -> int:
+    # NumPy counts a timedelta64 as an integer, but it has no __index__.
     if isinstance(value, bool) or not isinstance(value, numbers.Integral):
         raise TypeError
-    if not -(2**63) <= int(value) < 2**63:
+    if not -(2**63) <= operator.index(value) < 2**63:
         raise ValueError("does not fit in 64 bits")
     return int(value)
 
@@ -50,6 +52,10 @@ def _to_bool(value: Any) -> bool:
 def _to_timestamp(value: Any) -> int:
     if not isinstance(value, datetime):
         raise TypeError
+    if value != value:
+        raise ValueError("is not a time; write None for a missing one")
+    if not MINYEAR <= value.year <= MAXYEAR:
+        raise ValueError(OUT_OF_YEARS)
     if getattr(value, "nanosecond", 0):
         raise ValueError("is finer than a microsecond")
     # Subclasses, such as that of pandas, subtract far more slowly.

@@ -1,5 +1,6 @@
 """A connection to a cluster. Thread-safe."""
 
+import contextlib
 import json
 import os
 import sys
@@ -96,9 +97,16 @@ class Database:
             table.load(source, **reading)
             return table
         table = self.create_table(name, infer_columns(source, key, types or {}), key)
+        try:
+            ack = table.load(source, **reading)
+        except BaseException:
+            with contextlib.suppress(Error):
+                if next(table.scan(table.key), None) is None:  # Others may have written to it.
+                    self.drop_table(name)
+            raise
         shown = ", ".join(f"{column}: {kind}" for column, kind in table.columns.items())
         print(f"created {name} ({shown})", file=sys.stderr)
-        _note_repeated_keys(table, table.load(source, **reading))
+        _note_repeated_keys(table, ack)
         return table
 
     def table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> Table:

@@ -5,7 +5,7 @@ from datetime import datetime
 from decimal import Decimal
 from typing import Any
 
-from . import loading
+from . import arrow, loading
 from .batches import ARROW_TYPES, is_arrow, is_frame
 from .columns import plain
 from .errors import InvalidInput
@@ -26,13 +26,18 @@ Guess = tuple[str | None, bool]  # The type, and whether a value is missing.
 
 def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) -> dict[str, str]:
     if files := loading.files_in(source):
-        # Finding out whether a value is missing would mean reading it all.
-        schema = loading.open_parquet(files[0]).schema_arrow
-        guesses = {field.name: (_of_arrow(field.type), field.nullable) for field in schema}
+        guesses = _of_parquet(files)
     elif is_arrow(source):
+        source = arrow.with_index(source)
         pairs = zip(source.schema.names, source.columns)
         guesses = {name: (_of_arrow(column.type), column.null_count > 0) for name, column in pairs}
     elif is_frame(source):
+        for level, name in enumerate(source.index.names):
+            if name is None and len(source) and source.index.get_level_values(level).dtype.kind not in "iu":
+                raise InvalidInput(
+                    "the frame's index holds values but has no name; name it with rename_axis(), "
+                    "or drop it with reset_index(drop=True)"
+                )
         named = [name for name in source.index.names if name and name not in source.columns]
         frame = source.reset_index(named) if named else source
         guesses = {name: _of_series(series) for name, series in frame.items()}
@@ -43,12 +48,26 @@ def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) ->
         raise InvalidInput(f"a {type(source).__name__} does not show its columns; use create_table")
     columns = {}
     for name, (kind, missing) in guesses.items():
+        if not isinstance(name, str):
+            raise InvalidInput(f"column {name!r} needs a name that is a str; rename it")
         if kind is None and name not in chosen:
             raise InvalidInput(
                 f"no one type fits column {name!r}; convert it, or give it in types="
             )
         columns[name] = chosen.get(name) or f"{kind}{'?' if missing and name not in key else ''}"
     return columns | dict(chosen)
+
+
+def _of_parquet(files: Sequence[str]) -> dict[str, Guess]:
+    schemas = [next(arrow.read_parquet([file])).schema for file in files]
+    with_nulls = set().union(*map(arrow.columns_with_nulls, files))
+    guesses: dict[str, Guess] = {}
+    for name in dict.fromkeys(name for schema in schemas for name in schema.names):
+        types = [field.type for schema in schemas for field in schema if field.name == name]
+        kinds = {_of_arrow(kind) for kind in types if str(kind) != "null"}
+        missing = name in with_nulls or len(types) < len(files)
+        guesses[name] = _one_kind(kinds), missing
+    return guesses
 
 
 def _of_arrow(kind: Any) -> str | None:
@@ -59,7 +78,10 @@ def _of_arrow(kind: Any) -> str | None:
 
 
 def _of_series(series: Any) -> Guess:
-    kind = _BY_DTYPE_KIND.get(series.dtype.kind) or _of_values(series.dropna())[0]
+    if hasattr(series.dtype, "pyarrow_dtype"):
+        kind = _of_arrow(series.dtype.pyarrow_dtype)
+    else:
+        kind = _BY_DTYPE_KIND.get(series.dtype.kind) or _of_values(series.dropna())[0]
     return kind, bool(series.isna().any())
 
 
@@ -70,6 +92,10 @@ def _of_values(values: Iterable[Any]) -> Guess:
         if value is not None:
             fitting = (kind for cls, kind in _BY_CLASS.items() if isinstance(plain(value), cls))
             kinds.add(next(fitting, None))
+    return _one_kind(kinds), type(None) in examples
+
+
+def _one_kind(kinds: set[str | None]) -> str | None:
     if "float" in kinds:
         kinds.discard("int")
-    return "str" if not kinds else kinds.pop() if len(kinds) == 1 else None, type(None) in examples
+    return "str" if not kinds else kinds.pop() if len(kinds) == 1 else None

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
+from .arrow import open_parquet, read_parquet, values_of, with_index
 from .batches import Columns, is_arrow, is_frame, pack_batch
 from .command import run_program
 from .errors import Error, InvalidInput
@@ -22,7 +23,6 @@ FIRST_PAGE_RECORDS = 1000
 MAX_PAGE_RECORDS = 500_000
 PAGE_BYTES = 32 << 20
 PAGES_IN_FLIGHT = 6
-PARQUET_BATCH_RECORDS = 250_000
 SAMPLE_RECORDS = 20_000
 ABANDON_TIMEOUT = 1.0
 STAGE_SHARE = 10.0  # Seconds. Staging a page again is costly, so a slow node gets longer.
@@ -51,32 +51,12 @@ def load_text_files(
     for name, value in reading.items():
         if name == "types":
             name, value = "type", [f"{column}={kind}" for column, kind in value.items()]
-        words = [value] if isinstance(value, str) else value
+        words = [value] if isinstance(value, str | int) else value
         options += [f"--{name.replace('_', '-')}={word}" for word in words]
     printed = run_program("load", table, *files, *options, environment=environment)
     sys.stderr.writelines(re.findall(r"^created .*\n", printed, re.M))
     records, snapshot = re.findall(r"^loaded (\d+) records .* snapshot (\d+)$", printed, re.M)[-1]
     return Ack(int(snapshot), int(records))
-
-
-def open_parquet(file: str) -> Any:
-    try:
-        import pyarrow.parquet
-    except ImportError:
-        raise InvalidInput("reading Parquet needs pyarrow: pip install pyarrow") from None
-    try:
-        return pyarrow.parquet.ParquetFile(file)
-    except (OSError, pyarrow.ArrowException) as error:
-        raise InvalidInput(f"cannot read {file}: {error}") from error
-
-
-def read_parquet(files: Sequence[str], columns: Sequence[str] | None = None) -> Iterator[Any]:
-    for file in files:
-        opened = open_parquet(file)
-        try:
-            yield from opened.iter_batches(PARQUET_BATCH_RECORDS, columns=columns)
-        except (OSError, sys.modules["pyarrow"].ArrowException) as error:
-            raise InvalidInput(f"cannot read {file}: {error}") from error
 
 
 def count_records(source: Any) -> int | None:
@@ -93,18 +73,20 @@ def sample_keys(source: Any, key: Sequence[str], records: int) -> Any:
         return sample.loc[:, sample.columns.isin(key)]
     if isinstance(source, list | tuple) and not files_in(source):
         return [{name: row.get(name) for name in key} for row in source[::step]]
-    batches = [source] if is_arrow(source) else read_parquet(files_in(source), key)
-    return [
-        row
-        for batch in batches
-        for row in batch.select(list(key)).take(list(range(0, len(batch), step))).to_pylist()
-    ]
+    rows = []
+    for part in [with_index(source)] if is_arrow(source) else read_parquet(files_in(source), key):
+        if len(part):
+            names = [name for name in key if name in part.schema.names]
+            taken = part.select(names).take(list(range(0, len(part), step)))
+            rows += [dict(zip(names, row)) for row in zip(*map(values_of, names, taken.columns))]
+    return rows
 
 
 def paginate(columns: Columns, sources: Iterable[Any]) -> Iterator[bytes]:
     """Each source is a DataFrame, an Arrow table or an iterable of dicts."""
     size, done = FIRST_PAGE_RECORDS, 0
     for source in sources:
+        source = with_index(source) if is_arrow(source) else source
         sliceable = source.iloc if is_frame(source) else source if is_arrow(source) else None
         dicts = iter(source if sliceable is None else ())
         start = 0

@@ -11,6 +11,7 @@ from datetime import timedelta
 from typing import Any
 
 from . import loading
+from .arrow import read_parquet
 from .batches import is_arrow, is_frame, pack_batch
 from .columns import convert
 from .errors import InvalidInput
@@ -67,7 +68,7 @@ class Table:
         if reading:
             raise InvalidInput(f"{', '.join(reading)} is only for CSV and JSON files")
         total = loading.count_records(source)
-        pages = loading.paginate(self.columns, loading.read_parquet(files) if files else [source])
+        pages = loading.paginate(self.columns, read_parquet(files) if files else [source])
         first = next(pages)
         can_sample = isinstance(source, list) or files or is_frame(source) or is_arrow(source)
         if can_sample and total and (size := len(first) * total // count_in(first)) > SPREAD_BYTES:

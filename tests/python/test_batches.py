@@ -78,3 +78,40 @@ def test_pages_hold_every_record_once():
     rows = [{"id": i} for i in range(2500)]
     pages = list(paginate({"id": "int"}, [pandas.DataFrame(rows), iter(rows)]))
     assert len(pages) > 2 and [record for page in pages for record in unpack(page)] == rows * 2
+
+
+@pytest.mark.parametrize(
+    "declared, values",
+    [
+        ("int?", pandas.array([2**64 - 1, None], "UInt64")),
+        ("int?", pandas.arrays.SparseArray(numpy.array([2**63], "uint64"))),
+        ("int?", pandas.Categorical([2**64 - 1, None])),
+        ("int?", numpy.array([5], "timedelta64[ns]")),
+        ("int?", pandas.array([numpy.timedelta64(5, "ns"), "x"], object)),
+        ("int?", [2.0**53 + 2, None]),
+        ("float?", pandas.Categorical([2**53 + 1, 1]).remove_categories([1])),
+        ("float?", pandas.array([2**53 + 1, None], "Int64")),
+        ("float?", numpy.array([1], "longdouble") / 3),
+        ("float?", numpy.array([1 + 2j])),
+    ],
+)
+def test_no_series_is_narrowed(declared, values):
+    with pytest.raises(chunkwise.InvalidInput, match="column 'v'"):
+        round_trip(pandas.DataFrame({"v": values}), {"v": declared})
+
+
+def test_large_whole_numbers_beside_missing_ones_stay_exact():
+    large = 2**63 - 1
+    for values in (
+        pandas.array([large, None], "UInt64"),
+        pandas.Categorical.from_codes([0, -1], [large]),
+    ):
+        assert round_trip(pandas.DataFrame({"n": values})) == [{"n": large}, {"n": None}]
+
+
+@pytest.mark.skipif(pandas.__version__ < "2", reason="its times are all in nanoseconds")
+def test_a_time_past_the_calendar_does_not_wrap_around():
+    for seconds in 2**62, 10**12:
+        times = pandas.Series(numpy.array([seconds], "datetime64[s]"))
+        with pytest.raises(chunkwise.InvalidInput, match="column 'at'.* years 1 to 9999"):
+            round_trip(pandas.DataFrame({"at": times}))

@@ -1,0 +1,118 @@
+"""Frames, Arrow tables and Parquet files load with every value, or get a message naming the column."""
+
+import itertools
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import numpy
+import pandas
+import pytest
+
+import chunkwise
+
+pyarrow, parquet = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
+
+NOON = datetime(2026, 1, 1, 12, tzinfo=UTC)
+_names = (f"framed{number}" for number in itertools.count())
+
+
+def test_parquet_and_arrow(db, tmp_path):
+    when = datetime(2026, 1, 1, tzinfo=UTC)
+    records = [
+        {"id": i, "at": when, "tag": f"t{i}" * 20 if i % 3 else None, "usd": Decimal(f"{i}.50")}
+        for i in range(300_000)
+    ]
+    arrow = pyarrow.Table.from_pylist(records)
+    arrow = arrow.set_column(2, "tag", arrow["tag"].dictionary_encode())
+    parquet.write_table(arrow, tmp_path / "a.parquet")
+    for source in (arrow, tmp_path / "a.parquet"):
+        assert list(db.load(next(_names), source, "id").scan()) == records
+
+
+def forms(arrow, tmp_path, **writing):
+    parquet.write_table(arrow, tmp_path / "a.parquet", **writing)
+    frame = arrow.to_pandas(types_mapper=pandas.ArrowDtype)
+    return arrow, arrow.to_batches()[0], frame, tmp_path / "a.parquet"
+
+
+def column(values, kind):
+    return pyarrow.table({"id": range(len(values)), "v": pyarrow.array(values, kind)})
+
+
+@pytest.mark.parametrize(
+    "values, kind, ours",
+    [
+        ([2**63 - 1, None], "uint64", "int?"),
+        ([2**53 + 1, -1], "int64", "int"),
+        ([0.5, None], "float32", "float?"),
+        ([True, None], "bool", "bool?"),
+        (["é", None], "large_string", "str?"),
+        ([b"\xff"], "binary", "bytes"),
+        ([None], "null", "str?"),
+        ([Decimal("12345678901234567.89")], pyarrow.decimal128(30, 2), "decimal"),
+        ([NOON, None], pyarrow.timestamp("ns", "Asia/Tokyo"), "timestamp?"),
+        ([NOON.replace(year=9999)], pyarrow.timestamp("s", "UTC"), "timestamp"),
+        (["a", None, "a"], pyarrow.dictionary(pyarrow.int8(), pyarrow.string()), "str?"),
+    ],
+)
+@pytest.mark.parametrize("statistics", [True, False])
+def test_every_form_keeps_its_values(db, tmp_path, values, kind, ours, statistics):
+    for source in forms(column(values, kind), tmp_path, write_statistics=statistics):
+        made = db.load(next(_names), source, "id")
+        assert made.columns == {"id": "int", "v": ours}
+        assert [record.v for record in made.scan()] == values
+        db.drop_table(made.name)
+
+
+@pytest.mark.parametrize(
+    "values, kind",
+    [
+        ([2**64 - 1], "uint64"),
+        ([2**63, None], "uint64"),
+        ([1001], "timestamp[ns]"),
+        ([2**62 // 1000], "timestamp[s]"),
+        ([2**60], "timestamp[us]"),
+        ([2**31 - 1], "date32"),
+        ([5], "duration[ns]"),
+        ([[1]], pyarrow.list_(pyarrow.int8())),
+    ],
+)
+def test_what_does_not_fit_is_named_and_leaves_no_table(db, tmp_path, values, kind):
+    for source in forms(column(values, kind), tmp_path):
+        with pytest.raises(chunkwise.InvalidInput, match="column 'v'"):
+            db.load(name := next(_names), source, "id")
+        assert name not in [table.name for table in db.tables()]
+
+
+def test_sparks_old_timestamps(db, tmp_path):
+    last = NOON.replace(year=9999)
+    old = {"use_deprecated_int96_timestamps": True}
+    file = forms(column([last, None], pyarrow.timestamp("us")), tmp_path, **old)[-1]
+    assert [record.v for record in db.load(next(_names), file, "id").scan()] == [last, None]
+    file = forms(column([1001], "timestamp[ns]"), tmp_path, **old)[-1]
+    with pytest.raises(chunkwise.InvalidInput, match="column 'v' .* finer"):
+        db.load(next(_names), file, "id")
+
+
+def test_the_index_of_pandas_own_files(db, tmp_path):
+    frame, file = pandas.DataFrame({"n": numpy.arange(300_000) ** 2}), tmp_path / "a.parquet"
+    for indexed in frame.rename_axis("id"), frame.iloc[[1, 7, 299_999]].rename_axis("id"):
+        indexed.to_parquet(file)
+        for source in file, pyarrow.Table.from_pandas(indexed):
+            made = db.load(next(_names), source, "id")
+            assert made.columns == {"id": "int", "n": "int"} and made.get(299_999).n == 299_999**2
+    frame.iloc[[1, 7, 8]].to_parquet(file)
+    assert list(db.load(next(_names), file, "n").scan()) == [{"n": 1}, {"n": 49}, {"n": 64}]
+    dated = pandas.DataFrame({"n": [1]}, index=[NOON])
+    dated.to_parquet(file)
+    for source in dated, file:
+        with pytest.raises(chunkwise.InvalidInput, match="index .* name"):
+            db.load(next(_names), source, "n")
+
+
+def test_each_file_has_a_say_in_the_columns(db, tmp_path):
+    parquet.write_table(pyarrow.table({"id": [1], "a": [None], "b": [1]}), tmp_path / "1.parquet")
+    parquet.write_table(pyarrow.table({"id": [2], "a": [5], "b": [0.5], "c": ["x"]}), tmp_path / "2.parquet")
+    made = db.load(next(_names), sorted(tmp_path.glob("*.parquet")), "id")
+    assert made.columns == {"id": "int", "a": "int?", "b": "float", "c": "str?"}
+    assert [tuple(r.values()) for r in made.scan()] == [(1, None, 1.0, None), (2, 5, 0.5, "x")]
