@@ -33,7 +33,11 @@ def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) ->
         guesses = {name: (_of_arrow(column.type), column.null_count > 0) for name, column in pairs}
     elif is_frame(source):
         for level, name in enumerate(source.index.names):
-            if name is None and len(source) and source.index.get_level_values(level).dtype.kind not in "iu":
+            if (
+                name is None
+                and len(source)
+                and source.index.get_level_values(level).dtype.kind not in "iu"
+            ):
                 raise InvalidInput(
                     "the frame's index holds values but has no name; name it with rename_axis(), "
                     "or drop it with reset_index(drop=True)"

@@ -1,4 +1,4 @@
-"""Frames, Arrow tables and Parquet files load with every value, or get a message naming the column."""
+"""Frames, Arrow tables and Parquet files load every value, or get a message naming the column."""
 
 import itertools
 from datetime import UTC, datetime
@@ -112,7 +112,9 @@ def test_the_index_of_pandas_own_files(db, tmp_path):
 
 def test_each_file_has_a_say_in_the_columns(db, tmp_path):
     parquet.write_table(pyarrow.table({"id": [1], "a": [None], "b": [1]}), tmp_path / "1.parquet")
-    parquet.write_table(pyarrow.table({"id": [2], "a": [5], "b": [0.5], "c": ["x"]}), tmp_path / "2.parquet")
+    parquet.write_table(
+        pyarrow.table({"id": [2], "a": [5], "b": [0.5], "c": ["x"]}), tmp_path / "2.parquet"
+    )
     made = db.load(next(_names), sorted(tmp_path.glob("*.parquet")), "id")
     assert made.columns == {"id": "int", "a": "int?", "b": "float", "c": "str?"}
     assert [tuple(r.values()) for r in made.scan()] == [(1, None, 1.0, None), (2, 5, 0.5, "x")]

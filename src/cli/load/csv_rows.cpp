@@ -64,7 +64,8 @@ class CsvReader {
       line.remove_suffix(1);
     }
     const char other_newline = dialect_.newline == '\n' ? '\r' : '\n';
-    if (dialect_.quoting && (dialect_.padded || line.find('"') != line.npos || line.find(other_newline) != line.npos)) {
+    if (dialect_.quoting &&
+        (dialect_.padded || line.find('"') != line.npos || line.find(other_newline) != line.npos)) {
       return false;
     }
     fields_.clear();
@@ -79,7 +80,8 @@ class CsvReader {
   // Prose has a space after its commas, and rows do not.
   bool looks_like_row(std::string_view line) const {
     const std::string spaced = {dialect_.delimiter, ' '};
-    const bool prose = dialect_.delimiter != '\t' && !dialect_.padded && line.find(spaced) != line.npos;
+    const bool prose =
+        dialect_.delimiter != '\t' && !dialect_.padded && line.find(spaced) != line.npos;
     return !prose && delimiters_in(line) + 1 == dialect_.width;
   }
 

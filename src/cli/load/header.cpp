@@ -80,7 +80,8 @@ bool is_a_record(const Candidate& row) {
   const std::vector<std::string> fields = filled_fields(row);
   if (fields.size() > 1 && fields[0] == "0" && fields[1] == "1") return false;
   return is_value(fields[0]) || std::ranges::any_of(fields, [](const std::string& field) {
-           const bool year = field.size() == 4 && (field.starts_with("19") || field.starts_with("20"));
+           const bool year =
+               field.size() == 4 && (field.starts_with("19") || field.starts_with("20"));
            return is_value(field) && !year && !read_moment(field, DateOrder::kDayFirst) &&
                   !read_moment(field, DateOrder::kMonthFirst);
          });
@@ -141,10 +142,15 @@ Header find_header(std::string_view start, const std::vector<std::string>& key,
   const bool old_mac = std::ranges::count(start, '\r') > 2 * std::ranges::count(start, '\n');
   std::vector<Candidate> rows;
   for (const char delimiter : delimiters_to_try(options)) {
-    add_candidates(rows, start, {.delimiter = delimiter, .newline = old_mac ? '\r' : '\n', .quoting = options.quotes != "none"}, key, options.header_line);
+    add_candidates(rows, start,
+                   {.delimiter = delimiter,
+                    .newline = old_mac ? '\r' : '\n',
+                    .quoting = options.quotes != "none"},
+                   key, options.header_line);
   }
   if (options.header_line != 0) {
-    std::erase_if(rows, [&](const Candidate& row) { return row.header.line != options.header_line; });
+    std::erase_if(rows,
+                  [&](const Candidate& row) { return row.header.line != options.header_line; });
     if (rows.empty()) throw LineError(options.header_line, "no row starts here to be the header");
   }
   if (rows.empty()) return {};

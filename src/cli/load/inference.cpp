@@ -26,13 +26,15 @@ Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Example&
 
 // Of two rival readings, the one that a file's other columns prove, if they prove exactly one.
 // Dates with dots have a custom of their own, and prove nothing about others.
-std::optional<Reading> proven_in(const Survey& survey, Reading one, Reading other, bool dotted = false) {
+std::optional<Reading> proven_in(const Survey& survey, Reading one, Reading other,
+                                 bool dotted = false) {
   std::set<Reading> proven;
   for (const ColumnSurvey& column : survey.columns) {
     if (column.fits(one) == column.fits(other)) continue;
     const Reading reading = column.fits(one) ? one : other;
     const bool is_number = one == kPoint;
-    if (is_number ? column.has_fraction.at(static_cast<size_t>(reading)) : !column.short_year && column.all_dotted == dotted) {
+    if (is_number ? column.has_fraction.at(static_cast<size_t>(reading))
+                  : !column.short_year && column.all_dotted == dotted) {
       proven.insert(reading);
     }
   }
@@ -56,7 +58,8 @@ bool is_either_number(const ColumnSurvey& column) {
 const Example* code_in(const ColumnSurvey& column) {
   if (column.identifier) return &column.identifier;
   if (column.address && column.address.count == column.values) return &column.address;
-  const bool amounts = column.has_negative || std::ranges::any_of(column.has_fraction, std::identity());
+  const bool amounts =
+      column.has_negative || std::ranges::any_of(column.has_fraction, std::identity());
   return column.phone && !amounts ? &column.phone : nullptr;
 }
 
@@ -300,7 +303,8 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
                               "{}=float to round it",
                               column.name));
     }
-    if (const Example* code = code_in(column); code != nullptr && !chosen && type != ColumnType::kDecimal) {
+    if (const Example* code = code_in(column);
+        code != nullptr && !chosen && type != ColumnType::kDecimal) {
       notes_.push_back(
           about(file, column, *code,
                 fmt::format(", and the table keeps it as a number ({})", name_of(type))));

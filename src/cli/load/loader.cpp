@@ -154,7 +154,8 @@ class Loader {
   void number_lines() {
     uint64_t before = exists_ && lines_are_in_key() ? last_line_in_table() : 0;
     if (before > 0) {
-      note(fmt::format("the table has lines up to {}, so these are numbered on from there", before));
+      note(
+          fmt::format("the table has lines up to {}, so these are numbered on from there", before));
     }
     for (SurveyedFile& file : files_) {
       file.lines_before = before;

@@ -60,14 +60,15 @@ RowFile::RowFile(std::filesystem::path path, const LoadOptions& options,
       return;
     }
     start.resize(std::min(start.size(), start.find('\n', kStartBytes)));
-    if (start.find("\n{\"") != Bytes::npos && absl::StrContains(path_.extension().string(), "json")) {
+    if (start.find("\n{\"") != Bytes::npos &&
+        absl::StrContains(path_.extension().string(), "json")) {
       throw LineError(1 + count_of('\n', std::string_view(start).substr(0, first)),
                       "it does not start with '{', as each line of JSON Lines must; remove it");
     }
     header_ = find_header(start, key, options);
     if (options.quotes.empty() && header_.fields.size() > 1) {
- header_.dialect.width = header_.fields.size();
-}
+      header_.dialect.width = header_.fields.size();
+    }
     name_columns(key, names);
   } catch (const Error& error) {
     throw blame(error);

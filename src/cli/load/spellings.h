@@ -21,8 +21,8 @@ struct Number {
   std::string_view currency;
 };
 
-// Reads "1,234.5", "1'234.5", "$12", "+5", "(12.50)" and "12.50-"; or with ',' as the mark, "1.234,5" and
-// "1 234,5". The result lies in `text` or in `scratch`.
+// Reads "1,234.5", "1'234.5", "$12", "+5", "(12.50)" and "12.50-"; or with ',' as the mark,
+// "1.234,5" and "1 234,5". The result lies in `text` or in `scratch`.
 std::optional<Number> read_number(std::string_view text, char decimal_mark, std::string& scratch);
 
 // Whether a float has all the digits of a Number's `plain`.
@@ -35,7 +35,7 @@ struct Moment {
   bool has_time = false;
   bool cut_short = false;  // It had digits below a microsecond, other than zeros.
   bool year_first = false;
-  bool dotted = false;  // As in 31.01.2026.
+  bool dotted = false;      // As in 31.01.2026.
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.
 };
 

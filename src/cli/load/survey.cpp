@@ -147,7 +147,8 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   for (const auto example :
        {&ColumnSurvey::identifier, &ColumnSurvey::long_whole, &ColumnSurvey::two_numbers,
         &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::fine_time,
-        &ColumnSurvey::not_utf8, &ColumnSurvey::long_number, &ColumnSurvey::phone, &ColumnSurvey::many_groups, &ColumnSurvey::address, &ColumnSurvey::nested}) {
+        &ColumnSurvey::not_utf8, &ColumnSurvey::long_number, &ColumnSurvey::phone,
+        &ColumnSurvey::many_groups, &ColumnSurvey::address, &ColumnSurvey::nested}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {
