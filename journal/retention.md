@@ -24,3 +24,18 @@ The simulator expires by a column outside the key, with cutoffs that go down as 
 
 The leader's clock alone could delete everything, so the cutoff uses a time that most members have reached.
 For the same reason a restore leaves the rule off, and an `int` column's unit is never guessed.
+
+## Numbers that are not times
+
+A rule in seconds on a column of `YYYYMMDD` deleted the whole table: 20260131 seconds is August 1970. The guard knew only
+the other three units, looked at 4,096 records, and ran only when the rule was set.
+
+| option | why not |
+|---|---|
+| a better guess when the rule is set | the table may be empty then, and rules that are already stored would go unchecked |
+| refuse a rule that deletes every record | a stale table is rightly emptied, and one true time would hide the rest |
+| give each expiry a lower limit | the only one with no race, but it changes the log's saved state, and the odd records would stay for ever with nobody told |
+| **look for values from 1 to 1980 before each expiry, and pause** | |
+
+Blocks whose statistics rule that interval out are not read, so a healthy table costs a walk over its block index. I first
+chose 10^8 seconds (1973) as the limit, but `YYYYMMDDHHMM` taken for milliseconds lies in 1976.

@@ -108,8 +108,9 @@ struct PageRequest {
   // The keys are many lookups of a few records each, so all their holders are asked at once.
   bool scattered = false;
   Source source;
+  std::vector<ColumnBounds> bounds;  // Records outside them may be left out.
 
-  CW_FIELDS(keys, columns, max_records, scattered, source)
+  CW_FIELDS(keys, columns, max_records, scattered, source, bounds)
 };
 
 // Every record of the request's keys before `resume`. It may be empty and still not be the last.

@@ -40,6 +40,8 @@ void describe_table(const Target& target, const std::string& name, bool as_json)
   if (const Json rule = table.value("retention", Json()); !rule.is_null()) {
     fmt::print("records go when {} is over {} s old\n", text_of(rule["column"]),
                text_of(rule["keep_seconds"]));
+    const Json state = target.connect()->get(table_path(name, "retention"));
+    if (state.contains("paused")) fmt::print("but none go now: {}\n", text_of(state["paused"]));
   }
   Json columns = Json::array();
   for (const auto& [column, type] : table["columns"].items()) {

@@ -1,5 +1,7 @@
 #include "cluster/expirer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "io/combine.h"
 
@@ -19,13 +21,14 @@ struct Expirer::AskTime : Empty {
 };
 
 Expirer::Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,
-                 const ClusterSettings& settings, Calendar calendar)
+                 const ClusterSettings& settings, Calendar calendar, Check check)
     : env_(env),
       member_(member),
       view_(view),
       client_(client),
       settings_(settings),
       calendar_(std::move(calendar)),
+      check_(std::move(check)),
       service_(env.rpc()) {
   service_.serve<AskTime>([this](AskTime) { return calendar_(); });
   tasks_.spawn(expire_forever());
@@ -41,16 +44,27 @@ Task<> Expirer::expire_forever() {
 Task<> Expirer::expire() {
   std::vector<TableInfo> tables;
   for (const auto& [id, table] : view_.layout().tables()) {
-    if (due(table, calendar_())) tables.push_back(table);
+    if (!busy_.contains(id) && due(table, calendar_())) tables.push_back(table);
   }
   if (tables.empty()) co_return;
   const int64_t now = co_await agreed_time();
   for (const TableInfo& table : tables) {
     const std::optional<ExpireRecords> command = due(table, now);
-    if (command && co_await attempt(client_.submit(*command, env_.now() + kCallTimeout))) {
-      CW_PROBE("cluster.records_expired");
-    }
+    if (!command) continue;
+    busy_.insert(table.id);
+    tasks_.spawn(expire_table(table, *command));
   }
+}
+
+Task<> Expirer::expire_table(TableInfo table, ExpireRecords command) {
+  Result<> checked = co_await attempt(check_(table));
+  if (!checked) {
+    spdlog::warn("no records of table {} expire for now: {}", table.name, checked.error().what());
+    co_await env_.sleep(std::max<Duration>(settings_.snapshot_retention / 4, 1s));
+  } else if (co_await attempt(client_.submit(command, env_.now() + kCallTimeout))) {
+    CW_PROBE("cluster.records_expired");
+  }
+  busy_.erase(table.id);
 }
 
 Task<int64_t> Expirer::agreed_time() {
@@ -70,7 +84,7 @@ Task<int64_t> Expirer::agreed_time() {
 }
 
 std::optional<ExpireRecords> Expirer::due(const TableInfo& table, int64_t now) const {
-  if (!table.retention) return std::nullopt;
+  if (!table.retention || !table.first_write) return std::nullopt;
   const RetentionRule& rule = *table.retention;
   const auto keep = static_cast<int64_t>(rule.keep_seconds);
   const auto units = static_cast<int64_t>(rule.units_per_second);

@@ -12,15 +12,18 @@ namespace chunkwise {
 class Expirer {
  public:
   using Calendar = std::function<int64_t()>;  // Seconds since 1970.
+  // Comes before each expiry, and throws if the table's records do not fit its rule.
+  using Check = std::function<Task<>(TableInfo)>;
 
   Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,
-          const ClusterSettings& settings, Calendar calendar);
+          const ClusterSettings& settings, Calendar calendar, Check check);
 
  private:
   struct AskTime;
 
   Task<> expire_forever();
   Task<> expire();
+  Task<> expire_table(TableInfo table, ExpireRecords command);
   Task<int64_t> agreed_time();
   std::optional<ExpireRecords> due(const TableInfo& table, int64_t now) const;
 
@@ -30,6 +33,8 @@ class Expirer {
   ClusterClient& client_;
   const ClusterSettings& settings_;
   Calendar calendar_;
+  Check check_;
+  std::set<TableId> busy_;  // Being checked, or resting after a failed check.
   Service service_;
   TaskGroup tasks_;
 };

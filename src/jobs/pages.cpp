@@ -8,7 +8,10 @@ namespace {
 
 Page read_part(const Round& round, PagePart part, uint64_t max_records, size_t max_bytes) {
   const PageRequest request{std::move(part.keys), round.code.columns, max_records};
-  if (part.sides.empty()) return read_page(part.view, request, max_bytes);
+  if (part.sides.empty()) {
+    Scanner scanner(part.view, round.bounds);
+    return read_page(scanner, part.view.schema, request, max_bytes);
+  }
   Schema schema = part.view.schema;
   for (const exchange::PlacedSide& side : round.source.sides) {
     schema = joined_schema(std::move(schema), side.placement.schema, side.columns);

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "cluster/expirer.h"
 #include "server/api_server.h"
+#include "server/time_units.h"
 #include "server/copy_counter.h"
 #include "server/logging.h"
 #include "server/settings.h"
@@ -51,7 +52,7 @@ class Node {
         store_(env, options.seeds, settings.store, options.found),
         balancer_(env, store_, settings.balance),
         expirer_(env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
-                 [] { return std::time(nullptr); }),
+                 [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this)),
         copy_counter_(env, store_),
         executor_(make_process_executor(env, settings.worker, options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),
@@ -65,6 +66,12 @@ class Node {
   }
 
  private:
+  Task<> check_retention(TableInfo table) {
+    ReadPoint point = co_await jobs_.open(table.name, {});
+    if (point.table.id != table.id) throw table_dropped_error();
+    co_await check_no_time_is_too_early(jobs_, std::move(point), *table.retention);
+  }
+
   RealEnv& env_;
   StoreNode store_;
   Balancer balancer_;

@@ -46,6 +46,44 @@ def test_a_unit_that_would_expire_every_record_is_refused(table, unit, wrong, pe
     wait_until(lambda: [record.id for record in made.scan()] == [0, 2])
 
 
+SECOND = int(NOW.timestamp())
+
+
+@pytest.mark.parametrize(
+    "unit, value",
+    [
+        ("s", 20260131),
+        ("s", SECOND // 86_400),
+        ("s", 2026013114),
+        ("s", SECOND * 1000),
+        ("ms", 202601311405),
+        ("us", 20260131140509),
+    ],
+)
+def test_a_column_that_does_not_count_in_the_unit_is_refused(table, unit, value):
+    rows = [{"id": i, "at": None} for i in range(5000)] + [{"id": 5000, "at": value}]
+    made = table({"id": "int", "at": "int?"}, "id", rows)
+    with pytest.raises(chunkwise.InvalidInput, match=f"column 'at' has values such as {value}"):
+        made.set_retention("at", timedelta(days=90), unit=unit)
+
+
+def test_a_rule_pauses_while_it_would_delete_what_is_not_a_time(start_cluster):
+    cluster = start_cluster(1, snapshot_retention="4s")
+    db = cluster.connect()
+    odd, witness = (db.create_table(n, {"id": "int", "at": "int"}, "id") for n in ("odd", "w"))
+    for made in odd, witness:
+        made.set_retention("at", 60, unit="s")
+    recent = [{"id": i, "at": SECOND + 86_400} for i in range(2, 20_000)]
+    odd.write([{"id": 1, "at": SECOND - 3600}, *recent, {"id": 20_000, "at": 20260131}])
+    for _ in range(2):
+        witness.write([{"id": 1, "at": SECOND - 3600}])
+        wait_until(lambda: witness.get(1) is None)
+    assert odd.get(1) and odd.get(20_000)
+    assert "such as 20260131" in cluster.command("describe", "odd").stdout
+    odd.delete([20_000])
+    wait_until(lambda: odd.get(1) is None)
+
+
 @pytest.mark.parametrize(
     "value, repeating, distinct",
     [

@@ -41,6 +41,7 @@ constexpr ApiRoute kRoutes[] = {
     {"GET", "/v1/tables/*", routes::show_table, kRead},
     {"DELETE", "/v1/tables/*", routes::drop_table, kTableAdmin, kAudited},
     {"POST", "/v1/tables/*/columns", routes::add_column, kTableAdmin, kAudited},
+    {"GET", "/v1/tables/*/retention", routes::show_retention, kRead},
     {"POST", "/v1/tables/*/retention", routes::set_retention, kTableAdmin, kAudited},
     {"DELETE", "/v1/tables/*/retention", routes::clear_retention, kTableAdmin, kAudited},
     {"POST", "/v1/tables/*/write", routes::write, kWrite, kQuiet, kWriterParameters},

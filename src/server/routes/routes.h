@@ -27,6 +27,7 @@ Task<HttpResponse> drop_table(ApiCall& call);
 Json describe_retention(const TableInfo& table);
 Task<HttpResponse> add_column(ApiCall& call);
 Task<HttpResponse> set_retention(ApiCall& call);
+Task<HttpResponse> show_retention(ApiCall& call);
 Task<HttpResponse> clear_retention(ApiCall& call);
 
 // backup_routes.cpp

@@ -1,0 +1,97 @@
+#include "server/time_units.h"
+
+#include <absl/time/civil_time.h>
+
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kSampledRecords = 4096;
+constexpr uint64_t kPageRecords = 65'536;
+// The years 1980 and 2100. YYYYMMDDHHMM, taken for milliseconds, lies in 1976.
+constexpr int64_t kFirstLikelySecond = 315'532'800;
+constexpr int64_t kLastLikelySecond = 4'102'444'800;
+
+// Taken for seconds, YYYYMMDDHH lies in 2033 and 2034.
+bool spells_an_hour(int64_t time) {
+  const absl::CivilHour hour(time / 1'000'000, time / 10'000 % 100, time / 100 % 100, time % 100);
+  return hour.year() >= 2000 && hour.year() < 2040 && hour.month() == time / 10'000 % 100 &&
+         hour.day() == time / 100 % 100 && hour.hour() == time % 100;
+}
+
+bool is_likely(int64_t time, uint64_t per_second) {
+  const int64_t second = time / static_cast<int64_t>(per_second);
+  return second >= kFirstLikelySecond && second < kLastLikelySecond && !spells_an_hour(time);
+}
+
+Error wrong_unit(const Column& column, const RetentionRule& rule, int64_t time,
+                 std::string_view effect) {
+  const auto* given = std::ranges::find(kTimeUnits, rule.units_per_second, &TimeUnit::per_second);
+  const auto* likely = std::ranges::find_if(
+      kTimeUnits, [&](const TimeUnit& unit) { return is_likely(time, unit.per_second); });
+  return {ErrorCode::kInvalidInput,
+          "column '{}' has values such as {}, which are not times from 1980 to 2100 when counted "
+          "from 1970 in '{}', so the retention rule would {}; {}",
+          column.name,
+          time,
+          given->name,
+          effect,
+          likely != std::end(kTimeUnits)
+              ? fmt::format("they seem to be in '{}'", likely->name)
+              : "correct or delete those records, or use a timestamp column"};
+}
+
+// Gives `visit` the column's positive values until it returns false. Zero and less mean "long ago"
+// in every unit.
+Task<> visit_times(JobService& jobs, const ReadPoint& point, PageRequest request,
+                   std::function<bool(int64_t)> visit) {
+  while (true) {
+    const Page page = co_await jobs.read_page(point, request);
+    const ColumnBatch batch = page.records.view(point.table.schema);
+    for (size_t row = 0; row < batch.size; ++row) {
+      const Field field = batch.columns[request.columns.front()].field(ColumnType::kInt, row);
+      const auto* time = std::get_if<int64_t>(&field);
+      if (time != nullptr && *time > 0 && !visit(*time)) co_return;
+    }
+    if (!page.resume) co_return;
+    request.keys = KeySet(KeyInterval{*page.resume});
+  }
+}
+
+ColumnBounds between(const Schema& schema, ColumnIndex column, int64_t low, int64_t high) {
+  ColumnBounds bounds{column, Key{}, Key{}};
+  append_key_field(bounds.low->bytes, schema.columns[column], low);
+  append_key_field(bounds.high->bytes, schema.columns[column], high);
+  return bounds;
+}
+
+}  // namespace
+
+Task<> check_no_time_is_too_early(JobService& jobs, ReadPoint point, RetentionRule rule) {
+  const Column& column = point.table.schema.columns.at(rule.column);
+  if (column.type != ColumnType::kInt) co_return;
+  const int64_t first = kFirstLikelySecond * static_cast<int64_t>(rule.units_per_second);
+  PageRequest request{KeySet::all(), {rule.column}, kPageRecords};
+  request.bounds = {between(point.table.schema, rule.column, 1, first - 1)};
+  co_await visit_times(jobs, point, std::move(request), [&](int64_t time) {
+    if (time < first) throw wrong_unit(column, rule, time, "delete them whatever their age");
+    return true;
+  });
+}
+
+Task<> check_some_time_is_likely(JobService& jobs, ReadPoint point, RetentionRule rule) {
+  const Column& column = point.table.schema.columns.at(rule.column);
+  if (column.type != ColumnType::kInt) co_return;
+  PageRequest request{KeySet::all(), {rule.column}, kSampledRecords};
+  request.bounds = {between(point.table.schema, rule.column, 1, INT64_MAX)};
+  std::optional<int64_t> unlikely;
+  uint64_t seen = 0;
+  co_await visit_times(jobs, point, std::move(request), [&](int64_t time) {
+    // The greatest values of 32 and 64 bits are usual ways to say "never".
+    if (time == INT32_MAX || time == INT64_MAX) return ++seen < kSampledRecords;
+    unlikely = is_likely(time, rule.units_per_second) ? std::nullopt : std::optional(time);
+    return unlikely && ++seen < kSampledRecords;
+  });
+  if (unlikely) throw wrong_unit(column, rule, *unlikely, "not delete them in time");
+}
+
+}  // namespace chunkwise
