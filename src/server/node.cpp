@@ -6,10 +6,10 @@
 #include "base/checksum.h"
 #include "cluster/expirer.h"
 #include "server/api_server.h"
-#include "server/time_units.h"
 #include "server/copy_counter.h"
 #include "server/logging.h"
 #include "server/settings.h"
+#include "server/time_units.h"
 #include "worker/process_executor.h"
 
 namespace chunkwise {
@@ -51,8 +51,9 @@ class Node {
       : env_(env),
         store_(env, options.seeds, settings.store, options.found),
         balancer_(env, store_, settings.balance),
-        expirer_(env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
-                 [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this)),
+        expirer_(
+            env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
+            [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this)),
         copy_counter_(env, store_),
         executor_(make_process_executor(env, settings.worker, options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),

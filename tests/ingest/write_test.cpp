@@ -371,8 +371,9 @@ TEST_F(Writes, RecordsExpireAtAnEpochAndTheirSpaceIsFreed) {
   create_table();
   int64_t time = 1000;
   const auto expirer = on(0, [&](StoreNode& store, Time) -> Task<std::shared_ptr<Expirer>> {
-    co_return std::make_shared<Expirer>(machine(0).env(), store.member(), store.view(),
-                                        store.client(), settings.cluster, [&] { return time; }, [](TableInfo) -> Task<> { co_return; });
+    co_return std::make_shared<Expirer>(
+        machine(0).env(), store.member(), store.view(), store.client(), settings.cluster,
+        [&] { return time; }, [](TableInfo) -> Task<> { co_return; });
   });
   const Epoch written = write(1, {{1, 100}, {2, 950}, {3, 990}});
   on(1, [&](StoreNode& store, Time deadline) {

@@ -34,7 +34,8 @@ Json describe_retention(const TableInfo& table) {
   const Column& column = table.schema.columns[rule.column];
   Json json = {{"column", column.name}, {"keep_seconds", rule.keep_seconds}};
   if (column.type == ColumnType::kInt) {
-    json["unit"] = std::ranges::find(kTimeUnits, rule.units_per_second, &TimeUnit::per_second)->name;
+    json["unit"] =
+        std::ranges::find(kTimeUnits, rule.units_per_second, &TimeUnit::per_second)->name;
   }
   if (table.last_expiry() > table.retention_set) {
     json["last_expiry"] = {{"snapshot", table.last_expiry().value},
