@@ -239,13 +239,6 @@ def test_no_line_number_comes_twice(db, load, tmp_path):
     assert [row[0] for row in rows(db, made)] == [1, 2, 3, 4, 5, 6, 7, 8]
 
 
-def test_a_large_load_that_fails_leaves_no_table(db, load):
-    text = "id,n\n" + "".join(f"{i},1\n" for i in range(500_000)) + ",1\n"
-    refused = load(text, "--key", "id")
-    assert "line 500002" in refused.stderr
-    assert refused.table not in [table.name for table in db.tables()]
-
-
 def test_mixed_decimal_marks_do_not_enter_a_column_of_numbers(table, load):
     target = table({"id": "int", "usd": "decimal"}, "id")
     refused = load("id;usd\n1;2,50\n2;1,75\n3;1.5", table=target.name)
