@@ -37,6 +37,11 @@ and not fast. The older refusals stay, since they give up one loop and not the w
 `random_identities.py`, 1,500 seeds, 11 reports. Those that were read were of three kinds: a getter made in the loop was taken for one
 object; `is` on a class's built-in method, which each look-up makes anew; and an address in an error's text, a fault of the generator.
 
+The next 3,000 seeds showed the converse, three times: the simplifier reused `t.wild + 1` where it was written twice, so
+`[t.wild + 1] == [t.wild + 1]` saw one NaN, and no slot was ever called. Arithmetic is now not reused in a loop where two floats of one
+record may meet inside containers. A running best is left out of that, since its fold is recognised through the reuse. With more forms,
+5,000 seeds then found that `dict.fromkeys` hashed its keys unseen by the analysis.
+
 ## The clock
 
 The guards listed functions to refuse, by replacing a module's attribute, and excused all of `logging`. So a log record gave away the

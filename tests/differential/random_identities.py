@@ -71,7 +71,7 @@ FAMILIES = dict(
     patterns=(["re.compile('a')", "re.compile('b', re.I)"], ["re.compile('a')"]),
     nans=(
         ["math.nan", "float('nan')", "1.5"],
-        ["math.nan", "float('nan')", "t.wild", "(math.inf * 0)", "(t.wild + 1)"],
+        ["math.nan", "float('nan')", "t.wild", "(t.wild if t.flag else t.wild * 2)", "(math.inf * 0)", "(t.wild + 1)"],
     ),
     decimals=(["Decimal('NaN')", "Decimal(1)"], ["Decimal('NaN')", "t.price", "Decimal(t.wild)"]),
     numbers=(["complex('nan')", "fractions.Fraction(1, 3)", "range(3)"], ["complex(t.wild)"]),
@@ -93,6 +93,11 @@ QUESTIONS = [
     "listed.count({v})",
     "[{x}, {v}].count({w})",
     "({v}, 1) < ({v}, 2)",
+    "[{same}] == [{same}]",
+    "{same} in [{same}, {w}]",
+    "min([({same}, 2), ({same}, 1)])[1]",
+    "any(e == {v} for e in listed)",
+    "sum(e in listed for e in ({v}, {w}))",
 ]
 HASH_QUESTIONS = [
     "{v} in members",
@@ -101,6 +106,9 @@ HASH_QUESTIONS = [
     "len({{{v}, {w}, {x}}})",
     "{{{w}: 5}}.get({v}, 0)",
     "len(members & {{{v}}})",
+    "Counter([{v}, {w}, {same}])[{same}]",
+    "len(dict.fromkeys([{v}, {same}, {same}]))",
+    "members.isdisjoint([{v}])",
 ]
 # A state's start, how the loop changes it, and what is asked of it afterwards.
 KEPT = ["[e == {x} for e in {s}]", "{s}.count({x})", "[e is {x} for e in {s}]", "len({s})"]
@@ -113,6 +121,10 @@ STATES = [
     ("{x}", "n += [{s}] == [{v}]\nif t.flag:\n    {s} = {w}", ["0"]),
     ("{{}}", "{s}[t.k] = {v}", ["[e == {x} for e in {s}.values()]", "{x} in {s}.values()"]),
     ("{{}}", "n += [{s}.get(t.k)] == [{v}]\n{s}[t.k] = {w}", ["len({s})"]),
+    ("collections.deque(maxlen=2)", "n += {v} in {s}\n{s}.append({w})", KEPT),
+    ("{{}}", "{s}.setdefault(t.k, {v})", ["[e is {x} for e in {s}.values()]"]),
+    ("{{}}", "if t.k not in {s}:\n    {s}[t.k] = {v}\nn += {s}[t.k] in [{w}]", ["len({s})"]),
+    ("Box(None)", "{s}.a = {v}", ["{s}.a is {x}", "{s} == Box({x})"]),
     ("(-999, 0)", "if t.x > {s}[0]:\n    {s} = (t.x, {v})", ["{s}[1] is {x}", "{x} in {s}"]),
 ]
 COUNTS = ["list({s}.values())", "{s}.get({x})", "[e is {x} for e in {s}]"]
@@ -144,6 +156,7 @@ class Writer:
         self.family = self.pick([*FAMILIES, "functions", "nans"])
         self.wrapper = self.pick(COMPARABLE)
         self.names = ["a", "b", "c"]
+        self.freshness = self.pick([0, 0.3, 0.9])
 
     def pick(self, options):
         return self.random.choice(options)
@@ -151,7 +164,7 @@ class Writer:
     def value(self):
         fresh = FAMILIES[self.family][1]
         one, other = (
-            self.pick(fresh if fresh and self.random.random() < 0.3 else self.names) for _ in "12"
+            self.pick(fresh if fresh and self.random.random() < self.freshness else self.names) for _ in "12"
         )
         forms = ["{0}"] * 3 + ["({0} if t.flag else {1})"] * 2
         forms += ["pool[t.k % 3]", "same({0})", "named[t.flag]", "({0}, {1})[t.seq % 2]"]
@@ -159,7 +172,7 @@ class Writer:
 
     def fill(self, template, **more):
         old = {name: self.wrapper.format(self.pick("abc")) for name in "xy"}
-        new = {name: self.wrapper.format(self.value()) for name in "vw"}
+        new = {name: self.wrapper.format(self.value()) for name in ("v", "w", "same")}
         return template.format(**old, **new, **more)
 
     def source(self):

@@ -58,6 +58,14 @@ def test_a_nan_is_found_by_identity(nan):
     )
 
 
+@pytest.mark.parametrize(
+    "question",
+    ["[t.wild + 1] == [t.wild + 1]", "float('nan') in [float('nan')]", "min([(-t.wild, 2), (-t.wild, 1)])[1]"],
+)
+def test_a_nan_that_is_made_twice_is_two_objects(question):
+    run(f"return sum({question} for t in txns)")
+
+
 def test_a_zone_that_comes_back_is_the_jobs_own():
     run(
         "zone = datetime.timezone(datetime.timedelta(hours=2))",

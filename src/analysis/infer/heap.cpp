@@ -258,6 +258,10 @@ IndexSet Heap::mutable_reach(const Abstract& value) const {
   return objects;
 }
 
+bool Heap::may_hold_nan(const Abstract& value) const {
+  return (everything_in(value).kinds & (kFloat | kDecimal | kBuilt)) != 0;
+}
+
 bool Heap::holds_loose_set(const Abstract& value) const {
   return std::ranges::any_of(reach(value),
                              [&](uint32_t id) { return objects_[id].is_loose_set(); });

@@ -141,6 +141,7 @@ class Heap {
   // Its scalar kinds, and those that the members of an IntEnum or the like act as.
   Kinds operand_kinds(const Abstract& value) const;
   Abstract everything_in(const Abstract& value) const;
+  bool may_hold_nan(const Abstract& value) const;
   bool holds_loose_set(const Abstract& value) const;
   // The kinds of the value's objects.
   Kinds object_kinds(const IndexSet& objects) const;

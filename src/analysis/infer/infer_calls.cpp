@@ -168,6 +168,10 @@ Abstract Inferrer::apply_key(const Abstract& function, const Abstract& item) {
   Abstract key = call_value(function, {.positional = {item}});
   if (function.objects.empty() || (function.kinds & kNone) != 0) key.merge(item);
   run_special_methods(key);
+  const auto is_new_with_nan = [&](uint32_t id) {
+    return !heap_[id].at_entry && heap_.may_hold_nan({0, {id}});
+  };
+  if (std::ranges::count_if(key.objects, is_new_with_nan) > 1) meetings_.insert(instruction_);
   return key;
 }
 
@@ -433,6 +437,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
   heap_[id].born_in_order = kind == Kind::kSet && !now_->may_raise;
 
   if (name.ends_with(".fromkeys")) {
+    run_special_methods(in_order(call.at(0)));
     heap_.add_key(id, in_order(call.at(0)));
     heap_.put(id, nullptr, call.positional.size() > 1 ? call.at(1) : Abstract{kNone});
     if (!heap_.mutable_reach(call.at(1)).empty()) refuse("its keys share one list or dict");
@@ -520,6 +525,7 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     apply_key(function, items);
     return holding(Kind::kList, items);
   }
+  if (is_among(name, "statistics.mode statistics.multimode")) run_special_methods(in_order(first));
   if (is_among(name, "statistics.median_low statistics.median_high statistics.mode")) {
     return in_order(first);
   }

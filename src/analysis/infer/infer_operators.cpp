@@ -184,6 +184,21 @@ Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
     return cannot_raise(), Abstract{kBool};
   }
 
+  // A running best is ordered against each record's, and holds what an earlier record made.
+  const bool is_running_best =
+      is_among(relation, "< <= > >=") &&
+      std::ranges::any_of(both.objects, [&](uint32_t id) {
+        return std::ranges::any_of(result_.variables, [&](const Abstract& variable) {
+          return heap_.reach(variable).contains(id);
+        });
+      });
+  if (!is_running_best && heap_.may_hold_nan({0, right.objects}) &&
+      heap_.may_hold_nan({relation.ends_with("in") ? left.kinds : 0, left.objects})) {
+    meetings_.insert(instruction_);
+  } else {
+    meetings_.erase(instruction_);
+  }
+
   Abstract result{kBool};
   if (relation == "in" || relation == "not in") {
     const Kinds containers = heap_.object_kinds(right.objects);

@@ -5,6 +5,7 @@
 #include "analysis/edit.h"
 #include "analysis/infer/inferrer.h"
 #include "analysis/liveness.h"
+#include "program/compare.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -34,6 +35,14 @@ bool Inference::is_frozen(const Abstract& value) const {
   if (value.objects.empty()) return true;
   const IndexSet objects = heap.reach(value);
   return !objects.intersects(mutated) && (heap.object_kinds(objects) & kinds_of(kIterator)) == 0;
+}
+
+bool Inference::makes_telling_nan(const Instruction& instruction) const {
+  if (instruction.op == Op::kConstant) return nans_may_meet && holds_nan(instruction.constant);
+  const bool computes = instruction.op == Op::kUnary || instruction.op == Op::kBinary ||
+                        instruction.op == Op::kInPlace ||
+                        (instruction.op >= Op::kCallLibrary && instruction.op <= Op::kCall);
+  return nans_may_meet && computes && heap.may_hold_nan(of(instruction).result);
 }
 
 IndexSet Inference::writes_of(const Instruction& instruction) const {
@@ -111,6 +120,7 @@ void Inferrer::run_function(FunctionIndex index) {
 }
 
 void Inferrer::summarise() {
+  result_.nans_may_meet = !meetings_.empty();
   IndexSet loaded;
   for_each_instruction(loop_.body().body, [&](const Instruction& instruction) {
     Behaviour& behaviour = result_.behaviours[&instruction];

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <optional>
 #include <span>
 #include <tuple>
@@ -121,6 +122,7 @@ class Inferrer {
   std::unordered_map<const Instruction*, Abstract> constants_;
   std::unordered_map<uint32_t, Target> targets_;
 
+  std::set<const Instruction*> meetings_;  // Where Inference::nans_may_meet.
   bool combines_copies_ = false;
   FunctionIndex function_ = 0;
   const Instruction* instruction_ = nullptr;
