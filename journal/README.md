@@ -73,6 +73,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The baseline](baseline.md)
 - [Processor time for each job](cpu-per-job.md)
 - [Looking for wrong answers that the generator cannot make](exactness-review.md)
+- [Identity across copies](identity.md)
 - [What a fault adds to a wait, on real processes](fault-waits.md)
 - [The history checker](history-checker.md)
 - [Simulating the whole store](simulating-the-store.md)

@@ -71,7 +71,14 @@ FAMILIES = dict(
     patterns=(["re.compile('a')", "re.compile('b', re.I)"], ["re.compile('a')"]),
     nans=(
         ["math.nan", "float('nan')", "1.5"],
-        ["math.nan", "float('nan')", "t.wild", "(t.wild if t.flag else t.wild * 2)", "(math.inf * 0)", "(t.wild + 1)"],
+        [
+            "math.nan",
+            "float('nan')",
+            "t.wild",
+            "(t.wild if t.flag else t.wild * 2)",
+            "(math.inf * 0)",
+            "(t.wild + 1)",
+        ],
     ),
     decimals=(["Decimal('NaN')", "Decimal(1)"], ["Decimal('NaN')", "t.price", "Decimal(t.wild)"]),
     numbers=(["complex('nan')", "fractions.Fraction(1, 3)", "range(3)"], ["complex(t.wild)"]),
@@ -164,7 +171,8 @@ class Writer:
     def value(self):
         fresh = FAMILIES[self.family][1]
         one, other = (
-            self.pick(fresh if fresh and self.random.random() < self.freshness else self.names) for _ in "12"
+            self.pick(fresh if fresh and self.random.random() < self.freshness else self.names)
+            for _ in "12"
         )
         forms = ["{0}"] * 3 + ["({0} if t.flag else {1})"] * 2
         forms += ["pool[t.k % 3]", "same({0})", "named[t.flag]", "({0}, {1})[t.seq % 2]"]

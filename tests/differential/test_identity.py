@@ -60,7 +60,11 @@ def test_a_nan_is_found_by_identity(nan):
 
 @pytest.mark.parametrize(
     "question",
-    ["[t.wild + 1] == [t.wild + 1]", "float('nan') in [float('nan')]", "min([(-t.wild, 2), (-t.wild, 1)])[1]"],
+    [
+        "[t.wild + 1] == [t.wild + 1]",
+        "float('nan') in [float('nan')]",
+        "min([(-t.wild, 2), (-t.wild, 1)])[1]",
+    ],
 )
 def test_a_nan_that_is_made_twice_is_two_objects(question):
     run(f"return sum({question} for t in txns)")

@@ -15,13 +15,14 @@ import pytest
 
 import chunkwise
 
-# The driver lets the standard library's linecache open files, so the code runs under that name.
+# The driver lets the standard library do as it likes during an import, so the code poses as one.
 UNGUARDED = """
 import linecache
 
 def job(rows, code, **names):
-    scope = {"__name__": "linecache", "__builtins__": linecache.__builtins__, **names}
-    exec(code, scope)
+    scope = {"__name__": "importlib._bootstrap", "__builtins__": linecache.__builtins__, **names}
+    exec("def _find_and_load(code): exec(code, globals())", scope)
+    scope["_find_and_load"](code)
     return scope["answer"]
 """
 PRELUDE = """

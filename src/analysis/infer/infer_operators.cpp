@@ -186,8 +186,7 @@ Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
 
   // A running best is ordered against each record's, and holds what an earlier record made.
   const bool is_running_best =
-      is_among(relation, "< <= > >=") &&
-      std::ranges::any_of(both.objects, [&](uint32_t id) {
+      is_among(relation, "< <= > >=") && std::ranges::any_of(both.objects, [&](uint32_t id) {
         return std::ranges::any_of(result_.variables, [&](const Abstract& variable) {
           return heap_.reach(variable).contains(id);
         });
