@@ -48,3 +48,8 @@ The guards listed functions to refuse, by replacing a module's attribute, and ex
 time, `importlib.import_module("posix")` gave unguarded functions, and so did anything not listed, such as `os.statvfs`. Now the
 function objects of the system modules are changed in place, as each module is made, and the list is of what is pure. Giving `logging`
 a constant time was considered: it is repeatable, but is an answer that CPython never gives. Its numbers are wrapped instead.
+
+## Fields
+
+Running sequentially was not enough for `top = max(t.price for t in txns)` and then `t.price is top`: each read of a record makes its
+fields anew. `is` on two equal scalars, and `id` of one, now make the job plain Python, where each record is one object.

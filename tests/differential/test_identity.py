@@ -70,6 +70,13 @@ def test_a_nan_that_is_made_twice_is_two_objects(question):
     run(f"return sum({question} for t in txns)")
 
 
+@pytest.mark.parametrize("field", ["x", "at", "price"])
+@pytest.mark.parametrize("question", ["t.{} is top", "id(t.{}) == id(top)"])
+def test_a_field_is_one_object_in_every_loop(field, question):
+    top = f"top = max(t.{field} for t in txns)"
+    run(top, f"return sum({question.format(field)} for t in txns)")
+
+
 def test_a_zone_that_comes_back_is_the_jobs_own():
     run(
         "zone = datetime.timezone(datetime.timedelta(hours=2))",

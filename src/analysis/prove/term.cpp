@@ -131,7 +131,7 @@ const Term* Terms::input(Register source) {
   if (definition == nullptr || !definition->blocks.empty()) return opaque();
   const Behaviour& behaviour = inference_.of(*definition);
   if (behaviour.has_effect() || behaviour.runs_job_code ||
-      !inference_.is_frozen(behaviour.result)) {
+      !inference_.is_frozen(behaviour.result) || inference_.makes_telling_nan(*definition)) {
     return opaque();
   }
   TermList parts;

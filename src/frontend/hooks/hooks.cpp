@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cpython/convert.h"
+#include "cpython/nans.h"
 #include "cpython/scalars.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/deferred.h"
@@ -70,9 +71,22 @@ bool is_record(py::handle object) {
   return std::string_view(Py_TYPE(object.ptr())->tp_name) == "chunkwise.Record";
 }
 
+bool is_field_like(py::handle object) {
+  return PyUnicode_CheckExact(object.ptr()) || scalar_to_value(object).kind() > Kind::kBool;
+}
+
+// Each read of a record makes its fields anew, with or without passes, unless the job runs as plain
+// Python.
+void doubt_identity(py::handle object, std::string_view question) {
+  if (is_field_like(object)) {
+    note_rare_feature(question, PyFrame_GetLineNumber(PyEval_GetFrame()), true);
+  }
+  if (current_run().may_hold_copies) give_up_model(kCopies);
+}
+
 PyObject* hook_id(PyObject* /*module*/, PyObject* object) {
   return for_python([&] {
-    if (!is_record(object) && current_run().may_hold_copies) give_up_model(kCopies);
+    if (!is_record(object)) doubt_identity(object, "id");
     PyObject* first = is_record(object)
                           ? PyDict_SetDefault(current_run().identified.ptr(), object, object)
                           : object;
@@ -89,11 +103,11 @@ PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t c
       return py::bool_(left.is(right));
     }
     if (is_record(left)) return py::bool_(left.equal(right));
-    if (current_run().may_hold_copies && is_copied(left)) {
-      if (PyObject_RichCompareBool(left.ptr(), right.ptr(), Py_EQ) != 0) {
-        PyErr_Clear();
-        give_up_model(kCopies);
-      }
+    const bool may_be_copy = current_run().may_hold_copies ? is_copied(left) : is_field_like(left);
+    if (may_be_copy && ((is_nan(left) && is_nan(right)) ||
+                            PyObject_RichCompareBool(left.ptr(), right.ptr(), Py_EQ) != 0)) {
+      PyErr_Clear();
+      doubt_identity(left, "`is` on equal values");
     }
     return py::bool_(false);
   });
