@@ -105,7 +105,7 @@ PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t c
     if (is_record(left)) return py::bool_(left.equal(right));
     const bool may_be_copy = current_run().may_hold_copies ? is_copied(left) : is_field_like(left);
     if (may_be_copy && ((is_nan(left) && is_nan(right)) ||
-                            PyObject_RichCompareBool(left.ptr(), right.ptr(), Py_EQ) != 0)) {
+                        PyObject_RichCompareBool(left.ptr(), right.ptr(), Py_EQ) != 0)) {
       PyErr_Clear();
       doubt_identity(left, "`is` on equal values");
     }
