@@ -10,6 +10,6 @@
 namespace chunkwise {
 
 inline constexpr uint32_t kProtocol = 2;
-inline constexpr uint32_t kOldestProtocol = 1;
+inline constexpr uint32_t kOldestProtocol = 2;
 
 }  // namespace chunkwise

@@ -50,25 +50,24 @@ void check_byte_count(const Schema& schema, const RecordBatch& records) {
   }
 }
 
-// Puts the columns in the schema's order and fills in those that may be left out.
-RecordBatch complete_columns(const Schema& schema, RecordBatch given, bool has_puts) {
-  RecordBatch all = RecordBatch::with_all_columns(schema);
-  all.size = given.size;
-  for (ColumnData& data : given.columns) {
-    all.columns[data.index] = std::move(data);
-  }
-  for (ColumnData& data : all.columns) {
-    if (!data.values.empty() || all.size == 0) continue;
-    const bool in_key = std::ranges::find(schema.key, data.index) != schema.key.end();
-    if (in_key || (has_puts && !data.nullable)) {
+void check_columns(const Schema& schema, const RecordBatch& records, bool has_puts) {
+  if (records.size == 0) return;
+  const ColumnBatch view = records.view(schema);
+  for (const ColumnIndex index : schema.all_columns()) {
+    if (view.columns[index].values != nullptr) continue;
+    const bool in_key = std::ranges::find(schema.key, index) != schema.key.end();
+    if (in_key || (has_puts && !schema.columns[index].nullable)) {
       throw Error(ErrorCode::kInvalidInput, "{}column '{}' is missing", in_key ? "key " : "",
-                  schema.columns[data.index].name);
-    }
-    for (size_t row = 0; row < all.size; ++row) {
-      data.append_blank();
+                  schema.columns[index].name);
     }
   }
-  return all;
+}
+
+void check_expanded_size(size_t bytes) {
+  if (bytes <= kMaxExpandedWriteBytes) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "the batch takes {} bytes with its keys and index, and the limit is {}; split it",
+              bytes, kMaxExpandedWriteBytes);
 }
 
 }  // namespace
@@ -85,13 +84,20 @@ WriteBatch WriteBatch::make(const Schema& schema, RecordBatch records, std::stri
   WriteBatch batch;
   batch.deletes_ = deletes.empty() ? Bytes(records.size, '\0') : Bytes(deletes);
   const bool has_puts = batch.deletes_.find('\0') != Bytes::npos;
-  batch.records_ = complete_columns(schema, std::move(records), has_puts);
+  check_columns(schema, records, has_puts);
+  batch.records_ = std::move(records);
+  std::ranges::sort(batch.records_.columns, {}, &ColumnData::index);
   batch.encode_keys(schema);
+  const size_t expanded = batch.expanded_size();
+  check_expanded_size(expanded);
 
   std::vector<uint32_t> rows(batch.size());
   std::iota(rows.begin(), rows.end(), 0);
   const auto key_of = [&](uint32_t row) { return batch.key(row); };
-  if (std::ranges::adjacent_find(rows, std::greater_equal(), key_of) == rows.end()) return batch;
+  if (std::ranges::adjacent_find(rows, std::greater_equal(), key_of) == rows.end()) {
+    // A dictionary may have entries that no record uses.
+    return batch.byte_size() <= expanded ? std::move(batch) : batch.select(rows);
+  }
   // On one key later operations go first, so that the one that `unique` keeps is the last.
   std::ranges::sort(rows, {}, [&](uint32_t row) { return std::pair(key_of(row), ~row); });
   rows.erase(std::ranges::unique(rows, {}, key_of).begin(), rows.end());
@@ -114,9 +120,9 @@ WriteBatch WriteBatch::merge(std::span<const WriteBatch* const> batches) {
   std::vector<ColumnBatch> views(batches.size());
   for (size_t index = 0; index < batches.size(); ++index) {
     const WriteBatch& batch = *batches[index];
-    views[index].columns.reserve(batch.records_.columns.size());
     for (const ColumnData& column : batch.records_.columns) {
-      views[index].columns.push_back(column.view());
+      views[index].columns.resize(column.index + 1);
+      views[index].columns.back() = column.view();
     }
     for (size_t row = 0; row < batch.size(); ++row) {
       operations.push_back({batch.key(row), index, row});
@@ -162,6 +168,25 @@ void WriteBatch::encode_keys(const Schema& schema) {
 
 size_t WriteBatch::byte_size() const {
   return records_.byte_size() + deletes_.size() + keys_.size() + size() * sizeof(uint32_t);
+}
+
+size_t WriteBatch::expanded_size() const {
+  size_t bytes = deletes_.size() + keys_.size() + size() * sizeof(uint32_t);
+  for (const ColumnData& column : records_.columns) {
+    bytes += column.values.size() + column.nulls.size();
+    if (!is_text(column.type)) continue;
+    bytes += (size() + 1) * sizeof(uint32_t);
+    const ColumnView view = column.view();
+    for (const uint32_t code : std::span(static_cast<const uint32_t*>(view.values), size())) {
+      bytes += view.offsets[code + 1] - view.offsets[code];
+    }
+  }
+  return bytes;
+}
+
+bool WriteBatch::has_columns_of(const WriteBatch& other) const {
+  return std::ranges::equal(records_.columns, other.records_.columns, {}, &ColumnData::index,
+                            &ColumnData::index);
 }
 
 std::string_view WriteBatch::key(size_t row) const {

@@ -13,6 +13,9 @@ namespace chunkwise {
 
 inline constexpr size_t kMaxWriteRecords = 1'000'000;
 inline constexpr size_t kMaxWriteBytes = size_t{128} << 20;  // With dictionaries written out.
+// Of WriteBatch::expanded_size(), which also counts the encoded keys and what locates each field.
+// Fields of 64 MiB never reach it.
+inline constexpr size_t kMaxExpandedWriteBytes = size_t{224} << 20;
 inline constexpr size_t kMaxFieldBytes = size_t{16} << 20;
 
 class WriteBatch {
@@ -32,11 +35,15 @@ class WriteBatch {
   size_t size() const { return records_.size; }
   bool empty() const { return size() == 0; }
   size_t byte_size() const;
+  // Its size if no two fields shared a dictionary entry. No slice of it is larger, and it adds no
+  // more than this to a merge. It reads every text field's length.
+  size_t expanded_size() const;
+  bool has_columns_of(const WriteBatch& other) const;
 
   // The encoded key of an operation. They ascend strictly.
   std::string_view key(size_t row) const;
   bool is_delete(size_t row) const { return deletes_[row] != 0; }
-  // Every column of the schema that it was made with, in the schema's order.
+  // The columns that it was given, in the schema's order. The others are blank.
   const RecordBatch& records() const { return records_; }
 
   // The first row whose key is at least `key`.

@@ -35,7 +35,8 @@ struct NodeReport {
   Epoch synced;
   bool disk_failing = false;            // Its disk is full or failing: give it nothing new.
   std::vector<ReplicaReport> replicas;  // By rising range.
-  // Ranges that `synced` leaves out, because they are missing or parked, with their own epochs.
+  // Ranges that `synced` leaves out, with their own epochs: they are missing, parked, or wait for a
+  // chunk that no holder supplies.
   std::map<RangeId, Epoch> behind;
   Vouched chunks;
   bool has_all = false;  // Every range that the view gives it is in `replicas`.

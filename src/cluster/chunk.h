@@ -37,11 +37,19 @@ struct ChunkInfo {
   ChunkId id;
   ChunkKind kind = ChunkKind::kBatches;
   uint64_t checksum = 0;
-  uint64_t bytes = 0;  // Of its batches before compression, or of its segment.
+  uint64_t bytes = 0;  // Of its batches with their dictionaries written out, or of its segment.
   Epoch expiry;        // The last epoch in which it may commit.
   std::vector<NodeId> holders;
   std::map<TableId, KeyInterval> bounds;  // Of its keys.
 
+  // About what this description takes in a message.
+  uint64_t described_bytes() const {
+    uint64_t size = 96;
+    for (const auto& [table, keys] : bounds) {
+      size += 32 + keys.begin.bytes.size() + (keys.end ? keys.end->bytes.size() : 0);
+    }
+    return size;
+  }
   bool held_by(NodeId node) const { return std::ranges::count(holders, node) > 0; }
   // Whether `to` took the place of `from` as a holder.
   bool rehome(NodeId from, NodeId to) {

@@ -195,13 +195,13 @@ ReplicaHost::Position ReplicaHost::current() const {
   return {TableKeys(std::move(keys)), view_.epoch()};
 }
 
-ReplicaHost::Position ReplicaHost::lagging(const TableKeys* within) const {
+ReplicaHost::Position ReplicaHost::lagging(const std::function<bool(const Replica&)>& include) const {
   TableKeys::Intervals keys;
   Epoch complete = view_.epoch();
   for (const auto& [start, held] : in_use_) {
     const Replica& replica = *held.replica;
     if (held.reserved || replica.complete() >= view_.epoch() || replica.damaged()) continue;
-    if (within != nullptr && !within->contains(start.first, replica.keys())) continue;
+    if (!include(replica)) continue;
     if (replica.complete() < view_.trim()) {
       return {TableKeys({{start.first, {replica.keys()}}}), replica.complete()};
     }
@@ -213,19 +213,41 @@ ReplicaHost::Position ReplicaHost::lagging(const TableKeys* within) const {
 
 void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
                         const std::map<TableId, std::vector<Change>>& changes,
-                        const TableKeys& except) {
+                        std::span<const Gap> gaps) {
   for (const auto& [start, held] : in_use_) {
     const TableId table = start.first;
     Replica& replica = *held.replica;
     if (replica.complete() < after || replica.complete() >= through || replica.damaged() ||
-        !keys.contains(table, replica.keys()) || except.of(table).overlaps(replica.keys())) {
+        !keys.contains(table, replica.keys())) {
       continue;
     }
-    auto found = changes.find(table);
-    replica.apply(after, through,
-                  found == changes.end() ? std::span<const Change>() : found->second);
+    const auto gap = std::ranges::find_if(gaps, [&](const Gap& each) {
+      return each.epoch > replica.complete() && each.table == table &&
+             each.keys.overlaps(replica.keys());
+    });
+    const Epoch reached = gap == gaps.end() ? through : gap->epoch.previous();
+    std::span<const Change> own;
+    if (auto found = changes.find(table); found != changes.end()) {
+      own = {found->second.begin(),
+             std::ranges::upper_bound(found->second, reached, {}, &Change::epoch)};
+    }
+    replica.apply(after, reached, own);
   }
   changed_.wake_all();
+}
+
+void ReplicaHost::note_unavailable(const CommittedChunk& chunk) {
+  std::set<Epoch> awaited;
+  for (const auto& [start, held] : in_use_) {
+    awaited.insert(held.replica->complete().next());
+  }
+  unavailable_[chunk.epoch] = chunk.info.holders;
+  std::erase_if(unavailable_, [&](const auto& entry) { return !awaited.contains(entry.first); });
+}
+
+const std::vector<NodeId>* ReplicaHost::unavailable_at(Epoch epoch) const {
+  const auto found = unavailable_.find(epoch);
+  return found == unavailable_.end() ? nullptr : &found->second;
 }
 
 void ReplicaHost::reserve(const Range& range, Time holds_until, Epoch promised) {
@@ -265,7 +287,11 @@ NodeReport ReplicaHost::report() const {
   const std::vector<const Range*> given = view_.layout().ranges_on(view_.self());
   for (const Range* range : given) {
     const bool whole = missing(range->table, range->keys).empty();
-    if (whole && !range->parked_after) {
+    const std::vector<ReplicaPtr> replicas = replicas_in(range->table, range->keys);
+    const bool blocked = std::ranges::any_of(replicas, [&](const ReplicaPtr& replica) {
+      return unavailable_at(replica->complete().next()) != nullptr;
+    });
+    if (whole && !blocked && !range->parked_after) {
       report.synced = std::min(report.synced, synced(*range, {}));
     } else {
       report.behind[range->id] = synced(*range, {});
@@ -273,7 +299,7 @@ NodeReport ReplicaHost::report() const {
     if (!whole) continue;
     uint64_t bytes = 0;
     bool following = true;
-    for (const ReplicaPtr& replica : replicas_in(range->table, range->keys)) {
+    for (const ReplicaPtr& replica : replicas) {
       bytes += replica->bytes();
       following = following && replica->complete() >= view_.epoch();
     }

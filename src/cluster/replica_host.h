@@ -22,6 +22,13 @@ class ReplicaHost {
     Epoch complete;
   };
 
+  // A write that a delivery only names. Replicas that overlap it stop just short of its epoch.
+  struct Gap {
+    Epoch epoch;
+    TableId table;
+    KeyInterval keys;
+  };
+
   // The store must be open, and the node must have joined.
   ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store, const ClusterSettings& settings);
 
@@ -39,14 +46,19 @@ class ReplicaHost {
   const std::vector<RangeId>& incomplete() const { return incomplete_; }
 
   // The replicas of this node's ranges that have reached the view's epoch, and those that have not
-  // (only those inside `within`, if it is given). One that is below the trim epoch comes alone.
+  // and that `include` accepts. One that is below the trim epoch comes alone.
   Position current() const;
-  Position lagging(const TableKeys* within = nullptr) const;
+  Position lagging(const std::function<bool(const Replica&)>& include) const;
 
-  // `changes` are all those to `keys` in the epochs (after, through]. Replicas that reach outside
-  // `keys`, are behind `after` or overlap `except` are left as they are.
+  // `changes` and `gaps`, each in commit order, are all that happened to `keys` in the epochs
+  // (after, through]. Replicas that reach outside `keys` or are behind `after` are left as they are.
   void apply(const TableKeys& keys, Epoch after, Epoch through,
-             const std::map<TableId, std::vector<Change>>& changes, const TableKeys& except);
+             const std::map<TableId, std::vector<Change>>& changes, std::span<const Gap> gaps);
+
+  // None of its holders could supply this chunk. Replicas that stop at it are reported as behind.
+  void note_unavailable(const CommittedChunk& chunk);
+  // The holders of the chunk of this epoch that was last unavailable; null if none was.
+  const std::vector<NodeId>* unavailable_at(Epoch epoch) const;
 
   // Gives the table's replicas any columns that they lack. Call it before applying records with
   // them.
@@ -97,6 +109,7 @@ class ReplicaHost {
   std::map<RangeId, Reservation> reservations_;
   std::vector<RangeId> incomplete_;
   std::map<RangeId, double> read_seconds_;
+  std::map<Epoch, std::vector<NodeId>> unavailable_;
   bool unsettled_ = true;  // There are replicas to merge, or the layout has changed.
   bool disk_failing_ = false;
   Epoch reconciled_trim_;

@@ -264,4 +264,14 @@ std::set<ChunkId> ClusterState::answer(const AskNeededParts& ask) const {
   return needed;
 }
 
+uint64_t ClusterState::answer(const AskLoadBytes& ask) const {
+  const auto load = writes_.loads.all().find(ask.load);
+  if (load == writes_.loads.all().end()) return 0;
+  uint64_t bytes = 0;
+  for (const CommittedChunk& part : load->second.pages | std::views::values | std::views::join) {
+    bytes += part.info.described_bytes();
+  }
+  return bytes;
+}
+
 }  // namespace chunkwise

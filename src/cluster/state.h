@@ -31,7 +31,14 @@ struct AskNeededParts {
   CW_FIELDS(parts)
 };
 
-using Question = std::variant<AskIncarnation, AskNeededParts>;
+// What the descriptions of a load's staged parts would add to the feed.
+struct AskLoadBytes {
+  using Answer = uint64_t;
+  LoadId load;
+  CW_FIELDS(load)
+};
+
+using Question = std::variant<AskIncarnation, AskNeededParts, AskLoadBytes>;
 
 class ClusterState final : public StateMachine {
  public:
@@ -108,6 +115,7 @@ class ClusterState final : public StateMachine {
   void note_write(TableId table, bool is_load);
   Incarnation answer(const AskIncarnation& ask) const;
   std::set<ChunkId> answer(const AskNeededParts& ask) const;
+  uint64_t answer(const AskLoadBytes& ask) const;
 
   Layout layout_;
   WriteState writes_;

@@ -9,6 +9,20 @@ uint64_t bytes_of(const CommittedChunk& chunk, ChunkKind kind) {
   return chunk.info.kind == kind ? chunk.info.bytes : 0;
 }
 
+// A feed ends with the epoch in which its chunks' descriptions pass this, or its changes do.
+constexpr uint64_t kFeedBytes = uint64_t{16} << 20;
+
+uint64_t described_bytes(const LayoutChange& change) {
+  uint64_t bytes = 256 * (change.nodes.size() + change.users.users.size());
+  for (const TableInfo& table : change.tables) {
+    bytes += 64 * table.schema.columns.size();
+  }
+  for (const Range& range : change.ranges) {
+    bytes += 128 + 2 * range.keys.begin.bytes.size();
+  }
+  return bytes + sizeof(RangeId) * change.removed_ranges.size();
+}
+
 template <class History>
 auto first_after(History& history, Epoch epoch) {
   return std::ranges::upper_bound(history, epoch, {}, [](const auto& item) { return item.epoch; });
@@ -24,18 +38,24 @@ Feed ClusterState::read_feed(const ReadFeed& request) const {
   Epoch& through = feed.horizon.epoch;
   through = std::min(through, request.through);
   uint64_t bytes = 0;
+  uint64_t described = 0;
   for (auto chunk = first_after(writes_.chunks, request.after);
        chunk != writes_.chunks.end() && chunk->epoch <= through; ++chunk) {
     if (!request.only.empty() && !request.only.overlaps(chunk->info.bounds)) continue;
     feed.chunks.push_back(*chunk);
     bytes += bytes_of(*chunk, ChunkKind::kBatches) + bytes_of(*chunk, ChunkKind::kParked);
-    if (bytes >= request.max_bytes) through = chunk->epoch;
+    described += chunk->info.described_bytes();
+    if (bytes >= request.max_bytes || described >= kFeedBytes) through = chunk->epoch;
   }
   if (!request.only.empty()) return feed;
+  described = 0;
   for (auto change = first_after(writes_.changes, request.after);
        change != writes_.changes.end() && change->epoch <= through; ++change) {
     feed.changes.push_back(*change);
+    described += described_bytes(*change);
+    if (described >= kFeedBytes) through = change->epoch;
   }
+  feed.chunks.erase(first_after(feed.chunks, through), feed.chunks.end());
   return feed;
 }
 

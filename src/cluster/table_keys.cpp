@@ -36,4 +36,14 @@ bool TableKeys::overlaps(const std::map<TableId, KeyInterval>& bounds) const {
       bounds, [&](const auto& bound) { return of(bound.first).overlaps(bound.second); });
 }
 
+TableKeys TableKeys::unite(const TableKeys& other) const {
+  Intervals all;
+  for (const TableKeys* each : {this, &other}) {
+    for (const auto& [table, keys] : each->tables_) {
+      std::ranges::copy(keys.intervals(), std::back_inserter(all[table]));
+    }
+  }
+  return TableKeys(std::move(all));
+}
+
 }  // namespace chunkwise

@@ -21,6 +21,7 @@ class TableKeys {
   bool contains(TableId table, const KeyInterval& keys) const;
   bool contains(const TableKeys& other) const;
   bool overlaps(const std::map<TableId, KeyInterval>& bounds) const;
+  TableKeys unite(const TableKeys& other) const;
 
   CW_FIELDS(tables_)
 

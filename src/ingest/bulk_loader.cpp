@@ -2,12 +2,15 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "cluster/state.h"
 #include "ingest/offload.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr size_t kPartsInFlight = 8;
+// A load is one epoch, and an epoch travels in one message.
+constexpr uint64_t kMaxDescribedBytes = kMaxMessageBytes / 2;
 
 }  // namespace
 
@@ -91,6 +94,12 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
 }
 
 Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline) {
+  const LogReply size = co_await log_.query(encode(Question(AskLoadBytes{load})), deadline);
+  if (decode<AskLoadBytes::Answer>(size.bytes) > kMaxDescribedBytes) {
+    throw Error(ErrorCode::kLimitExceeded,
+                "the load's pages fall into too many parts to commit at once, and it has written "
+                "nothing; sort its records by key, or split it into several loads");
+  }
   const CommandResult result = co_await client_.submit(CommitLoad{load, pages}, deadline);
   CW_PROBE("ingest.load_committed");
   co_return result.batches.front().epoch;

@@ -11,10 +11,11 @@ namespace chunkwise {
 
 class BulkLoader {
  public:
-  BulkLoader(Env& env, ClusterView& view, ClusterClient& client, Intake& intake, SlowNodes& slow,
+  BulkLoader(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, Intake& intake, SlowNodes& slow,
              const StorageSettings& settings)
       : env_(env),
         view_(view),
+        log_(log),
         client_(client),
         intake_(intake),
         slow_(slow),
@@ -32,6 +33,7 @@ class BulkLoader {
 
   Env& env_;
   ClusterView& view_;
+  LogClient& log_;
   ClusterClient& client_;
   Intake& intake_;
   SlowNodes& slow_;

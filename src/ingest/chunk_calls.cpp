@@ -6,6 +6,9 @@
 namespace chunkwise {
 namespace {
 
+// Above any chunk that any release has stored. It only keeps a damaged size from being believed.
+constexpr size_t kMaxUnpackedBytes = size_t{2} << 30;
+
 Bytes encode_sized(const ChunkBatches& batches) {
   size_t size = 0;
   for (const TableBatch& each : batches) {
@@ -26,7 +29,7 @@ Bytes squeeze(std::string_view plain) {
 }
 
 Bytes unsqueeze(std::string_view bytes) {
-  return decompress(bytes, kMaxMessageBytes);
+  return decompress(bytes, kMaxUnpackedBytes);
 }
 
 std::optional<TableBatch> TableBatch::slice(const TableKeys& keys) const {
@@ -41,16 +44,41 @@ KeyInterval bounds_of(const WriteBatch& batch) {
 }
 
 StoreChunk pack_chunk(ChunkInfo info, const ChunkBatches& batches) {
+  uint64_t expanded = 0;
   for (const TableBatch& each : batches) {
+    expanded += each.batch->expanded_size();
     const KeyInterval own = bounds_of(*each.batch);
     KeyInterval& bounds = info.bounds.try_emplace(each.table, own).first->second;
     bounds = bounds.hull(own);
   }
   const Bytes plain = encode_sized(batches);
   Bytes packed = squeeze(plain);
-  info.bytes = plain.size();
+  info.bytes = std::max<uint64_t>(plain.size(), expanded);
   info.checksum = checksum(packed);
   return {std::move(info), std::move(packed)};
+}
+
+std::vector<ChunkBatches> divide_into_chunks(const ChunkBatches& batches) {
+  std::vector<ChunkBatches> chunks;
+  uint64_t bytes = 0;
+  for (ChunkBatches left(batches.rbegin(), batches.rend()); !left.empty();) {
+    const TableBatch next = std::move(left.back());
+    left.pop_back();
+    const uint64_t size = next.batch->expanded_size();
+    if (size > kLargeChunkBytes && next.batch->size() > 1) {
+      const Key middle{Bytes(next.batch->key(next.batch->size() / 2))};
+      left.push_back(*next.slice(TableKeys({{next.table, {{middle, std::nullopt}}}})));
+      left.push_back(*next.slice(TableKeys({{next.table, {{Key{}, middle}}}})));
+      continue;
+    }
+    if (chunks.empty() || bytes + size > kLargeChunkBytes) {
+      chunks.emplace_back();
+      bytes = 0;
+    }
+    chunks.back().push_back(next);
+    bytes += size;
+  }
+  return chunks;
 }
 
 ChunkBatches unpack_chunk(std::string_view bytes) {
@@ -58,7 +86,7 @@ ChunkBatches unpack_chunk(std::string_view bytes) {
 }
 
 uint64_t unpacked_size(std::string_view bytes) {
-  return decompressed_size(bytes, kMaxMessageBytes);
+  return decompressed_size(bytes, kMaxUnpackedBytes);
 }
 
 ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>& skipped,

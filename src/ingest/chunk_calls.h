@@ -11,6 +11,12 @@
 
 namespace chunkwise {
 
+// Whatever is stored can be delivered, by these rules. A batch fits in a message even if it does
+// not compress. A chunk has one batch, or is far below kLargeChunkBytes. A message has the slices of
+// at most that many bytes of chunks, or else one chunk in the very form in which it was stored.
+inline constexpr uint64_t kLargeChunkBytes = uint64_t{32} << 20;
+static_assert(kMaxExpandedWriteBytes + kMaxExpandedWriteBytes / 16 < kMaxMessageBytes);
+
 // One client's batch, or the part of it in some keys.
 struct TableBatch {
   TableId table;
@@ -66,6 +72,8 @@ struct StoreChunk {
 
 // Encodes `batches` as the chunk that `info` names, and fills in its size, checksum and bounds.
 StoreChunk pack_chunk(ChunkInfo info, const ChunkBatches& batches);
+// The same operations in the same order, as chunks of at most kLargeChunkBytes or one record.
+std::vector<ChunkBatches> divide_into_chunks(const ChunkBatches& batches);
 // These two throw kCorrupt.
 ChunkBatches unpack_chunk(std::string_view bytes);
 uint64_t unpacked_size(std::string_view bytes);
@@ -87,7 +95,7 @@ struct ReadChunk {
 struct ReadSlices {
   static constexpr std::string_view kMethod = "ingest.read_slices";
   static constexpr bool kCancellable = true;
-  // Bytes are the whole chunk, as it is stored.
+  // Bytes are the whole chunk, as it is stored. A large chunk always comes so.
   using Part = std::variant<ChunkBatches, Bytes>;
   using Reply = std::vector<std::optional<Part>>;
 

@@ -175,12 +175,25 @@ std::map<ChunkId, Epoch> ChunkFiles::unclaimed(Time time) const {
   return found;
 }
 
-Task<> ChunkFiles::drop_through(Epoch trim) {
-  std::erase_if(places_, [&](const auto& entry) {
-    if (entry.second.expiry == kLastEpoch) return false;
-    auto commit = commits_.find(entry.first);
-    return (commit == commits_.end() ? entry.second.expiry : commit->second) <= trim;
-  });
+void ChunkFiles::park(ChunkId id) {
+  if (auto found = places_.find(id); found != places_.end()) found->second.expiry = kLastEpoch;
+}
+
+std::set<ChunkId> ChunkFiles::past_use(Epoch trim) const {
+  std::set<ChunkId> ids;
+  for (const auto& [id, place] : places_) {
+    if (place.expiry == kLastEpoch) continue;
+    auto commit = commits_.find(id);
+    if ((commit == commits_.end() ? place.expiry : commit->second) <= trim) ids.insert(ids.end(), id);
+  }
+  return ids;
+}
+
+Task<> ChunkFiles::drop(const std::set<ChunkId>& chunks, Epoch trim) {
+  for (const ChunkId id : chunks) {
+    auto found = places_.find(id);
+    if (found != places_.end() && found->second.expiry != kLastEpoch) places_.erase(found);
+  }
   std::erase_if(commits_, [&](const auto& entry) { return entry.second <= trim; });
   std::set<uint64_t> unused = files_;
   for (const auto& [id, place] : places_) {

@@ -8,6 +8,8 @@
 // For the node's thread only.
 #pragma once
 
+#include <set>
+
 #include "cluster/chunk.h"
 #include "io/env.h"
 
@@ -34,7 +36,11 @@ class ChunkFiles {
   // The chunks that were here before `time` and whose commit it has not heard of, with expiries.
   std::map<ChunkId, Epoch> unclaimed(Time time) const;
   void release(ChunkId id) { places_.erase(id); }
-  Task<> drop_through(Epoch trim);
+  // Treats an ordinary chunk as a parked one, until the next start.
+  void park(ChunkId id);
+  std::set<ChunkId> past_use(Epoch trim) const;
+  // Drops those of `chunks` that are not parked, and then the files that have none left.
+  Task<> drop(const std::set<ChunkId>& chunks, Epoch trim);
 
   bool failing() const { return env_.now() < failing_until_; }
 

@@ -119,14 +119,22 @@ Task<std::optional<ReadSlices::Part>> ChunkHolder::slice(ReadSlices::Chunk chunk
                                                          bool whole) {
   Cached found = co_await find(chunk.id);
   if (!found.bytes) co_return std::nullopt;
-  if (whole) co_return *found.bytes;
+  if (whole || found.size > kLargeChunkBytes) co_return *found.bytes;
   const bool was_decoded = found.batches != nullptr;
-  auto [batches, slices] = co_await offload_if_large(env_, found.size, [found, chunk, keys] {
+  auto cut = co_await attempt(offload_if_large(env_, found.size, [found, chunk, keys] {
     const auto all = found.batches
                          ? found.batches
                          : std::make_shared<const ChunkBatches>(unpack_chunk(*found.bytes));
     return std::pair(all, cut_slices(*all, chunk.skipped, *keys));
-  });
+  }));
+  if (!cut) co_return std::nullopt;
+  auto [batches, slices] = cut.take();
+  uint64_t sliced = 0;
+  for (const TableBatch& each : slices) {
+    sliced += each.batch->byte_size();
+  }
+  // Cutting writes dictionaries out.
+  if (sliced > 2 * found.size) co_return *found.bytes;
   found.batches = std::move(batches);
   if (!was_decoded && !takes_whole_chunks(view_.layout())) cache(chunk.id, std::move(found));
   co_return std::move(slices);
@@ -189,12 +197,28 @@ Task<> ChunkHolder::obtain(CommittedChunk chunk) {
 Task<> ChunkHolder::clean_up_forever() {
   for (uint64_t second = 0; true; ++second) {
     co_await env_.sleep(1s);
-    co_await attempt(files_.drop_through(view_.trim()));
     const uint64_t period = view_.layout().nodes().size() / kQuestionsEachSecond + 1;
-    if ((second + view_.self().value) % period != 0) continue;
+    const bool may_ask = (second + view_.self().value) % period == 0;
+    if (may_ask || view_.horizon().parked_bytes == 0) co_await attempt(drop_trimmed());
+    if (!may_ask) continue;
     if (!parts_.empty()) co_await attempt(drop_parts());
     co_await attempt(drop_orphans());
   }
+}
+
+// A chunk that could not be repacked, because none of its holders answered, is parked as it is.
+Task<> ChunkHolder::drop_trimmed() {
+  const Horizon horizon = view_.horizon();
+  const std::set<ChunkId> trimmed = files_.past_use(horizon.trim);
+  if (horizon.parked_bytes > 0 && !trimmed.empty()) {
+    const LogReply reply = co_await ask_which_are_needed(trimmed);
+    for (const ChunkId id : decode<AskNeededParts::Answer>(reply.bytes)) {
+      CW_PROBE("ingest.trimmed_chunk_kept");
+      files_.park(id);
+      parts_[id] = {{}, env_.now(), /*seen_in_log=*/true};
+    }
+  }
+  co_await files_.drop(trimmed, horizon.trim);
 }
 
 // A replica that is rebuilt from a damaged part would be damaged again.

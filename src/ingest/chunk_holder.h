@@ -53,6 +53,7 @@ class ChunkHolder {
   Task<> keep(KeepChunks request);
 
   Task<> clean_up_forever();
+  Task<> drop_trimmed();
   Task<> drop_parts();
   Task<> drop_orphans();
   Task<LogReply> ask_which_are_needed(std::set<ChunkId> chunks);

@@ -1,5 +1,7 @@
 #include "ingest/fetcher.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "ingest/chunk_holder.h"
 #include "ingest/commit_pool.h"
@@ -20,7 +22,7 @@ class Fetcher::Gathering {
   Gathering(Fetcher& fetcher, const Delivery& delivery, const TableKeys& keys)
       : fetcher_(fetcher), delivery_(delivery), keys_(keys) {}
 
-  // The slices of each needed chunk, by its index in the delivery.
+  // The slices of each needed chunk that could be had, by its index in the delivery.
   Task<std::map<size_t, ChunkBatches>> run(uint64_t largest) {
     uint64_t bytes = 0;
     for (size_t index = 0; index < delivery_.writes.size(); ++index) {
@@ -33,16 +35,18 @@ class Fetcher::Gathering {
     patience_ = 100ms + transfer_allowance(bytes);
     ask_about(still_needed());
     patience_ += std::ssize(asked_) * kPatiencePerHolder;
-    while (!untried_.empty()) {
-      if (calls_.pending() == 0) {
-        fetcher_.members_.doubt_leader();
-        throw unavailable_error();
-      }
+    while (!untried_.empty() && calls_.pending() > 0) {
       if (auto done = co_await calls_.next_within(patience_)) {
         record(asked_[done->index], done->result);
+      } else if (is_hopeless()) {
+        break;
       } else {
         hedge();
       }
+    }
+    if (!untried_.empty()) {
+      CW_PROBE("ingest.chunk_unavailable");
+      fetcher_.members_.doubt_leader();
     }
     co_return std::move(slices_);
   }
@@ -66,18 +70,30 @@ class Fetcher::Gathering {
   }
 
   void ask_about(const std::vector<size_t>& chunks) {
-    std::map<NodeId, std::vector<size_t>> by_holder;
+    std::map<NodeId, std::pair<std::vector<size_t>, uint64_t>> by_holder;
     for (const size_t index : chunks) {
-      if (const NodeId holder = take_holder(untried_.at(index))) by_holder[holder].push_back(index);
-    }
-    for (auto& [holder, indexes] : by_holder) {
-      ReadSlices request{{}, keys_};
-      for (const size_t index : indexes) {
-        request.chunks.push_back({chunk_at(index).info.id, chunk_at(index).skipped});
+      const NodeId holder = take_holder(untried_.at(index));
+      if (!holder) continue;
+      auto& [indexes, bytes] = by_holder[holder];
+      bytes += chunk_at(index).info.bytes;
+      if (!indexes.empty() && bytes > kLargeChunkBytes) {
+        ask(holder, std::exchange(indexes, {}));
+        bytes = chunk_at(index).info.bytes;
       }
-      asked_.push_back({holder, std::move(indexes)});
-      calls_.add(fetcher_.read_slices(*address_of(holder), std::move(request), 1s + 8 * patience_));
+      indexes.push_back(index);
     }
+    for (auto& [holder, wanted] : by_holder) {
+      ask(holder, std::move(wanted.first));
+    }
+  }
+
+  void ask(NodeId holder, std::vector<size_t> chunks) {
+    ReadSlices request{{}, keys_};
+    for (const size_t index : chunks) {
+      request.chunks.push_back({chunk_at(index).info.id, chunk_at(index).skipped});
+    }
+    asked_.push_back({holder, std::move(chunks)});
+    calls_.add(fetcher_.read_slices(*address_of(holder), std::move(request), 1s + 8 * patience_));
   }
 
   // The last holder may not have the chunk yet. Cells take turns among the others, but spare the
@@ -131,9 +147,14 @@ class Fetcher::Gathering {
     ask_about(still_needed());
   }
 
-  Error unavailable_error() const {
-    return {ErrorCode::kUnavailable, "no holder could supply the writes of epoch {}",
-            chunk_at(untried_.begin()->first).epoch};
+  // Only suspects could still supply what is needed.
+  bool is_hopeless() const {
+    const auto is_suspect = [&](NodeId holder) { return fetcher_.view_.is_suspect(holder); };
+    const auto is_needed = [&](size_t index) { return untried_.contains(index); };
+    return std::ranges::all_of(untried_ | std::views::values, &std::vector<NodeId>::empty) &&
+           std::ranges::all_of(asked_, [&](const Asked& asked) {
+             return is_suspect(asked.holder) || std::ranges::none_of(asked.chunks, is_needed);
+           });
   }
 
   Fetcher& fetcher_;
@@ -147,22 +168,27 @@ class Fetcher::Gathering {
 };
 
 Task<ReadSlices::Reply> Fetcher::read_slices(Address holder, ReadSlices request, Duration timeout) {
+  ReadSlices::Reply reply;
   if (own_holder_ != nullptr && holder == env_.address()) {
-    co_return co_await with_timeout(timeout, own_holder_->read_slices(std::move(request)));
+    reply = co_await with_timeout(timeout, own_holder_->read_slices(request));
+  } else {
+    request.whole = takes_whole_chunks(view_.layout());
+    reply = co_await env_.rpc().call(holder, request, timeout);
   }
-  request.whole = takes_whole_chunks(view_.layout());
-  ReadSlices::Reply reply = co_await env_.rpc().call(holder, request, timeout);
-  if (!request.whole) co_return reply;
   uint64_t bytes = 0;
   for (const auto& part : reply) {
-    if (part) bytes += unpacked_size(std::get<Bytes>(*part));
+    if (part && std::holds_alternative<Bytes>(*part)) bytes += unpacked_size(std::get<Bytes>(*part));
   }
   co_return co_await offload_if_large(
       env_, bytes, [request = std::move(request), reply = std::move(reply)]() mutable {
         for (size_t index = 0; index < reply.size(); ++index) {
-          if (!reply[index]) continue;
-          reply[index] = cut_slices(unpack_chunk(std::get<Bytes>(*reply[index])),
-                                    request.chunks[index].skipped, request.keys);
+          if (!reply[index] || !std::holds_alternative<Bytes>(*reply[index])) continue;
+          auto slices = capture([&] {
+            return cut_slices(unpack_chunk(std::get<Bytes>(*reply[index])),
+                              request.chunks[index].skipped, request.keys);
+          });
+          reply[index].reset();
+          if (slices) reply[index] = slices.take();
         }
         return std::move(reply);
       });

@@ -29,8 +29,8 @@ class Fetcher {
   // The same from one of the log's followers, which spares its leader. None if that one has no new
   // epoch at once, and then for a while.
   Task<std::optional<Feed>> read_feed_from_follower(Epoch after);
-  // Replaces the named chunks, up to `largest` bytes each, by their slices; a load's parts stay
-  // named. Throws kUnavailable if no holder of some chunk could supply it.
+  // Replaces the named chunks, up to `largest` bytes each, by their slices. A load's parts stay
+  // named, and so does a chunk that no holder could supply, which then delays only its own keys.
   Task<Delivery> fetch(Delivery delivery, const TableKeys& keys, uint64_t largest = UINT64_MAX);
   Task<Delivery> gather(Feed feed, const TableKeys& keys) {
     return fetch(Delivery::outline(std::move(feed), keys), keys);

@@ -42,6 +42,7 @@ class Intake {
   struct Queued {
     BatchId id;
     TableBatch batch;
+    uint64_t bytes = 0;  // Its expanded size.
     Time deadline;
     Promise<BatchOutcome> outcome;
   };

@@ -24,7 +24,7 @@ struct OfferSlices {
 // Where each node's share of a chunk is worth a message of its own, passing it through a relay
 // would save none, and would make one thread carry all of the cell's writes.
 inline uint64_t largest_relayed(const Layout& layout, const IngestSettings& settings) {
-  return settings.relayed_bytes * layout.nodes().size();
+  return std::min(settings.relayed_bytes * layout.nodes().size(), kLargeChunkBytes);
 }
 
 class Offers {

@@ -85,7 +85,7 @@ struct StoreNode::Parts {
   Offers offers{env, view, settings.ingest};
   Intake intake{
       env, {view, log, client, gate, vigil, slow, offers}, settings.cluster, settings.ingest};
-  BulkLoader loader{env, view, client, intake, slow, settings.storage};
+  BulkLoader loader{env, view, log, client, intake, slow, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
   std::optional<Joined> joined;

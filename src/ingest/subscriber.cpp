@@ -1,5 +1,7 @@
 #include "ingest/subscriber.h"
 
+#include <fmt/ranges.h>
+
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "ingest/offload.h"
@@ -24,6 +26,10 @@ ColumnSet columns_needed(const View& view) {
     columns.set(expiry.column);
   }
   return columns;
+}
+
+bool is_in(const TableKeys& keys, const Replica& replica) {
+  return keys.contains(replica.label().table, replica.keys());
 }
 
 }  // namespace
@@ -64,7 +70,9 @@ Task<> Subscriber::wait_for_turn() {
 
 Task<> Subscriber::follow_once() {
   if (joining_) {
-    Position position = node_.host.lagging(&*joining_);
+    Position position = node_.host.lagging([&](const Replica& replica) {
+      return replica.complete() >= joining_->complete && is_in(joining_->keys, replica);
+    });
     joining_.reset();
     if (!position.keys.empty()) {
       co_await attempt(catch_up(std::move(position), node_.view.epoch(), /*fetch_parts=*/false));
@@ -100,10 +108,7 @@ Task<Subscriber::Arrival> Subscriber::from_relay(const Position& position) {
       Delivery delivery = co_await offload_if_large(env_, bytes, [packed = std::move(**reply)] {
         return decode<Delivery>(unsqueeze(packed));
       });
-      auto whole = co_await attempt(node_.fetcher.fetch(std::move(delivery), position.keys));
-      if (whole) co_return Arrival{whole.take()};
-      // The chunks may have moved or gone since the relay heard of them.
-      co_return co_await from_sources(position, 0s);
+      co_return Arrival{co_await node_.fetcher.fetch(std::move(delivery), position.keys)};
     }
     if (reply.error().code() == ErrorCode::kUnreachable && leaves_silent_relay()) {
       node_.pulse.leave_monitor();
@@ -165,35 +170,57 @@ Task<Subscriber::Arrival> Subscriber::until_relay_changes() {
 }
 
 Task<> Subscriber::catch_up_forever() {
-  for (Duration delay = kRetryDelay; true;) {
+  TableKeys set_aside;
+  Time retry_at;
+  Duration delay = kRetryDelay;
+  while (true) {
     co_await wait_for_memory();
-    Position position = node_.host.lagging();
-    if (position.keys.empty()) {
+    const Position position =
+        node_.host.lagging([&](const Replica& replica) { return !is_in(set_aside, replica); });
+    if (position.keys.empty() && set_aside.empty()) {
+      delay = kRetryDelay;
       co_await node_.host.changed().wait();
       continue;
     }
-    const TableKeys keys = position.keys;
-    const Epoch target = node_.view.epoch();
-    auto reached =
-        co_await attempt(catch_up(std::move(position), kLastEpoch, /*fetch_parts=*/true));
-    if (reached) {
-      delay = kRetryDelay;
-      if (*reached >= target) joining_ = keys;
+    if (position.keys.empty()) {
+      co_await env_.sleep_until(std::min(retry_at, env_.now() + kRetryDelay));
+      if (env_.now() < retry_at) continue;
+      set_aside = {};
+      // An attempt costs a call to every cell. After a power cut, all fail until the last is up.
+      const auto cells = std::max<int64_t>(std::ssize(node_.view.layout().cells()), 1);
+      delay = std::min(4 * delay, cells * kRetryDelay);
       continue;
     }
-    // An attempt costs a call to every cell. After a power cut, all fail until the last one is up.
-    co_await env_.sleep(delay);
-    delay = std::min(4 * delay, std::ssize(node_.view.layout().cells()) * kRetryDelay);
+    const Epoch target = node_.view.epoch();
+    const Epoch next = position.complete.next();
+    // What follows a chunk that is still unavailable would be fetched for nothing.
+    const Epoch through = node_.host.unavailable_at(next) != nullptr ? next : kLastEpoch;
+    auto reached = co_await attempt(catch_up(position, through, /*fetch_parts=*/true));
+    if (reached && *reached >= target) joining_ = {position.keys, *reached};
+    const Position stopped = node_.host.lagging([&](const Replica& replica) {
+      return is_in(position.keys, replica) && (!reached || replica.complete() < *reached);
+    });
+    if (stopped.keys.empty()) continue;
+    if (set_aside.empty()) retry_at = env_.now() + delay;
+    set_aside = set_aside.unite(stopped.keys);
+  }
+}
+
+Task<> Subscriber::obtain_parts(const Delivery& delivery) {
+  std::set<std::vector<NodeId>> failed;
+  for (const DeliveredWrite& write : delivery.writes) {
+    const auto* part = std::get_if<CommittedChunk>(&write.content);
+    if (part == nullptr || part->info.kind != ChunkKind::kLoadPart) continue;
+    if (!failed.contains(part->info.holders) && !co_await attempt(node_.holder.obtain(*part))) {
+      failed.insert(part->info.holders);
+    }
   }
 }
 
 Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_parts) {
   Feed feed = co_await node_.fetcher.read_feed(position.complete, through, 0ms, position.keys);
   const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), position.keys);
-  for (const DeliveredWrite& write : delivery.writes) {
-    const auto* part = std::get_if<CommittedChunk>(&write.content);
-    if (part != nullptr && fetch_parts) co_await node_.holder.obtain(*part);
-  }
+  if (fetch_parts) co_await obtain_parts(delivery);
   // These epochs come without the layout's changes, and their records may have new columns.
   const Epoch columns_known = std::min(delivery.horizon.last_new_column, delivery.horizon.epoch);
   co_await node_.view.reach(columns_known);
@@ -201,25 +228,31 @@ Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_pa
   CW_PROBE("ingest.caught_up_from_intake");
   ++direct_deliveries_;
   apply(position, delivery);
+  for (const DeliveredWrite& write : delivery.writes) {
+    const auto* chunk = std::get_if<CommittedChunk>(&write.content);
+    if (chunk != nullptr && fetch_parts && node_.holder.load_part(chunk->info.id) == nullptr) {
+      node_.host.note_unavailable(*chunk);
+    }
+  }
   co_return delivery.horizon.epoch;
 }
 
 void Subscriber::apply(const Position& position, const Delivery& delivery) {
   std::map<TableId, std::vector<Change>> changes;
-  TableKeys::Intervals lacking;
+  std::vector<ReplicaHost::Gap> gaps;
   for (const DeliveredWrite& write : delivery.writes) {
     if (const auto* slice = std::get_if<TableBatch>(&write.content)) {
       changes[slice->table].push_back({write.epoch, node_.store.count(slice->batch)});
       continue;
     }
-    const ChunkInfo& part = std::get<CommittedChunk>(write.content).info;
-    CW_CHECK(part.kind == ChunkKind::kLoadPart);
-    const auto& [table, bounds] = *part.bounds.begin();
-    if (SegmentPtr segment = node_.holder.load_part(part.id)) {
-      changes[table].push_back({write.epoch, std::move(segment)});
-    } else {
-      CW_PROBE("ingest.load_part_elsewhere");
-      lacking[table].push_back(bounds);
+    const ChunkInfo& chunk = std::get<CommittedChunk>(write.content).info;
+    if (SegmentPtr segment = node_.holder.load_part(chunk.id)) {
+      changes[chunk.bounds.begin()->first].push_back({write.epoch, std::move(segment)});
+      continue;
+    }
+    if (chunk.kind == ChunkKind::kLoadPart) CW_PROBE("ingest.load_part_elsewhere");
+    for (const auto& [table, bounds] : chunk.bounds) {
+      gaps.push_back({write.epoch, table, bounds});
     }
   }
   for (const LayoutChange& change : delivery.changes) {
@@ -227,8 +260,7 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
       node_.host.widen(table);
     }
   }
-  node_.host.apply(position.keys, position.complete, delivery.horizon.epoch, changes,
-                   TableKeys(std::move(lacking)));
+  node_.host.apply(position.keys, position.complete, delivery.horizon.epoch, changes, gaps);
   for (const ChunkRef& chunk : delivery.held_by(node_.view.self())) {
     node_.holder.note_commit(chunk);
   }
@@ -248,8 +280,7 @@ Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot
   constexpr uint64_t kReadsInOneTurn = 16;
   const bool waits = ++reads_ % kReadsInOneTurn == 0 || !is_complete(table, keys, snapshot);
   if (waits && !co_await until(deadline, wait_until_complete(table, keys, snapshot))) {
-    throw Error(ErrorCode::kTimeout, "{} has not caught up with snapshot {}", env_.address(),
-                snapshot);
+    throw lag_error(table, keys, snapshot);
   }
   const bool direct = direct_deliveries_ != direct_before;
   co_return LocalRead{co_await view_of(table, keys, snapshot, std::move(purpose)), direct};
@@ -261,6 +292,22 @@ bool Subscriber::is_complete(TableId table, const KeyInterval& keys, Epoch snaps
   return node_.view.epoch() >= snapshot &&
          (std::ranges::all_of(node_.host.replicas_in(table, keys), reaches) ||
           !node_.host.missing(table, keys).empty());
+}
+
+Error Subscriber::lag_error(TableId table, const KeyInterval& keys, Epoch snapshot) const {
+  for (const ReplicaPtr& replica : node_.host.replicas_in(table, keys)) {
+    const Epoch next = replica->complete().next();
+    const std::vector<NodeId>* holders = node_.host.unavailable_at(next);
+    if (holders == nullptr || next > snapshot) continue;
+    std::vector<Address> addresses;
+    for (const NodeId holder : *holders) {
+      if (const NodeInfo* node = node_.view.layout().node(holder)) addresses.push_back(node->address);
+    }
+    return {ErrorCode::kTimeout,
+            "the writes of epoch {} have no reachable majority of their copies, which are on {}",
+            next, fmt::join(addresses, " and ")};
+  }
+  return {ErrorCode::kTimeout, "{} has not caught up with snapshot {}", env_.address(), snapshot};
 }
 
 Task<> Subscriber::wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot) {

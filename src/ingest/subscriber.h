@@ -3,8 +3,9 @@
 // The stream pulls from the cell's relay, one delivery at a time, so a slow node slows nobody else.
 // It goes to the sources itself when the relay cannot help, or in a small cell is silent while a
 // reader waits.
-// Replicas that are behind the view (new, restarted, or short of a load's part) catch up from the
-// sources on the side, and then join the stream. For the node's thread only.
+// Replicas that are behind the view (new, restarted, or short of a chunk or a load's part) catch up
+// from the sources on the side, and then join the stream. One that cannot is set aside for a while,
+// so it delays no other. For the node's thread only.
 #pragma once
 
 #include "cluster/membership.h"
@@ -55,10 +56,12 @@ class Subscriber {
 
   Task<> catch_up_forever();
   Task<Epoch> catch_up(Position position, Epoch through, bool fetch_parts);
+  Task<> obtain_parts(const Delivery& delivery);
   void apply(const Position& position, const Delivery& delivery);
   Task<> wait_for_memory();
 
   bool is_complete(TableId table, const KeyInterval& keys, Epoch snapshot) const;
+  Error lag_error(TableId table, const KeyInterval& keys, Epoch snapshot) const;
   Task<> wait_until_complete(TableId table, const KeyInterval& keys, Epoch snapshot);
   Task<View> view_of(TableId table, const KeyInterval& keys, Epoch snapshot, ReadPurpose purpose);
 
@@ -67,7 +70,7 @@ class Subscriber {
   const StorageSettings& storage_;
   const IngestSettings& settings_;
 
-  std::optional<TableKeys> joining_;  // They have caught up, but for the stream's last few epochs.
+  std::optional<Position> joining_;  // They have caught up, but for the stream's last few epochs.
   uint64_t reads_ = 0;
   uint64_t direct_deliveries_ = 0;
   int relay_failures_ = 0;

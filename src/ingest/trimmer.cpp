@@ -1,6 +1,7 @@
 #include "ingest/trimmer.h"
 
 #include "base/probe.h"
+#include "ingest/offload.h"
 
 namespace chunkwise {
 namespace {
@@ -45,17 +46,32 @@ Task<> Trimmer::repack(Trim& trim) {
   const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), stuck);
   trim.through = delivery.horizon.epoch;
 
+  node_.intake.note_epoch(node_.state.horizon().epoch);
   std::map<size_t, ChunkBatches> repacked;  // By their place in `trim.kept`.
-  for (const DeliveredWrite& write : delivery.writes) {
-    if (const auto* part = std::get_if<CommittedChunk>(&write.content)) {
-      trim.kept.push_back(*part);
+  for (auto write = delivery.writes.begin(); write != delivery.writes.end();) {
+    const Epoch epoch = write->epoch;
+    if (const auto* named = std::get_if<CommittedChunk>(&write->content)) {
+      ChunkInfo& kept = trim.kept.emplace_back(*named).info;
+      if (kept.kind == ChunkKind::kBatches) {
+        CW_PROBE("ingest.unavailable_chunk_parked");
+        kept.kind = ChunkKind::kParked;
+        kept.expiry = node_.intake.expiry();
+      }
+      ++write;
       continue;
     }
-    if (trim.kept.empty() || trim.kept.back().epoch != write.epoch ||
-        trim.kept.back().info.kind != ChunkKind::kParked) {
-      trim.kept.push_back({{ChunkId{env_.random().nonzero()}, ChunkKind::kParked}, write.epoch});
+    ChunkBatches slices;
+    uint64_t bytes = 0;
+    for (; write != delivery.writes.end() && write->epoch == epoch &&
+           std::holds_alternative<TableBatch>(write->content);
+         ++write) {
+      bytes += slices.emplace_back(std::get<TableBatch>(write->content)).batch->byte_size();
     }
-    repacked[trim.kept.size() - 1].push_back(std::get<TableBatch>(write.content));
+    for (ChunkBatches& batches : co_await offload_if_large(
+             env_, bytes, [slices = std::move(slices)] { return divide_into_chunks(slices); })) {
+      repacked[trim.kept.size()] = std::move(batches);
+      trim.kept.push_back({{ChunkId{env_.random().nonzero()}, ChunkKind::kParked}, epoch});
+    }
   }
   Semaphore slots(kChunksInFlight);
   std::vector<Task<>> stores;
@@ -70,9 +86,14 @@ Task<> Trimmer::store(Trim& trim, size_t index, ChunkBatches batches, Semaphore&
   ChunkInfo& info = trim.kept[index].info;
   node_.intake.note_epoch(node_.state.horizon().epoch);
   info.expiry = node_.intake.expiry();
-  ChunkSpreader spreader(env_, node_.view, node_.slow, nearby_nodes(node_.view),
-                         pack_chunk(info, batches));
-  StoredChunk stored = co_await spreader.reach_majority(env_.now() + 2s);
+  uint64_t bytes = 0;
+  for (const TableBatch& each : batches) {
+    bytes += each.batch->byte_size();
+  }
+  StoreChunk chunk = co_await offload_if_large(
+      env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });
+  ChunkSpreader spreader(env_, node_.view, node_.slow, nearby_nodes(node_.view), std::move(chunk));
+  StoredChunk stored = co_await spreader.reach_majority(env_.now() + 2s + 4 * transfer_allowance(bytes));
   CW_PROBE("ingest.chunk_repacked");
   info = std::move(stored.info);
   trim.witnesses.push_back(std::move(stored.witnesses));

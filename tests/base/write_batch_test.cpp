@@ -57,11 +57,37 @@ TEST(WriteBatch, KeepsTheLastOperationOnEachKeyInKeyOrder) {
   EXPECT_FALSE(middle.is_delete(0));
   const ColumnBatch view = middle.records().view(table());
   EXPECT_EQ(view.columns[1].field(ColumnType::kStr, 0), Field("new"sv));
-  EXPECT_EQ(view.columns[2].field(ColumnType::kTimestamp, 0), Field());
+  EXPECT_EQ(view.columns[2].values, nullptr);
 }
 
 TEST(WriteBatch, DeletesNeedOnlyTheKey) {
   EXPECT_TRUE(WriteBatch::make_deletes(table(), records({{1.0}}, {0})).is_delete(0));
+}
+
+TEST(WriteBatch, MergesBatchesThatLeaveColumnsOut) {
+  const WriteBatch a = WriteBatch::make_deletes(table(), records({{1.0, int64_t{5}}}, {0, 2}));
+  const WriteBatch b = WriteBatch::make_deletes(table(), records({{2.0, int64_t{6}}}, {0, 2}));
+  const WriteBatch both = WriteBatch::merge(std::array{&a, &b});
+  EXPECT_EQ(both.records().view(table()).columns[2].field(ColumnType::kTimestamp, 1),
+            Field(int64_t{6}));
+}
+
+TEST(WriteBatch, DropsDictionaryEntriesThatNoRecordUses) {
+  RecordBatch given = records({{1.0, "a"sv, {}}});
+  given.columns[1].text += std::string(1000, 'x');
+  given.columns[1].offsets.push_back(1001);
+  const WriteBatch batch = WriteBatch::make(table(), given);
+  EXPECT_LE(batch.byte_size(), batch.expanded_size());
+}
+
+TEST(WriteBatch, CountsItsEncodedKeys) {
+  const Schema schema = Schema::make({Column::parse("key", "bytes")}, {"key"});
+  RecordBatch given = RecordBatch::with_all_columns(schema);
+  given.size = 50'000;
+  given.columns[0].append(Field(std::string(2000, '\0')));
+  given.columns[0].values.resize(given.size * sizeof(uint32_t));
+  EXPECT_THAT([&] { WriteBatch::make(schema, given); },
+              ThrowsMessage<Error>(HasSubstr("with its keys and index")));
 }
 
 TEST(WriteBatch, NamesWhatIsWrong) {

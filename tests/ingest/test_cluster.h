@@ -18,12 +18,16 @@ class TestCluster : public testing::Test {
   // The log's one member is node 0, which the tests leave alone.
   void start(size_t nodes) {
     for (size_t index = 0; index < nodes; ++index) {
-      simulator.add_node(address(index), [this, index](Env& env) {
-        return std::make_shared<StoreNode>(env, std::vector{address(0)}, settings, index == 0);
-      });
-      simulator.run_on(machine(index), node(index).ready());
+      add(index);
     }
     simulator.run_for(2s);
+  }
+
+  void add(size_t index) {
+    simulator.add_node(address(index), [this, index](Env& env) {
+      return std::make_shared<StoreNode>(env, std::vector{address(0)}, settings, index == 0);
+    });
+    simulator.run_on(machine(index), node(index).ready());
   }
 
   void create_table(const std::vector<int64_t>& cuts = {}) {

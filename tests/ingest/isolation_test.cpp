@@ -1,0 +1,182 @@
+// Whatever is acknowledged can be delivered, and trouble with one batch or range stops no other.
+#include <gmock/gmock.h>
+
+#include "ingest/chunk_calls.h"
+#include "ingest/test_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using testing::HasSubstr;
+
+class LostChunk : public TestCluster {
+ protected:
+  // Commits a write to the first range whose chunk is only on nodes 7 to 9, which hold no range
+  // and then die before any replica has it.
+  void lose_a_chunk() {
+    settings.cluster.rehome_after = 1s;
+    start(7);
+    create_table({100});
+    write(0, {{1, 1}, {101, 1}});
+    for (size_t index = 7; index < 11; ++index) {
+      add(index);
+    }
+    simulator.run_for(3s);
+    for (size_t index = 1; index < 7; ++index) {
+      machine(index).pause();
+    }
+    const TableBatch batch{
+        table, std::make_shared<const WriteBatch>(WriteBatch::make(schema, records({{2, 2}})))};
+    const StoreChunk chunk = pack_chunk({.id = ChunkId{77}, .expiry = Epoch{node(0).view().epoch().value + 40}}, {batch});
+    CommitChunk commit{chunk.info, {}, {{table, {WriterId{9}, 1}}}, 100};
+    for (size_t index = 7; index < 10; ++index) {
+      commit.chunk.holders.push_back(id_of(index));
+      commit.witnesses[id_of(index)] = on(0, [&](StoreNode&, Time) {
+        return machine(0).env().rpc().call(address(index), chunk, 1s);
+      });
+      machine(index).crash();
+    }
+    lost = on(0, [&](StoreNode& store, Time deadline) {
+             return store.client().submit(commit, deadline);
+           }).epoch;
+    for (size_t index = 1; index < 7; ++index) {
+      machine(index).resume();
+    }
+  }
+
+  void expect_other_range_works(int64_t value) {
+    const Epoch epoch = write(0, {{101, value}});
+    const Range range = layout().range_at(table, key(101));
+    for (const NodeId holder : range.nodes()) {
+      EXPECT_EQ(read(index_of(holder), epoch, range.keys), (Pairs{{101, value}}));
+    }
+  }
+
+  Epoch lost;
+};
+
+TEST_F(LostChunk, DelaysOnlyItsOwnRangeAndSaysWhy) {
+  lose_a_chunk();
+  expect_other_range_works(2);
+  const Range range = layout().range_at(table, key(2));
+  const size_t holder = index_of(range.nodes().front());
+  EXPECT_THAT(error_of([&] { read(holder, lost, range.keys); }).what(),
+              HasSubstr("no reachable majority of their copies, which are on n7 and n8 and n9"));
+  EXPECT_EQ(read(holder, lost.previous(), range.keys), (Pairs{{1, 1}}));
+
+  machine(8).start();
+  expect_everywhere(write(0, {{3, 3}}), {{1, 1}, {2, 2}, {3, 3}, {101, 2}});
+}
+
+TEST_F(LostChunk, KeepsNoRestartedReplicaOfAnotherRangeBehind) {
+  settings.ingest.delivery_bytes = 1;
+  settings.cluster.flush_interval = 1h;
+  lose_a_chunk();
+  for (int64_t value = 2; value < 10; ++value) {
+    expect_other_range_works(value);
+  }
+  for (size_t index = 1; index < 7; ++index) {
+    machine(index).crash();
+    machine(index).start();
+  }
+  simulator.run_for(3s);
+  expect_other_range_works(10);
+}
+
+TEST_F(LostChunk, StopsNeitherTrimmingNorOtherWritesAndIsKeptUntilItIsDelivered) {
+  settings.cluster.max_untrimmed_bytes = 4000;
+  settings.ingest.chunk_expiry_epochs = 50;
+  lose_a_chunk();
+  for (int64_t value = 2; value < 200; ++value) {
+    expect_other_range_works(value);
+  }
+  EXPECT_GT(node(0).view().trim().value, lost.value + 100);
+
+  // Its holder must keep it, though the trim epoch has passed its commit and its expiry.
+  const Range range = layout().range_at(table, key(2));
+  for (const NodeId holder : range.nodes()) {
+    if (holder != id_of(0)) machine(index_of(holder)).pause();
+  }
+  machine(8).start();
+  simulator.run_for(10s);
+  for (const NodeId holder : range.nodes()) {
+    if (holder != id_of(0)) machine(index_of(holder)).resume();
+  }
+  simulator.run_for(3s);
+  expect_everywhere(write(0, {{3, 3}}), {{1, 1}, {2, 2}, {3, 3}, {101, 199}});
+}
+
+using OversizedChunk = TestCluster;
+
+// The first release stored such chunks.
+TEST_F(OversizedChunk, IsDeliveredThoughItUnpacksToMoreThanAMessage) {
+  start(1);
+  const Schema wide = Schema::make({{"key"}, Column::parse("text", "str")}, {"key"});
+  const TableId other = on(0, [&](StoreNode& store, Time deadline) {
+                          return store.client().create_table("wide", wide, deadline);
+                        }).id;
+  create_table();
+  RecordBatch record = RecordBatch::with_all_columns(wide);
+  record.size = 1;
+  record.columns[0].append(int64_t{1});
+  record.columns[1].append(Field(std::string(kMaxFieldBytes, 'x')));
+  ChunkBatches batches(kMaxMessageBytes / kMaxFieldBytes,
+                       {other, std::make_shared<const WriteBatch>(WriteBatch::make(wide, record))});
+  batches.push_back(
+      {table, std::make_shared<const WriteBatch>(WriteBatch::make(schema, records({{1, 1}})))});
+  const StoreChunk chunk = pack_chunk({.id = ChunkId{77}, .expiry = Epoch{5000}}, batches);
+  CommitChunk commit{chunk.info, {}, {}, 100};
+  for (const TableBatch& each : batches) {
+    // The batches of one table count as repeats of its first.
+    commit.batches.push_back({each.table, {WriterId{each.table.value}, 1}});
+  }
+  commit.chunk.holders = {id_of(0)};
+  commit.witnesses[id_of(0)] =
+      on(0, [&](StoreNode&, Time) { return machine(0).env().rpc().call(address(0), chunk, 9s); });
+  const Epoch epoch = on(0, [&](StoreNode& store, Time deadline) {
+                        return store.client().submit(commit, deadline);
+                      }).epoch;
+  EXPECT_EQ(read(0, epoch), (Pairs{{1, 1}}));
+}
+
+class LargeBatches : public testing::Test {
+ protected:
+  // Every record has the same text, which the dictionary holds once.
+  TableBatch shared_text(int64_t records, size_t length) const {
+    RecordBatch batch = RecordBatch::with_all_columns(schema);
+    batch.size = records;
+    batch.columns[1].append(Field(std::string(length, 'x')));
+    batch.columns[1].values.resize(records * sizeof(uint32_t));
+    for (int64_t number = 0; number < records; ++number) {
+      batch.columns[0].append(number);
+    }
+    return {TableId{1}, std::make_shared<const WriteBatch>(WriteBatch::make(schema, batch))};
+  }
+
+  const Schema schema = Schema::make({{"key"}, Column::parse("text", "str")}, {"key"});
+};
+
+TEST_F(LargeBatches, AChunkCountsWhatItsRecordsCanGrowTo) {
+  const TableBatch batch = shared_text(60, 100'000);
+  const WriteBatch merged = WriteBatch::merge(std::array{batch.batch.get()});
+  EXPECT_GT(merged.byte_size(), 50 * batch.batch->byte_size());
+  EXPECT_GE(pack_chunk({}, {batch}).info.bytes, merged.byte_size());
+}
+
+TEST_F(LargeBatches, AreDividedIntoChunksThatTravel) {
+  const TableBatch batch = shared_text(100, 1 << 20);
+  size_t row = 0;
+  for (const ChunkBatches& chunk : divide_into_chunks({batch})) {
+    uint64_t bytes = 0;
+    for (const TableBatch& part : chunk) {
+      EXPECT_EQ(part.batch->key(0), batch.batch->key(row));
+      row += part.batch->size();
+      bytes += part.batch->expanded_size();
+    }
+    EXPECT_LE(bytes, kLargeChunkBytes);
+  }
+  EXPECT_EQ(row, 100);
+}
+
+}  // namespace
+}  // namespace chunkwise
