@@ -195,7 +195,8 @@ ReplicaHost::Position ReplicaHost::current() const {
   return {TableKeys(std::move(keys)), view_.epoch()};
 }
 
-ReplicaHost::Position ReplicaHost::lagging(const std::function<bool(const Replica&)>& include) const {
+ReplicaHost::Position ReplicaHost::lagging(
+    const std::function<bool(const Replica&)>& include) const {
   TableKeys::Intervals keys;
   Epoch complete = view_.epoch();
   for (const auto& [start, held] : in_use_) {

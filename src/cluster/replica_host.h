@@ -51,7 +51,8 @@ class ReplicaHost {
   Position lagging(const std::function<bool(const Replica&)>& include) const;
 
   // `changes` and `gaps`, each in commit order, are all that happened to `keys` in the epochs
-  // (after, through]. Replicas that reach outside `keys` or are behind `after` are left as they are.
+  // (after, through]. Replicas that reach outside `keys` or are behind `after` are left as they
+  // are.
   void apply(const TableKeys& keys, Epoch after, Epoch through,
              const std::map<TableId, std::vector<Change>>& changes, std::span<const Gap> gaps);
 

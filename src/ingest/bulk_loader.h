@@ -11,8 +11,8 @@ namespace chunkwise {
 
 class BulkLoader {
  public:
-  BulkLoader(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, Intake& intake, SlowNodes& slow,
-             const StorageSettings& settings)
+  BulkLoader(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, Intake& intake,
+             SlowNodes& slow, const StorageSettings& settings)
       : env_(env),
         view_(view),
         log_(log),

@@ -12,8 +12,8 @@
 namespace chunkwise {
 
 // Whatever is stored can be delivered, by these rules. A batch fits in a message even if it does
-// not compress. A chunk has one batch, or is far below kLargeChunkBytes. A message has the slices of
-// at most that many bytes of chunks, or else one chunk in the very form in which it was stored.
+// not compress. A chunk has one batch, or is far below kLargeChunkBytes. A message has the slices
+// of at most that many bytes of chunks, or else one chunk in the very form in which it was stored.
 inline constexpr uint64_t kLargeChunkBytes = uint64_t{32} << 20;
 static_assert(kMaxExpandedWriteBytes + kMaxExpandedWriteBytes / 16 < kMaxMessageBytes);
 

@@ -184,7 +184,8 @@ std::set<ChunkId> ChunkFiles::past_use(Epoch trim) const {
   for (const auto& [id, place] : places_) {
     if (place.expiry == kLastEpoch) continue;
     auto commit = commits_.find(id);
-    if ((commit == commits_.end() ? place.expiry : commit->second) <= trim) ids.insert(ids.end(), id);
+    if ((commit == commits_.end() ? place.expiry : commit->second) <= trim)
+      ids.insert(ids.end(), id);
   }
   return ids;
 }

@@ -177,7 +177,8 @@ Task<ReadSlices::Reply> Fetcher::read_slices(Address holder, ReadSlices request,
   }
   uint64_t bytes = 0;
   for (const auto& part : reply) {
-    if (part && std::holds_alternative<Bytes>(*part)) bytes += unpacked_size(std::get<Bytes>(*part));
+    if (part && std::holds_alternative<Bytes>(*part))
+      bytes += unpacked_size(std::get<Bytes>(*part));
   }
   co_return co_await offload_if_large(
       env_, bytes, [request = std::move(request), reply = std::move(reply)]() mutable {

@@ -72,14 +72,16 @@ Task<std::optional<Epoch>> Intake::forward(BatchId id, const TableBatch& batch, 
 Task<Epoch> Intake::write_here(BatchId id, TableBatch batch, Time deadline,
                                bool may_have_committed) {
   // Measuring reads only the codes of text fields.
-  const uint64_t bytes = co_await offload_if_large(
-      env_, batch.batch->byte_size() / 16, [whole = batch.batch] { return whole->expanded_size(); });
+  const uint64_t bytes =
+      co_await offload_if_large(env_, batch.batch->byte_size() / 16,
+                                [whole = batch.batch] { return whole->expanded_size(); });
   while (true) {
     auto outcome = co_await attempt([&]() -> Task<BatchOutcome> {
       // In this order, so that writes to a range that is down leave the room to others.
       co_await wait_until_writable(batch, deadline);
       const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
-      Future<BatchOutcome> decided = queue_.emplace_back(id, batch, bytes, deadline).outcome.future();
+      Future<BatchOutcome> decided =
+          queue_.emplace_back(id, batch, bytes, deadline).outcome.future();
       queued_bytes_ += bytes;
       arrived_.notify();
       co_return co_await decided;
@@ -164,7 +166,8 @@ Task<> Intake::seal_forever() {
     uint64_t bytes = 0;
     while (!queue_.empty() && writes.size() < kMaxBatchesInChunk) {
       const uint64_t size = queue_.front().bytes;
-      if (!writes.empty() && bytes + size > std::min(2 * settings_.chunk_bytes, kLargeChunkBytes)) break;
+      if (!writes.empty() && bytes + size > std::min(2 * settings_.chunk_bytes, kLargeChunkBytes))
+        break;
       bytes += size;
       writes.push_back(std::move(queue_.front()));
       queue_.pop_front();

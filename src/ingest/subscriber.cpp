@@ -301,7 +301,8 @@ Error Subscriber::lag_error(TableId table, const KeyInterval& keys, Epoch snapsh
     if (holders == nullptr || next > snapshot) continue;
     std::vector<Address> addresses;
     for (const NodeId holder : *holders) {
-      if (const NodeInfo* node = node_.view.layout().node(holder)) addresses.push_back(node->address);
+      if (const NodeInfo* node = node_.view.layout().node(holder))
+        addresses.push_back(node->address);
     }
     return {ErrorCode::kTimeout,
             "the writes of epoch {} have no reachable majority of their copies, which are on {}",

@@ -1,7 +1,7 @@
 // On the log's leader: advances the trim epoch, so that intake chunks can go. When some range is
 // stuck, it first repacks that range's slices into chunks of their own, so that the range neither
-// loses a write nor stops those of other ranges. A chunk that no holder supplies is parked as it is.
-// For the node's thread only.
+// loses a write nor stops those of other ranges. A chunk that no holder supplies is parked as it
+// is. For the node's thread only.
 #pragma once
 
 #include "cluster/trim_plan.h"

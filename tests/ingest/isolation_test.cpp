@@ -27,7 +27,8 @@ class LostChunk : public TestCluster {
     }
     const TableBatch batch{
         table, std::make_shared<const WriteBatch>(WriteBatch::make(schema, records({{2, 2}})))};
-    const StoreChunk chunk = pack_chunk({.id = ChunkId{77}, .expiry = Epoch{node(0).view().epoch().value + 40}}, {batch});
+    const StoreChunk chunk = pack_chunk(
+        {.id = ChunkId{77}, .expiry = Epoch{node(0).view().epoch().value + 40}}, {batch});
     CommitChunk commit{chunk.info, {}, {{table, {WriterId{9}, 1}}}, 100};
     for (size_t index = 7; index < 10; ++index) {
       commit.chunk.holders.push_back(id_of(index));
