@@ -50,3 +50,17 @@ In the simulator (`tests/jobs/retries_test.cpp`), on the real store:
 - 40 jobs on 5 nodes cause no hedge for silence, and at most 5 for slowness.
 - 600 seeds of random rounds, with splits, merges, moves, duplicated and delayed messages and a
   fault in every job, gave no wrong answer. CI runs 20.
+
+## A save whose node is lost
+
+The lost node had made the table, so the client's next attempt was told that it exists.
+
+| option | why not |
+|---|---|
+| the next attempt loads into the same table | a node that was only paused wakes, sees its client gone, and drops that table, by then complete |
+| take over any empty table of that name | it may be somebody else's |
+| load under a hidden name, then rename | the cleanest for readers, but it needs a new log command, and a retry must still know its own result |
+| **each attempt has its own table id, which shows the call and the attempt's number** | |
+
+A later attempt drops the earlier one's table, even a complete one, and makes its own. Every command names a table by id, so the
+earlier attempt can then do no harm. If the client is lost together with the node, an empty table stays.

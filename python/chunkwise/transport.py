@@ -8,9 +8,11 @@ Thread-safe.
 import contextlib
 import http.client
 import ipaddress
+import itertools
 import json
 import os
 import random
+import secrets
 import select
 import ssl
 import threading
@@ -58,6 +60,7 @@ class Attempt:
     remaining: float  # Seconds until the request's deadline.
     unanswered_before: bool  # An earlier attempt may have been carried out.
     silent: str | None = None  # The last node that gave this request no answer.
+    label: str | None = None  # CALL.NUMBER, by which a node knows what an earlier attempt left.
 
 
 class NodeFailure(Exception):
@@ -159,10 +162,11 @@ class Transport:
         tried: set[str] = set()
         cause: Exception | None = None
         silent = None
+        labels = map(f"{secrets.randbits(64) | 1}.{{}}".format, itertools.count())
         while (remaining := deadline - time.monotonic()) > 0 or cause is None:
             remaining = max(remaining, 0.001)
             address = self._choose(tried)
-            attempt = Attempt(address, min(share, remaining), remaining, unanswered, silent)
+            attempt = Attempt(address, min(share, remaining), remaining, unanswered, silent, next(labels))
             started = time.monotonic()
             try:
                 return send(attempt)
@@ -239,6 +243,8 @@ class Transport:
         headers = {"Authorization": f"Bearer {self._token}", **request.headers}
         if seen := self._seen[1]:
             headers["Chunkwise-Seen"] = seen
+        if attempt.label:
+            headers.setdefault("Chunkwise-Attempt", attempt.label)
         if attempt.silent:
             headers["Chunkwise-Silent"] = attempt.silent
         response = None

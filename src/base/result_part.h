@@ -15,7 +15,11 @@ struct SaveAs {
   std::vector<std::string> columns;  // In place of the usual names, if there are any.
   std::vector<std::string> key;      // Likewise.
 
-  CW_FIELDS(table, columns, key)
+  // A client that loses its node sends the job again, as a later attempt of the same call.
+  uint64_t call = 0;  // 0 if the client does not say.
+  uint64_t attempt = 0;
+
+  CW_FIELDS(table, columns, key, call, attempt)
 };
 
 // A job's value is the bytes of its parts, and then those of its outcome.

@@ -1,5 +1,6 @@
 #include "jobs/result_taker.h"
 
+#include "base/checksum.h"
 #include "base/probe.h"
 
 namespace chunkwise::jobs {
@@ -7,6 +8,23 @@ namespace {
 
 constexpr size_t kPagesInFlight = 4;
 constexpr Duration kDropTimeout = 1min;
+
+// From the top, a saved table's id has 32 bits of the call, 12 of the attempt, and 20 random ones.
+constexpr int kCallShift = 32;
+constexpr int kAttemptShift = 20;
+constexpr uint64_t kLastAttempt = (1 << (kCallShift - kAttemptShift)) - 1;
+
+TableId table_id(const SaveAs& save_as, uint64_t random) {
+  if (save_as.call == 0) return TableId{random};
+  return TableId{checksum(save_as.table, save_as.call) >> kCallShift << kCallShift |
+                 std::min(save_as.attempt, kLastAttempt) << kAttemptShift |
+                 random % (1 << kAttemptShift) | 1};
+}
+
+bool is_of_earlier_attempt(TableId other, TableId own) {
+  return other.value >> kCallShift == own.value >> kCallShift &&
+         other.value >> kAttemptShift < own.value >> kAttemptShift;
+}
 
 }  // namespace
 
@@ -17,9 +35,12 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
       deadline_(point.deadline),
       pass_on_(point.take_part),
       user_(std::move(user)),
-      save_as_(std::move(save_as)) {}
+      save_as_(std::move(save_as)),
+      id_(save_as_ ? table_id(*save_as_, context.env.random().nonzero()) : TableId{}),
+      is_root_(context.view.layout().users().named(user_) == nullptr) {}
 
 ResultTaker::~ResultTaker() {
+  if (!table_ && save_as_) table_ = leftover();
   if (!table_) return;
   CW_PROBE("jobs.unfinished_table_dropped");
   janitor_.spawn([&context = context_, table = *table_]() -> Task<> {
@@ -30,7 +51,7 @@ ResultTaker::~ResultTaker() {
 void ResultTaker::check() const {
   if (!save_as_) return;
   validate_table_name(save_as_->table);
-  if (context_.view.layout().table_named(save_as_->table) != nullptr) {
+  if (context_.view.layout().table_named(save_as_->table) != nullptr && !leftover()) {
     throw Error(ErrorCode::kInvalidInput,
                 "table {} already exists; drop it, or save the result under another name",
                 save_as_->table);
@@ -50,14 +71,39 @@ Task<> ResultTaker::take(ResultPart part) {
   }
 }
 
+std::optional<TableId> ResultTaker::leftover() const {
+  const Layout& layout = context_.view.layout();
+  const TableInfo* table = layout.table_named(save_as_->table);
+  if (table == nullptr || !is_of_earlier_attempt(table->id, id_)) return std::nullopt;
+  // The client chooses the call's number, so it proves no right.
+  const UserInfo* user = layout.users().named(user_);
+  const bool may_drop = is_root_ || (user != nullptr && user->right_on(table->id) >= Right::kAdmin);
+  return may_drop ? std::optional(table->id) : std::nullopt;
+}
+
+Task<> ResultTaker::create_table(Schema schema) {
+  ClusterClient& client = context_.store.client();
+  table_ = id_;
+  while (true) {
+    Result<TableInfo> made =
+        co_await attempt(client.create_table(save_as_->table, schema, deadline_, {}, user_, id_));
+    if (made) co_return;
+    co_await client.refresh(deadline_);
+    if (const std::optional<TableId> earlier = leftover()) {
+      CW_PROBE("jobs.earlier_save_dropped");
+      co_await client.drop_table(*earlier, deadline_);
+    } else {
+      // Its own node may have dropped it since.
+      co_await client.create_table(save_as_->table, schema, deadline_, {}, user_, id_);
+      co_return;
+    }
+  }
+}
+
 Task<> ResultTaker::stage(ResultPart part) {
   if (part.records.size == 0) co_return;
   StoreNode& store = context_.store;
-  if (!table_) {
-    table_ = (co_await store.client().create_table(save_as_->table, std::move(part.schema),
-                                                   deadline_, {}, user_))
-                 .id;
-  }
+  if (!table_) co_await create_table(std::move(part.schema));
   if (part.first || !load_) {
     co_await await_stages(0);
     if (load_) co_await store.abandon_load(load_, deadline_);

@@ -1,5 +1,8 @@
 // Takes the parts of a job's result on its driver's node. It passes them on to the client, or
 // loads them as a new table, which has all of its records or none. For the node's thread only.
+//
+// The id of that table shows which call and attempt made it. A later attempt drops it and makes its
+// own, which also fences off a node that was only paused: all that it does is to a dropped id.
 #pragma once
 
 #include "jobs/context.h"
@@ -22,6 +25,9 @@ class ResultTaker {
   Task<> finish(JobOutcome& outcome);
 
  private:
+  // What an earlier attempt has left under the name, if anything.
+  std::optional<TableId> leftover() const;
+  Task<> create_table(Schema schema);
   Task<> stage(ResultPart part);
   Task<> await_stages(size_t most_left);
 
@@ -31,6 +37,8 @@ class ResultTaker {
   std::function<Task<>(ResultPart)> pass_on_;
   std::string user_;
   std::optional<SaveAs> save_as_;
+  TableId id_;  // For the table that is saved.
+  bool is_root_;
   Bytes value_;
   std::optional<TableId> table_;
   LoadId load_;

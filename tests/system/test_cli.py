@@ -278,6 +278,9 @@ def test_large_load_is_all_or_nothing(start_cluster, file):
     bad = file("bad.csv", "id,pad\n,x\n")
     assert "bad.csv" in cluster.command("load", "t", good, bad, "--key", "id", check=False).stderr
     db = cluster.connect()
+    assert db.tables() == []
+    db.create_table("t", {"id": "int", "pad": "str"}, "id")
+    assert "bad.csv" in cluster.command("load", "t", good, bad, check=False).stderr
     assert records(db, "t") == []
     assert "loaded 10000 records" in cluster.command("load", "t", good).stdout
     assert [record["id"] for record in records(db, "t")] == list(range(10_000))

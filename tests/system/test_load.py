@@ -115,6 +115,7 @@ def test_it_loads_like_the_clean_file(db, table, load, name):
         ('id,n\n1,"1,234"', "line 2: column 'n' has \"1,234\"", "--decimal=point", 1234),
         ("id;n\n1;1.234", "thousands or decimals", "--decimal=comma", 1234),
         ("id,d\n1,02/03/2026", "the day or the month", "--dates=mdy", "2026-02-03"),
+        ("id,a,d\n1,1/13/2026,02.03.2026", "the day or the month", "--dates=mdy", "2026-02-03"),
         ("id,d\n1,02/03/2026", "--type d=str", "--type=d=str", "02/03/2026"),
         ("id,n\n1,5\nTotal,", "line 3: this looks like a row of totals", "--totals=skip", 5),
         ("1,5\n2,6", "line 1: no header names the key (id)", "--columns=id,n", 6),
@@ -155,6 +156,7 @@ def test_where_a_file_is_unclear_the_user_is_asked(db, load, text, complaint, op
         ("NA|US|DE", "str", ""),
         ("1|N/A|NULL|", "int?", ""),
         ("+4915112345678|+12025550123", "str", "may be a code"),
+        ("2310009E13|4100017", "str", "digits a number would not keep"),
         ("TRUE|false", "bool", ""),
         ("1.234|2.500", "float", "if its dots mark thousands"),
         ("2026-01-31 14:05:09.123456789", "timestamp", "no digits below a microsecond"),
@@ -237,6 +239,13 @@ def test_no_line_number_comes_twice(db, load, tmp_path):
     options = tmp_path / "more.json", "--line-column", "line"
     load('[{"n": 4}, {"n": 5}, {"n": 6}]', *options, name="a.json", table=made.table)
     assert [row[0] for row in rows(db, made)] == [1, 2, 3, 4, 5, 6, 7, 8]
+
+
+def test_a_large_load_that_fails_leaves_no_table(db, load):
+    text = "id,n\n" + "".join(f"{i},1\n" for i in range(500_000)) + ",1\n"
+    refused = load(text, "--key", "id")
+    assert "line 500002" in refused.stderr
+    assert refused.table not in [table.name for table in db.tables()]
 
 
 def test_mixed_decimal_marks_do_not_enter_a_column_of_numbers(table, load):

@@ -41,6 +41,12 @@ std::optional<Reading> proven_in(const Survey& survey, Reading one, Reading othe
   return proven.size() == 1 ? std::optional(*proven.begin()) : std::nullopt;
 }
 
+bool has_month_first(const SurveyedFile& file) {
+  return std::ranges::any_of(file.survey.columns, [](const ColumnSurvey& column) {
+    return column.fits(kMonthFirst) && !column.fits(kDayFirst) && !column.short_year;
+  });
+}
+
 Reading likelier(const ColumnSurvey& column, Reading one, Reading other) {
   const auto badness = [&](Reading reading) {
     return std::pair(std::min(column.misfits(reading).count, ColumnSurvey::kMostMisfits),
@@ -248,11 +254,8 @@ DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& co
   std::optional<Reading> reading = likelier(column, kDayFirst, kMonthFirst);
   const bool unclear = column.fits(kDayFirst) && column.fits(kMonthFirst) && column.two_dates;
   if (unclear) reading = proven_in(file.survey, kDayFirst, kMonthFirst, column.all_dotted);
-  // With dots the day comes first, unless the file has the month first elsewhere.
-  if (!reading && column.all_dotted &&
-      std::ranges::none_of(file.survey.columns, [](const ColumnSurvey& other) {
-        return other.fits(kMonthFirst) && !other.fits(kDayFirst) && !other.short_year;
-      })) {
+  // With dots the day comes first, unless the load has the month first elsewhere.
+  if (!reading && column.all_dotted && std::ranges::none_of(files_, has_month_first)) {
     reading = kDayFirst;
   }
   if (column.short_year) reading.reset();

@@ -90,7 +90,9 @@ class Loader {
     }
     const bool small = bytes_ <= kMostWriteBytes && rows_ <= kMostWriteRecords &&
                        rows_ * schema_.columns.size() <= kMostWriteFields;
+    absl::Cleanup undo = [this] { capture([&] { drop_empty_table(); }); };
     const Json ack = small ? write() : bulk_load();
+    std::move(undo).Cancel();
     bar_.clear();
     note_repeated_keys();
     fmt::print("loaded {} records into {} at snapshot {}\n", sent_, options_.table,
@@ -261,6 +263,17 @@ class Loader {
       client_->post("/v1/tables", request);
     }
     fmt::print("created {} ({})\n", options_.table, describe(schema_.columns));
+  }
+
+  void drop_empty_table() const {
+    if (!created_) return;
+    Json request = {{"limit", 1}};
+    do {
+      const Json page = client_->post(table_path(options_.table, "scan"), request);
+      if (!page["rows"].empty()) return;
+      request["resume"] = page["resume"];
+    } while (!request["resume"].is_null());
+    client_->send("DELETE", table_path(options_.table), "", kJsonType);
   }
 
   Json write() {

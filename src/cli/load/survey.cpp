@@ -29,6 +29,9 @@ bool is_bool(std::string_view text) {
 bool is_identifier(const Number& number) {
   const std::string_view digits = number.plain.substr(number.plain.starts_with('-') ? 1 : 0);
   if (digits.size() > 1 && digits[0] == '0' && is_digit(digits[1])) return true;
+  // No program prints a number as 2310009E13.
+  std::string_view rest = digits;
+  if (take_digits(rest).size() > 1 && rest.starts_with('e') && !rest.starts_with("e-")) return true;
   if (!number.whole || digits.size() <= kExactFloatDigits) return false;
   int64_t value = 0;
   return std::from_chars(number.plain.begin(), number.plain.end(), value).ec != std::errc();

@@ -98,7 +98,10 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence,
   const Time deadline = scheduler_.now() + patience_;
   const bool is_write = retry_suffix.has_value();
   bool maybe_applied = false;
+  const uint64_t call = secure_random_number() | 1;
+  uint64_t attempts = 0;
   for (size_t unreached_in_a_row = 0;; current_ = (current_ + 1) % nodes_.size()) {
+    request.headers["chunkwise-attempt"] = fmt::format("{}.{}", call, attempts++);
     Result<HttpResponse> response = try_once(request, silence);
     if (response) return response.take();
 

@@ -1,4 +1,6 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "server/job_calls.h"
 #include "server/job_request.h"
@@ -76,6 +78,15 @@ Task<typename Call::Reply> ask_job(const ApiCall& call, Call request) {
               node_of(id), to_text(id));
 }
 
+void read_attempt(const ApiCall& call, SaveAs& save_as) {
+  const std::string text(call.request.header("chunkwise-attempt"));
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('.', 1));
+  if (!text.empty() && (!absl::SimpleAtoi(parts.first, &save_as.call) ||
+                        !absl::SimpleAtoi(parts.second, &save_as.attempt))) {
+    throw Error(ErrorCode::kInvalidInput, "Chunkwise-Attempt must be CALL.NUMBER, not '{}'", text);
+  }
+}
+
 // The client gave up on that job's node, which may yet wake up.
 void cancel_replaced_job(const ApiCall& call) {
   const std::string id = call.text("replaces");
@@ -97,6 +108,7 @@ Inquiry listing(const ApiCall& call, Topic topic) {
 
 Task<HttpResponse> run_job(ApiCall& call) {
   JobRequest request = co_await call.take_body(read_job_request);
+  if (request.save_as) read_attempt(call, *request.save_as);
   const bool detach = call.flag("detach");
   const bool keep = detach || call.flag("keep");
   Heartbeat heartbeat(call);
