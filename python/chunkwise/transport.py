@@ -166,7 +166,9 @@ class Transport:
         while (remaining := deadline - time.monotonic()) > 0 or cause is None:
             remaining = max(remaining, 0.001)
             address = self._choose(tried)
-            attempt = Attempt(address, min(share, remaining), remaining, unanswered, silent, next(labels))
+            attempt = Attempt(
+                address, min(share, remaining), remaining, unanswered, silent, next(labels)
+            )
             started = time.monotonic()
             try:
                 return send(attempt)

@@ -32,10 +32,12 @@ Task<Epoch> ClusterClient::refresh(Time deadline) {
 }
 
 Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,
-                                            std::vector<Key> cuts, std::string creator, std::optional<TableId> id) {
+                                            std::vector<Key> cuts, std::string creator,
+                                            std::optional<TableId> id) {
   validate_table_name(name);
   schema.validate();
-  const TableInfo table{id ? *id : TableId{env_.random().nonzero()}, std::move(name), std::move(schema)};
+  const TableInfo table{id ? *id : TableId{env_.random().nonzero()}, std::move(name),
+                        std::move(schema)};
   co_await change(CreateTable{table.id, table.name, table.schema, checked_cuts(std::move(cuts)),
                               suspects(), std::move(creator)},
                   deadline);

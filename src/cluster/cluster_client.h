@@ -22,7 +22,8 @@ class ClusterClient {
 
   // These return once this node's view shows the change. Bad names and schemas get kInvalidInput.
   Task<TableInfo> create_table(std::string name, Schema schema, Time deadline,
-                               std::vector<Key> cuts = {}, std::string creator = {}, std::optional<TableId> id = {});
+                               std::vector<Key> cuts = {}, std::string creator = {},
+                               std::optional<TableId> id = {});
   Task<> drop_table(TableId table, Time deadline);
   // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
   Task<> presplit(TableId table, std::vector<Key> cuts, Time deadline);

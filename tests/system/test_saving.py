@@ -46,7 +46,9 @@ def test_a_save_outlives_its_node(start_cluster, fault):
     assert db.table("saved").run(count_doubles) == SIZE
 
 
-def test_only_a_later_attempt_by_one_who_may_drop_it_replaces_the_table(shared_cluster, db, numbers):
+def test_only_a_later_attempt_by_one_who_may_drop_it_replaces_the_table(
+    shared_cluster, db, numbers
+):
     name = f"{numbers.name}_saved"
 
     def save(attempt, value, token=shared_cluster.token):
