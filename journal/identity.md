@@ -40,7 +40,8 @@ object; `is` on a class's built-in method, which each look-up makes anew; and an
 The next 3,000 seeds showed the converse, three times: the simplifier reused `t.wild + 1` where it was written twice, so
 `[t.wild + 1] == [t.wild + 1]` saw one NaN, and no slot was ever called. Arithmetic is now not reused in a loop where two floats of one
 record may meet inside containers. A running best is left out of that, since its fold is recognised through the reuse. With more forms,
-5,000 seeds then found that `dict.fromkeys` hashed its keys unseen by the analysis.
+5,000 seeds then found that `dict.fromkeys` hashed its keys unseen by the analysis. After that, 6,000 new seeds gave no wrong
+answer, and 48% of them ran parallel.
 
 ## The clock
 
