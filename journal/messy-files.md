@@ -37,3 +37,7 @@ A review found files that loaded without an error and held other values. Each wa
 Looking for more of each kind found: a JSON array on one line gave the next file the same line numbers; a lone CR put two
 rows on the header's line, and both were skipped; joined files with their columns in another order; a named `RangeIndex`,
 which pandas keeps only in a Parquet file's metadata; and Spark's 96-bit timestamps, which wrap around after 2262.
+
+The new checks cost processor time. The first reading of 2 million rows, each with a float of 17 digits and two texts, took 1.0 to 1.2 s
+before them and 1.7 to 1.9 s with them (`--dry-run`, four cores, three runs each). Trimming the header's names once, and printing floats
+into a buffer, brought that to 1.2 to 1.5 s.

@@ -85,6 +85,7 @@ void RowFile::name_columns(const std::vector<std::string>& key, ColumnNames& nam
       std::ranges::all_of(fields, is_column_name) &&
       std::ranges::all_of(key, [&](const auto& name) { return std::ranges::count(fields, name); });
   for (const std::string& field : fields) {
+    headings_.emplace_back(trim(field));
     std::string name = names.resolve(field, keep_case);
     if (name.empty()) name = fmt::format("column_{}", columns_.size() + 1);
     if (is_ignored(name)) name.clear();
@@ -168,22 +169,22 @@ bool RowFile::is_header_again(Fields fields) const {
     return trim(field);
   };
   const auto is_name = [&](std::string_view field) {
-    if (field = bare(field); field.empty() || is_digit(field.front())) return false;
-    return std::ranges::any_of(header_.fields, [&](std::string_view name) {
-      name = trim(name);
+    field = bare(field);
+    return !field.empty() && std::ranges::any_of(headings_, [&](const std::string& name) {
       return name.size() == field.size() &&
-             absl::EqualsIgnoreCase({name.data(), name.size()}, {field.data(), field.size()});
+             absl::EqualsIgnoreCase(name, {field.data(), field.size()});
     });
   };
-  const size_t width = header_.fields.size();
-  if (fields.size() < 2 || width < 2) return false;
+  const size_t width = headings_.size();
+  if (fields.size() < 2 || width < 2 || !(is_name(fields[0]) || is_name(fields[1]))) return false;
   if (fields.size() >= width && std::ranges::all_of(fields.subspan(width), is_blank) &&
-      std::ranges::equal(fields.first(width), header_.fields, {}, bare, bare)) {
+      std::ranges::equal(fields.first(width), headings_, {}, bare)) {
     return true;
   }
-  if (!is_name(fields[0]) && !is_name(fields[1])) return false;
   std::set<std::string_view> names;
-  std::ranges::copy_if(fields, std::inserter(names, names.end()), is_name);
+  std::ranges::copy_if(fields, std::inserter(names, names.end()), [&](std::string_view field) {
+    return is_name(field) && !is_digit(bare(field).front());
+  });
   if (2 * names.size() <= width) return false;
   throw Error(ErrorCode::kInvalidInput,
               "this looks like a second header, unlike the first; save each table in a file of "

@@ -51,7 +51,8 @@ class RowFile {
   const LoadOptions& options_;
   Format format_ = Format::kDelimited;
   Header header_;
-  std::vector<std::string> columns_;  // Empty for one that is ignored.
+  std::vector<std::string> headings_;  // The header's fields, trimmed.
+  std::vector<std::string> columns_;   // Empty for one that is ignored.
   ColumnNames names_;
 };
 

@@ -137,15 +137,18 @@ bool fits_float(std::string_view plain) {
   if (plain.size() <= std::numeric_limits<double>::digits10) return true;
   double real = 0;
   if (std::from_chars(plain.begin(), plain.end(), real).ec != std::errc()) return false;
-  const std::string shortest = fmt::to_string(real);
+  std::array<char, 32> buffer{};
+  const std::string_view shortest(buffer.data(),
+                                  std::to_chars(buffer.begin(), buffer.end(), real).ptr);
   if (shortest == plain) return true;
   const std::optional<DecimalValue> written = parse_decimal(plain);
   if (!written || written->digits.empty()) return written.has_value();
   // Programs also print floats with more digits than they need, as 0.10000000000000001.
   const std::string padded = fmt::format("{:.{}e}", real, written->digits.size() - 1);
-  return std::ranges::any_of(std::array{shortest, padded}, [&](const std::string& text) {
-    return parse_decimal(text).value_or(DecimalValue()).digits == written->digits;
-  });
+  return std::ranges::any_of(
+      std::array<std::string_view, 2>{shortest, padded}, [&](std::string_view text) {
+        return parse_decimal(text).value_or(DecimalValue()).digits == written->digits;
+      });
 }
 
 std::string clean_name(std::string_view header) {
