@@ -23,12 +23,28 @@ namespace chunkwise {
 
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
  public:
-  explicit Encoder(Bytes& out) : OutputArchive(this), out_(out) {}
+  // Thrown when `out` would have to grow past `most`.
+  struct TooLong {};
 
-  void write(const void* data, size_t size) { out_.append(static_cast<const char*>(data), size); }
+  explicit Encoder(Bytes& out, size_t most = SIZE_MAX)
+      : OutputArchive(this), out_(out), most_(most) {}
+
+  void write(const void* data, size_t size) {
+    if (size > out_.capacity() - out_.size()) [[unlikely]] grow(size);
+    out_.append(static_cast<const char*>(data), size);
+  }
 
  private:
+  // It leaves room after a long field, or the next short one would move it all again.
+  [[gnu::noinline]] void grow(size_t more) {
+    constexpr size_t kMostRoom = 4096;
+    const size_t needed = out_.size() + more;
+    if (needed > most_) throw TooLong();
+    out_.reserve(needed + std::min(needed, kMostRoom));
+  }
+
   Bytes& out_;
+  size_t most_;
 };
 
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
@@ -112,6 +128,18 @@ Bytes encode(const T& value) {
   Bytes out;
   Encoder encoder(out);
   encoder(value);
+  return out;
+}
+
+// None, and soon, if it takes much more than `most` bytes.
+template <class T>
+std::optional<Bytes> encode_if_short(const T& value, size_t most) {
+  Bytes out;
+  try {
+    Encoder(out, most)(value);
+  } catch (const Encoder::TooLong&) {
+    return std::nullopt;
+  }
   return out;
 }
 

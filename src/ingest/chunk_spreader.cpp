@@ -15,9 +15,10 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow,
       view_(view),
       slow_(slow),
       candidates_(std::move(candidates)),
-      chunk_(std::move(chunk)),
+      info_(chunk.info),
+      chunk_(std::make_shared<const StoreChunk>(std::move(chunk))),
       wanted_(view.layout().copies()),
-      patience_(std::max(100ms + transfer_allowance(chunk_.bytes.size()), 3 * slow.usual_wait())) {}
+      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * slow.usual_wait())) {}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
   const Time began = env_.now();
@@ -43,15 +44,14 @@ Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
       }
     }
   }
-  if (chunk_.info.kind == ChunkKind::kBatches) {
+  if (info_.kind == ChunkKind::kBatches) {
     slow_.note_wait(std::min(env_.now() - began, kLongestPatience / 3));
   }
   co_return StoredChunk{with_holders(), witnesses_};
 }
 
 Task<> ChunkSpreader::finish() {
-  chunk_.bytes = {};
-  chunk_.bytes.shrink_to_fit();
+  chunk_.reset();
   while (calls_.pending() > 0) {
     auto done = co_await calls_.next_within(4 * patience_);
     if (!done) break;
@@ -110,7 +110,7 @@ size_t ChunkSpreader::count(Progress progress) const {
 }
 
 ChunkInfo ChunkSpreader::with_holders() const {
-  ChunkInfo info = chunk_.info;
+  ChunkInfo info = info_;
   for (Progress progress :
        {Progress::kSynced, Progress::kSent, Progress::kSlow, Progress::kFailed}) {
     for (const Copy& copy : copies_) {

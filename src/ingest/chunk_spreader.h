@@ -43,7 +43,8 @@ class ChunkSpreader {
   const ClusterView& view_;
   SlowNodes& slow_;
   std::vector<NodeId> candidates_;
-  StoreChunk chunk_;
+  ChunkInfo info_;
+  std::shared_ptr<const StoreChunk> chunk_;  // Until no more copies will be sent.
   size_t wanted_;
   Duration patience_;
   std::vector<Copy> copies_;  // By the index of their call.

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "io/aside.h"
 #include "io/clock.h"
 #include "io/network.h"
 #include "io/scheduler.h"
@@ -62,6 +63,17 @@ class Rpc {
         call_bytes(to, Request::kMethod, encode(request), timeout, is_cancellable<Request>()));
   }
 
+  // For a request that may be long, which is then encoded on another thread.
+  template <class Request>
+  Task<typename Request::Reply> call(Address to, std::shared_ptr<const Request> request,
+                                     Duration timeout) {
+    std::optional<Bytes> bytes = encode_if_short(*request, kLongMessageBytes);
+    if (!bytes) bytes = co_await encode_long(request);
+    request.reset();
+    co_return co_await decode_reply<typename Request::Reply>(call_bytes(
+        std::move(to), Request::kMethod, std::move(*bytes), timeout, is_cancellable<Request>()));
+  }
+
   // Sends at once, and wants no reply. It may be lost.
   template <class Request>
   void notify(const Address& to, const Request& request) {
@@ -81,7 +93,7 @@ class Rpc {
   }
   template <class Reply>
   static Task<Reply> decode_reply(Task<Bytes> call) {
-    co_return decode<Reply>(co_await call);
+    co_return co_await decode_aside<Reply>(co_await call);
   }
   Task<Bytes> call_bytes(Address to, std::string_view method, Bytes request, Duration timeout,
                          bool cancellable);
@@ -111,12 +123,12 @@ class Service {
         Request::kMethod,
         [handler = std::move(handler)](Bytes bytes, Address from) mutable -> Task<Bytes> {
           using Reply = typename Request::Reply;
-          auto request = decode<Request>(std::exchange(bytes, {}));
+          auto request = co_await decode_aside<Request>(std::move(bytes));
           auto reply = invoke(handler, std::move(request), from);
           if constexpr (std::is_same_v<decltype(reply), Reply>) {
-            co_return encode(reply);
+            co_return co_await encode_aside(std::move(reply));
           } else {
-            co_return encode<Reply>(co_await reply);
+            co_return co_await encode_aside<Reply>(co_await reply);
           }
         },
         Rpc::is_cancellable<Request>(), priority_);

@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
+#include "io/disposal.h"
 #include "io/real/turns.h"
 
 namespace chunkwise {
@@ -61,6 +62,7 @@ RealEnv::RealEnv(Address address, Descriptor socket, const posix::Path& folder,
 
 void RealEnv::run(Task<> main) {
   take_short_turns();
+  dispose_aside();
   const Scope scope(*this);
   TaskGroup background;
   background.spawn(accept_forever());

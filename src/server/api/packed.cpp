@@ -100,6 +100,11 @@ Bytes pack(const Schema& schema, const RecordBatch& records, std::string_view de
   return out;
 }
 
+uint32_t packed_records(std::string_view bytes) {
+  if (bytes.size() < kMagic.size() + sizeof(uint32_t)) return 0;
+  return decode<uint32_t>(bytes.substr(kMagic.size(), sizeof(uint32_t)));
+}
+
 Operations unpack(const Schema& schema, std::string_view bytes) {
   try {
     if (!bytes.starts_with(kMagic))

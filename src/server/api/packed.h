@@ -17,6 +17,9 @@ Error too_many_records(size_t limit);
 
 Bytes pack(const Schema& schema, const RecordBatch& records, std::string_view deletes = {});
 
+// How many it claims to have.
+uint32_t packed_records(std::string_view bytes);
+
 // Throws kInvalidInput. The buffers are still to be checked, by RecordBatch::validate.
 Operations unpack(const Schema& schema, std::string_view bytes);
 

@@ -7,7 +7,7 @@ namespace chunkwise::routes {
 namespace {
 
 constexpr uint64_t kMaxPresplitRanges = 100'000;
-constexpr size_t kColumnsOfPlainRecord = 32;
+constexpr size_t kHarmlessGrowth = 128;
 constexpr Duration kRefreshTimeout = 1s;
 
 enum class Content : uint8_t { kRecords, kKeys };
@@ -22,9 +22,10 @@ class Body {
   template <class Finish>
   auto read(const Schema& schema, Content content, Finish finish, Haste haste = Haste::kJob) const {
     const bool packed = call_.request.header("content-type") == kPackedType;
-    // Columns that are left out make a short body a lot of work.
+    // Columns that are left out, and texts that records share, make a short body a lot of work.
+    const size_t growth = packed ? packed_records(*bytes_) : 0;
     return call_.compute(
-        bytes_->size() * std::max<size_t>(1, schema.columns.size() / kColumnsOfPlainRecord),
+        bytes_->size() * (1 + (growth + schema.columns.size()) / kHarmlessGrowth),
         [=, bytes = bytes_] {
           if (packed) return finish(schema, unpack(schema, *bytes));
           const auto columns = content == Content::kKeys ? schema.key : schema.all_columns();
