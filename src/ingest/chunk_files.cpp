@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "ingest/offload.h"
 #include "cluster/feed.h"
 
 namespace chunkwise {
@@ -66,17 +67,26 @@ Task<> ChunkFiles::recover(uint64_t file, uint64_t size) {
   }
 }
 
-Task<> ChunkFiles::append(const ChunkInfo& info, std::string_view bytes) {
-  if (next_.bytes.size() > kMaxQueuedBytes) {
+void ChunkFiles::Group::add(Bytes bytes) {
+  size += bytes.size();
+  if (writes.empty() || writes.back().size() + bytes.size() > kLongMessageBytes) {
+    writes.push_back(std::move(bytes));
+  } else {
+    writes.back() += bytes;
+  }
+}
+
+Task<> ChunkFiles::append(const ChunkInfo& info, Bytes bytes) {
+  if (next_.size > kMaxQueuedBytes) {
     throw Error(ErrorCode::kOverloaded, "the disk of {} is not keeping up", env_.address());
   }
   const Epoch expiry = info.kind == ChunkKind::kParked ? kLastEpoch : info.expiry;
   Header header{kFormat, info.id, expiry, bytes.size(), info.checksum};
   header.own_checksum = header.compute_checksum();
-  next_.bytes += encode(header);
+  next_.add(encode(header));
   next_.chunks.emplace_back(
-      info.id, Place{0, next_.bytes.size(), bytes.size(), info.checksum, expiry, true, env_.now()});
-  next_.bytes += bytes;
+      info.id, Place{0, next_.size, bytes.size(), info.checksum, expiry, true, env_.now()});
+  next_.add(std::move(bytes));
   queued_.notify();
   return as_task(next_.synced.future());
 }
@@ -101,12 +111,17 @@ Task<> ChunkFiles::write_forever() {
 
 Task<> ChunkFiles::write(Group& group) {
   const uint64_t start = newest_size_;
-  newest_size_ += group.bytes.size();
+  newest_size_ += group.size;
   files_.insert(newest_file_);
-  const Future<> appended = env_.disk().append(file_name(newest_file_), std::move(group.bytes));
-  const Future<> synced = env_.disk().sync(file_name(newest_file_));
-  co_await appended;
-  co_await synced;
+  std::vector<Future<>> steps;
+  steps.reserve(group.writes.size() + 1);
+  for (Bytes& bytes : group.writes) {
+    steps.push_back(env_.disk().append(file_name(newest_file_), std::move(bytes)));
+  }
+  steps.push_back(env_.disk().sync(file_name(newest_file_)));
+  for (const Future<>& step : steps) {
+    co_await step;
+  }
   for (auto& [id, place] : group.chunks) {
     place.file = newest_file_;
     place.offset += start;
@@ -128,8 +143,11 @@ Task<std::optional<Bytes>> ChunkFiles::read(ChunkId id) {
   // The disk goes on with it even if the reader gives up.
   tasks_.spawn(
       [reading, slot = std::move(slot)]() -> Task<> { co_await attempt(as_task(reading)); });
-  std::optional<Bytes> bytes = co_await reading;
-  const bool sound = bytes && checksum(*bytes) == place.checksum;
+  std::optional<Bytes> bytes = co_await reading.take();
+  bytes = co_await offload_if_large(env_, place.size, [place, read = std::move(bytes)]() mutable {
+    return read && checksum(*read) == place.checksum ? std::move(read) : std::nullopt;
+  });
+  const bool sound = bytes.has_value();
   found = places_.find(id);
   if (found != places_.end() && found->second.file == place.file) {
     found->second.checked = true;

@@ -23,7 +23,7 @@ class ChunkFiles {
   Task<> open();
 
   // Returns once the chunk is synced. Throws kDiskFailure.
-  Task<> append(const ChunkInfo& info, std::string_view bytes);
+  Task<> append(const ChunkInfo& info, Bytes bytes);
   // None if it is missing. A copy that fails its checksum is forgotten.
   Task<std::optional<Bytes>> read(ChunkId id);
   // Whether it is here. One from before the last start is read to make sure.
@@ -56,9 +56,12 @@ class ChunkFiles {
   };
   // Chunks that will share one sync.
   struct Group {
-    Bytes bytes;
+    std::vector<Bytes> writes;  // A large chunk has one to itself, so that it is not copied.
+    uint64_t size = 0;
     std::vector<std::pair<ChunkId, Place>> chunks;
     Promise<> synced;
+
+    void add(Bytes bytes);
   };
 
   Task<> recover(uint64_t file, uint64_t size);

@@ -12,6 +12,10 @@ constexpr size_t kMostDisownedAtOnce = 4096;
 // During a bulk load every node has one for the leader, who then looks through all live chunks.
 constexpr size_t kQuestionsEachSecond = 32;
 
+Task<Bytes> copy_of(Env& env, std::shared_ptr<const Bytes> bytes) {
+  return offload_if_large(env, bytes->size(), [bytes] { return *bytes; });
+}
+
 }  // namespace
 
 ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files,
@@ -77,9 +81,16 @@ SegmentPtr ChunkHolder::load_part(ChunkId id) const {
 }
 
 Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
-  if (checksum(bytes) != info.checksum) {
-    throw Error(ErrorCode::kCorrupt, "intake chunk {} arrived damaged", info.id);
-  }
+  const uint64_t size = bytes.size();
+  Bytes copy;  // For the cache.
+  std::tie(bytes, copy) =
+      co_await offload_if_large(env_, size, [info, sent = std::move(bytes)]() mutable {
+        if (checksum(sent) != info.checksum) {
+          throw Error(ErrorCode::kCorrupt, "intake chunk {} arrived damaged", info.id);
+        }
+        Bytes kept = info.kind == ChunkKind::kLoadPart ? Bytes() : sent;
+        return std::pair(std::move(sent), std::move(kept));
+      });
   std::erase_if(damaged_parts_, [](const auto& entry) { return entry.second.expired(); });
   if (damaged_parts_.contains(info.id)) {
     throw Error(ErrorCode::kDiskFailure, "{} still has a damaged copy of chunk {}", env_.address(),
@@ -91,15 +102,18 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
     parts_.try_emplace(info.id, Part{info.expiry, env_.now()});
     staged.take();
   } else {
-    Task<> synced = files_.append(info, bytes);
-    cache(info.id, {info.bytes, std::make_shared<const Bytes>(std::move(bytes))});
+    Task<> synced = files_.append(info, std::move(bytes));
+    cache(info.id, {info.bytes, std::make_shared<const Bytes>(std::move(copy))});
     co_await synced;
     if (info.kind == ChunkKind::kParked) parts_.try_emplace(info.id, Part{info.expiry, env_.now()});
   }
 }
 
 Task<Bytes> ChunkHolder::read(ChunkId id) {
-  if (const SegmentPtr part = load_part(id)) co_return Bytes(part->image()->read(0, SIZE_MAX));
+  if (const SegmentPtr part = load_part(id)) {
+    co_return co_await offload_if_large(env_, part->image()->bytes().size(),
+                                        [part] { return Bytes(part->image()->read(0, SIZE_MAX)); });
+  }
   std::optional<Bytes> bytes = co_await files_.read(id);
   if (!bytes) throw Error(ErrorCode::kStale, "{} has no copy of chunk {}", env_.address(), id);
   co_return std::move(*bytes);
@@ -119,7 +133,7 @@ Task<std::optional<ReadSlices::Part>> ChunkHolder::slice(ReadSlices::Chunk chunk
                                                          bool whole) {
   Cached found = co_await find(chunk.id);
   if (!found.bytes) co_return std::nullopt;
-  if (whole || found.size > kLargeChunkBytes) co_return *found.bytes;
+  if (whole || found.size > kLargeChunkBytes) co_return co_await copy_of(env_, found.bytes);
   const bool was_decoded = found.batches != nullptr;
   auto cut = co_await attempt(offload_if_large(env_, found.size, [found, chunk, keys] {
     const auto all = found.batches
@@ -134,7 +148,7 @@ Task<std::optional<ReadSlices::Part>> ChunkHolder::slice(ReadSlices::Chunk chunk
     sliced += each.batch->byte_size();
   }
   // Cutting writes dictionaries out.
-  if (sliced > 2 * found.size) co_return *found.bytes;
+  if (sliced > 2 * found.size) co_return co_await copy_of(env_, found.bytes);
   found.batches = std::move(batches);
   if (!was_decoded && !takes_whole_chunks(view_.layout())) cache(chunk.id, std::move(found));
   co_return std::move(slices);

@@ -48,9 +48,9 @@ void dispose_aside() {
   disposes_aside = true;
 }
 
-void dispose(const void* block, size_t bytes, void (*release)(void*)) {
+void dispose(const void* block, void (*release)(void*)) {
   void* const owned = const_cast<void*>(block);
-  if (bytes < kLargeBlockBytes || !disposes_aside) return release(owned);
+  if (!disposes_aside) return release(owned);
   // Never destroyed, as its thread may outlive main.
   static Disposer& disposer = *new Disposer;
   disposer.add(owned, release);

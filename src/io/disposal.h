@@ -7,12 +7,10 @@
 
 namespace chunkwise {
 
-inline constexpr size_t kLargeBlockBytes = 4 << 20;
-
-// From now on, the calling thread's large blocks are released by another.
+// From now on, the blocks that the calling thread disposes of are released by another.
 void dispose_aside();
 
 // Calls `release(block)`, now or soon.
-void dispose(const void* block, size_t bytes, void (*release)(void*));
+void dispose(const void* block, void (*release)(void*));
 
 }  // namespace chunkwise

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "io/disposal.h"
 #include "io/posix.h"
 
 namespace chunkwise {
@@ -68,6 +69,17 @@ class ReceivedImage : public Image {
   Descriptor file_;
 };
 
+void delete_image(void* image) {
+  delete static_cast<Image*>(image);
+}
+
+ImagePtr share(std::unique_ptr<const Image> image) {
+  // Lower than for the heap, as a job gives up hundreds of images at once.
+  constexpr size_t kLargeImageBytes = 128 << 10;
+  if (image->bytes().size() < kLargeImageBytes) return image;
+  return {image.release(), [](const Image* last) { dispose(last, delete_image); }};
+}
+
 std::atomic<uint64_t> last_image_id = 0;
 
 }  // namespace
@@ -85,7 +97,7 @@ Descriptor Descriptor::duplicate() const {
 Image::Image() : id_(++last_image_id) {}
 
 ImagePtr make_image(std::string_view bytes) {
-  return std::make_shared<MemoryImage>(bytes);
+  return share(std::make_unique<MemoryImage>(bytes));
 }
 
 ImagePtr make_shared_image(std::string_view bytes) {
@@ -93,7 +105,7 @@ ImagePtr make_shared_image(std::string_view bytes) {
 }
 
 ImagePtr map_image(Descriptor descriptor, bool keep_descriptor) {
-  return std::make_shared<ReceivedImage>(std::move(descriptor), keep_descriptor);
+  return share(std::make_unique<ReceivedImage>(std::move(descriptor), keep_descriptor));
 }
 
 }  // namespace chunkwise

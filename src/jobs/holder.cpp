@@ -98,6 +98,25 @@ ReadPurpose purpose_of(const Round& round) {
   return {std::move(columns), /*recurring=*/round.page_records == 0};
 }
 
+// Even one record may be huge.
+bool starts_in_small_blocks(const PagePart& part, uint64_t records) {
+  constexpr uint64_t kSmallBlockBytes = 4 << 20;
+  if (part.keys.empty()) return true;
+  for (const Layer& layer : part.view.layers) {
+    const std::span<const Block> blocks = layer.segment->blocks();
+    if (blocks.empty()) continue;
+    const Key& begin = std::max(part.keys.intervals().front().begin, layer.keys.begin);
+    // The key may be the last of its block.
+    uint64_t covered = 0;
+    for (const Block& block : blocks.subspan(layer.segment->find_block(begin.bytes))) {
+      if (block.plain_bytes > kSmallBlockBytes) return false;
+      covered += covered == 0 ? 1 : block.records;
+      if (covered >= records) break;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 // One share's pieces. A few lanes take them in turn, so a round never has more of them running or
@@ -230,11 +249,16 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
     auto sides = co_await open_sides(context_, round, keys);
     wanted.push_back({std::move(part.view), std::move(keys), std::move(sides)});
   }
+  const bool in_place =
+      round.page_records <= kReadInPlaceRecords && order.share.keys.intervals().size() == 1 &&
+      std::ranges::all_of(wanted, [&](const PagePart& part) {
+        return starts_in_small_blocks(part, round.page_records);
+      });
   auto read = [round = order.round, wanted = std::move(wanted)]() mutable {
     return read_page_parts(*round, std::move(wanted));
   };
   std::vector<Result<Bytes>> pages;
-  if (round.page_records <= kReadInPlaceRecords && order.share.keys.intervals().size() == 1) {
+  if (in_place) {
     pages = read();
   } else {
     pages = co_await context_.env.offload(std::move(read));

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/seats.h"
+#include "ingest/offload.h"
 #include "jobs/pages.h"
 #include "storage/scanner.h"
 
@@ -173,8 +174,17 @@ Task<Page> Reader::read_page(PageRequest request) {
     layout_with_table();
     return plan(runs, unwanted);
   };
-  Page page =
-      join_pages(*order.round, joined, request.keys, (co_await gather_all(order, route)).tiles);
+  std::vector<catalog::Tile> tiles = (co_await gather_all(order, route)).tiles;
+  uint64_t bytes = 0;
+  for (const catalog::Tile& tile : tiles) {
+    bytes += tile.partial.body.size();
+  }
+  Page page = co_await offload_if_large(
+      context_.env, bytes,
+      [round = order.round, joined, keys = std::move(request.keys), tiles = std::move(tiles)] {
+        return join_pages(*round, joined, keys, tiles);
+      },
+      Haste::kJob);
   point_.progress->paged_records += page.records.size;
   co_return page;
 }

@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <new>
 
+#include "io/disposal.h"
+
 namespace chunkwise::worker {
 
 void keep_freed_memory() {
@@ -61,6 +63,16 @@ void* operator new[](size_t bytes) {
 
 void* operator new[](size_t bytes, std::align_val_t alignment) {
   return operator new(bytes, alignment);
+}
+
+void operator delete(void* block, size_t bytes) noexcept {
+  constexpr size_t kLargeBlockBytes = 4 << 20;
+  if (bytes < kLargeBlockBytes) return mi_free(block);
+  chunkwise::dispose(block, mi_free);
+}
+
+void operator delete(void* block, size_t bytes, std::align_val_t /*alignment*/) noexcept {
+  operator delete(block, bytes);
 }
 // NOLINTEND(misc-new-delete-overloads,cert-dcl54-cpp)
 #endif

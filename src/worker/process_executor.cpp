@@ -43,9 +43,9 @@ ToDriver reply_of(Result<Reply> result) {
 }
 
 Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
-  co_await driver.send(encode(start));
+  co_await driver.send(co_await encode_aside(std::move(start)));
   while (true) {
-    auto message = decode<FromDriver>(co_await driver.receive());
+    auto message = co_await decode_aside<FromDriver>(co_await driver.receive());
     ToDriver reply;
     if (auto* round = std::get_if<RoundRequest>(&message)) {
       const Thrift last = round->source.table ? Thrift::kPages : Thrift::kHoldsAll;
@@ -73,7 +73,7 @@ Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
     } else {
       co_return std::get<JobOutcome>(std::move(message));
     }
-    co_await driver.send(encode(std::exchange(reply, {})));
+    co_await driver.send(co_await encode_aside(std::exchange(reply, {})));
   }
 }
 
