@@ -2,8 +2,10 @@
 
 `table` and `db` share one three-node cluster for the whole run: use them unless the test injects
 faults or needs settings. `start_cluster(nodes, **settings)` gives the test a cluster of its own.
+When a cluster is given up, no node of it may have held its event loop for over 50 ms.
 """
 
+import contextlib
 import itertools
 
 import pytest
@@ -14,18 +16,22 @@ _table_numbers = itertools.count()
 
 @pytest.fixture
 def start_cluster(tmp_path_factory):
-    clusters = []
+    clusters, started = [], []
     tmp_path_factory.getbasetemp()  # Making it is not safe from several threads.
 
     def start(nodes=3, **settings):
         cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), nodes, settings)
         clusters.append(cluster)
         cluster.up()
+        started.append(cluster)
         return cluster
 
     yield start
-    for cluster in clusters:
-        cluster.destroy()
+    with contextlib.ExitStack() as stack:
+        for cluster in clusters:
+            stack.callback(cluster.destroy)
+        for cluster in started:
+            cluster.check_stalls()
 
 
 @pytest.fixture(scope="session")
@@ -34,6 +40,7 @@ def shared_cluster(tmp_path_factory):
     try:
         cluster.up()
         yield cluster
+        cluster.check_stalls()
     finally:
         cluster.destroy()
 

@@ -15,6 +15,7 @@ import chunkwise
 from chunkwise.command import find_program
 
 LOG_LINES_SHOWN = 30
+LONGEST_STALL_SECONDS = 0.05
 
 
 def wait_until(condition, seconds=60, what="the condition"):
@@ -122,6 +123,15 @@ class LocalCluster:
     def release(self, *nodes):
         for node in nodes:
             self._signal_workers(node, signal.SIGCONT)
+
+    def check_stalls(self):
+        """No running node has held its event loop for long. The measure is the processor time of
+        the loop's own thread, so waiting for a core on a busy machine does not count."""
+        for node in filter(self.is_running, range(len(self.nodes))):
+            self.resume(node)
+            with contextlib.suppress(ConnectionError):  # It may be about to stop.
+                stall = self.metrics(node)["longest_stall_seconds"]
+                assert stall <= LONGEST_STALL_SECONDS, f"node {node} stalled for {stall:.3f} s"
 
     def destroy(self):
         """Prints the end of each log, which pytest shows if the test failed."""
