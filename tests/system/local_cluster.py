@@ -15,7 +15,6 @@ import chunkwise
 from chunkwise.command import find_program
 
 LOG_LINES_SHOWN = 30
-LONGEST_STALL_SECONDS = 0.05
 
 
 def wait_until(condition, seconds=60, what="the condition"):
@@ -48,6 +47,7 @@ class LocalCluster:
         self.folder = Path(folder)
         self.size = size
         self.settings = settings
+        self.stall_limit = 0.05  # Seconds.
         self._databases = []
 
     def command(self, *arguments, check=True):
@@ -131,7 +131,7 @@ class LocalCluster:
             self.resume(node)
             with contextlib.suppress(ConnectionError):  # It may be about to stop.
                 stall = self.metrics(node)["longest_stall_seconds"]
-                assert stall <= LONGEST_STALL_SECONDS, f"node {node} stalled for {stall:.3f} s"
+                assert stall <= self.stall_limit, f"node {node} stalled for {stall:.3f} s"
 
     def destroy(self):
         """Prints the end of each log, which pytest shows if the test failed."""
