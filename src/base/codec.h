@@ -30,7 +30,8 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
       : OutputArchive(this), out_(out), most_(most) {}
 
   void write(const void* data, size_t size) {
-    if (size > out_.capacity() - out_.size()) [[unlikely]] grow(size);
+    if (size > out_.capacity() - out_.size()) [[unlikely]]
+      grow(size);
     out_.append(static_cast<const char*>(data), size);
   }
 

@@ -4,8 +4,8 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
-#include "ingest/offload.h"
 #include "cluster/feed.h"
+#include "ingest/offload.h"
 
 namespace chunkwise {
 namespace {

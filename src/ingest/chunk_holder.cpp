@@ -80,11 +80,11 @@ SegmentPtr ChunkHolder::load_part(ChunkId id) const {
   return found == store_.staged().end() ? nullptr : found->second;
 }
 
-Task<> ChunkHolder::store(ChunkInfo info, Bytes bytes) {
-  const uint64_t size = bytes.size();
-  Bytes copy;  // For the cache.
-  std::tie(bytes, copy) =
-      co_await offload_if_large(env_, size, [info, sent = std::move(bytes)]() mutable {
+Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
+  const uint64_t size = received.size();
+  // The copy is for the cache.
+  auto [bytes, copy] =
+      co_await offload_if_large(env_, size, [info, sent = std::move(received)]() mutable {
         if (checksum(sent) != info.checksum) {
           throw Error(ErrorCode::kCorrupt, "intake chunk {} arrived damaged", info.id);
         }

@@ -44,7 +44,7 @@ class ChunkHolder {
     std::shared_ptr<const ChunkBatches> batches;
   };
 
-  Task<> store(ChunkInfo info, Bytes bytes);
+  Task<> store(ChunkInfo info, Bytes received);
   Task<Bytes> read(ChunkId id);
   Task<std::optional<ReadSlices::Part>> slice(ReadSlices::Chunk chunk,
                                               std::shared_ptr<const TableKeys> keys, bool whole);

@@ -18,7 +18,8 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow,
       info_(chunk.info),
       chunk_(std::make_shared<const StoreChunk>(std::move(chunk))),
       wanted_(view.layout().copies()),
-      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * slow.usual_wait())) {}
+      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * slow.usual_wait())) {
+}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
   const Time began = env_.now();

@@ -249,11 +249,11 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
     auto sides = co_await open_sides(context_, round, keys);
     wanted.push_back({std::move(part.view), std::move(keys), std::move(sides)});
   }
-  const bool in_place =
-      round.page_records <= kReadInPlaceRecords && order.share.keys.intervals().size() == 1 &&
-      std::ranges::all_of(wanted, [&](const PagePart& part) {
-        return starts_in_small_blocks(part, round.page_records);
-      });
+  const bool in_place = round.page_records <= kReadInPlaceRecords &&
+                        order.share.keys.intervals().size() == 1 &&
+                        std::ranges::all_of(wanted, [&](const PagePart& part) {
+                          return starts_in_small_blocks(part, round.page_records);
+                        });
   auto read = [round = order.round, wanted = std::move(wanted)]() mutable {
     return read_page_parts(*round, std::move(wanted));
   };

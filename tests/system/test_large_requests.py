@@ -1,4 +1,4 @@
-"""Requests and responses near their limits. Each test's cluster is checked for stalls as it ends."""
+"""Requests and responses near their limits. Each cluster is checked for stalls as it ends."""
 
 import json
 import os
