@@ -149,6 +149,9 @@ void run(const Options& options) {
       }
     }
   }
+  for (const auto& [probe, count] : probe_counts()) {
+    if (probe.starts_with("optimisation.") && count > 0) fmt::print("{:40} {}\n", probe, count);
+  }
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/optimisation.h"
 #include "cli/commands.h"
 #include "server/node.h"
 #include "worker/zygote.h"
@@ -39,6 +40,7 @@ class CommandLine {
 
   int run(int argc, char** argv) {
     try {
+      check_optimisation_names(optimisations_switched_off());
       app_.parse(argc, argv);
       return exit_code_;
     } catch (const CLI::ParseError& error) {

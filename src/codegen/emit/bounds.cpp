@@ -8,6 +8,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/optimisation.h"
 #include "codegen/emit/lanes.h"
 #include "codegen/machine/helpers.h"
 
@@ -30,7 +31,7 @@ Lanes::Bounds Lanes::bounds(Wire value) {
   if (const Wire exact = widen(value)) return {exact, exact};
   if (const auto known = bounded_.find(value); known != bounded_.end()) return known->second;
   auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
-  if (instruction == nullptr || depth_ >= kMaxDepth) return {};
+  if (instruction == nullptr || depth_ >= kMaxDepth || !CW_OPTIMISE("bounds")) return {};
   ++depth_;
   const Bounds found = bound_instruction(*instruction);
   --depth_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/optimisation.h"
 #include "codegen/emit/row_before.h"
 #include "codegen/emit/texts.h"
 
@@ -30,7 +31,7 @@ class RowSorter {
 
   // Null if that is all of them.
   Wire emit(VectorLoop vector_loop, Visit visit = {}) {
-    lagged_ = emit_lagged_carry(f_, loop_, vector_loop);
+    if (CW_OPTIMISE("row_before")) lagged_ = emit_lagged_carry(f_, loop_, vector_loop);
     const bool lags_text = std::ranges::any_of(lagged_, [&](const auto& entry) {
       return as_text_read(after(*llvm::cast<llvm::PHINode>(entry.first))).has_value();
     });
@@ -269,7 +270,7 @@ bool emit_filter(Flow& f, const RowLoop& loop) {
     f.call("select_rows", {f.frame()});
     f.CreateBr(rest);
   };
-  return sorter.could_spare() &&
+  return sorter.could_spare() && CW_OPTIMISE("filter") &&
          emit_vector_loop(f, offsetof(Frame, filter_groups), f.manifest.filter_lines, turn, select);
 }
 
@@ -289,7 +290,7 @@ bool emit_scout_loop(Flow& f, const RowLoop& loop, uint32_t& lines) {
 }
 
 bool emit_tally_loop(Flow& f, const RowLoop& loop) {
-  if (f.tally_sites.empty()) return false;
+  if (f.tally_sites.empty() || !CW_OPTIMISE("tally")) return false;
   // For as long as the body is read, its calls are jumped over.
   std::vector<BasicBlock*> calls;
   for (const TallySite& site : f.tally_sites) {

@@ -6,6 +6,7 @@
 // Ends are finite or NaN, so a row inside them has a finite value at every step.
 #include <cmath>
 
+#include "base/optimisation.h"
 #include "codegen/emit/lanes.h"
 #include "codegen/machine/helpers.h"
 
@@ -177,7 +178,7 @@ bool Lanes::undo(Wire& value, Range& range) {
 Wire Lanes::surely_between(Wire value, Wire low, Wire high) {
   Range range = before_loop([&] { return RangeWriter(f_).narrowed({low, high}); });
   for (int step = 0; step < kMaxDepth && widen(value) == nullptr; ++step) {
-    if (!before_loop([&] { return undo(value, range); })) break;
+    if (!CW_OPTIMISE("preimages") || !before_loop([&] { return undo(value, range); })) break;
   }
   for (const Wire end : {range.low, range.high}) {
     if (const auto* known = llvm::dyn_cast<llvm::ConstantFP>(end); known && known->isNaN())

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/optimisation.h"
 #include "codegen/rewrite/registers.h"
 #include "codegen/rewrite/rewrite.h"
 
@@ -35,7 +36,7 @@ void delay_in(Block& block, const std::set<Register>& movable) {
     const Register made = block[i].result;
     Block* branch =
         movable.contains(made) ? branch_that_reads(std::span(block).subspan(i + 1), made) : nullptr;
-    if (branch != nullptr) {
+    if (branch != nullptr && CW_OPTIMISE("late_empty_containers")) {
       branch->insert(branch->begin(), std::move(block[i]));
       block.erase(block.begin() + static_cast<ptrdiff_t>(i));
       continue;

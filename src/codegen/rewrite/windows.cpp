@@ -14,6 +14,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/optimisation.h"
 #include "codegen/rewrite/registers.h"
 
 namespace chunkwise::codegen {
@@ -367,7 +368,9 @@ void find_windows(RewrittenProgram& rewritten, Block& block, std::vector<Sliding
     }
     if (!calls(block[i], "append", 2)) continue;
     if (const std::optional<SlidingWindow> window = WindowMatcher(program, block, i).run()) {
-      if (found.empty()) rewritten.scout = make_scout(program, block, *window);
+      if (!CW_OPTIMISE("lazy_windows")) continue;
+      if (found.empty() && CW_OPTIMISE("scout"))
+        rewritten.scout = make_scout(program, block, *window);
       make_lazy(program.functions[program.body], block, found.emplace_back(*window));
     }
   }

@@ -8,7 +8,6 @@
 
 #include "io/disk.h"
 #include "io/posix.h"
-#include "io/real/reserve.h"
 
 namespace chunkwise {
 
@@ -48,7 +47,6 @@ class Folder {
 
   posix::Path root_;
   Descriptor lock_;
-  Reserve reserve_{root_};
   std::mutex mutex_;
   std::map<std::string, OpenFile> unsynced_;
   std::set<std::string> durable_names_;

@@ -1,0 +1,52 @@
+#include "base/optimisation.h"
+
+#include <fmt/ranges.h>
+
+#include <cstdlib>
+#include <ranges>
+
+#include "base/error.h"
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+std::set<std::string, std::less<>>& registry() {
+  static std::set<std::string, std::less<>> names;
+  return names;
+}
+
+std::set<std::string> names_in(std::string_view list) {
+  std::set<std::string> names;
+  for (const auto part : std::views::split(list, ',')) {
+    names.emplace(part.begin(), part.end());
+  }
+  return names;
+}
+
+}  // namespace
+
+Optimisation::Optimisation(const char* name)
+    : is_on_(!names_in(optimisations_switched_off()).contains(name)),
+      uses_(probe_counter(fmt::format("optimisation.{}", name).c_str())) {
+  registry().emplace(name);
+}
+
+const std::set<std::string, std::less<>>& optimisation_names() {
+  return registry();
+}
+
+std::string optimisations_switched_off() {
+  const char* list = std::getenv(kWithoutVariable);
+  return list != nullptr ? list : "";
+}
+
+void check_optimisation_names(std::string_view list) {
+  for (const std::string& name : names_in(list)) {
+    if (registry().contains(name)) continue;
+    throw Error(ErrorCode::kInvalidInput, "{} names '{}', which is no optimisation; choose from {}",
+                kWithoutVariable, name, fmt::to_string(fmt::join(registry(), ", ")));
+  }
+}
+
+}  // namespace chunkwise
