@@ -8,6 +8,10 @@ One file for each key decision: the problem, the options and their numbers, what
 - [One port, one connection, three lanes](transport.md)
 - [Recovering the commit log from disks that go back](commit-log-recovery.md)
 - [Fast failover without false elections](commit-log-timing.md)
+- [](disk-reserve.md)
+- [Writes that could not be delivered](undeliverable-writes.md)
+- [Stalls of the event loop, and slow clients](stalls-and-slow-clients.md)
+- [A disk from when the log had other voters](earlier-voters.md)
 - [Getting writes from intake chunks to replicas](delivery.md)
 - [The write path at 1,000 one-core nodes](writes-at-scale.md)
 - [Keeping 1,000 nodes away from the commit log](gates.md)
