@@ -30,6 +30,8 @@ These were reasoned about, and the last was built.
 
 Packing `riskiest` with its helper takes about 0.1 ms once its file has been parsed.
 
+The later [rebuild and compare](rebuild-and-compare.md) replaced running classes and decorators again.
+
 ## Fail-over
 
 A paused node accepts a connection and says nothing, just as a slow one does. Each attempt gets a share

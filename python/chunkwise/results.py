@@ -3,6 +3,7 @@
 A pickle can name any callable, so only plain data types and the job's own classes are let through.
 """
 
+import ast
 import collections
 import copy
 import dataclasses
@@ -14,7 +15,7 @@ import pickle
 import re
 import sys
 from collections.abc import Iterable, Mapping
-from types import TracebackType
+from types import FrameType, TracebackType
 from typing import IO, Any
 
 from .errors import Refused
@@ -131,9 +132,14 @@ def load_exception(
     return rebuilt.with_traceback(_frames(last))
 
 
+def _full_name(definition: Any) -> str:
+    return f"{definition.__module__}.{definition.__qualname__}"
+
+
 def _from_description(described: Mapping[str, str], definitions: Definitions) -> BaseException:
     module, _, name = described["type"].rpartition(".")
-    base = _find(module or "builtins", name, definitions)
+    own = (d for d in definitions.values() if described["type"] == _full_name(d))
+    base = next(own, None) or _find(module or "builtins", name, definitions)
     if not (isinstance(base, type) and issubclass(base, BaseException)):
         base = Exception
     # A subclass, as the class's own __str__ may need attributes that were lost.
@@ -148,9 +154,16 @@ def _frames(text: str) -> TracebackType | None:
     """Real traceback objects, so that debuggers and notebooks show the lines as usual."""
     traceback = None
     for filename, line, name in reversed(_FRAME.findall(text)):
-        code = compile("frames.append(current())", filename, "exec")
-        frames: list[Any] = []
-        code = code.replace(co_name=name, co_qualname=name, co_firstlineno=int(line))
-        exec(code, {"frames": frames, "current": sys._getframe})
-        traceback = TracebackType(traceback, frames[0], -1, int(line))
+        frame = _finished_frame(filename, int(line), name)
+        # IPython searches for ever for an instruction that the frame's code does not have.
+        traceback = TracebackType(traceback, frame, frame.f_lasti, int(line))
     return traceback
+
+
+def _finished_frame(filename: str, line: int, name: str) -> FrameType:
+    """All its instructions are on that line, in no column."""
+    place: Any = {"lineno": line, "end_lineno": line, "col_offset": -1, "end_col_offset": -1}
+    tree = ast.Expression(ast.Call(ast.Name("current", ast.Load(), **place), [], [], **place))
+    code = compile(tree, filename, "eval").replace(co_name=name, co_qualname=name)
+    frame: FrameType = eval(code, {"current": sys._getframe}, {})
+    return frame

@@ -42,9 +42,12 @@ struct JobRequest {
   uint32_t python_minor = 0;
   // The value is then the number of entries that were saved.
   std::optional<SaveAs> save_as;
+  // Python source that checks the rebuilt job, and what it is to find. See driver/support.h.
+  std::string support;
+  std::string expected;
 
   CW_FIELDS(sources, function, parameters, parameter_format, result_format, explain, python_minor,
-            save_as)
+            save_as, support, expected)
 };
 
 struct PassReceipt {

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/new_characters.h"
 #include "driver/held/held_collection.h"
 #include "driver/held/held_remote.h"
 #include "driver/held/item_pass.h"
@@ -129,9 +130,7 @@ class Job {
                          banned_models_);
     current_run().notes = notes_;
     try {
-      const py::dict globals = world.run_units(source_);
-      const py::object function = world.function(globals);
-      const py::dict parameters = world.parameters(globals);
+      const auto [function, parameters] = world.rebuild(source_);
       check_parameters(function, parameters, source_);
       records.emplace(make_record_class(table_, eager_columns(parameters)));
       context.emplace(table_, source_, *records, setbacks_, outcome_.passes,
@@ -206,6 +205,7 @@ void prepare_driver() {
   if (std::exchange(prepared, true)) return;
   Models::get();
   install_guards();
+  watch_for_new_characters();
   // A collection in a forked child would copy every page that these objects are on.
   py::module_::import("gc").attr("freeze")();
 }

@@ -6,8 +6,10 @@
 
 #include "cpython/convert.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/new_characters.h"
 #include "driver/guard/traces.h"
 #include "driver/result/results.h"
+#include "driver/support.h"
 #include "driver/word_parameters.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/hooks/table_object.h"
@@ -60,6 +62,7 @@ JobWorld::JobWorld(const JobRequest& request)
 }
 
 JobWorld::~JobWorld() {
+  on_new_character = OnNewCharacter::kGoOn;
   PyObject* loaded = PyImport_GetModuleDict();
   for (auto [name, module] : modules_) {
     PyObject* hidden = PyDict_GetItem(hidden_modules_.ptr(), name.ptr());
@@ -88,18 +91,41 @@ py::object JobWorld::module_named(const std::string& name) {
   return module;
 }
 
-py::dict JobWorld::run_units(const JobSource& source) {
+JobWorld::Call JobWorld::rebuild(const JobSource& source) {
+  const bool is_packed = !request_.support.empty();
+  // What fails in a client's own statements is no exception of the job's.
+  const auto for_client = [&](auto step) {
+    try {
+      step();
+    } catch (const py::error_already_set& error) {
+      if (!is_packed || job_interrupted() || error.matches(PyExc_MemoryError)) throw;
+      throw not_rebuilt(error);
+    }
+  };
+  std::optional<Support> support;
+  const size_t last = request_.sources.size() - 1;
+  for_client([&] {
+    if (is_packed) support.emplace(request_, module_named(kSupportModule));
+    for (size_t i = 0; i < last; ++i) {
+      run_unit(source, i);
+    }
+  });
+  const py::dict globals = run_unit(source, last);
+  Call call{function(globals), parameters(globals)};
+  if (support) for_client([&] { support->check(call.parameters); });
+  if (request_.python_minor > PY_MINOR_VERSION) on_new_character = OnNewCharacter::kRefuse;
+  return call;
+}
+
+py::dict JobWorld::run_unit(const JobSource& source, size_t index) {
   const std::optional<RareFeature>& feature = current_run().rare_feature;
-  py::dict globals;
-  for (size_t i = 0; i < request_.sources.size(); ++i) {
-    globals = module_named(request_.sources[i].module).attr("__dict__");
-    const SourceUnit& unit = request_.sources[i];
-    const py::object code =
-        feature && feature->sees_identity
-            ? library_object("builtins.compile")(unit.text, unit.filename, "exec", 0, true)
-            : source.code_of(i);
-    checked(PyEval_EvalCode(code.ptr(), globals.ptr(), globals.ptr()));
-  }
+  const SourceUnit& unit = request_.sources[index];
+  const py::dict globals = module_named(unit.module).attr("__dict__");
+  const py::object code =
+      feature && feature->sees_identity
+          ? library_object("builtins.compile")(unit.text, unit.filename, "exec", 0, true)
+          : source.code_of(index);
+  checked(PyEval_EvalCode(code.ptr(), globals.ptr(), globals.ptr()));
   return globals;
 }
 

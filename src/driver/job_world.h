@@ -17,14 +17,14 @@ class JobWorld {
   JobWorld& operator=(const JobWorld&) = delete;
   ~JobWorld();
 
-  // Runs the units' top-level code, and returns the last one's namespace.
-  py::dict run_units(const JobSource& source);
+  struct Call {
+    py::object function;
+    py::dict parameters;
+  };
 
-  // Throws kInvalidInput unless the function exists.
-  py::object function(const py::dict& globals) const;
-
-  // Throws kInvalidInput unless they can be read.
-  py::dict parameters(const py::dict& globals) const;
+  // Runs the units' top-level code. Throws kInvalidInput unless the function exists and the
+  // parameters can be read, and kRefused unless all is as the client has it.
+  Call rebuild(const JobSource& source);
 
   // Throws kRefused if the real builtins have been changed, however that was done.
   void check_builtins() const;
@@ -33,6 +33,9 @@ class JobWorld {
 
  private:
   py::object module_named(const std::string& name);
+  py::dict run_unit(const JobSource& source, size_t index);  // Returns its namespace.
+  py::object function(const py::dict& globals) const;
+  py::dict parameters(const py::dict& globals) const;
 
   const JobRequest& request_;
   py::module_ sys_ = py::module_::import("sys");

@@ -8,6 +8,8 @@
 #include "codegen/native_engine.h"
 #include "cpython/decimal_context.h"
 #include "cpython/python_engine.h"
+#include "driver/guard/new_characters.h"
+#include "frontend/scoped.h"
 #include "runtime/piece_runner.h"
 
 namespace chunkwise {
@@ -110,6 +112,7 @@ PieceWorker::~PieceWorker() = default;
 PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
                                RecordSource& source, RunWriter* writer, Keeping keeping,
                                std::string_view annex) {
+  const Scoped leaving(on_new_character, OnNewCharacter::kRaise);
   try {
     return cache_->load(code, object, annex.empty() ? code.arguments : annex)
         .run(piece, source, writer, keeping);

@@ -74,16 +74,19 @@ Error too_large(std::string_view text) {
 
 JobRequest read_job_request(std::string_view text) {
   if (text.size() > kMaxLongJsonBytes) throw too_large(text);
-  const JsonObject body = parse_long_json(
-      text,
-      {"source", "filename", "sources", "function", "parameters", "python_parameters",
-       "word_parameters", "result_format", "explain", "python_minor", "save_as"},
-      {"parameters", "word_parameters"});
+  const JsonObject body =
+      parse_long_json(text,
+                      {"source", "filename", "sources", "function", "parameters",
+                       "python_parameters", "word_parameters", "result_format", "explain",
+                       "python_minor", "support", "expected", "save_as"},
+                      {"parameters", "word_parameters"});
   JobRequest request{.sources = read_sources(body),
                      .function = body.text("function"),
                      .result_format = parse_result_format(body.text("result_format", "json")),
                      .explain = body.flag("explain", false),
-                     .python_minor = static_cast<uint32_t>(body.count("python_minor", 0))};
+                     .python_minor = static_cast<uint32_t>(body.count("python_minor", 0)),
+                     .support = body.text("support", ""),
+                     .expected = body.text("expected", "")};
   if (request.function.size() > kMaxNameBytes) {
     throw Error(ErrorCode::kInvalidInput, "a function's name has up to {} bytes", kMaxNameBytes);
   }
@@ -100,7 +103,7 @@ JobRequest read_job_request(std::string_view text) {
 }
 
 uint64_t size_of(const JobRequest& request) {
-  uint64_t bytes = request.parameters.size();
+  uint64_t bytes = request.parameters.size() + request.support.size() + request.expected.size();
   for (const SourceUnit& unit : request.sources) {
     bytes += unit.module.size() + unit.filename.size() + unit.text.size();
   }

@@ -29,12 +29,24 @@ from chunkwise.results import load_exception, load_value
 RUNNER = """
 import json, pickle, sys, traceback, types
 request = json.load(sys.stdin)
+support = sys.modules["_chunkwise"] = types.ModuleType("_chunkwise")
+exec(request["support"], vars(support))
+support.sum, support.lay_out_set = sum, lambda kind, members, *layout: kind(members)
+expected = support.prepare(request["expected"])
 modules = {}
 for unit in request["sources"]:
     name = unit["module"]
     module = sys.modules[name] = modules.setdefault(name, types.ModuleType(name))
     exec(compile(unit["text"], unit["filename"], "exec"), vars(module))
 params = eval(request["python_parameters"], vars(module))
+assert (difference := support.find_difference(expected, params)) is None, difference
+
+class Pickler(pickle.Pickler):
+    def reducer_override(self, value):
+        home = vars(sys.modules[value.__module__]) if isinstance(value, type) else {}
+        names = (n for n, v in home.items() if v is value and n.startswith("_sent_"))
+        return next(names, NotImplemented)
+
 try:
     value, described = getattr(module, request["function"])([1, 2, 3], **params), None
 except Exception as error:
@@ -42,7 +54,8 @@ except Exception as error:
     lines = traceback.format_exception(kind, error, error.__traceback__.tb_next)
     described = dict(type=f"{kind.__module__}.{kind.__name__}", message=str(error),
                      traceback="".join(lines))
-sys.stdout.buffer.write(json.dumps(described).encode() + b"\\n" + pickle.dumps(value))
+sys.stdout.buffer.write(json.dumps(described).encode() + b"\\n")
+Pickler(sys.stdout.buffer).dump(value)
 """
 
 
@@ -50,7 +63,7 @@ def run_packed(function, **params):
     packed = pack_job(function, params)
     request = json.dumps(packed.members).encode()
     ran = subprocess.run([sys.executable, "-IS", "-c", RUNNER], input=request, capture_output=True)
-    assert ran.returncode == 0, f"{ran.stderr.decode()}\n{packed.members}"
+    assert ran.returncode == 0, f"{ran.stderr.decode()}\n{packed.members['sources']}"
     described, _, pickled = ran.stdout.partition(b"\n")
     if described != b"null":
         raise load_exception(json.loads(described), pickled, packed.definitions)

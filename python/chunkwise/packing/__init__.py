@@ -1,15 +1,22 @@
 """Turns a function and its parameters into source text that the cluster can run.
 
-Functions and classes travel as their own source, on their own line numbers. Everything else that
-they use travels as an expression for the value that it has now.
+Functions travel as their own source, on their own line numbers. Everything else, from a default to
+a class's members, travels as an expression for the value that it has now. The cluster compares what
+it has rebuilt with a description of the client's objects, and refuses the job if they differ.
 
-  sources.py   finds the syntax tree of a function or class
-  prompt.py    recovers what was typed at the interactive prompt
-  snippets.py  cuts that definition out as a top-level statement
-  scopes.py    says what its names mean now
-  values.py    writes a value as an expression
-  packer.py    follows names from the function to all that it needs
-  units.py     lays the statements out as the request's sources
+  sources.py       finds the syntax tree of a function
+  prompt.py        recovers what was typed at the interactive prompt
+  snippets.py      cuts definitions out as top-level statements
+  scopes.py        says what their names mean now
+  classes.py       writes a class statement from a class
+  values.py        writes a value as an expression; sets.py keeps a set's order
+  packer.py        follows names from the function to all that it needs
+  lookups.py       adds what the job could reach without naming it
+  units.py         lays the statements out as the request's sources
+  library.py       the state of the standard library, and its patches
+  versions.py      where a newer Python would answer otherwise than the cluster's
+  expectation.py   what the cluster must find after rebuilding
+  support.py       describes objects, on both sides
 """
 
 import threading
@@ -18,7 +25,10 @@ from dataclasses import dataclass
 from typing import Any
 
 from ..errors import InvalidInput
+from . import expectation, lookups, versions
 from .packer import Packer
+from .units import VALUES_FILENAME
+from .versions import Totals
 
 # In some releases of CPython, ast.parse fails if another thread calls it meanwhile.
 _parsing = threading.RLock()
@@ -45,27 +55,37 @@ def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -
     if not callable(function) and not isinstance(function, Source):
         raise InvalidInput(f"a job must be a function, not {type(function).__name__}")
     with _parsing:
-        packer, members = _pack(function, params, set())
-        if packer.values.repeated:
-            # Only now is it known which objects are reached twice, and must be built once.
-            packer, members = _pack(function, params, packer.values.repeated)
-    return PackedJob(members, packer.definitions)
+        try:
+            return _pack(function, params, set(), Totals.AS_WRITTEN)
+        except RecursionError:
+            raise InvalidInput("a value that the job uses is nested too deeply to send") from None
 
 
 def _pack(
-    function: Callable[..., Any] | Source, params: Mapping[str, Any], shared: set[int]
-) -> tuple[Packer, dict[str, Any]]:
-    try:
-        if isinstance(function, Source):
-            packer = Packer("job", shared)
-            parameters = packer.parameters(params)
-            last = {"module": "job", "filename": function.filename, "text": function.text}
-            sources, name = [*packer.finish(), last], function.function
-        else:
-            packer = Packer(Packer.home_of(function), shared)
-            name = packer.entry_point(function)
-            parameters = packer.parameters(params)
-            sources = packer.finish()
-    except RecursionError:
-        raise InvalidInput("a value that the job uses is nested too deeply to send") from None
-    return packer, {"sources": sources, "function": name, "python_parameters": parameters}
+    function: Callable[..., Any] | Source,
+    params: Mapping[str, Any],
+    shared: set[int],
+    totals: Totals,
+) -> PackedJob:
+    """`shared` are the objects that are reached twice, and must be built once. Like `totals`, they
+    are known only at the end, and then it starts again."""
+    if isinstance(function, Source):
+        packer, name = Packer("job", shared, totals), function.function
+        last = {"module": "job", "filename": function.filename, "text": function.text}
+    else:
+        packer = Packer(Packer.home_of(function), shared, totals)
+        name = packer.entry_point(function)
+        last = {"module": packer.home, "filename": VALUES_FILENAME, "text": ""}
+    parameters = packer.parameters(params)
+    caches = lookups.complete(packer, parameters)
+    sent = [snippet for snippet, _, _ in packer.sent]
+    if totals is Totals.AS_WRITTEN:
+        totals = versions.totals_for(packer.sent, packer.definitions, packer.standard)
+    if totals is not packer.totals or not packer.values.repeated <= shared:
+        return _pack(function, params, shared | packer.values.repeated, totals)
+    sources = packer.finish()
+    values = [unit["text"] for unit in sources if unit["filename"] == VALUES_FILENAME]
+    versions.refuse_changes(sent, packer.standard, "".join([*values, parameters]))
+    check, definitions = expectation.write(packer, params, caches)
+    members = {"sources": [*sources, last], "function": name, "python_parameters": parameters}
+    return PackedJob(members | check, definitions)

@@ -8,38 +8,61 @@ a module to itself instead.
 import ast
 import builtins
 import collections
+import contextlib
 import enum
 import functools
 import inspect
+import keyword
 import sys
-from collections.abc import Callable, Hashable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Error, InvalidInput, Refused
-from . import snippets
-from .scopes import Scope, Variable
+from . import classes, snippets, support
+from .scopes import UNDEFINED, Scope, Variable
 from .snippets import Edit, Snippet
-from .sources import find_class, find_function, methods_of
+from .sources import Definition, find_function
 from .units import Units
-from .values import Global, ValueWriter, import_expression, is_standard, standard_global
+from .values import (
+    SUPPORT,
+    Global,
+    ValueWriter,
+    Verbatim,
+    expression_for,
+    import_expression,
+    is_literal,
+    is_standard,
+    standard_global,
+)
+from .versions import Totals, edit_totals
+
+_HEAP_TYPE = 1 << 9
+_CONTEXT_MANAGER = "contextmanager.<locals>.helper"
 
 
 class _Circular(Exception):
-    """The value needs a definition that is itself waiting for what it uses."""
+    """The value needs something that is itself waiting to be defined."""
 
 
 class Packer:
-    def __init__(self, home: str, shared: set[int]) -> None:
+    def __init__(self, home: str, shared: set[int], totals: Totals) -> None:
+        self.home = home
+        self.totals = totals
         self.values = ValueWriter(self, shared)
-        self.definitions: dict[tuple[str, str], Any] = {}
-        self._home = home
-        self._units = Units()
+        self.units = Units()
+        self.definitions: list[tuple[Global, Any]] = []  # Functions and classes.
+        self.bound: dict[Global, Variable] = {}
+        self.sent: list[tuple[Snippet, Scope, str]] = []  # Each with its module.
+        self.standard: dict[Global, None] = {}  # What it uses of the library. A name may be empty.
+        self.whole_modules: list[ModuleType] = []  # Used otherwise than as `module.name`.
         self._places: dict[int, Global] = {}  # By the id of a definition or shared value.
         self._unfinished: set[int] = set()
-        self._bound: dict[Global, Variable] = {}
+        self._claims: dict[Global, Variable] = {}  # What is bound, or is about to be.
+        self._assigned: set[Global] = set()
+        self._borrowed: set[Global] = set()  # Names that a definition had for a moment.
         self._rebound: dict[Hashable, str] = {}
-        self._postponed: list[tuple[Global, Any]] = []
+        self._postponed: list[Callable[[], None]] = []
         self._names_made = 0
         self._uses_of_job = 0  # Counts references to what the job defines.
 
@@ -51,217 +74,348 @@ class Packer:
 
     def entry_point(self, function: Callable[..., Any]) -> str:
         place = self.define(function)
-        if place is None or place.module != self._home:
-            place = self._new_global(self._home, "job")
-            self._assign(place, function)
+        if place and place.module == self.home and place.name.isidentifier():
+            if place.name == getattr(function, "__name__", "") or "lambda" in place.name:
+                return place.name
+        place = Global(self.home, getattr(function, "__name__", "?"))
+        if getattr(sys.modules.get(self.home), place.name, None) is not function:
+            place = self.new_global(self.home, "job")
+        namespace = getattr(sys.modules.get(self.home), "__dict__", None)
+        self.bind(place, Variable(function, (id(namespace), place.name)))
         return place.name
 
     def parameters(self, params: Mapping[str, Any]) -> str:
         items = []
         for name, value in params.items():
-            try:
-                items.append(f"{name!r}: {self.values.write(value, self._home)}")
-            except Error as error:
-                raise type(error)(f"parameter '{name}': {error}") from None
+            with _blaming(f"parameter '{name}'"):
+                items.append(f"{name!r}: {self.values.write(value, self.home)}")
         return f"{{{', '.join(items)}}}"
 
-    def finish(self) -> list[dict[str, str]]:
+    def catch_up(self) -> None:
+        """Sends what had to wait for something else."""
         while self._postponed:
-            self._assign(*self._postponed.pop(0), late=True)
-        copies = collections.Counter(variable.identity for variable in self._bound.values())
+            self._postponed.pop(0)()
+
+    def finish(self) -> list[dict[str, str]]:
+        copies = collections.Counter(variable.identity for variable in self.bound.values())
         for identity, name in self._rebound.items():
             if copies[identity] > 1:
                 raise InvalidInput(
                     f"'{name}' is changed by one closure and used by another, which cannot be "
                     "sent together; pass it as a parameter"
                 )
-        return self._units.to_json(self._home)
+        return self.units.to_json()
+
+    def use_standard(self, place: Global) -> None:
+        self.standard[place] = None
 
     def add_module(self, module: ModuleType | str) -> None:
         name = module if isinstance(module, str) else module.__name__
         if is_standard(name):
-            return
+            return self.use_standard(Global(name, ""))
         file = getattr(sys.modules.get(name), "__file__", None) or ""
         installed = "site-packages" in file or "dist-packages" in file
-        if installed and name.partition(".")[0] != self._home.partition(".")[0]:
+        if installed and name.partition(".")[0] != self.home.partition(".")[0]:
             raise Refused(
                 f"the package {name.partition('.')[0]} is not in the cluster; a job may use the "
                 "standard library and your own modules"
             )
         self._uses_of_job += 1
-        self._units.open(name)
+        self.units.open(name)
+        if not isinstance(module, str):
+            self.whole_modules.append(module)
 
     def share(self, value: Any) -> Global:
         self._uses_of_job += 1
         if id(value) not in self._places:
-            expression = self.values.build(value, self._home)
-            place = self._places[id(value)] = self._new_global(self._home, "shared")
-            self._units.add_statement(self._home, f"{place.name} = {expression}")
+            with self._working_on(value):
+                self._define_as(value, self.values.build(value, self.home))
         return self._places[id(value)]
 
     def define(self, value: Any) -> Global | None:
-        if not callable(value):
-            return None
-        if id(value) in self._unfinished:
-            raise _Circular
-        if id(value) not in self._places and not self._define(value):
-            return None
+        if id(value) not in self._places:
+            if isinstance(value, type):
+                if is_standard(value.__module__) and not _is_generated_class(value):
+                    return None
+                self._define_class(value)
+            elif not callable(value):
+                return None
+            elif support.is_wrapper(value) or _is_context_manager(value):
+                self._define_wrapper(value)
+            elif isinstance(value, FunctionType) and not is_standard(_module_of(value)):
+                self._define_function(value)
+            else:
+                return None
         self._uses_of_job += 1
         return self._places[id(value)]
 
-    def _define(self, value: Any) -> bool:
-        if isinstance(value, type):
-            if is_standard(value.__module__) and not hasattr(value, "_fields"):
-                return False
-            self._define_class(value)
-            return True
-        inner = inspect.unwrap(value) if "__wrapped__" in getattr(value, "__dict__", ()) else value
-        if not isinstance(inner, FunctionType) or is_standard(inner.__globals__.get("__name__")):
-            return False
-        self.add_module(inner.__globals__.get("__name__") or self._home)
-        if inner is value or getattr(find_function(inner).node, "decorator_list", None):
-            self._define_function(value, inner, decorated=inner is not value)
-        elif hasattr(value, "cache_parameters"):
-            cache = functools.partial(functools.lru_cache, **value.cache_parameters())
-            wrapped = self.values.write(value.__wrapped__, self._home)
-            self._define_as(value, f"{self.values.write(cache, self._home)}()({wrapped})")
-        elif isinstance(value, FunctionType) and not is_standard(value.__globals__["__name__"]):
-            self._define_function(value, value, decorated=False)
-        else:
-            return False
-        return True
+    def call(self, function: str, *arguments: Any, user: str) -> None:
+        """Sends a call, as soon as its arguments can be sent."""
 
-    def _define_function(self, value: Any, function: FunctionType, decorated: bool) -> None:
-        """With `decorated`, `value` is what the decorators on `function` made of it."""
-        definition = find_function(function)
-        assert not isinstance(definition.node, ast.ClassDef)
-        scope = Scope(definition, function.__globals__, [function])
-        replaced: list[Edit] = []
-        for key, node in snippets.defaults_of(definition.node):
-            defaults: Any = (
-                function.__defaults__ if isinstance(key, int) else function.__kwdefaults__
-            )
-            if not (isinstance(node, ast.Constant) and node.value == defaults[key]):
-                name = self._new_name("default")
-                scope.extra[name] = defaults[key]
-                replaced.append((node, name))
-        name = getattr(definition.node, "name", None) or self._new_name("lambda")
-        snippet = snippets.cut(definition, name, decorated, scope.outer_names, tuple(replaced))
-        self._send(value, name, snippet, scope)
-        if not decorated:
-            self._set_attributes(value, (n for n in vars(value) if n != "__wrapped__"))
+        def send() -> None:
+            with _blaming(user):
+                listed = ", ".join([self.values.write(each, self.home) for each in arguments])
+            self.units.add_statement(self.home, f"{function}({listed})")
 
-    def _define_class(self, kind: type) -> None:
-        self.add_module(kind.__module__)
-        definition = find_class(kind)
-        if definition is None:
-            return self._define_generated_class(kind)
-        methods = list(methods_of(kind))
-        module = sys.modules.get(kind.__module__)
-        namespace = methods[0].__globals__ if methods else vars(module) if module else {}
-        scope = Scope(definition, namespace, methods, kind.__bases__)
-        snippet = snippets.cut(definition, kind.__name__, True, scope.outer_names, ())
-        self._send(kind, kind.__name__, snippet, scope)
-        if not issubclass(kind, enum.Enum):
-            self._set_attributes(kind, (name for name in vars(kind) if _is_data(kind, name)))
+        self._soon(send)
 
-    def _define_generated_class(self, kind: Any) -> None:
-        """For a class that a call made, and that therefore has no source."""
-        if issubclass(kind, tuple) and hasattr(kind, "_fields"):
-            defaults = list(kind._field_defaults.values())
-            maker = functools.partial(
-                collections.namedtuple, kind.__name__, kind._fields, defaults=defaults, rename=True
-            )
-        elif issubclass(kind, enum.Enum):
-            members = {name: member.value for name, member in kind.__members__.items()}
-            maker = functools.partial(kind.__bases__[-1], kind.__name__, members)
-        else:
-            raise InvalidInput(f"the source of class {kind.__qualname__} cannot be found")
-        module = self._new_name("module")
-        call = f"{self.values.write(maker, module)}(module={module!r})"
-        self._units.add_statement(module, f"{kind.__name__} = {call}")
-        self._places[id(kind)] = Global(module, kind.__name__)
-        self.definitions[module, kind.__name__] = kind
+    def bind(self, place: Global, variable: Variable, user: Snippet | None = None) -> None:
+        if place in self.bound:
+            return
+        self.bound[place] = variable
 
-    def _define_as(self, value: Any, expression: str) -> None:
-        place = self._places[id(value)] = self._new_global(self._home, "value")
-        self._units.add_statement(place.module, f"{place.name} = {expression}")
+        def send() -> None:
+            where = f"{user.filename}:{user.first_line}" if user else "the job"
+            with _blaming(f"{where} uses '{place.name}'"):
+                self._assign(place, variable.value)
 
-    def _send(self, value: Any, name: str, snippet: Snippet, scope: Scope) -> None:
-        """Sends what the definition uses, and then the definition."""
-        used = {n: found for n in snippet.names if (found := scope.look_up(n)) is not None}
-        own = Variable(value, id(value))
-        # As when a function calls itself through a wrapper that has taken its name.
-        displaced = used.pop(name) if name in used and used[name].value is not value else None
-        module = scope.namespace.get("__name__") or self._home
-        wanted = {**used, name: own}
-        if displaced or not all(
-            self._is_free(Global(module, n), v, scope) for n, v in wanted.items()
-        ):
-            module = self._new_name("module")
-        place = self._places[id(value)] = Global(module, name)
-        self._bound.setdefault(place, own)
-        self.definitions[module, name] = value
-        self._rebound.update({used[n].identity: n for n in snippet.rebound if n in used})
+        self._soon(send)
 
+    def new_global(self, module: str, purpose: str) -> Global:
+        self._names_made += 1
+        return Global(module, f"_{purpose}_{self._names_made}")
+
+    def _soon(self, send: Callable[[], None]) -> None:
+        try:
+            with self.values.tentatively():
+                send()
+        except _Circular:
+            self._postponed.append(send)
+
+    @contextlib.contextmanager
+    def _working_on(self, value: Any) -> Iterator[None]:
+        if id(value) in self._unfinished:
+            raise _Circular
         self._unfinished.add(id(value))
         try:
-            for used_name, variable in used.items():
-                self._bind(Global(module, used_name), variable, snippet)
-            self._follow_modules(snippet, {n: variable.value for n, variable in used.items()})
+            yield
         finally:
             self._unfinished.remove(id(value))
-        self._units.add_definition(module, snippet)
-        if displaced:
-            self._define_as(value, f"{import_expression(module)}.{name}")
-            self._bound[place] = displaced
-            self._postponed.append((place, displaced.value))
+
+    def _define_as(self, value: Any, expression: str) -> None:
+        place = self._places[id(value)] = self.new_global(self.home, "value")
+        self.units.add_statement(place.module, f"{place.name} = {expression}")
+
+    def _define_wrapper(self, value: Any) -> None:
+        """For what a decorator of the standard library made."""
+        if _is_context_manager(value):
+            decorator = f"{import_expression('contextlib')}.contextmanager"
+        elif isinstance(value, FunctionType):
+            decorator = f"{import_expression('functools')}.singledispatch"
+        else:
+            decorator = f"{import_expression('functools')}.lru_cache(**{value.cache_parameters()})"
+        with self._working_on(value):
+            self._define_as(
+                value, f"{decorator}({self.values.write(value.__wrapped__, self.home)})"
+            )
+        place = self._places[id(value)]
+        self.definitions.append((place, value))
+        self._send_attributes(value, skipped="__wrapped__")
+        for entry in value.registry.items() if hasattr(value, "dispatch") else ():
+            self.call(f"{place.name}.register", *entry, user=value.__qualname__)
+
+    def _define_function(self, function: FunctionType) -> None:
+        module = _module_of(function) or self.home
+        self.add_module(module)
+        definition = find_function(function)
+        scope = Scope(function.__globals__, [function])
+        with self._working_on(function):
+            edits = self._edits(function, definition, scope, module)
+        name = getattr(definition.node, "name", None) or self.new_global("", "lambda").name
+        snippet = snippets.cut_function(definition, name, scope.outer_names, edits)
+        with self._sending(function, name, snippet, scope, module) as place:
+            self.units.add_definition(place.module, snippet, runs_code=bool(scope.early))
+        self._send_uses(snippet, scope, place.module)
+        self._send_state(function, definition)
+
+    def _define_class(self, kind: type) -> None:
+        with self._working_on(kind), _blaming(f"class {kind.__qualname__}"):
+            if not is_standard(kind.__module__):
+                self.add_module(kind.__module__)
+            if maker := classes.renamed_tuple(kind):
+                self._define_as(kind, f"{self.values.write(maker, self.home)}()")
+                return self.definitions.append((self._places[id(kind)], kind))
+            methods, scope = classes.kept_methods(kind, lambda f: id(f) in self._places)
+            module = self.home if is_standard(kind.__module__) else kind.__module__
+            scope = scope or Scope(getattr(sys.modules.get(module), "__dict__", {}), [])
+            module = scope.namespace.get("__name__") or module
+            early = functools.partial(self._early, scope=scope, module=module, kind=kind)
+            outline = classes.Outline(kind, {method.member for method in methods}, early)
+            parts = tuple(
+                (m.definition, self._edits(m.function, m.definition, scope, module, kind))
+                for m in methods
+            )
+            finishers = [(early(each), renews) for each, renews in outline.finishers()]
+            hooks = classes.hooks_for(kind)
+            taken = self.values.write(hooks, self.home)
+        name = kind.__name__
+        if not name.isidentifier() or keyword.iskeyword(name):
+            name = self.new_global("", "class").name
+        header = f"class {name}({outline.arguments}):" if outline.arguments else f"class {name}:"
+        outer = scope.outer_names
+        snippet = snippets.cut_class(header, outline.statements, parts, outer)
+        with self._sending(kind, name, snippet, scope, module) as place:
+            if hooks:
+                self.units.add_statement(self.home, f"_hooks = {SUPPORT}.take_hooks(*{taken})")
+            self.units.add_definition(place.module, snippet, runs_code=True)
+            for finisher, renews in finishers:
+                call = f"{expression_for(Global(module, finisher), place.module)}({name})"
+                self.units.add_statement(place.module, f"{name} = {call}" if renews else call)
+            if hooks:
+                self.units.add_statement(self.home, f"{SUPPORT}.return_hooks(_hooks)")
+        self._place_methods(kind, methods)
+        for member, value in outline.rest.items():
+            self.call(f"{SUPPORT}.assign", kind, member, value, user=f"{name}.{member}")
+        self._send_uses(snippet, scope, place.module)
+        for method in methods:
+            self._send_state(method.function, method.definition)
+        for constant in kind.__members__.values() if issubclass(kind, enum.Enum) else ():
+            for entry in support.attributes_of_member(constant).items():
+                self.call(f"{SUPPORT}.assign", constant, *entry, user=f"{name}.{constant._name_}")
+
+    def _place_methods(self, kind: type, methods: list[classes.Method]) -> None:
+        owner = self._places[id(kind)]
+        made = [name for name, member in vars(kind).items() if support.is_generated(member)]
+        for name in (*made, *(method.member for method in methods)):
+            place = Global(owner.module, f"{owner.name}.__dict__[{name!r}]")
+            if vars(kind)[name].__class__ is not FunctionType or vars(kind)[name].__name__ == name:
+                self._places.setdefault(id(vars(kind)[name]), place)
+        for method in methods:
+            path = f"{owner.name}.__dict__[{method.member!r}].{method.part}".rstrip(".")
+            place = self._places[id(method.function)] = Global(owner.module, path)
+            self.definitions.append((place, method.function))
+
+    def _early(self, value: Any, scope: Scope, module: str, kind: type | None = None) -> str:
+        """A literal or a name, for a value that is needed when a definition runs."""
+        if is_literal(value):
+            return ascii(value)
+        name = getattr(value, "__name__", "") if isinstance(value, type | FunctionType) else ""
+        is_hidden = kind and (
+            name in vars(kind) or name in getattr(kind, "__dataclass_fields__", ())
+        )
+        expression = self.values.write(value, module)
+        if not name or is_hidden or value is kind or not scope.means(name, value):
+            place = self.new_global(module, "given")
+            self.units.add_statement(module, f"{place.name} = {expression}")
+            self._assigned.add(place)
+            name, scope.extra[place.name] = place.name, Verbatim(expression_for(place, ""))
+        scope.early.append(name)
+        return name
+
+    def _edits(
+        self,
+        function: FunctionType,
+        definition: Definition,
+        scope: Scope,
+        module: str,
+        kind: type | None = None,
+    ) -> tuple[Edit, ...]:
+        edits = []
+        given = dict(enumerate(function.__defaults__ or ())) | (function.__kwdefaults__ or {})
+        for key, node in snippets.defaults_of(definition.node):
+            value = given.get(key)
+            if not (isinstance(node, ast.Constant) and _same_literal(node.value, value)):
+                with _blaming(f"a default of {function.__qualname__}"):
+                    edits.append((node, self._early(value, scope, module, kind)))
+        return *edits, *edit_totals(definition, self.totals)
+
+    def _send_state(self, function: FunctionType, definition: Definition) -> None:
+        written = [key for key, _ in snippets.defaults_of(definition.node)]
+        if {*range(len(function.__defaults__ or ())), *(function.__kwdefaults__ or ())} != {
+            *written
+        }:
+            for name in "__defaults__", "__kwdefaults__":
+                value = getattr(function, name)
+                self.call(f"{SUPPORT}.assign", function, name, value, user=function.__qualname__)
+        self._send_attributes(function)
+
+    def _send_attributes(self, function: Any, skipped: str = "") -> None:
+        for name, value in support.attributes_of_function(function).items():
+            if name != skipped:
+                user = f"{function.__qualname__}.{name}"
+                self.call(f"{SUPPORT}.assign", function, name, value, user=user)
+
+    @contextlib.contextmanager
+    def _sending(
+        self, value: Any, name: str, snippet: Snippet, scope: Scope, module: str
+    ) -> Iterator[Global]:
+        """Finds a module for a definition, and gives the place that its statement defines."""
+        used = _variables(snippet, scope)
+        modules = [module]
+        if scope.outer_names:  # Closures that share a variable belong together.
+            cells = {used[n].identity for n in scope.outer_names if n in used}
+            modules[:0] = [p.module for p, v in self.bound.items() if v.identity in cells]
+        for module in modules:
+            if all(self._is_free(Global(module, n), v, scope) for n, v in used.items()):
+                break
+        else:
+            module = self.new_global("", "module").name
+        # Now, as the next definition may come before these are sent.
+        for each, variable in used.items():
+            self._claims.setdefault(Global(module, each), variable)
+        for each in filter(used.__contains__, scope.early):
+            if Global(module, each) not in self._assigned:
+                self._assign(Global(module, each), used[each].value)
+        self._rebound.update({used[n].identity: n for n in snippet.rebound if n in used})
+
+        place, own = Global(module, name), Variable(value, id(value))
+        if self._is_free(place, own, scope) and place not in self._assigned:
+            yield place
+            self.bound.setdefault(place, self._claims.setdefault(place, used.get(name, own)))
+            self._assigned.add(place)
+        else:  # The name has another meaning by now, as after a decorator.
+            kept, taken = self.new_global(module, "kept").name, place in self._assigned
+            if taken:
+                self.units.add_statement(module, f"{kept} = {name}")
+            yield place
+            self._borrowed.add(place)
+            place = self.new_global(module, name.strip("_"))
+            self.units.add_statement(module, f"{place.name} = {name}")
+            self.units.add_statement(module, f"{name} = {kept}" if taken else f"del {name}")
+        self._places[id(value)] = place
+        self.definitions.append((place, value))
+
+    def _send_uses(self, snippet: Snippet, scope: Scope, module: str) -> None:
+        self.sent.append((snippet, scope, module))
+        values = {}
+        for name, variable in _variables(snippet, scope).items():
+            values[name] = variable.value
+            if name not in scope.extra:
+                self.bind(Global(module, name), variable, snippet)
+            elif Global(module, name) not in self._assigned:
+                self._assign(Global(module, name), variable.value)
+        self._follow_modules(snippet, scope, values)
 
     def _is_free(self, place: Global, variable: Variable, scope: Scope) -> bool:
         """Whether giving the name this meaning leaves the rest of the module as it was."""
-        taken = self._bound.get(place) or scope.look_up_global(place.name)
+        taken = self._claims.get(place) or self.bound.get(place) or scope.look_up_global(place.name)
         if taken is None:
-            return not hasattr(builtins, place.name)
-        same_definition = taken.value is variable.value and callable(taken.value)
-        return same_definition or taken.identity == variable.identity
+            is_global = variable.identity == (id(scope.namespace), place.name)
+            return is_global or not hasattr(builtins, place.name)
+        is_fixed = callable(taken.value) or isinstance(taken.value, ModuleType)
+        return (is_fixed and taken.value is variable.value) or taken.identity == variable.identity
 
-    def _bind(self, place: Global, variable: Variable, user: Snippet) -> None:
-        if place in self._bound:
+    def _assign(self, place: Global, value: Any) -> None:
+        if value is UNDEFINED or place in self._assigned:
             return
-        self._bound[place] = variable
-        try:
-            self._assign(place, variable.value)
-        except Error as error:
-            where = f"{user.filename}:{user.first_line} uses '{place.name}'"
-            raise type(error)(f"{where}: {error}") from None
-
-    def _assign(self, place: Global, value: Any, late: bool = False) -> None:
-        """With `late`, the statement must run after all that has been sent so far."""
-        if not late and (statement := _standard_import(value, place.name)):
-            return self._units.add_independent(place.module, statement)
         uses_before = self._uses_of_job
-        try:
-            with self.values.tentatively():
-                expression = self.values.write(value, place.module)
-        except _Circular:
-            return self._postponed.append((place, value))
-        if expression == place.name:
-            return
-        independent = self._uses_of_job == uses_before and not late
-        add = self._units.add_independent if independent else self._units.add_statement
-        add(place.module, f"{place.name} = {expression}")
+        if isinstance(value, ModuleType):  # What is used of it is followed by name.
+            self.add_module(value.__name__)
+            expression = import_expression(value.__name__)
+        else:
+            expression = self.values.write(value, place.module)
+        if expression != place.name and place not in self._assigned:
+            independent = self._uses_of_job == uses_before and place not in self._borrowed
+            independent &= not isinstance(value, Verbatim)
+            add = self.units.add_independent if independent else self.units.add_statement
+            add(place.module, _standard_import(value, place.name) or f"{place.name} = {expression}")
+        self._assigned.add(place)
 
-    def _set_attributes(self, owner: Any, names: Iterable[str]) -> None:
-        """They may have changed since the definition ran."""
-        place = self._places[id(owner)]
-        for name in list(names):
-            self._assign(Global(place.module, f"{place.name}.{name}"), vars(owner)[name], late=True)
-
-    def _follow_modules(self, snippet: Snippet, values: dict[str, Any]) -> None:
+    def _follow_modules(self, snippet: Snippet, scope: Scope, values: dict[str, Any]) -> None:
         """Sends the members of the analyst's modules that are reached as `module.name`."""
         for module_name, member, alias in snippet.imports:
-            if (module := sys.modules.get(module_name)) and not is_standard(module_name):
-                self.add_module(module)
+            if module := sys.modules.get(module_name):
+                self.add_module(module_name)
                 if member is not None:
                     values[alias] = self._follow(module, [member], snippet)
                 elif alias:
@@ -271,40 +425,63 @@ class Packer:
                     values[top] = sys.modules[top]
                     self._follow(values[top], rest, snippet)
         for root, *path in snippet.paths:
-            self._follow(values.get(root), path, snippet)
+            found = self._follow(values.get(root), path, snippet)
+            if isinstance(found, ModuleType):
+                self.add_module(found)
 
     def _follow(self, value: Any, path: list[str], user: Snippet) -> Any:
         for name in path:
-            if not isinstance(value, ModuleType) or name not in vars(value):
+            if not isinstance(value, ModuleType):
                 return None
+            if name not in vars(value):
+                return value if name == "__dict__" or "__getattr__" in vars(value) else None
             module, value = value, vars(value)[name]
             if not is_standard(module.__name__):
                 variable = Variable(value, (id(vars(module)), name))
-                self._bind(Global(module.__name__, name), variable, user)
+                self.bind(Global(module.__name__, name), variable, user)
             elif isinstance(value, ModuleType) and value.__name__ == f"{module.__name__}.{name}":
-                self._units.add_independent(self._home, import_expression(value.__name__))
+                self.units.add_independent(self.home, import_expression(value.__name__))
+            else:
+                self.use_standard(Global(module.__name__, name))
         return value
 
-    def _new_name(self, purpose: str) -> str:
-        self._names_made += 1
-        return f"_{purpose}_{self._names_made}"
 
-    def _new_global(self, module: str, purpose: str) -> Global:
-        return Global(module, self._new_name(purpose))
+@contextlib.contextmanager
+def _blaming(user: str) -> Iterator[None]:
+    try:
+        yield
+    except Error as error:
+        raise type(error)(f"{user}: {error}") from None
+
+
+def _variables(snippet: Snippet, scope: Scope) -> dict[str, Variable]:
+    return {name: found for name in snippet.names if (found := scope.look_up(name)) is not None}
+
+
+def _module_of(function: FunctionType) -> str | None:
+    return function.__globals__.get("__name__")
+
+
+def _same_literal(written: Any, value: Any) -> bool:
+    return type(written) is type(value) and repr(written) == repr(value)
+
+
+def _is_context_manager(value: Any) -> bool:
+    return isinstance(value, FunctionType) and value.__code__.co_qualname == _CONTEXT_MANAGER
+
+
+def _is_generated_class(kind: type) -> bool:
+    """Some makers of classes leave their own module's name on them."""
+    is_made = classes.is_named_tuple(kind) or "__dataclass_fields__" in vars(kind)
+    in_maker = kind.__module__ in ("types", "abc") and kind.__flags__ & _HEAP_TYPE
+    return bool(is_made or in_maker) and standard_global(kind) is None
 
 
 def _standard_import(value: Any, name: str) -> str | None:
     if isinstance(value, ModuleType) and is_standard(value.__name__):
         statement, imported = f"import {value.__name__}", value.__name__
-    elif place := standard_global(value):
+    elif value is not sum and (place := standard_global(value)):
         statement, imported = f"from {place.module} import {place.name}", place.name
     else:
         return None
     return statement if imported == name else f"{statement} as {name}"
-
-
-def _is_data(kind: type, name: str) -> bool:
-    """Whether it is a plain attribute of the analyst's, and not one that Python added."""
-    value = vars(kind)[name]
-    internal = name.startswith("__") or name in ("_abc_impl", "_fields", "_field_defaults")
-    return not (internal or callable(value) or hasattr(type(value), "__get__"))

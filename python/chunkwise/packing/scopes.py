@@ -1,12 +1,13 @@
 """What each name in a definition means now, in the client."""
 
-import inspect
-from collections.abc import Hashable, Iterable, Sequence
+import builtins
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 from types import FunctionType
 from typing import Any
 
-from .sources import Definition
+UNDEFINED = object()
+_ADDED_BY_SITE = {"exit", "quit", "help", "copyright", "credits", "license", "open"}
 
 
 @dataclass(frozen=True)
@@ -15,58 +16,50 @@ class Variable:
     identity: Hashable  # Equal for two uses of one variable.
 
 
+def _is_original_builtin(name: str) -> bool:
+    value = vars(builtins)[name]
+    if name in _ADDED_BY_SITE or name in ("print", "input", "Ellipsis", "NotImplemented"):
+        return True  # Shells replace some of these, and no answer depends on them.
+    if name.startswith("__") or isinstance(value, type) and issubclass(value, OSError):
+        return True
+    label = getattr(value, "__module__", None), getattr(value, "__name__", None)
+    return label == ("builtins", name) and not isinstance(value, FunctionType)
+
+
 class Scope:
-    def __init__(
-        self,
-        definition: Definition,
-        namespace: dict[str, Any],
-        functions: Iterable[FunctionType],
-        bases: Sequence[type] = (),
-    ) -> None:
+    def __init__(self, namespace: dict[str, Any], functions: Iterable[FunctionType]) -> None:
         """`functions` are the function itself, or a class's methods."""
         self.namespace = namespace
+        self.functions = list(functions)
         self.extra: dict[str, Any] = {}  # Names that the packing itself put in the definition.
-        self._definition = definition
-        self._bases = {base.__name__: base for base in bases}
+        self.early: list[str] = []  # Those needed when the definition runs, and not only later.
         self._cells = {
             name: cell
-            for function in functions
+            for function in self.functions
             for name, cell in zip(function.__code__.co_freevars, function.__closure__ or ())
         }
         self.outer_names = frozenset(self._cells)
 
     def look_up(self, name: str) -> Variable | None:
-        """None for a builtin, and for a name that is not defined."""
+        """None for a builtin that the cluster has too."""
         if name in self.extra:
             return Variable(self.extra[name], name)
         if name in self._cells:
             try:
                 return Variable(self._cells[name].cell_contents, id(self._cells[name]))
             except ValueError:
-                return None
-        return self._look_up_running(name) or self.look_up_global(name) or self._look_up_base(name)
+                return Variable(UNDEFINED, id(self._cells[name]))
+        if found := self.look_up_global(name):
+            return found
+        if name in vars(builtins) and _is_original_builtin(name):
+            return None
+        return Variable(vars(builtins).get(name, UNDEFINED), (id(self.namespace), name))
 
     def look_up_global(self, name: str) -> Variable | None:
         if name not in self.namespace:
             return None
         return Variable(self.namespace[name], (id(self.namespace), name))
 
-    def _look_up_running(self, name: str) -> Variable | None:
-        """A decorator or a class's body leaves no cell for the enclosing function's variables that
-        it used. They can be found only while that function is still running."""
-        node = self._definition.node
-        if node.col_offset == 0:
-            return None
-        frame = inspect.currentframe()
-        while frame := frame and frame.f_back:
-            code = frame.f_code
-            is_local = name in code.co_varnames or name in code.co_cellvars
-            if is_local and code.co_filename == self._definition.file.name:
-                lines = [line for _, _, line in code.co_lines() if line]
-                if min(lines) <= node.lineno <= max(lines) and name in frame.f_locals:
-                    return Variable(frame.f_locals[name], (id(frame), name))
-        return None
-
-    def _look_up_base(self, name: str) -> Variable | None:
-        base = self._bases.get(name)
-        return Variable(base, id(base)) if base and base.__module__ != "builtins" else None
+    def means(self, name: str, value: Any) -> bool:
+        found = self.look_up(name)
+        return (vars(builtins)[name] if found is None else found.value) is value

@@ -5,27 +5,34 @@ import builtins
 import dis
 import functools
 import re
-from collections.abc import Iterator
+import sys
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from .sources import Definition, DefinitionNode, FunctionNode, code_objects, first_line
+from .sources import Definition, FunctionNode, code_objects, first_line
 
+CLASSES_FILENAME = "<classes>"
+READS_ANNOTATIONS = frozenset(
+    "__annotations__ get_type_hints get_annotations signature getfullargspec".split()
+)
 # The annotations that mean something to a dataclass, and so must be evaluated.
 _MEANINGFUL_ANNOTATION = re.compile(r"(\w+\.)?(ClassVar|InitVar|KW_ONLY)\b")
+_READS_OWN_ANNOTATIONS = re.compile(rf"\b(register|fields|{'|'.join(READS_ANNOTATIONS)})\b")
 
 Edit = tuple[ast.expr | ast.stmt, str]  # A node, and the text to put in its place.
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Snippet:
     filename: str
     first_line: int
     text: str
     names: tuple[str, ...]  # The globals that it uses.
     rebound: frozenset[str]  # Those that its functions assign to.
-    paths: tuple[tuple[str, ...], ...]  # Chains of attributes: ("os", "path", "join").
+    paths: tuple[tuple[str, ...], ...]  # Whole chains of attributes: ("os", "path", "join").
     imports: tuple[tuple[str, str | None, str], ...]  # Inside it: module, name in that, alias.
-    runs_code: bool  # Defining it may use the names, as for a class.
+    words: frozenset[str]  # Its names and attributes, and the words in its strings.
+    tree: ast.Module
 
 
 def defaults_of(node: FunctionNode) -> Iterator[tuple[int | str, ast.expr]]:
@@ -44,14 +51,44 @@ def _annotations(node: ast.AST) -> Iterator[ast.expr]:
         yield annotation
 
 
-def _quote_annotations(root: DefinitionNode) -> Iterator[Edit]:
+def _quote_annotations(root: FunctionNode) -> Iterator[Edit]:
     """An annotation is no reason to send a class, and may name one that is not defined yet."""
-    for node in ast.walk(root):
+    inner_are_read = _READS_OWN_ANNOTATIONS.search(ast.unparse(root))
+    for node in [root, *ast.walk(root.args)] if inner_are_read else ast.walk(root):
         for annotation in _annotations(node):
             names = {part.id for part in ast.walk(annotation) if isinstance(part, ast.Name)}
             text = ast.unparse(annotation)
             if not names <= vars(builtins).keys() and not _MEANINGFUL_ANNOTATION.match(text):
                 yield annotation, repr(text)
+
+
+def _leave_class(root: FunctionNode, owner: ast.ClassDef) -> Iterator[Edit]:
+    """Spells out what the compiler does for a function that is written in a class."""
+    arguments = [*root.args.posonlyargs, *root.args.args]
+    waiting = list(ast.iter_child_nodes(root))
+    for node in waiting:
+        if not isinstance(node, ast.ClassDef):
+            waiting.extend(ast.iter_child_nodes(node))
+        if isinstance(node, ast.Call) and arguments and ast.unparse(node) == "super()":
+            yield node, f"super(__class__, {arguments[0].arg})"
+        elif isinstance(node, ast.Attribute) and re.fullmatch("__.*(?<!__)", node.attr):
+            end = node.end_col_offset or 0
+            name = span(node.end_lineno or 0, end - len(node.attr.encode()), end)
+            yield name, f"_{owner.name.lstrip('_')}{node.attr}"
+
+
+def span(line: int, start: int, end: int) -> ast.stmt:
+    """For an edit of what is no node of its own."""
+    return ast.Pass(lineno=line, end_lineno=line, col_offset=start, end_col_offset=end)
+
+
+def _optimise(root: FunctionNode) -> Iterator[Edit]:
+    """As `python -O` does."""
+    for node in ast.walk(root) if sys.flags.optimize else ():
+        if isinstance(node, ast.Assert):
+            yield node, "pass"
+        elif isinstance(node, ast.Name) and node.id == "__debug__":
+            yield node, "False"
 
 
 def _hoist_nonlocals(node: ast.AST, outer: frozenset[str]) -> Iterator[Edit]:
@@ -66,9 +103,19 @@ def _hoist_nonlocals(node: ast.AST, outer: frozenset[str]) -> Iterator[Edit]:
             yield child, "; ".join(statements)
 
 
+def _has_width(node: ast.expr | ast.stmt) -> bool:
+    return (node.lineno, node.col_offset) != (node.end_lineno, node.end_col_offset)
+
+
 def _apply(lines: dict[int, bytes], edits: list[Edit]) -> None:
     """Columns in a syntax tree count bytes of UTF-8."""
-    for node, text in sorted(edits, key=lambda e: (e[0].lineno, e[0].col_offset), reverse=True):
+    outermost: list[Edit] = []
+    end = 0, 0
+    for node, text in sorted(edits, key=lambda e: (e[0].lineno, e[0].col_offset, _has_width(e[0]))):
+        if (node.lineno, node.col_offset) >= end:
+            outermost.append((node, text))
+            end = node.end_lineno or 0, node.end_col_offset or 0
+    for node, text in reversed(outermost):
         first, last = node.lineno, node.end_lineno or node.lineno
         head, tail = lines[first][: node.col_offset], lines[last][node.end_col_offset :]
         if first == last:
@@ -110,36 +157,75 @@ def _global_names(filename: str, tree: ast.Module) -> tuple[tuple[str, ...], fro
     return tuple(used), frozenset(rebound)
 
 
-@functools.lru_cache(maxsize=4096)
-def cut(
-    definition: Definition,
-    name: str,
-    decorated: bool,
-    outer: frozenset[str],
-    replaced: tuple[Edit, ...],
-) -> Snippet:
-    """A lambda is assigned to `name`. `outer` are the variables of enclosing functions."""
+def _paths(tree: ast.AST) -> Iterator[tuple[str, ...]]:
+    for node in ast.iter_child_nodes(tree):
+        path = _attribute_path(node) if isinstance(node, ast.expr) else ()
+        yield from [path] if path else _paths(node)
+
+
+def _words(tree: ast.AST) -> Iterator[str]:
+    for node in ast.walk(tree):
+        for field in "id", "attr", "name", "value", "arg":
+            if isinstance(text := getattr(node, field, None), str):
+                yield from re.findall(r"\w+", text)
+
+
+def _snippet(filename: str, lines: dict[int, bytes]) -> Snippet:
+    first = min(lines)
+    text = b"\n".join(lines.get(number, b"") for number in range(first, max(lines) + 1)).decode()
+    tree = ast.parse(text)
+    names, rebound = _global_names(filename, tree)
+    paths, imports = tuple(dict.fromkeys(_paths(tree))), tuple(_imports(tree))
+    words = frozenset(_words(tree))
+    return Snippet(filename, first, text, names, rebound, paths, imports, words, tree)
+
+
+def _edited(
+    definition: Definition, first: int, outer: frozenset[str], edits: Iterable[Edit]
+) -> dict[int, bytes]:
     node, file = definition.node, definition.file
-    first = first_line(node) if decorated else node.lineno
     last = node.end_lineno or node.lineno
     lines = {number: file.lines[number - 1].encode() for number in range(first, last + 1)}
-    edits = [*replaced, *_quote_annotations(node), *_hoist_nonlocals(node, outer)]
     if isinstance(node, ast.Lambda):
         lines[last] = lines[last][: node.end_col_offset] + b")"
-        _apply(lines, edits)
+    edits = [*edits, *_quote_annotations(node), *_hoist_nonlocals(node, outer), *_optimise(node)]
+    _apply(lines, [edit for edit in edits if edit[0].lineno >= first])
+    return lines
+
+
+@functools.lru_cache(maxsize=4096)
+def cut_function(
+    definition: Definition, name: str, outer: frozenset[str], replaced: tuple[Edit, ...]
+) -> Snippet:
+    """Without its decorators. A lambda is assigned to `name`. `outer` are the variables of
+    enclosing functions."""
+    node, first = definition.node, definition.node.lineno
+    moved = _leave_class(node, definition.owner) if definition.owner else ()
+    lines = _edited(definition, first, outer, [*replaced, *moved])
+    if isinstance(node, ast.Lambda):
         lines[first] = f"{name} = (".encode() + lines[first][node.col_offset :]
-    else:
-        _apply(lines, edits)
-        # A body may be indented by any amount, so only the lines that open it need to move.
-        for number in range(first, node.lineno + 1):
-            if number == node.lineno or lines[number].lstrip().startswith(b"@"):
-                lines[number] = lines[number].lstrip()
-    text = b"\n".join(lines.values()).decode()
-    tree = ast.parse(text)
-    names, rebound = _global_names(file.name, tree)
-    paths = [_attribute_path(n) for n in ast.walk(tree) if isinstance(n, ast.Attribute)]
-    runs_code = decorated or bool(replaced) or isinstance(node, ast.ClassDef)
-    unique_paths = tuple(dict.fromkeys(filter(None, paths)))
-    return Snippet(
-        file.name, first, text, names, rebound, unique_paths, tuple(_imports(tree)), runs_code
-    )
+    else:  # A body may be indented by any amount, so only the line that opens it needs to move.
+        lines[first] = lines[first].lstrip()
+    return _snippet(definition.file.name, lines)
+
+
+@functools.lru_cache(maxsize=4096)
+def cut_class(
+    header: str,
+    statements: str,
+    methods: tuple[tuple[Definition, tuple[Edit, ...]], ...],
+    outer: frozenset[str],
+) -> Snippet:
+    """The methods are from one body. `statements` go on a line that they leave free."""
+    if not methods:
+        return _snippet(CLASSES_FILENAME, {1: f"{header} {statements}".encode()})
+    some = methods[0][0]
+    assert some.owner
+    lines = {some.owner.lineno: header.encode()}
+    for definition, replaced in methods:
+        lines |= _edited(definition, first_line(definition.node), outer, replaced)
+    indent = lines[some.node.lineno][: some.node.col_offset]
+    free = next(n for n in range(some.owner.lineno, max(lines) + 2) if n not in lines)
+    if free <= (some.owner.end_lineno or 0) or ";" in statements:
+        lines[free] = indent + statements.encode()
+    return _snippet(some.file.name, lines)

@@ -1,9 +1,9 @@
-"""Finds the syntax tree of a function or class, in a module, a script or a notebook's cell."""
+"""Finds the syntax tree of a function, in a module, a script or a notebook's cell."""
+
+import __future__
 
 import ast
 import functools
-import inspect
-import itertools
 import linecache
 import sys
 from collections.abc import Iterator
@@ -17,10 +17,9 @@ from .prompt import PROMPT_FILENAME, typed_statements
 COMMAND_FILENAME = "<string>"  # Of the program of `python -c`.
 
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
-DefinitionNode = FunctionNode | ast.ClassDef
 
 
-def first_line(node: DefinitionNode) -> int:
+def first_line(node: FunctionNode) -> int:
     decorators: list[ast.expr] = getattr(node, "decorator_list", [])
     return decorators[0].lineno if decorators else node.lineno
 
@@ -45,24 +44,42 @@ class File:
             if isinstance(n, (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda))
         ]
 
-    @functools.cached_property
-    def fingerprints(self) -> set[Any]:
-        module = compile(self.tree, self.name, "exec", dont_inherit=True)
-        return set(map(_fingerprint, code_objects(module)))
+        self._fingerprints: dict[tuple[int, bool], set[Any]] = {}
+
+    def gave(self, code: CodeType, exactly: bool) -> bool:
+        """Whether compiling this text gives that code."""
+        flags = code.co_flags & __future__.annotations.compiler_flag
+        if (flags, exactly) not in self._fingerprints:
+            allowed = flags | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
+            module = compile(self.tree, self.name, "exec", allowed, dont_inherit=True)
+            found = {_fingerprint(each, exactly) for each in code_objects(module)}
+            self._fingerprints[flags, exactly] = found
+        return _fingerprint(code, exactly) in self._fingerprints[flags, exactly]
 
 
 @dataclass(frozen=True)
 class Definition:
     file: File
-    node: DefinitionNode
+    node: FunctionNode
+
+    @functools.cached_property
+    def owner(self) -> ast.ClassDef | None:
+        """The innermost class that it is written in."""
+        classes = [n for n in ast.walk(self.file.tree) if isinstance(n, ast.ClassDef)]
+        around = [n for n in classes if n.lineno <= self.node.lineno <= (n.end_lineno or 0)]
+        return next((n for n in reversed(around) if self.node in ast.walk(n)), None)
 
 
-def _fingerprint(code: CodeType) -> Any:
-    """Alike for the same text. It leaves out nested code, which a postponed annotation changes."""
-    constants = [c for c in code.co_consts if not isinstance(c, CodeType | frozenset)]
-    nests = any(isinstance(constant, CodeType) for constant in code.co_consts)
-    details = None if nests else (code.co_code, code.co_names, repr(constants))
-    return code.co_name, code.co_firstlineno, code.co_varnames, details
+def _fingerprint(value: Any, exactly: bool) -> Any:
+    """Alike for the same text. Bytecode also depends on what else is compiled along with it."""
+    if isinstance(value, tuple | frozenset):
+        return type(value)(_fingerprint(item, exactly) for item in value)
+    if not isinstance(value, CodeType):
+        return hex(value) if type(value) is int else repr(value)
+    counts = value.co_argcount, value.co_posonlyargcount, value.co_kwonlyargcount, value.co_flags
+    names = value.co_name, value.co_varnames, value.co_names, value.co_freevars
+    steps = (value.co_code, value.co_exceptiontable) if exactly else None
+    return value.co_firstlineno, counts, names, steps, _fingerprint(value.co_consts, exactly)
 
 
 @functools.lru_cache(maxsize=256)
@@ -97,9 +114,7 @@ def _is_current(file: File, code: CodeType) -> bool:
     """False if the file was edited after `code` was compiled from it."""
     codes = list(code_objects(code))
     rewritten = any(name.startswith("@py") for c in codes for name in c.co_names)  # By pytest.
-    if rewritten or _is_cell(file.name):
-        return True
-    return file.fingerprints.issuperset(map(_fingerprint, codes))
+    return rewritten or file.gave(code, exactly=not _is_cell(file.name))
 
 
 def _spans(node: ast.Lambda, code: CodeType) -> bool:
@@ -130,6 +145,11 @@ def _find_code(filename: str, code: CodeType) -> Definition:
     for typed in _typed_files() if filename == PROMPT_FILENAME else ():
         if _is_current(typed, code) and (node := _node_of(typed, code)):
             return Definition(typed, node)
+    if sys.version_info >= (3, 13):  # Its prompt keeps the text apart from that of files.
+        lines = getattr(linecache, "_getlines_from_code", lambda _: [])(code)
+        file = _parse(filename, "".join(lines))
+        if file and file.gave(code, exactly=False) and (node := _node_of(file, code)):
+            return Definition(file, node)
     for _ in range(2):
         file = _read(filename)
         if file and _is_current(file, code) and (node := _node_of(file, code)):
@@ -149,61 +169,3 @@ def find_function(function: FunctionType) -> Definition:
     code = function.__code__
     linecache.lazycache(code.co_filename, function.__globals__)  # For a module in an archive.
     return _find_code(code.co_filename, code)
-
-
-def methods_of(kind: type) -> Iterator[FunctionType]:
-    """The functions that were written in the class's body, or in a class nested in it."""
-    for member in vars(kind).values():
-        if isinstance(member, type) and member.__qualname__.startswith(f"{kind.__qualname__}."):
-            yield from methods_of(member)
-        holders = "fget", "fset", "__func__", "func"
-        described = isinstance(
-            member, property | classmethod | staticmethod | functools.cached_property
-        )
-        for found in [getattr(member, name, None) for name in holders] if described else [member]:
-            function = inspect.unwrap(found) if callable(found) else None
-            if isinstance(function, FunctionType):
-                if f"{kind.__name__}." in function.__code__.co_qualname:
-                    yield function
-
-
-def _declared_names(node: ast.ClassDef) -> set[str]:
-    targets = [
-        target
-        for statement in node.body
-        if isinstance(statement, ast.Assign | ast.AnnAssign)
-        for target in getattr(statement, "targets", None) or [getattr(statement, "target")]
-    ]
-    return {t.id for t in targets if isinstance(t, ast.Name) and not t.id.startswith("_")}
-
-
-def _qualified_classes(node: ast.AST, prefix: str = "") -> Iterator[tuple[str, ast.ClassDef]]:
-    for child in ast.iter_child_nodes(node):
-        if isinstance(child, ast.ClassDef):
-            yield prefix + child.name, child
-            yield from _qualified_classes(child, f"{prefix}{child.name}.")
-        elif isinstance(child, ast.FunctionDef | ast.AsyncFunctionDef):
-            yield from _qualified_classes(child, f"{prefix}{child.name}.<locals>.")
-        elif not isinstance(child, ast.expr):
-            yield from _qualified_classes(child, prefix)
-
-
-@functools.lru_cache(maxsize=1024)
-def find_class(kind: type) -> Definition | None:
-    """A class does not know its line, so go by a method's, or else by its name and fields."""
-    for method in methods_of(kind):
-        found = find_function(method)
-        for name, node in _qualified_classes(found.file.tree):
-            if name == kind.__qualname__ and found.node in ast.walk(node):
-                return Definition(found.file, node)
-
-    module_file = getattr(sys.modules.get(kind.__module__), "__file__", None)
-    cells = [name for name in list(linecache.cache) if _is_cell(name)]
-    fields = {*vars(kind), *inspect.get_annotations(kind), *getattr(kind, "__members__", ())}
-    names = [module_file] if module_file else [*reversed(cells), COMMAND_FILENAME]
-    for file in itertools.chain(map(_read, names), () if module_file else _typed_files()):
-        if file:
-            for name, node in reversed(list(_qualified_classes(file.tree))):
-                if name == kind.__qualname__ and _declared_names(node) <= fields:
-                    return Definition(file, node)
-    return None

@@ -12,6 +12,7 @@ class _Unit:
     module: str
     filename: str
     lines: dict[int, str] = field(default_factory=dict)
+    runs_code: bool = False
 
     def add(self, first_line: int, text: str) -> None:
         self.lines.update(enumerate(text.split("\n"), first_line))
@@ -19,9 +20,9 @@ class _Unit:
     def append(self, statement: str) -> None:
         self.add(len(self.lines) + 1, statement)
 
-    def has_room_for(self, snippet: Snippet) -> bool:
+    def has_room_for(self, snippet: Snippet, runs_code: bool) -> bool:
         """A unit runs from the top, so what runs code must come below all that it may need."""
-        if snippet.runs_code:
+        if runs_code or self.runs_code:
             return snippet.first_line > max(self.lines)
         wanted = range(snippet.first_line, snippet.first_line + snippet.text.count("\n") + 1)
         return self.lines.keys().isdisjoint(wanted)
@@ -51,17 +52,21 @@ class Units:
             self._rest.append(_Unit(module, VALUES_FILENAME))
         self._rest[-1].append(statement)
 
-    def add_definition(self, module: str, snippet: Snippet) -> None:
+    def add_definition(self, module: str, snippet: Snippet, runs_code: bool) -> None:
+        """With `runs_code`, defining it uses what was sent before."""
         self.open(module)
-        if self._last() != (module, snippet.filename) or not self._rest[-1].has_room_for(snippet):
+        same_file = self._last() == (module, snippet.filename)
+        if not same_file or not self._rest[-1].has_room_for(snippet, runs_code):
             self._rest.append(_Unit(module, snippet.filename))
         self._rest[-1].add(snippet.first_line, snippet.text)
+        self._rest[-1].runs_code |= runs_code
 
-    def to_json(self, last_module: str) -> list[dict[str, str]]:
-        units = [*self._openings.values(), *self._rest]
-        if not units or units[-1].module != last_module:
-            units.append(_Unit(last_module, VALUES_FILENAME))
-        return [unit.to_json() for unit in units]
+    @property
+    def modules(self) -> list[str]:
+        return list(self._openings)
+
+    def to_json(self) -> list[dict[str, str]]:
+        return [unit.to_json() for unit in (*self._openings.values(), *self._rest)]
 
     def _last(self) -> tuple[str, str] | None:
         return (self._rest[-1].module, self._rest[-1].filename) if self._rest else None

@@ -3,10 +3,17 @@
 import builtins
 import contextlib
 import copyreg
+import dataclasses
 import enum
+import functools
+import hashlib
 import math
+import posixpath
+import re
 import struct
 import sys
+import types
+import typing
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from types import BuiltinFunctionType, FunctionType, MappingProxyType, MethodType, ModuleType
@@ -14,7 +21,11 @@ from typing import Any, Protocol
 
 from ..columns import plain
 from ..errors import InvalidInput, Refused
+from . import support
+from .sets import unusual_layout
 
+SUPPORT = "__import__('_chunkwise')"  # support.py, in the cluster.
+_EMPTY = ()
 MAX_DECIMAL_BITS = 4000  # Python refuses to read very long decimal numbers.
 
 
@@ -24,6 +35,26 @@ class Global:
 
     module: str
     name: str
+
+
+# These call themselves by a name that they do not have in every Python.
+_OTHERWISE_NAMED = {
+    id(getattr(module, name)): Global(module.__name__, name)
+    for module, names in (
+        (types, "FunctionType GeneratorType MappingProxyType MethodType ModuleType NoneType"),
+        (posixpath, "normpath"),
+        (hashlib, "new"),
+        (re, "error"),
+    )
+    for name in names.split()
+}
+
+
+@dataclass(frozen=True)
+class Verbatim:
+    """A value that is already an expression."""
+
+    text: str
 
 
 class Linker(Protocol):
@@ -37,6 +68,19 @@ class Linker(Protocol):
 
     def add_module(self, module: ModuleType) -> None:
         """Makes sure that the module can be imported."""
+
+    def use_standard(self, place: Global) -> None:
+        """Notes that the job uses this part of the standard library."""
+
+
+def is_literal(value: Any) -> bool:
+    """Whether it is short, and its repr is a constant."""
+    kind = type(value)
+    if kind is float:
+        return math.isfinite(value)
+    if kind is int:
+        return bool(value.bit_length() < MAX_DECIMAL_BITS)
+    return value is None or kind is bool or (kind in (str, bytes) and len(value) < 200)
 
 
 def is_standard(module: str | None) -> bool:
@@ -52,8 +96,16 @@ def import_expression(module: str) -> str:
     return f"__import__({module!r}, fromlist=['_'])"
 
 
+def expression_for(place: Global, module: str) -> str:
+    if place.module == module:
+        return place.name
+    return f"{import_expression(place.module)}.{place.name}"
+
+
 def standard_global(value: Any) -> Global | None:
     """Where the standard library keeps this function, class or constant."""
+    if id(value) in _OTHERWISE_NAMED:
+        return _OTHERWISE_NAMED[id(value)]
     name = getattr(value, "__name__", None) or getattr(value, "_name", None)
     owner = getattr(value, "__self__", None)
     module = getattr(value, "__module__", None)
@@ -61,7 +113,10 @@ def standard_global(value: Any) -> Global | None:
         module = type(owner).__module__  # Such as random.random, a method of a hidden object.
     if not isinstance(name, str) or not isinstance(module, str) or not is_standard(module):
         return None
-    for candidate in (module.lstrip("_"), module):
+    if isinstance(value, FunctionType) and not is_standard(value.__globals__.get("__name__")):
+        return None  # The analyst's wrapper, which has taken the name.
+    public = module.removeprefix("_py_").lstrip("_").partition("._")[0]
+    for candidate in (public, module):
         if getattr(sys.modules.get(candidate), name, None) is value:
             return Global(candidate, name)
     return None
@@ -83,8 +138,12 @@ class ValueWriter:
             return repr(value)
         if kind is int:
             return repr(value) if value.bit_length() < MAX_DECIMAL_BITS else hex(value)
-        if kind is float:
+        if kind is float and (value == value or value is math.nan):
             return self._float(value)
+        if kind is Verbatim:
+            return str(value.text)
+        if value is sum:  # The cluster has one for each version of Python.
+            return f"{SUPPORT}.sum"
         if isinstance(value, ModuleType):
             self._linker.add_module(value)
             return import_expression(value.__name__)
@@ -94,13 +153,13 @@ class ValueWriter:
             place: Global | None = self._linker.share(value)
         elif kind in (list, tuple, dict, set, frozenset):
             place = None
+        elif place := standard_global(value):
+            self._linker.use_standard(place)
         else:
-            place = standard_global(value) or self._linker.define(value)
+            place = self._linker.define(value)
         if place is None:
             return self.build(value, module)
-        if place.module == module:
-            return place.name
-        return f"{import_expression(place.module)}.{place.name}"
+        return expression_for(place, module)
 
     @contextlib.contextmanager
     def tentatively(self) -> Iterator[None]:
@@ -117,7 +176,7 @@ class ValueWriter:
         """An expression for a new object like `value`."""
         if id(value) in self._open:
             raise InvalidInput(f"a {type(value).__name__} that holds itself cannot be sent")
-        if id(value) in self._seen and not isinstance(value, tuple | frozenset | enum.Enum):
+        if id(value) in self._seen and not isinstance(value, enum.Enum) and value is not _EMPTY:
             self.repeated.add(id(value))
             return "None"  # This packing is done again.
         self._seen[id(value)] = value
@@ -136,13 +195,22 @@ class ValueWriter:
             pairs = (f"{self.write(k, module)}: {self.write(v, module)}" for k, v in value.items())
             return f"{{{', '.join(pairs)}}}"
         if kind in (set, frozenset):
+            if layout := unusual_layout(value):
+                arguments = self._items([kind, list(value), *layout], module)
+                return f"{SUPPORT}.lay_out_set({arguments})"
             return self._call(kind, [list(value)], module)
+        if kind is float:
+            return self._float(value)
         if kind is MappingProxyType:
             return (
                 f"{import_expression('types')}.MappingProxyType({self.write(dict(value), module)})"
             )
         if isinstance(value, enum.Enum):
-            return self._call(kind, [value.value], module)
+            if kind.__members__.get(value._name_) is value:
+                return f"{self.write(kind, module)}[{value._name_!r}]"
+            return self._call(kind, [value._value_], module)
+        if expression := self._build_behaviour(value, module):
+            return expression
         if isinstance(value, MethodType | BuiltinFunctionType):
             return f"{self.write(value.__self__, module)}.{value.__name__}"
         if isinstance(value, type) and value in (type(None), type(...)):
@@ -150,6 +218,38 @@ class ValueWriter:
         if isinstance(value, FunctionType | type):
             raise InvalidInput(f"{value!r} has no name by which the cluster could find it")
         return self._reduced(value, module)
+
+    def _build_behaviour(self, value: Any, module: str) -> str | None:
+        """For the parts of classes, and their like, that pickle cannot copy."""
+        kind = type(value)
+        is_property = isinstance(value, property) and kind.__init__ is property.__init__
+        if is_property or kind in (enum.property, types.DynamicClassAttribute):
+            return self._call(kind, [value.fget, value.fset, value.fdel, value.__doc__], module)
+        if kind in (classmethod, staticmethod):
+            return self._call(kind, [value.__func__], module)
+        if kind is functools.cached_property:
+            return f"{SUPPORT}.cached_property({self._items([value.func, value.attrname], module)})"
+        if kind is functools.singledispatchmethod:
+            parts = self._items([value.func, value.dispatcher], module)
+            return f"{SUPPORT}.dispatching_method({parts})"
+        if kind is MethodType and self._linker.define(value.__func__):
+            parts = self._items([value.__func__, value.__self__], module)
+            return f"{import_expression('types')}.MethodType({parts})"
+        if kind is functools.partial and not vars(value):
+            parts = self._items([value.func, *value.args], module)
+            return (
+                f"{self.write(kind, module)}({parts} **{self.write(dict(value.keywords), module)})"
+            )
+        if kind is typing.TypeVar:
+            return self._call(kind, [value.__name__], module)
+        if kind is dataclasses.Field:
+            given = {name: getattr(value, name) for name in support.FIELD_OPTIONS}
+            given = {name: v for name, v in given.items() if v is not dataclasses.MISSING}
+            given["metadata"] = dict(value.metadata) or None
+            return f"{self.write(dataclasses.field, module)}(**{self.write(given, module)})"
+        if value is dataclasses.MISSING:
+            return f"{import_expression('dataclasses')}.MISSING"
+        return None
 
     def _items(self, values: Iterable[Any], module: str) -> str:
         return "".join([f"{self.write(value, module)}, " for value in values]).rstrip()
@@ -160,14 +260,16 @@ class ValueWriter:
     def _reduced(self, value: Any, module: str) -> str:
         """By the recipe that the object gives to pickle and copy."""
         kind = type(value)
-        if not is_standard(kind.__module__):
-            self._linker.define(kind)  # First, as it refuses the classes of other packages.
+        if not self._linker.define(kind):  # First, as it refuses the classes of other packages.
+            self._linker.use_standard(Global(kind.__module__, kind.__name__))
         reduce = copyreg.dispatch_table.get(kind)
         try:
             recipe = reduce(value) if reduce else value.__reduce_ex__(4)
         except TypeError as error:
             raise Refused(f"a {kind.__qualname__} cannot be sent to the cluster") from error
         if isinstance(recipe, str):
+            if not is_standard(kind.__module__):
+                raise Refused(f"{recipe}, a {kind.__qualname__}, cannot be sent to the cluster")
             home = "builtins" if hasattr(builtins, recipe) else kind.__module__
             return f"{import_expression(home)}.{recipe}"
         function, arguments, state, items, pairs = (*recipe, None, None, None)[:5]
@@ -180,6 +282,11 @@ class ValueWriter:
     def _float(value: float) -> str:
         if math.isfinite(value):
             return repr(value)
+        if value is math.nan:  # A container finds a NaN by its identity.
+            return f"{import_expression('math')}.nan"
         if math.isinf(value):
             return "1e999" if value > 0 else "-1e999"
+        for text in "nan", "-nan":
+            if struct.pack("<d", float(text)) == struct.pack("<d", value):
+                return f"{import_expression('builtins')}.float({text!r})"
         return f"{import_expression('struct')}.unpack('<d', {struct.pack('<d', value)!r})[0]"

@@ -23,11 +23,24 @@ bool is_local(py::handle definition) {
   return text_of(py::getattr(definition, "__qualname__", py::str())).find('<') != std::string::npos;
 }
 
+// The name under which the client knows a function or class that it sent, or else null.
+py::object name_in_client(py::handle object) {
+  if (PyCallable_Check(object.ptr()) == 0 || !py::hasattr(object, "__qualname__")) return {};
+  const py::object home = py::module_::import("sys").attr("modules").attr("get")(
+      py::getattr(object, "__module__", py::none()));
+  if (!PyModule_Check(home.ptr())) return {};
+  for (auto [name, value] : py::reinterpret_borrow<py::dict>(PyModule_GetDict(home.ptr()))) {
+    if (value.is(object) && text_of(name).starts_with("_sent_")) return py::str(name);
+  }
+  return {};
+}
+
 // A client cannot import what was defined inside a function, so it gets the nearest thing.
 py::object stand_in(py::handle object) {
   const auto recipe = [](const char* maker, auto&&... arguments) -> py::object {
     return py::make_tuple(library_object(maker), py::make_tuple(arguments...));
   };
+  if (py::object name = name_in_client(object)) return name;
   if (PyFunction_Check(object.ptr()) && is_local(object)) {
     // Almost always a defaultdict's factory.
     return recipe("functools.partial", library_object("copy.deepcopy"), object());
@@ -189,7 +202,7 @@ Bytes encode_result(py::handle value, ResultFormat format) {
 PartPickler::PartPickler() : buffer_(library_object("io.BytesIO")()) {
   const py::cpp_function reducer([made_class = made_class_](py::handle object) {
     py::object recipe = stand_in(object);
-    *made_class = *made_class || (PyType_Check(object.ptr()) && recipe.ptr() != Py_NotImplemented);
+    *made_class = *made_class || (PyType_Check(object.ptr()) && PyTuple_Check(recipe.ptr()));
     return recipe;
   });
   pickler_ = lenient_pickler(reducer, buffer_, kLastProtocolWithNamedMemo);
@@ -222,7 +235,7 @@ JobException describe_exception(const py::error_already_set& error, const JobReq
   }
   if (request.result_format != ResultFormat::kPickle) return exception;
   try {
-    exception.pickle = library_object("pickle.dumps")(error.value(), kPickleProtocol).cast<Bytes>();
+    exception.pickle = pickled(error.value());
   } catch (const py::error_already_set&) {
     // The client makes one from the type and the message.
     exception.pickle.clear();

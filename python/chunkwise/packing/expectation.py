@@ -1,0 +1,57 @@
+"""What the cluster must find once it has rebuilt a job. See support.py."""
+
+import functools
+import inspect
+import json
+from collections.abc import Mapping
+from typing import Any
+
+from ..columns import plain
+from . import library, support
+from .lookups import Cache, subclasses_in_order, words_of
+from .packer import Packer
+from .scopes import UNDEFINED
+from .values import Verbatim
+
+
+@functools.cache
+def _support_text() -> str:
+    return inspect.getsource(support)
+
+
+def write(
+    packer: Packer, params: Mapping[str, Any], caches: list[Cache]
+) -> tuple[dict[str, str], dict[tuple[str, str], Any]]:
+    """Members of the request, and the definitions by the names that a result may give them."""
+    library.refuse_other_settings(words_of(packer), "".join(s.text for s, _, _ in packer.sent))
+    variables, aliases = library.data_and_aliases(packer.standard)
+    for place, variable in packer.bound.items():
+        if variable.value is not UNDEFINED and not isinstance(variable.value, Verbatim):
+            variables.append((place, variable.value))
+    definitions = [value for _, value in packer.definitions]
+    named = [(place.name, value) for place, value in variables]
+    named += [(f"parameter '{name}'", value) for name, value in params.items()]
+    description = support.describe(definitions, named, plain=plain)
+    numbers = {id(value): number for number, value in enumerate(definitions)}
+    expected = {
+        **library.settings(),
+        "modules": packer.units.modules,
+        "definitions": [[place.module, place.name] for place, _ in packer.definitions],
+        "labels": list(map(support.labels_of, definitions)),
+        "variables": [[place.module, place.name] for place, _ in variables],
+        "subclasses": [numbers[id(kind)] for kind in subclasses_in_order(packer)],
+        "aliases": aliases,
+        "caches": [
+            [
+                numbers[id(cached)],
+                [calls.module, calls.name],
+                list(map(description.summary, results)),
+            ]
+            for cached, calls, results in caches
+        ],
+        "facts": description.facts,
+    }
+    found = {(p.module, p.name): v for p, v in variables if id(v) in numbers}
+    for number, (place, value) in enumerate(packer.definitions):
+        found[place.module, place.name] = found[value.__module__, f"_sent_{number}"] = value
+    return {"support": _support_text(), "expected": json.dumps(expected)}, found

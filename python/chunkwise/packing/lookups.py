@@ -1,0 +1,190 @@
+"""Adds what a job could reach without naming it: subclasses, registrations, annotations, cached
+results, and the members of a module that it searches."""
+
+import abc
+import ast
+import builtins
+import collections.abc
+import functools
+import gc
+import graphlib
+import inspect
+import itertools
+import numbers
+import re
+from collections.abc import Iterator
+from types import FunctionType, ModuleType
+from typing import Any
+
+from ..errors import Error, Refused
+from . import support
+from .packer import Packer
+from .scopes import Variable
+from .snippets import READS_ANNOTATIONS, Snippet
+from .values import SUPPORT, Global, is_standard, standard_global
+
+Call = tuple[tuple[Any, ...], dict[str, Any]]
+Cache = tuple[Any, Global, list[Any]]  # A function, where its calls are listed, and their results.
+
+
+def complete(packer: Packer, parameters: str) -> list[Cache]:
+    """Each thing that is added may lead to more."""
+    caches: list[Cache] = []
+    done: set[tuple[Any, int]] = set()
+
+    def new(step: Any, values: list[Any]) -> list[Any]:
+        fresh = {id(value): value for value in values if (step, id(value)) not in done}
+        done.update((step, identity) for identity in fresh)
+        return list(fresh.values())
+
+    size = None
+    while size != len(done):
+        size = len(done)
+        packer.catch_up()
+        words = words_of(packer)
+        definitions = [value for _, value in packer.definitions]
+        for definition in new("state", definitions):
+            if isinstance(definition, type):
+                _send_registrations(packer, definition)
+            elif isinstance(definition, functools._lru_cache_wrapper):
+                caches += _send_cache(packer, definition)
+        for kind in new("subclasses", definitions) if "__subclasses__" in words else ():
+            for subclass in type.__subclasses__(kind) if isinstance(kind, type) else ():
+                packer.define(subclass)
+        reads_types = "type" in words and not words.isdisjoint(("fields", "__dataclass_fields__"))
+        for owner in new("types", definitions) if reads_types or words & READS_ANNOTATIONS else ():
+            annotations = inspect.get_annotations(owner)
+            packer.call(f"{SUPPORT}.annotate", owner, annotations, user=owner.__qualname__)
+        for module in new("module", packer.whole_modules):
+            _send_module(packer, module)
+        for snippet, scope, home in new("names", packer.sent):
+            for name in _names_looked_up(snippet, packer, parameters):
+                if variable := scope.look_up_global(name):
+                    packer.bind(Global(home, name), variable, snippet)
+    return caches
+
+
+def words_of(packer: Packer) -> frozenset[str]:
+    return frozenset().union(*(snippet.words for snippet, _, _ in packer.sent))
+
+
+def subclasses_in_order(packer: Packer) -> list[type]:
+    """In an order that agrees with each class's list of them, if the job may ask for that."""
+    order: graphlib.TopologicalSorter[type] = graphlib.TopologicalSorter()
+    for _, kind in packer.definitions if "__subclasses__" in words_of(packer) else ():
+        subclasses = type.__subclasses__(kind) if isinstance(kind, type) else []
+        for earlier, later in itertools.pairwise(subclasses):
+            order.add(later, earlier)
+    return list(order.static_order())
+
+
+def _send_module(packer: Packer, module: ModuleType) -> None:
+    for name, value in list(vars(module).items()):
+        if not name.startswith("__") or name in ("__all__", "__getattr__"):
+            packer.bind(Global(module.__name__, name), Variable(value, (id(vars(module)), name)))
+
+
+def _names_looked_up(snippet: Snippet, packer: Packer, parameters: str) -> list[str]:
+    """The globals that it may find through text."""
+    place = f"{snippet.filename}:{snippet.first_line}"
+    for path in snippet.paths:
+        if path[1:2] == ("__subclasses__",) and path[0] in vars(builtins):
+            raise Refused(f"{place} uses {path[0]}.__subclasses__, which cannot all be sent")
+    if ("sys", "modules") in (path[:2] for path in snippet.paths):
+        raise Refused(f"{place} uses sys.modules, which cannot be sent; import what it needs")
+    if {"globals", "eval", "exec"}.isdisjoint(snippet.names):
+        return []
+    for node in ast.walk(snippet.tree):
+        for child in ast.iter_child_nodes(node):
+            if isinstance(child, ast.Call) and ast.unparse(child) == "globals()":
+                by_name = isinstance(node, ast.Subscript) or getattr(node, "attr", "") == "get"
+                if not by_name and not isinstance(node, ast.Call | ast.Compare) or _lists(node):
+                    raise Refused(
+                        f"{place} goes through globals(), which cannot all be sent; put what it "
+                        "looks for in a list or dict"
+                    )
+    values = [unit["text"] for unit in packer.units.to_json() if unit["filename"] == "<values>"]
+    strings = re.findall(r"""'[^'\n]*'|"[^"\n]*\"""", "\n".join([parameters, *values]))
+    for sent, _, _ in packer.sent:
+        constants = (n.value for n in ast.walk(sent.tree) if isinstance(n, ast.Constant))
+        strings += [constant for constant in constants if isinstance(constant, str)]
+    words = set(re.findall(r"[^\W\d]\w*", " ".join(strings)))
+    # A name may be put together, as in globals()[f"rule_{kind}"].
+    starts = tuple(word for word in words if word.endswith("_") and word.strip("_"))
+    ends = tuple(word for word in words if word.startswith("_") and not word.startswith("__"))
+    names = {name for _, scope, _ in packer.sent for name in scope.namespace}
+    found = [n for n in names if n in words or n.startswith(starts) or n.endswith(ends)]
+    return sorted(name for name in found if not name.startswith("__"))
+
+
+def _lists(node: ast.AST) -> bool:
+    return isinstance(node, ast.Call) and ast.unparse(node.func) not in ("eval", "exec")
+
+
+def _registered(kind: Any) -> list[Any]:
+    return [found() for found in getattr(abc, "_get_dump")(kind)[0] if found()]
+
+
+@functools.lru_cache(maxsize=1)
+def _standard_registrations(_token: object) -> list[tuple[Any, Any]]:
+    members = [*vars(collections.abc).values(), *vars(numbers).values()]
+    kinds = [kind for kind in members if isinstance(kind, abc.ABCMeta)]
+    return [(kind, subclass) for kind in kinds for subclass in _registered(kind)]
+
+
+def _send_registrations(packer: Packer, kind: type) -> None:
+    pairs = [pair for pair in _standard_registrations(abc.get_cache_token()) if pair[1] is kind]
+    if isinstance(kind, abc.ABCMeta):
+        pairs += [(kind, subclass) for subclass in _registered(kind)]
+    for pair in pairs:
+        packer.call("__import__('abc').ABCMeta.register", *pair, user=kind.__qualname__)
+
+
+def _send_cache(packer: Packer, cached: Any) -> Iterator[Cache]:
+    """The cluster makes the same calls, to see that no result is stale."""
+    if cached.cache_info().currsize == 0 or _depends_on_nothing(packer, cached):
+        return
+    calls, results = [], []
+    for call, result in _entries(cached):
+        try:
+            with packer.values.tentatively():
+                calls.append(packer.values.write(call, packer.home))
+            results.append(result)
+        except Error:
+            continue  # The job cannot make a call with what cannot be sent.
+    yield cached, Global(packer.home, f"[{', '.join(calls)}]"), results
+
+
+def _depends_on_nothing(packer: Packer, cached: Any) -> bool:
+    function = cached.__wrapped__
+    if not isinstance(function, FunctionType) or support.attributes_of_function(function):
+        return False
+    for snippet, scope, _ in packer.sent:
+        if scope.functions == [function]:
+            values = [found.value for found in map(scope.look_up, snippet.names) if found]
+            is_method = "self" in snippet.words
+            return not is_method and all(v is cached or _is_library(v) for v in values)
+    return False
+
+
+def _is_library(value: Any) -> bool:
+    if isinstance(value, ModuleType):
+        return is_standard(value.__name__) and value.__name__ != "decimal"
+    place = standard_global(value)
+    return place is not None and place.module != "decimal"
+
+
+def _entries(cached: Any) -> Iterator[tuple[Call, Any]]:
+    """Only the collector is shown them: after the type, a bounded cache's keys, results and links,
+    and then its dict, its function, and the mark that comes before keywords."""
+    parts, options = gc.get_referents(cached), cached.cache_parameters()
+    end = 1 if options["maxsize"] is None else 1 + 3 * cached.cache_info().currsize
+    pairs = list(parts[1].items() if end == 1 else zip(parts[1:end:3], parts[2:end:3]))
+    for key, result in pairs:
+        key = key if type(key) is tuple else (key,)
+        marks = [index for index, part in enumerate(key) if part is parts[end + 2]]
+        count = marks[0] if marks else len(key) // (2 if options["typed"] else 1)
+        rest = key[count + 1 :] if marks else ()
+        if options["typed"]:
+            rest = rest[: (len(rest) - count) // 3 * 2]
+        yield (key[:count], dict(zip(rest[::2], rest[1::2]))), result

@@ -1,0 +1,360 @@
+"""Travels with each job and runs on both sides, so it imports nothing of the client's.
+
+The client describes the objects that a job reaches. The cluster rebuilds them, describes its own,
+and refuses the job at the first difference. So state that the packer fails to send gives a refusal.
+A description must read the same in every supported Python.
+"""
+
+import abc
+import collections
+import dataclasses
+import decimal
+import enum
+import functools
+import hashlib
+import json
+import sys
+import types
+from collections.abc import Callable, Iterable
+from typing import Any
+
+_ATOMS = {type(None), bool, int, float, str, bytes}
+_LONGEST_FACT = 60
+_HOLDERS = "fget", "fset", "fdel", "__func__", "func", "dispatcher", "args", "keywords"
+_HOLDING = (
+    *(property, types.DynamicClassAttribute, classmethod, staticmethod, functools.cached_property),
+    *(functools.partial, functools.partialmethod, functools.singledispatchmethod),
+)
+# What Python keeps in a class for itself.
+_BOOKKEEPING = frozenset(
+    """__module__ __dict__ __weakref__ __doc__ __annotations__ __annotate__ __annotate_func__
+    __annotations_cache__ __firstlineno__ __static_attributes__ __slotnames__ __slots__ _abc_impl
+    __abstractmethods__ __dataclass_fields__ __dataclass_params__ __orig_bases__ __type_params__
+    __protocol_attrs__ __non_callable_proto_members__ __classdictcell__ _fields _field_defaults
+    __readonly_keys__ __mutable_keys__""".split()
+)
+_GENERATORS = {"collections", "dataclasses", "enum", "functools", "reprlib", "typing"}
+_GENERATED = "__init__ __repr__ __eq__ __lt__ __le__ __gt__ __ge__ __hash__ __setattr__".split()
+DATACLASS_OPTIONS = "init", "repr", "eq", "order", "unsafe_hash", "frozen"
+FIELD_OPTIONS = "default", "default_factory", "init", "repr", "hash", "compare", "kw_only"
+
+
+def is_generated(member: Any) -> bool:
+    """Whether dataclass, namedtuple or the like wrote this method."""
+    function = getattr(member, "__func__", member) if isinstance(member, _HOLDING) else member
+    if not isinstance(function, types.FunctionType):
+        return False
+    module = function.__globals__.get("__name__", "")
+    if module in _GENERATORS and "__wrapped__" in vars(function):
+        return is_generated(vars(function)["__wrapped__"])
+    by_dataclass = function.__code__.co_qualname.startswith("__create_fn__")
+    return by_dataclass or module in _GENERATORS or module.startswith("namedtuple_")
+
+
+def members_of(kind: Any) -> dict[str, Any]:
+    """What a class holds, apart from what Python makes along with it."""
+    members = {}
+    for name, member in vars(kind).items():
+        if name in _BOOKKEEPING or (name.startswith("_") and is_generated(member)):
+            continue
+        if isinstance(member, types.MemberDescriptorType) and member.__objclass__ is kind:
+            continue
+        if name in vars(kind).get("_fields", ()) and type(member).__name__ == "_tuplegetter":
+            continue
+        if isinstance(kind, enum.EnumType):
+            reserved = name[0] == name[-1] == "_" and name[1:2] != "_" and name != "_missing_"
+            for_members = name in ("__new__", "__new_member__", "__init__")
+            if reserved or for_members or name in kind.__members__ or name == "__reduce_ex__":
+                continue
+        members[name] = member
+    return members
+
+
+def attributes_of_member(member: enum.Enum) -> dict[str, Any]:
+    own = "_name_", "_value_", "_sort_order_", "__objclass__", "_inverted_"
+    return {name: value for name, value in vars(member).items() if name not in own}
+
+
+def attributes_of_function(function: Any) -> dict[str, Any]:
+    own = "__module__ __name__ __qualname__ __doc__ __annotations__ __annotate__ __type_params__"
+    own += " cache_parameters register dispatch registry _clear_cache" * is_wrapper(function)
+    return {name: value for name, value in vars(function).items() if name not in own.split()}
+
+
+def is_wrapper(function: Any) -> bool:
+    """Whether lru_cache or singledispatch made it."""
+    if isinstance(function, types.FunctionType):
+        return function.__code__.co_qualname == "singledispatch.<locals>.wrapper"
+    return isinstance(function, functools._lru_cache_wrapper)
+
+
+def fields_of(kind: type) -> list[Any]:
+    fields = vars(kind).get("__dataclass_fields__", {}).values()
+    return [field for field in fields if field._field_type.name != "_FIELD_CLASSVAR"]
+
+
+class Description:
+    def __init__(self, definitions: list[Any], plain: Callable[[Any], Any] = lambda x: x) -> None:
+        """`plain` gives what is sent in place of a value."""
+        self.facts: dict[str, str] = {}
+        self._plain = plain
+        self._definitions = {id(each): number for number, each in enumerate(definitions)}
+        self._seen: dict[int, tuple[int, Any]] = {}
+
+    def add(self, name: str, value: Any) -> None:
+        while name in self.facts:
+            name += " "
+        self.facts[name] = self.summary(value, True)
+
+    def summary(self, value: Any, numbered: bool = False) -> str:
+        """With `numbered`, it tells which objects are the same as earlier ones."""
+        text = self._text(value, numbered)
+        if len(text) <= _LONGEST_FACT:
+            return text
+        digest = hashlib.blake2b(text.encode(), digest_size=8).hexdigest()
+        return f"{text[:_LONGEST_FACT]}... #{digest}"
+
+    def add_definition(self, value: Any) -> None:
+        title = value.__qualname__
+        if isinstance(value, type):
+            return self._add_class(title, value)
+        state = attributes_of_function(value)
+        if not is_wrapper(value):
+            state["(defaults)"] = value.__defaults__ or (), value.__kwdefaults__ or {}
+        elif isinstance(value, types.FunctionType):
+            state["(registrations)"] = dict(vars(value)["registry"])
+        self.add(f"function {title}", sorted(state.items()))
+
+    def _add_class(self, title: str, kind: Any) -> None:
+        members = members_of(kind)
+        for name, member in members.items():
+            self.add(f"{title}.{name}", member)
+        self.add(f"class {title}", (type(kind), kind.__bases__, vars(kind).get("__slots__")))
+        if isinstance(kind, enum.EnumType):
+            for name, each in kind.__members__.items():  # type: ignore[var-annotated]
+                parts = each._name_, each._value_, attributes_of_member(each)
+                self.add(f"{title}.{name}", (*parts, self._contents(each, False)))
+            return
+        made = [name for name in _GENERATED if name in vars(kind) and name not in members]
+        self.add(f"the generated methods of {title}", made)
+        if "_fields" in vars(kind) and issubclass(kind, tuple):
+            self.add(
+                f"the fields of {title}", (vars(kind)["_fields"], kind.__new__.__defaults__ or ())
+            )
+        if options := vars(kind).get("__dataclass_params__"):
+            self.add(f"dataclass {title}", [getattr(options, n) for n in DATACLASS_OPTIONS])
+            for field in fields_of(kind):
+                state = [getattr(field, name) for name in (*FIELD_OPTIONS, "metadata")]
+                self.add(f"field {title}.{field.name}", state)
+            if "__init__" in made:
+                init = kind.__init__
+                state = [init.__defaults__ or (), init.__kwdefaults__ or {}]
+                self.add(f"{title}.__init__", (state, "__post_init__" in init.__code__.co_names))
+
+    def _text(self, value: Any, numbered: bool) -> str:
+        kind = type(value)
+        if kind in _ATOMS:
+            return hex(value) if kind is int and value.bit_length() > 64 else ascii(value)
+        if id(value) in self._definitions:
+            return f"<definition {self._definitions[id(value)]}>"
+        if (plain := self._plain(value)) is not value:
+            return self._text(plain, numbered)
+        if isinstance(value, types.ModuleType):
+            return value.__name__
+        if isinstance(value, enum.Enum):
+            return f"{self._text(kind, False)}.{value._name_}"
+        if kind is functools.partial and isinstance(value.func, kind):  # Python may merge the two.
+            inner = value.func
+            merged = kind(inner.func, *inner.args, *value.args, **inner.keywords | value.keywords)
+            return self._text(merged, numbered)
+        if isinstance(value, _HOLDING):
+            parts = [getattr(value, name, None) for name in _HOLDERS]
+            parts = [part for part in parts if part is not None]
+            if id(kind) in self._definitions:
+                parts += [entry for entry in _state_of(value) if not entry[0].startswith("__")]
+            return f"{kind.__name__}({self._items(parts, False)})"
+        if kind is types.MethodType and id(value.__func__) in self._definitions:
+            return f"method({self._items([value.__func__, value.__self__], numbered)})"
+        is_own = id(kind) in self._definitions
+        if not is_own and (callable(value) or kind.__module__ in ("typing", "types")):
+            if kind is not types.SimpleNamespace:
+                return "<of the library>"
+        changes = is_own or kind is object or isinstance(value, list | dict | set)
+        if numbered and changes and not isinstance(value, tuple):
+            if id(value) in self._seen:
+                return f"<object {self._seen[id(value)][0]} again>"
+            self._seen[id(value)] = len(self._seen), value
+        text = f"{self._text(kind, False) if is_own else kind.__name__}"
+        text += f"({self._contents(value, numbered)})"
+        # The library's own objects are trusted to pickle whole, apart from added attributes.
+        if is_own or isinstance(value, types.SimpleNamespace | dict):
+            text += self._items(_state_of(value), numbered)
+        return text
+
+    def _contents(self, value: Any, numbered: bool) -> str:
+        if isinstance(value, dict):
+            ordered: Any = collections.OrderedDict
+            keys = list((ordered if isinstance(value, ordered) else dict).keys(value))
+            held = [dict.__getitem__(value, key) for key in keys]
+            if isinstance(value, collections.defaultdict):
+                held.append(value.default_factory)
+            return f"{self._items(keys, numbered)}: {self._items(held, numbered)}"
+        base: Any
+        for base in list, tuple, collections.deque:
+            if isinstance(value, base):
+                return self._items(list(base.__iter__(value)), numbered)
+        for base in set, frozenset:
+            if isinstance(value, base):
+                return ", ".join(sorted([self._text(each, False) for each in base.__iter__(value)]))
+        for base in int, float, decimal.Decimal:
+            if isinstance(value, base):
+                return str(base.__repr__(value))
+        return ascii(str.__str__(value)) if isinstance(value, str) else ""
+
+    def _items(self, values: list[Any], numbered: bool) -> str:
+        kinds = set(map(type, values))
+        if kinds <= _ATOMS and (int not in kinds or kinds == {int} and _are_small(values)):
+            return ascii(values)[1:-1]
+        return ", ".join([self._text(value, numbered) for value in values])
+
+
+def _are_small(numbers: list[int]) -> bool:
+    return max(max(numbers), -min(numbers)).bit_length() <= 64
+
+
+def _state_of(value: Any) -> list[Any]:
+    """Its attributes as they are, whatever its class tells pickle."""
+    state = []
+    for base in type(value).__mro__:
+        for name, slot in vars(base).items() if "__slots__" in vars(base) else ():
+            if isinstance(slot, types.MemberDescriptorType) and hasattr(value, name):
+                state.append((name, slot.__get__(value)))
+    if type(value).__dictoffset__ != 0:
+        state += object.__getattribute__(value, "__dict__").items()
+    return state
+
+
+def labels_of(value: Any) -> dict[str, Any]:
+    """What a definition has that no analysis depends on. It is set after rebuilding."""
+    labels = {n: getattr(value, n) for n in ("__name__", "__qualname__", "__module__", "__doc__")}
+    if not isinstance(labels["__doc__"], str | None):
+        del labels["__doc__"]
+    if isinstance(value, abc.ABCMeta):
+        labels["__abstractmethods__"] = sorted(value.__abstractmethods__)
+    if isinstance(value, type):
+        labels["order"] = list(members_of(value))
+    return labels
+
+
+def describe(
+    definitions: list[Any], variables: Iterable[tuple[str, Any]], **options: Any
+) -> Description:
+    description = Description(definitions, **options)
+    for definition in definitions:
+        description.add_definition(definition)
+    for name, value in variables:
+        description.add(name, value)
+    return description
+
+
+# The statements that rebuild a job call the following.
+
+
+def assign(owner: Any, name: str, value: Any) -> None:
+    if isinstance(owner, type):
+        type.__setattr__(owner, name, value)
+        abc.update_abstractmethods(owner)
+    else:
+        object.__setattr__(owner, name, value)
+
+
+def annotate(owner: Any, annotations: dict[str, Any]) -> None:
+    assign(owner, "__annotations__", annotations)
+    for field in fields_of(owner):
+        field.type = annotations.get(field.name, field.type)
+
+
+def cached_property(function: Any, name: str) -> Any:
+    made = functools.cached_property(function)
+    made.attrname = name
+    return made
+
+
+def dispatching_method(function: Any, dispatcher: Any) -> Any:
+    made = functools.singledispatchmethod(function)
+    made.dispatcher = dispatcher
+    return made
+
+
+def take_hooks(*hooks: tuple[type, str]) -> list[tuple[type, str, Any]]:
+    """What they did for a new class has been done in the client, and is sent as state."""
+    taken = [(owner, name, vars(owner)[name]) for owner, name in hooks if name in vars(owner)]
+    for owner, name, _ in taken:
+        type.__delattr__(owner, name)
+    return taken
+
+
+def return_hooks(taken: list[tuple[type, str, Any]]) -> None:
+    for hook in taken:
+        type.__setattr__(*hook)
+
+
+# The driver calls these two, before and after it has run the sources.
+
+
+def prepare(text: str) -> dict[str, Any]:
+    expected: dict[str, Any] = json.loads(text)
+    context = expected["decimal"]
+    for signals in "traps", "flags":
+        context[signals] = [getattr(decimal, name) for name in context[signals]]
+    decimal.setcontext(decimal.Context(**context))
+    sys.setrecursionlimit(max(sys.getrecursionlimit(), expected["recursion_limit"]))
+    return expected
+
+
+def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str | None:
+    definitions = [_find(*place) for place in expected["definitions"]]
+    for number, (definition, labels) in enumerate(zip(definitions, expected["labels"])):
+        _label(definition, labels)
+        if labels["__module__"] in expected["modules"]:  # A result can name it there.
+            vars(sys.modules[labels["__module__"]])[f"_sent_{number}"] = definition
+    for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
+        type.__setattr__(definitions[number], "__bases__", definitions[number].__bases__)
+    for module, name, *meant in expected["aliases"]:
+        if _find(*meant) not in (_find(module, name), dataclasses.MISSING):
+            return f"{module}.{name} has been replaced here, which cannot be sent"
+    for number, calls, results in expected["caches"]:
+        cached, description = definitions[number], Description(definitions)
+        for (arguments, keywords), result in zip(_find(*calls), results):
+            if description.summary(cached(*arguments, **keywords)) != result:
+                name = cached.__qualname__
+                return f"{name} has cached a result that it no longer gives; use cache_clear()"
+    variables = [(name, _find(module, name)) for module, name in expected["variables"]]
+    variables += [(f"parameter '{name}'", value) for name, value in parameters.items()]
+    ours, theirs = describe(definitions, variables).facts, expected["facts"]
+    if ours == theirs:
+        return None
+    name = next(n for n in (*theirs, *ours) if ours.get(n) != theirs.get(n))
+    return (
+        f"{name.strip()} cannot be sent as it is now: you have {theirs.get(name, 'none')}, and "
+        f"the cluster would have {ours.get(name, 'none')}"
+    )
+
+
+def _find(module: str, expression: str) -> Any:
+    __import__(module)
+    names = vars(sys.modules[module])
+    if expression.isidentifier():
+        return names.get(expression, dataclasses.MISSING)
+    return eval(expression, names)
+
+
+def _label(definition: Any, labels: dict[str, Any]) -> None:
+    order = labels.pop("order", None)
+    if order is not None and order != list(members := members_of(definition)):
+        for name in filter(members.__contains__, order):
+            return_hooks(take_hooks((definition, name)))
+    store: Any = type.__setattr__ if isinstance(definition, type) else setattr
+    for name, label in labels.items():
+        if getattr(definition, name, None) != label:
+            store(definition, name, frozenset(label) if isinstance(label, list) else label)

@@ -1,0 +1,88 @@
+#include "driver/support.h"
+
+#include <pybind11/stl.h>
+
+#include <algorithm>
+#include <bit>
+#include <span>
+
+#include "cpython/convert.h"
+#include "driver/result/versions.h"
+#include "frontend/hooks/versioned_sum.h"
+#include "frontend/text_of.h"
+
+namespace chunkwise {
+namespace {
+
+// A process that runs one job after another sees the same text again.
+py::handle compiled(const std::string& text) {
+  static auto& [last_text, code] = *new std::pair<std::string, py::object>;
+  if (text != last_text) {
+    code = library_object("builtins.compile")(text, "<support>", "exec", 0, true);
+    last_text = text;
+  }
+  return code;
+}
+
+// A set or frozenset with each member in the slot that it has in the client, and so in the same
+// order, now and as it changes. Members that hash otherwise here are just added in their order.
+py::object lay_out_set(py::handle type, const py::list& members, size_t size,
+                       const std::vector<size_t>& slots, const std::vector<size_t>& removed) {
+  std::vector<size_t> filled = slots;
+  filled.insert(filled.end(), removed.begin(), removed.end());
+  std::ranges::sort(filled);
+  if (!std::has_single_bit(size) || size < PySet_MINSIZE || slots.size() != members.size() ||
+      filled.size() >= size || (!filled.empty() && filled.back() >= size) ||
+      std::ranges::adjacent_find(filled) != filled.end()) {
+    throw py::value_error("not the layout of a set");
+  }
+  std::vector<Py_hash_t> hashes;
+  for (const py::handle member : members) {
+    hashes.push_back(py::hash(member));
+  }
+  const bool is_frozen = type.ptr() == reinterpret_cast<PyObject*>(&PyFrozenSet_Type);
+  const py::object made = checked(is_frozen ? PyFrozenSet_New(nullptr) : PySet_New(nullptr));
+  auto* const set = reinterpret_cast<PySetObject*>(made.ptr());
+  if (size > PySet_MINSIZE) {
+    void* const table = PyMem_Calloc(size, sizeof(setentry));
+    if (table == nullptr) throw std::bad_alloc();
+    set->table = static_cast<setentry*>(table);
+    set->mask = static_cast<Py_ssize_t>(size - 1);
+  }
+  const std::span table(set->table, size);
+  for (size_t i = 0; i < slots.size(); ++i) {
+    table[slots[i]] = {py::object(members[i]).release().ptr(), hashes.at(i)};
+    ++set->used;
+  }
+  for (const size_t slot : removed) {
+    table[slot] = {_PySet_Dummy, -1};
+  }
+  set->fill = static_cast<Py_ssize_t>(filled.size());
+  const auto is_found = [&](py::handle member) { return made.contains(member); };
+  return std::all_of(members.begin(), members.end(), is_found) ? made : type(members);
+}
+
+}  // namespace
+
+Support::Support(const JobRequest& request, py::object module) : module_(std::move(module)) {
+  static const py::handle lay_out = py::cpp_function(lay_out_set).release();
+  const py::dict names = module_.attr("__dict__");
+  names["__builtins__"] = py::module_::import("builtins");
+  names["lay_out_set"] = lay_out;
+  names["sum"] = sum_of_python(request.python_minor);
+  checked(PyEval_EvalCode(compiled(request.support).ptr(), names.ptr(), names.ptr()));
+  expected_ = module_.attr("prepare")(request.expected);
+}
+
+void Support::check(const py::dict& parameters) const {
+  const py::object difference = module_.attr("find_difference")(expected_, parameters);
+  if (!difference.is_none()) throw Error(ErrorCode::kRefused, "{}", text_of(difference));
+}
+
+Error not_rebuilt(const py::error_already_set& error) {
+  return as_newer_feature(error).value_or(
+      Error(ErrorCode::kRefused, "what the job uses cannot be rebuilt on Python {}: {}: {}",
+            python_version(), text_of(error.type().attr("__name__")), text_of(error.value())));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,32 @@
+// The module that a client sends along with a job (python/chunkwise/packing/support.py). It helps
+// to rebuild the job's objects, and then says whether they are as the client has them. It is no
+// part of the job: it has no hooks, and is not analysed.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include "base/job.h"
+
+namespace chunkwise {
+
+namespace py = pybind11;
+
+inline constexpr const char* kSupportModule = "_chunkwise";
+
+class Support {
+ public:
+  // Fills `module`, and takes on the client's settings.
+  Support(const JobRequest& request, py::object module);
+
+  // Call it once the sources have run. Throws kRefused, naming the first difference.
+  void check(const py::dict& parameters) const;
+
+ private:
+  py::object module_;
+  py::object expected_;
+};
+
+// For an error from the statements that rebuild a job.
+Error not_rebuilt(const py::error_already_set& error);
+
+}  // namespace chunkwise

@@ -1,0 +1,78 @@
+"""These tests need only pytest and the built program, as they run under every supported Python."""
+
+import decimal
+import itertools
+import linecache
+import sys
+import types
+
+import pytest
+
+import chunkwise
+
+_numbers = itertools.count()
+ROWS = [
+    {
+        "id": i,
+        "n": i * 7 % 11,
+        "x": 0.1 * (i % 13) + 1e-3 * i,
+        "amount": decimal.Decimal(i * 20 + 1),
+        "name": f"n{i % 5}",
+    }
+    for i in range(200)
+]
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    with chunkwise.local(nodes=1) as db:
+        yield db
+
+
+@pytest.fixture(scope="session")
+def txns(cluster):
+    columns = {"id": "int", "n": "int", "x": "float", "amount": "decimal", "name": "str"}
+    table = cluster.create_table("txns", columns, "id")
+    table.write(ROWS)
+    return table
+
+
+class Notebook:
+    def __init__(self, table):
+        self.module = types.ModuleType(f"notebook{next(_numbers)}")
+        self.table = table
+        self.rows = [types.SimpleNamespace(**row) for row in ROWS]
+
+    def run(self, text):
+        name = f"<cell {next(_numbers)}>"
+        linecache.cache[name] = (len(text), None, text.splitlines(True), name)
+        exec(compile(text, name, "exec"), vars(self.module))
+
+    def compare(self):
+        """Runs `job` in the cluster, and then here. Returns the modes of its passes."""
+        params = getattr(self.module, "PARAMS", {})
+        job = self.table.submit(self.module.job, params)
+        outcomes = []
+        for run in job.result, lambda: self.module.job(self.rows, **params):
+            try:
+                outcomes.append(repr(run()))
+            except chunkwise.Error:
+                raise
+            except Exception as error:
+                outcomes.append((type(error).__name__, str(error)))
+        assert outcomes[0] == outcomes[1]
+        self.raised = isinstance(outcomes[0], tuple) and outcomes[0]
+        return {each["mode"] for each in job.receipt["passes"]}
+
+
+@pytest.fixture
+def notebook(txns, monkeypatch):
+    made = Notebook(txns)
+    monkeypatch.setitem(sys.modules, made.module.__name__, made.module)
+    made.module.patch = monkeypatch.setattr
+    made.run(
+        "import abc, collections, dataclasses, decimal, enum, functools, math, statistics, typing\n"
+        "from dataclasses import dataclass, field\nfrom decimal import Decimal\n"
+    )
+    with decimal.localcontext():
+        yield made

@@ -1,0 +1,134 @@
+"""The job that runs is the one that the analyst has: its answer is this Python's, or a refusal."""
+
+import importlib
+import os
+import random
+import sys
+
+import cases
+import pytest
+
+import chunkwise
+
+
+@pytest.mark.parametrize("outcome, cells", cases.read("state.txt"))
+def test_case(notebook, outcome, cells):
+    cases.check(notebook, outcome, cells)
+
+
+# In each, {k} is a number, and {f} and {g} name functions.
+DEFINITIONS = [
+    "K = {k}",
+    "def {f}(n, k=K):\n    return n * k + K + {k}",
+    "{f} = lambda n, k=K: n + k + len(HELD)",
+    "{f} = scaled(K)({g})",
+    "@scaled(K + {k})\ndef {f}(n):\n    return n - K",
+    "@held\ndef {f}(n):\n    return n % {k}",
+    "@functools.singledispatch\ndef {f}(n):\n    return {k}",
+    "class Base:\n    rate = K\n    def v(self, n, k=K):\n        return n * self.rate + k",
+    "class Model(Base):\n    def v(self, n):\n        return super().v(n) + {f}(n)",
+    "class Model(Base):\n    @staticmethod\n    @scaled(K)\n    def v(n):\n        return n + K",
+    "@dataclass\nclass Options:\n    limit: int = K\n    more: list = field(default_factory=list)",
+    "class Options(typing.NamedTuple):\n    limit: int = K + {k}\n    more: tuple = (K,)",
+    "class Level(enum.Enum):\n    LOW = -K\n    HIGH = K + {k}",
+    "MODEL, OPTIONS = Model(), Options()",
+]
+CHANGES = [
+    "K += {k}",
+    "{f} = {g}",
+    "HELD.append({f})",
+    "HELD.append(MODEL.v)",
+    "HELD[:] = HELD[1:]",
+    "{f} = functools.partial({g})",
+    "{f}.note = {k}",
+    "if getattr({f}, '__defaults__', None):\n    {f}.__defaults__ = ({k}.0,)",
+    "if hasattr({f}, 'dispatch'):\n    {f}.register(int, lambda n: n * K)",
+    "Base.rate = {k}",
+    "type(MODEL).rate = K",
+    "vars(MODEL)['rate'] = {k}",
+    "Base.v = lambda self, n, k=K: n - k",
+    "Model.v = lambda self, n, f={f}: f(n)",
+    "if 'v' in vars(Model):\n    del Model.v",
+    "Base.rate = property(lambda self: {k})",
+    "if isinstance(OPTIONS.more, list):\n    OPTIONS.more.append(K)\n    Options.spare = {k}",
+    "SEEN.add({k} * 8)",
+    "SEEN.discard({k} * 8)",
+    "decimal.getcontext().prec = 3 + {k}",
+    "decimal.getcontext().rounding = decimal.ROUND_UP",
+]
+OPENING = """
+HELD, SEEN, K = [], set(range(0, 64, 8)), 1
+def held(f):
+    HELD.append(f)
+    return f
+def scaled(k):
+    def decorate(f):
+        @functools.wraps(f, updated=())
+        def wrapper(n):
+            return k * f(n)
+        return wrapper
+    return decorate
+def a(n): return n
+def b(n): return -n
+def job(rows):
+    total = sum(a(t.n) + b(t.id) + MODEL.v(t.n) + Model().v(t.n)
+                for t in rows if t.n < Options().limit)
+    functions = [(f(3), getattr(f, "__name__", 0), getattr(f, "note", 0)) for f in [a, b, *HELD]]
+    classes = isinstance(MODEL, Base), OPTIONS, Options(), getattr(Options, "spare", 0), Level.HIGH
+    return total, functions, classes, a is b, a in HELD, list(SEEN), Decimal(K) / 7
+"""
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("NOTEBOOKS", 25))))
+def test_generated_cells(notebook, seed):
+    draw = random.Random(seed)
+    notebook.run(OPENING)
+    cells = [*DEFINITIONS[7:], *draw.choices(DEFINITIONS + CHANGES, k=30)]
+    for number, cell in enumerate(cells):
+        text = cell.format(k=draw.randint(1, 9), f=draw.choice("ab"), g=draw.choice("ab"))
+        print(text)
+        notebook.run(text + "\n")
+        if number > 7 and number % 6 == 0:
+            notebook.compare()
+
+
+@pytest.fixture
+def module(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    path = tmp_path / "rules.py"
+
+    def load(text):
+        path.write_text(text)
+        importlib.invalidate_caches()
+        return importlib.import_module("rules")
+
+    yield load
+    del sys.modules["rules"]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "def job(rows):\n    return 1000 * sum(t.n for t in rows)\n",
+        "def job(rows):\n    return len(rows) in {1000, 200, 3}\n",
+        "class M:\n    def v(self):\n        return [1000 for _ in 'a']\njob = lambda _: M()\n",
+    ],
+)
+def test_an_edited_function_is_refused(txns, module, text):
+    job = module(text).job
+    module(text.replace("1000", "77"))
+    with pytest.raises(chunkwise.InvalidInput, match="rules.py has changed since"):
+        txns.run(job)
+
+
+def test_an_edited_class_is_sent_as_it_was_imported(txns, module):
+    text = "import dataclasses\n@dataclasses.dataclass\nclass P:\n    a: int = 1000\n"
+    kind = module(text).P
+    module(text.replace("1000", "77"))
+    assert txns.run(lambda rows: kind()) == kind(1000)
+
+
+def test_a_module_that_is_searched_is_sent_whole(txns, module):
+    rules = module("def rule_a():\n    return 1\ndef rule_b():\n    return 2\n")
+    assert txns.run(lambda rows: [getattr(rules, n)() for n in dir(rules) if "rule" in n]) == [1, 2]
