@@ -14,6 +14,7 @@ from typing import Any
 from .errors import Cancelled, Error, error_from
 from .job_reply import JobReply
 from .packing import Source, pack_job
+from .packing.versions import as_here
 from .progress import ProgressBar, is_watched
 from .results import Definitions, load_exception, load_value
 from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeout
@@ -160,7 +161,7 @@ class Job:
             pickled = self._transport.fail_over(self._attempt, self._timeout)
             if "exception" in self._outcome:
                 described = self._outcome["exception"]
-                self._failure = load_exception(described, pickled, self._definitions)
+                self._failure = as_here(load_exception(described, pickled, self._definitions))
             elif "value" in self._outcome:
                 self._value = self._outcome["value"]
             else:
