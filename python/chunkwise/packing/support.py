@@ -173,7 +173,7 @@ class Description:
             if id(kind) in self._definitions:
                 parts += [entry for entry in _state_of(value) if not entry[0].startswith("__")]
             return f"{kind.__name__}({self._items(parts, False)})"
-        if kind is types.MethodType and id(value.__func__) in self._definitions:
+        if isinstance(value, types.MethodType) and id(value.__func__) in self._definitions:
             return f"method({self._items([value.__func__, value.__self__], numbered)})"
         is_own = id(kind) in self._definitions
         if not is_own and (callable(value) or kind.__module__ in ("typing", "types")):
