@@ -35,7 +35,8 @@ and listings written 32 KiB at a time.
 | load page of 1,000,000 records | 37 ms | freeing it | under 30 ms |
 | 15 MiB of source; 1,500,000 parameters; 100 tables of 1,024 columns; 10,000 users | under 30 ms | | under 30 ms |
 
-The 64 ms were many images, each under the 4 MiB from which blocks were freed elsewhere. Images now go from 128 KiB.
+The 64 ms were many images, each under the 4 MiB from which blocks were freed elsewhere. With images going from 128 KiB, the
+large results and the write of 120 MiB together gave a longest stall of 17 ms.
 
 Options that lost:
 
@@ -66,5 +67,5 @@ the slow uploads, a write of 200 KB took 0.01 s. The JSON parameters took 0.08 s
 ## Still over the limit
 
 A `presplit` into 10,000 ranges on four nodes takes 60 to 74 ms, in `Layout` and `ReplicaHost::reconcile`, which goes over all of a
-node's ranges. It needs to become incremental. The test of ten thousand chunks has a limit of its own for that reason.
+node's ranges. With that many, later epochs take 30 to 50 ms as well. It needs to become incremental. The test of ten thousand chunks has a limit of its own for that reason.
 A burst of `get`s of records far over 1 MiB can pass the memory budget, as each reserves only that much beforehand.

@@ -29,8 +29,8 @@ struct ReadPoint {
   Time started;
   Time deadline;
   std::shared_ptr<JobProgress> progress = std::make_shared<JobProgress>();
-  // Gets the parts of a job's large value, and the job waits for it. Without it the outcome has the
-  // whole value.
+  // Gets the parts of a job's large value, and the job waits for it. The outcome has only the
+  // end of such a value.
   std::function<Task<>(ResultPart)> take_part;
 };
 

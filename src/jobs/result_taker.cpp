@@ -60,15 +60,7 @@ void ResultTaker::check() const {
 
 Task<> ResultTaker::take(ResultPart part) {
   if (save_as_) co_return co_await stage(std::move(part));
-  if (pass_on_) co_return co_await pass_on_(std::move(part));
-  if (part.first) value_.clear();
-  value_ += part.bytes;
-  if (value_.size() > context_.settings.job_memory_bytes) {
-    throw Error(ErrorCode::kLimitExceeded,
-                "the job's result is over job_memory_bytes ({} MiB), too much to keep for later; "
-                "run the job without keeping it, or save the result as a table",
-                context_.settings.job_memory_bytes >> 20);
-  }
+  if (pass_on_) co_await pass_on_(std::move(part));
 }
 
 std::optional<TableId> ResultTaker::leftover() const {
@@ -122,7 +114,6 @@ Task<> ResultTaker::await_stages(size_t most_left) {
 
 Task<> ResultTaker::finish(JobOutcome& outcome) {
   if (outcome.exception || outcome.failure) co_return;
-  outcome.value.insert(0, std::exchange(value_, {}));
   co_await await_stages(0);
   if (pages_ > 0) co_await context_.store.commit_load(load_, pages_, deadline_);
   table_.reset();

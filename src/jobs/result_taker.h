@@ -39,7 +39,6 @@ class ResultTaker {
   std::optional<SaveAs> save_as_;
   TableId id_;  // For the table that is saved.
   bool is_root_;
-  Bytes value_;
   std::optional<TableId> table_;
   LoadId load_;
   uint64_t pages_ = 0;

@@ -243,3 +243,9 @@ def test_job_exception_and_timeout(api, path):
     _, text = api.send("POST", f"{path}/jobs?timeout=2", endless)
     assert text.startswith(b" ")
     assert json.loads(text)["error"]["code"] == "LimitExceeded"
+
+
+def test_a_job_that_is_too_large_is_told_which_json_parameter(api, path):
+    parameters = {"small": [1], "rates": "x" * (17 << 20), "other": "y" * (1 << 20)}
+    job = {"source": "def f(t, **_): pass", "function": "f", "parameters": parameters}
+    assert "the parameter 'rates' takes 17.0 MiB" in api.failure("POST", f"{path}/jobs", job)[2]
