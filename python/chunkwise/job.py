@@ -11,7 +11,7 @@ import urllib.parse
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from .errors import Cancelled, Error, error_from
+from .errors import Cancelled, Error, InvalidInput, error_from
 from .job_reply import JobReply
 from .packing import Source, pack_job
 from .packing.versions import as_here
@@ -22,12 +22,30 @@ from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeo
 JOB_TIMEOUT = 600.0
 CANCEL_TIMEOUT = 5.0
 PARTS_BUFFER_BYTES = 1 << 17
+MAX_JOB_BYTES = 16 << 20
 
 Function = Callable[..., Any] | Source
 
 
 def job_path(job_id: str) -> str:
     return f"/v1/jobs/{urllib.parse.quote(str(job_id), safe='')}"
+
+
+def _too_large(function: Function, params: Mapping[str, Any], size: int) -> InvalidInput:
+    """Names the part that takes the most room, which a node cannot tell from the packed job."""
+
+    def size_with(some: Mapping[str, Any]) -> int:
+        return len(json.dumps(pack_job(function, some).members))
+
+    bare = size_with({})
+    parts = {f"the parameter {name!r}": size_with({name: params[name]}) - bare for name in params}
+    parts["the function, with the variables that it uses,"] = bare
+    largest = max(parts, key=parts.__getitem__)
+    return InvalidInput(
+        f"the job's source and parameters take {size / 2**20:.1f} MiB, over the limit of "
+        f"{MAX_JOB_BYTES >> 20} MiB, and {largest} takes {parts[largest] / 2**20:.1f} MiB of that; "
+        "send less"
+    )
 
 
 class Job:
@@ -70,7 +88,10 @@ class Job:
         packed = pack_job(function, params)
         body = {"result_format": "pickle", "python_minor": sys.version_info.minor}
         body |= packed.members | members
-        request = Request("POST", f"{table_path}/jobs", json.dumps(body).encode())
+        text = json.dumps(body).encode()
+        if len(text) > MAX_JOB_BYTES:
+            raise _too_large(function, params, len(text))
+        request = Request("POST", f"{table_path}/jobs", text)
         if snapshot is not None:
             request.query["snapshot"] = snapshot
         return cls(transport, request, timeout, packed.definitions)

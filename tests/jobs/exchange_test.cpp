@@ -82,7 +82,8 @@ TEST(Exchange, AFullDiskFailsOnlyTheJob) {
   }
   const auto finished = job.cluster.wait(job.cluster.start(0, {}));
   ASSERT_TRUE(finished.report.outcome.failure);
-  EXPECT_EQ(finished.report.outcome.failure->code, ErrorCode::kLimitExceeded);
+  EXPECT_EQ(finished.report.outcome.failure->code, ErrorCode::kLimitExceeded)
+      << finished.report.outcome.failure->message;
   expect_all_freed(job);
   job.cluster.write(0, 1, 1);
 }

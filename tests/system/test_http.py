@@ -8,6 +8,8 @@ import struct
 
 import pytest
 
+import chunkwise
+
 COLUMNS = {"account": "int", "n": "int", "usd": "float", "note": "str?"}
 PACKED = "application/x-chunkwise-packed"
 _names = (f"http{number}" for number in itertools.count())
@@ -249,3 +251,8 @@ def test_a_job_that_is_too_large_is_told_which_json_parameter(api, path):
     parameters = {"small": [1], "rates": "x" * (17 << 20), "other": "y" * (1 << 20)}
     job = {"source": "def f(t, **_): pass", "function": "f", "parameters": parameters}
     assert "the parameter 'rates' takes 17.0 MiB" in api.failure("POST", f"{path}/jobs", job)[2]
+
+
+def test_a_job_that_is_too_large_is_told_which_python_parameter(numbers):
+    with pytest.raises(chunkwise.InvalidInput, match="the parameter 'rates' takes"):
+        numbers.run(lambda t, small, rates: 0, small=[1], rates="x" * (17 << 20))
