@@ -12,11 +12,15 @@ constexpr size_t kAskersPerInterval = 128;
 // A driver's node that is out of reach this often in a row has been given up on by its client too.
 constexpr int kMostMissedInventories = 3;
 
-// Of job_memory_bytes. The rest is for the driver, the workers and the rounds' results.
+// Of job_memory_bytes, and the first also of node_memory_bytes. The rest is for the driver, the
+// workers and the rounds' results.
 constexpr uint64_t kShelfDivisor = 4;
 constexpr uint64_t kWorkingDivisor = 8;
 constexpr uint64_t kLooseDivisor = 64;
 constexpr uint64_t kMostLooseBytes = 16 << 20;
+constexpr uint64_t kMostLooseBytesWhenTight = 1 << 20;
+// A row cannot be cut, and is copied about eight times as it is dealt, sorted and read.
+constexpr uint64_t kMemoryPerRowByte = 20;
 
 View view_of(const SegmentPtr& part) {
   const SegmentLabel& label = part->label();
@@ -32,7 +36,7 @@ View view_of(const SegmentPtr& part) {
 Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptions& options)
     : env_(env),
       view_(view),
-      shelf_(env, options.job_memory_bytes / kShelfDivisor, options.job_memory_bytes),
+      shelf_(env, options.job_memory_bytes / kShelfDivisor, env.memory().limit() / kShelfDivisor),
       shuffler_(env, shelf_, options.threads, options.job_memory_bytes / kWorkingDivisor),
       most_loose_bytes_(std::min(kMostLooseBytes, options.job_memory_bytes / kLooseDivisor)),
       // So that a run from before a restart is never taken for a new one.
@@ -96,19 +100,32 @@ uint64_t Depot::resident_bytes(const SpaceId& space) const {
   return found == stocks_.end() ? 0 : found->second->account()->load();
 }
 
+bool Depot::is_busy_with(const SpaceId& space) const {
+  const auto found = stocks_.find(space);
+  return found != stocks_.end() && found->second->is_busy();
+}
+
 RunId Depot::name_piece() {
   return {view_.self(), ++last_piece_};
 }
 
-Task<> Depot::keep_runs(Inventory inventory, RunId first, std::vector<RunRows> runs) {
-  for (RunRows& run : runs) {
-    GatherRequest{run.schema}.validate();
-    auto bundles = co_await shuffler_.bundle(stock_of(inventory)->account(), run.schema,
-                                             std::move(run.batches), /*trusted=*/false);
-    stock_of(inventory)->add_run(first, inventory.run_generation, std::move(run.schema),
-                                 std::move(bundles));
-    ++first.index;
+Task<> Depot::keep_rows(Inventory inventory, RunId run, RunRows rows, bool is_first) {
+  GatherRequest{rows.schema}.validate();
+  // A batch is only this large if one of its rows is.
+  const uint64_t most = env_.memory().limit() / kMemoryPerRowByte;
+  for (const RecordBatch& batch : rows.batches) {
+    if (batch.byte_size() <= most) continue;
+    CW_PROBE("exchange.row_too_large");
+    throw Error(ErrorCode::kOutOfMemory,
+                "one entry of the job's state takes {} MiB, and node_memory_bytes allows {} MiB on "
+                "node {}; keep less under one key, or raise it",
+                batch.byte_size() >> 20, most >> 20, env_.address());
   }
+  auto bundles = co_await shuffler_.bundle(stock_of(inventory)->account(), rows.schema,
+                                           std::move(rows.batches), /*trusted=*/false);
+  Stock& stock = *stock_of(inventory);
+  if (is_first) stock.begin_run(run, inventory.run_generation, rows.schema);
+  stock.add_to_run(run, rows.schema, std::move(bundles));
 }
 
 Task<> Depot::prepare(const PlacedSource& source) {
@@ -240,6 +257,7 @@ Task<Empty> Depot::deliver(Deliver call) {
     Stock::Inbox& inbox = table.inboxes[call.inbox];
     inbox.loose_bytes += inbox.loose.emplace_back(std::move(call.rows)).byte_size();
     if (inbox.loose_bytes >= most_loose_bytes_ ||
+        (env_.memory().is_tight() && inbox.loose_bytes >= kMostLooseBytesWhenTight) ||
         shelf_.has_room(stock.account(), inbox.loose_bytes)) {
       co_await shelve(stock.account(), call.step.schema, inbox);
     }

@@ -21,8 +21,9 @@ class Depot {
 
   // The id of a piece's first run; the next ones count on in `index`.
   RunId name_piece();
-  // Throws kInvalidInput for rows that do not fit their schema.
-  Task<> keep_runs(Inventory inventory, RunId first, std::vector<RunRows> runs);
+  // Adds rows to a run, or begins it afresh. Throws kInvalidInput if they do not fit its schema,
+  // and kOutOfMemory for a row that is too large.
+  Task<> keep_rows(Inventory inventory, RunId run, RunRows rows, bool is_first = true);
 
   // Frees what the job has dropped.
   void follow(const Inventory& inventory);
@@ -41,6 +42,8 @@ class Depot {
   Task<ImagePtr> open_annex(Inventory inventory, Annex annex);
 
   uint64_t resident_bytes(const SpaceId& space) const;
+  // Whether it is dealing or sorting that job's rows.
+  bool is_busy_with(const SpaceId& space) const;
   const Shelf& shelf() const { return shelf_; }
 
  private:

@@ -13,6 +13,8 @@ constexpr size_t kSmallImageBytes = 32 << 10;
 // Each larger one holds a descriptor, and each file a mapping; a process has only so many.
 constexpr uint64_t kMostSharedImages = 2048;
 constexpr size_t kMostFiles = 24'000;
+// A job with less does not spill just because the node is short of memory.
+constexpr uint64_t kAlwaysKeptBytes = 1 << 20;
 // Spilling leaves this much of the disk, or a twentieth of a small one, to writes.
 constexpr uint64_t kReservedBytes = uint64_t{2} << 30;
 
@@ -66,6 +68,7 @@ Task<> Shelf::remove_leftovers() {
 }
 
 bool Shelf::has_room(const Account& job, uint64_t bytes) const {
+  if (env_.memory().is_tight() && *job + bytes > kAlwaysKeptBytes) return false;
   return *job + bytes <= job_allowance_ && *resident_ + bytes <= node_allowance_;
 }
 
@@ -103,7 +106,7 @@ Task<std::vector<Parcel>> Shelf::keep(Account job, std::vector<RecordBatch> batc
     }
     return all;
   });
-  const ImagePtr file = co_await spill(std::move(encoded.bytes));
+  const ImagePtr file = co_await spill(job, std::move(encoded.bytes));
   for (size_t i = 0, begin = 0; i < parcels.size(); ++i) {
     const auto [end, sum] = encoded.ends_and_checksums[i];
     parcels[i].file_ = file;
@@ -120,7 +123,7 @@ Task<ImagePtr> Shelf::keep(Account job, Bytes bytes) {
   std::shared_ptr<void> room = charge(job, bytes.size());
   if (!room || (!small && *shared_images_ >= kMostSharedImages)) {
     room.reset();
-    co_return co_await spill(std::move(bytes));
+    co_return co_await spill(job, std::move(bytes));
   }
   if (small) co_return tie(make_image(bytes), std::move(room));
   auto charges = std::pair(std::move(room), std::make_shared<Charge>(shared_images_, 1));
@@ -129,7 +132,7 @@ Task<ImagePtr> Shelf::keep(Account job, Bytes bytes) {
       std::move(charges));
 }
 
-Task<ImagePtr> Shelf::spill(Bytes bytes) {
+Task<ImagePtr> Shelf::spill(Account job, Bytes bytes) {
   CW_PROBE("exchange.spilled");
   Disk& disk = env_.disk();
   const uint64_t size = bytes.size();
@@ -140,22 +143,38 @@ Task<ImagePtr> Shelf::spill(Bytes bytes) {
     const DiskSpace space = co_await disk.space();
     if (files_.size() >= kMostFiles ||
         space.free_bytes < size + std::min(kReservedBytes, space.total_bytes / 20)) {
-      throw Error(ErrorCode::kOutOfMemory,
-                  "the job's state fits neither job_memory_bytes nor the disk of node {}, which "
-                  "has {} MiB of jobs' state in {} files and {} MiB free; keep less, or add nodes",
-                  env_.address(), spilled_ >> 20, files_.size(), space.free_bytes >> 20);
+      throw no_room(job, space.free_bytes);
     }
-    files_.push_back({name, size, use});
+    files_.push_back({name, size, use, job});
     spilled_ += size;
     co_await disk.append(name, std::move(bytes));
     const ImagePtr image = co_await disk.map(name);
     if (image->bytes().size() != size) throw Error(ErrorCode::kCorrupt, "{} is cut short", name);
     co_return tie(image, use);
   } catch (const Error& error) {
-    if (error.code() == ErrorCode::kOutOfMemory) throw;
+    if (error.code() == ErrorCode::kLimitExceeded || error.code() == ErrorCode::kCrowdedOut) throw;
     throw Error(ErrorCode::kScratchLost, "node {} cannot spill the job's state: {}", env_.address(),
                 error.what());
   }
+}
+
+Error Shelf::no_room(const Account& job, uint64_t free_bytes) const {
+  constexpr uint64_t kSpilledPerOthers = 8;
+  uint64_t others = 0;
+  for (const File& file : files_) {
+    others += file.job == job || file.use.expired() ? 0 : file.bytes;
+  }
+  if (others > spilled_ / kSpilledPerOthers) {
+    CW_PROBE("exchange.crowded_off_the_disk");
+    return {ErrorCode::kCrowdedOut, "other jobs' state filled the disk of node {}", env_.address()};
+  }
+  return {ErrorCode::kLimitExceeded,
+          "the job's state fits neither job_memory_bytes nor the disk of node {}, which "
+          "has {} MiB of jobs' state in {} files and {} MiB free; keep less, or add nodes",
+          env_.address(),
+          spilled_ >> 20,
+          files_.size(),
+          free_bytes >> 20};
 }
 
 void Shelf::sweep() {

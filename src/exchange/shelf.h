@@ -1,6 +1,6 @@
-// Where a node keeps jobs' rows: in memory up to an allowance for each job and one for all of them,
-// and beyond that in files, which are never synced. What it hands out may be used and destroyed on
-// any thread. The shelf itself is for the node's thread only.
+// Where a node keeps jobs' rows: in memory up to an allowance for each job and one for all of them
+// while the node has room, and beyond that in files, which are never synced. What it hands out may
+// be used and destroyed on any thread. The shelf itself is for the node's thread only.
 #pragma once
 
 #include <atomic>
@@ -41,7 +41,7 @@ class Shelf {
   // In memory.
   bool has_room(const Account& job, uint64_t bytes) const;
 
-  // These throw kOutOfMemory if the disk has no room.
+  // These throw kLimitExceeded if the disk has no room, or kCrowdedOut if other jobs have it.
   Task<std::vector<Parcel>> keep(Account job, std::vector<RecordBatch> batches);
   // The image can be handed to a worker.
   Task<ImagePtr> keep(Account job, Bytes bytes);
@@ -56,11 +56,13 @@ class Shelf {
     std::string name;
     uint64_t bytes = 0;
     std::weak_ptr<void> use;
+    Account job;
   };
 
   // Null if there is no room in memory.
   std::shared_ptr<void> charge(const Account& job, uint64_t bytes);
-  Task<ImagePtr> spill(Bytes bytes);
+  Task<ImagePtr> spill(Account job, Bytes bytes);
+  Error no_room(const Account& job, uint64_t free_bytes) const;
   Task<> remove_leftovers();
 
   Env& env_;

@@ -125,6 +125,7 @@ uint64_t bytes_of(std::span<const Bundle> bundles) {
 template <class Function>
 Task<std::invoke_result_t<Function&>> Shuffler::compute(uint64_t bytes, Function function) {
   if (bytes <= kInPlaceBytes) co_return function();
+  const Semaphore::Permit room = co_await room_.acquire(kMemoryPerStepByte * bytes);
   const Semaphore::Permit turn = co_await turns_.acquire();
   co_return co_await env_.offload(std::move(function));
 }

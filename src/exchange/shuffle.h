@@ -29,7 +29,8 @@ class Shuffler {
   // Takes one wave's rows between each two cuts; some may have none.
   using TakeHands = std::function<Task<>(size_t wave, std::vector<RecordBatch>)>;
 
-  // One call uses about `working_bytes` of memory at most, and all calls together `threads`.
+  // One call uses about `working_bytes` of memory at most, and all calls together `threads` and an
+  // eighth of the node's memory.
   Shuffler(Env& env, Shelf& shelf, size_t threads, uint64_t working_bytes)
       : env_(env), shelf_(shelf), threads_(threads), working_bytes_(working_bytes) {}
 
@@ -57,6 +58,7 @@ class Shuffler {
   size_t threads_;
   uint64_t working_bytes_;
   Semaphore turns_{threads_};
+  Semaphore room_{env_.memory().limit() / 8};
 };
 
 }  // namespace chunkwise::exchange

@@ -69,9 +69,7 @@ void Space::drop_runs() {
 
 Task<RowRun> Space::write(RunRows rows) {
   const RowRun run = rows.describe(depot_.name_piece());
-  std::vector<RunRows> runs;
-  runs.push_back(std::move(rows));
-  co_await depot_.keep_runs(inventory_, run.id, std::move(runs));
+  co_await depot_.keep_rows(inventory_, run.id, std::move(rows));
   co_return run;
 }
 

@@ -20,6 +20,11 @@ SegmentPtr Stock::Table::part_at(const Key& key) const {
   return part->label().keys.contains(key) ? part : nullptr;
 }
 
+bool Stock::is_busy() const {
+  return std::ranges::any_of(tables_,
+                             [](const auto& table) { return !table.second->tasks.empty(); });
+}
+
 void Stock::follow(const Inventory& inventory) {
   if (inventory.version <= inventory_.version) return;
   inventory_ = inventory;
@@ -37,9 +42,17 @@ const std::shared_ptr<Stock::Table>& Stock::table(ScratchId id) {
   return table;
 }
 
-void Stock::add_run(RunId id, uint64_t generation, Schema schema, std::vector<Bundle> bundles) {
-  if (!inventory_.keeps_runs_of(generation)) return;
-  runs_[id] = {generation, std::move(schema), std::move(bundles)};
+void Stock::begin_run(RunId id, uint64_t generation, Schema schema) {
+  if (inventory_.keeps_runs_of(generation)) runs_[id] = {generation, std::move(schema)};
+}
+
+void Stock::add_to_run(RunId id, const Schema& schema, std::vector<Bundle> bundles) {
+  const auto found = runs_.find(id);
+  if (found == runs_.end()) return;
+  if (!have_same_types(found->second.schema, schema)) {
+    throw Error(ErrorCode::kInvalidInput, "the parts of a run do not have one schema");
+  }
+  std::ranges::move(bundles, std::back_inserter(found->second.bundles));
 }
 
 std::vector<Bundle>& Stock::bundles_of(const RowRun& run, const Step& step, const Input& input) {

@@ -35,13 +35,18 @@ class Stock {
   const Account& account() const { return account_; }
   Annexes& annexes() { return annexes_; }
 
+  // Whether a step is under way.
+  bool is_busy() const;
+
   // Frees what a newer inventory leaves out.
   void follow(const Inventory& inventory);
 
   // Throws kScratchLost if the job has dropped it.
   const std::shared_ptr<Table>& table(ScratchId id);
 
-  void add_run(RunId id, uint64_t generation, Schema schema, std::vector<Bundle> bundles);
+  // These two do nothing for a run that the job has dropped.
+  void begin_run(RunId id, uint64_t generation, Schema schema);
+  void add_to_run(RunId id, const Schema& schema, std::vector<Bundle> bundles);
 
   // These two throw kScratchLost if a run is not here.
   std::vector<const Bundle*> look(const Step& step, const Input& input);

@@ -16,6 +16,8 @@ namespace {
 
 constexpr const char* kName = "an image in memory";
 
+std::atomic<uint64_t> shared_bytes = 0;
+
 Descriptor make_sealed_file(std::string_view bytes) {
   Descriptor file(memfd_create("chunkwise-image", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file) posix::fail("create", kName);
@@ -33,6 +35,9 @@ class MemoryImage : public Image {
       : lines_(bytes.size() / sizeof(Line) + 1), size_(bytes.size()) {
     bytes.copy(reinterpret_cast<char*>(lines_.data()), size_);
   }
+  ~MemoryImage() override {
+    if (file_) shared_bytes -= size_;
+  }
 
   std::string_view bytes() const override {
     return {reinterpret_cast<const char*>(lines_.data()), size_};
@@ -40,7 +45,10 @@ class MemoryImage : public Image {
 
   Descriptor open_descriptor() const override {
     const std::lock_guard lock(mutex_);
-    if (!file_) file_ = make_sealed_file(bytes());
+    if (!file_) {
+      file_ = make_sealed_file(bytes());
+      shared_bytes += size_;
+    }
     return file_.duplicate();
   }
 
@@ -80,6 +88,18 @@ ImagePtr share(std::unique_ptr<const Image> image) {
   return {image.release(), [](const Image* last) { dispose(last, delete_image); }};
 }
 
+class SharedImage final : public ReceivedImage {
+ public:
+  explicit SharedImage(std::string_view bytes)
+      : ReceivedImage(make_sealed_file(bytes), /*keep=*/true), size_(bytes.size()) {
+    shared_bytes += size_;
+  }
+  ~SharedImage() override { shared_bytes -= size_; }
+
+ private:
+  size_t size_;
+};
+
 std::atomic<uint64_t> last_image_id = 0;
 
 }  // namespace
@@ -101,7 +121,11 @@ ImagePtr make_image(std::string_view bytes) {
 }
 
 ImagePtr make_shared_image(std::string_view bytes) {
-  return map_image(make_sealed_file(bytes), /*keep_descriptor=*/true);
+  return share(std::make_unique<SharedImage>(bytes));
+}
+
+uint64_t shared_image_bytes() {
+  return shared_bytes;
 }
 
 ImagePtr map_image(Descriptor descriptor, bool keep_descriptor) {

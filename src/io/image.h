@@ -60,6 +60,9 @@ ImagePtr make_image(std::string_view bytes);
 // Copies `bytes` straight into memory that workers can map. It holds a descriptor from the start.
 ImagePtr make_shared_image(std::string_view bytes);
 
+// What this process's images keep in shared memory, which the kernel counts for no process.
+uint64_t shared_image_bytes();
+
 // Maps all of a descriptor that another process sent. The image keeps the descriptor only if asked
 // to, and open_descriptor needs that.
 ImagePtr map_image(Descriptor descriptor, bool keep_descriptor = false);

@@ -46,6 +46,15 @@ class MemoryBudget {
   uint64_t reservable() const { return limit_ / 4; }
   uint64_t reserved() const { return reserved_; }
 
+  // What the node and its processes were last seen to use. It stays 0 in the simulator.
+  uint64_t used() const { return used_; }
+  void note_use(uint64_t bytes) { used_ = bytes; }
+  // Past this, what is idle is freed, rows spill, and new jobs wait.
+  uint64_t tight_bytes() const { return limit_ / 10 * 7; }
+  bool is_tight() const { return used_ > tight_bytes(); }
+  // Past this, jobs are stopped. The rest is for what they take before that is noticed.
+  uint64_t full_bytes() const { return limit_ / 8 * 7; }
+
   // Waits for room, so put a deadline around it. A small reservation passes a large one that is
   // waiting. Throws kLimitExceeded if `bytes` is over half of the budget.
   Task<Reservation> reserve(uint64_t bytes);
@@ -56,6 +65,7 @@ class MemoryBudget {
  private:
   uint64_t limit_ = uint64_t{16} << 30;
   uint64_t reserved_ = 0;
+  uint64_t used_ = 0;
   WaitList released_;
 };
 

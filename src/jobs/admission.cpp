@@ -1,61 +1,161 @@
 #include "jobs/admission.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <ranges>
 
 #include "base/probe.h"
 
 namespace chunkwise::jobs {
 namespace {
 
-constexpr size_t kHeldPerFree = 3;
+constexpr int64_t kHeldPerFree = 3;
+constexpr Duration kCheckInterval = 20ms;
+// What a job is taken to need until its driver has been measured.
+constexpr uint64_t kStartingBytes = 24 << 20;
+constexpr Duration kStartingTime = 100ms;
+// While memory is tight, this many jobs at a time get a trial of this length.
+constexpr size_t kTrialsWhenTight = 2;
+constexpr Duration kTrialTime = 500ms;
+// A job whose work is on other nodes shows only by its time that it is heavy.
+constexpr Duration kHeavyTime = 2s;
+// A user's oldest jobs keep their places: half of them, and at least this many.
+constexpr size_t kLeastKept = 8;
 
 }  // namespace
 
-Task<Admission::Place> Admission::enter(std::string name) {
-  User& user = users_[name];
-  const absl::Cleanup tidy = [this] { tidy_and_wake(); };
-  if (!user.waiting.empty() || !may_start(user)) {
-    if (user.waiting.size() >= kHeldPerFree * free_queue_) {
-      CW_PROBE("jobs.turned_away");
-      throw Error(
-          ErrorCode::kLimitExceeded,
-          "{} already has {} jobs running and {} waiting on this node; submit this one later", name,
-          user.running, user.waiting.size());
-    }
-    const auto turn = user.waiting.emplace(user.waiting.end());
-    --free_queue_;
-    const absl::Cleanup leave = [&] {
-      user.waiting.erase(turn);
-      ++free_queue_;
-    };
-    while (turn != user.waiting.begin() || !may_start(user)) {
-      co_await turn->wait();
-    }
-  }
-  ++user.running;
-  --free_places_;
-  co_return Place(&user, [this](User* holder) {
-    --holder->running;
-    ++free_places_;
-    tidy_and_wake();
-  });
+Admission::Entry::Entry(Admission& admission, std::string user, std::function<bool()> is_heavy)
+    : admission_(admission),
+      user_(std::move(user)),
+      is_heavy_(std::move(is_heavy)),
+      position_(admission.entries_.insert(admission.entries_.end(), this)) {}
+
+Admission::Entry::~Entry() {
+  move_to(State::kOutside);
+  admission_.entries_.erase(position_);
+  admission_.admit();
 }
 
-bool Admission::may_start(const User& user) const {
-  return user.running < kHeldPerFree * free_places_;
+void Admission::Entry::move_to(State state) {
+  User& user = admission_.users_[user_];
+  const auto count = [&](int step) {
+    if (state_ == State::kWaiting) {
+      user.waiting += step;
+      admission_.free_queue_ -= step;
+    } else if (state_ != State::kOutside) {
+      user.running += step;
+      admission_.free_places_ -= step;
+    }
+  };
+  count(-1);
+  state_ = state;
+  count(1);
+  if (user.running == 0 && user.waiting == 0) admission_.users_.erase(user_);
+  moved_.wake_all();
 }
 
-void Admission::tidy_and_wake() {
-  std::erase_if(users_, [](const auto& entry) {
-    return entry.second.running == 0 && entry.second.waiting.empty();
-  });
-  User* poorest = nullptr;
-  for (auto& [name, user] : users_) {
-    if (!user.waiting.empty() && (poorest == nullptr || user.running < poorest->running)) {
-      poorest = &user;
+Task<> Admission::Entry::enter() {
+  const User before = admission_.users_[user_];
+  const bool is_full =
+      std::cmp_greater_equal(before.waiting, kHeldPerFree * admission_.free_queue_);
+  move_to(State::kWaiting);
+  admission_.admit();
+  if (state_ != State::kWaiting) co_return;
+  if (is_full && !was_put_off_) {
+    CW_PROBE("jobs.turned_away");
+    throw Error(ErrorCode::kLimitExceeded,
+                "{} already has {} jobs running and {} waiting on this node; submit this one later",
+                user_, before.running, before.waiting);
+  }
+  if (admission_.tasks_.empty()) admission_.tasks_.spawn(admission_.keep_admitting());
+  while (state_ == State::kWaiting) {
+    co_await moved_.wait();
+  }
+}
+
+Task<> Admission::Entry::displaced() {
+  while (state_ != State::kDisplaced) {
+    co_await moved_.wait();
+  }
+}
+
+void Admission::Entry::put_off(uint64_t memory_bytes) {
+  was_put_off_ = true;
+  memory_bytes_ = memory_bytes;
+  move_to(State::kOutside);
+  admission_.admit();
+}
+
+Admission::Entry* Admission::next() const {
+  const MemoryBudget& memory = env_.memory();
+  const Time now = env_.now();
+  uint64_t promised = 0;
+  uint64_t starting = 0;
+  size_t on_trial = 0;
+  for (const Entry* entry : entries_) {
+    if (entry->state_ != Entry::State::kRunning) continue;
+    promised += entry->memory_bytes_;
+    starting += now - entry->started_ < kStartingTime ? kStartingBytes : 0;
+    on_trial += now - entry->started_ < kTrialTime && !entry->was_put_off_ ? 1 : 0;
+  }
+  const uint64_t used = memory.used() + starting;
+  const auto may_start = [&](const Entry& entry, size_t running) {
+    if (&entry == entries_.front()) return running < kHeldPerFree * free_places_;
+    if (!entry.was_put_off_) {
+      return running < kHeldPerFree * free_places_ &&
+             (used + kStartingBytes <= memory.tight_bytes() || on_trial < kTrialsWhenTight);
+    }
+    return running < free_places_ &&
+           std::max(used, promised) + std::max(entry.memory_bytes_, kStartingBytes) <=
+               memory.tight_bytes();
+  };
+  Entry* chosen = nullptr;
+  size_t least_running = SIZE_MAX;
+  for (Entry* entry : entries_) {
+    if (entry->state_ != Entry::State::kWaiting) continue;
+    const size_t running = users_.at(entry->user_).running;
+    if (running < least_running && may_start(*entry, running)) {
+      std::tie(chosen, least_running) = std::pair(entry, running);
     }
   }
-  if (poorest != nullptr) poorest->waiting.front().wake_all();
+  return chosen;
+}
+
+void Admission::admit() {
+  while (Entry* entry = next()) {
+    entry->started_ = env_.now();
+    entry->move_to(Entry::State::kRunning);
+  }
+}
+
+void Admission::displace_for_newcomers() {
+  for (const auto& [name, user] : users_) {
+    if (user.running < kHeldPerFree * free_places_) continue;
+    auto own = entries_ | std::views::filter([&](Entry* entry) { return entry->user_ == name; });
+    int64_t wanted = 0;
+    for (const Entry* entry : own) {
+      wanted += entry->state_ == Entry::State::kWaiting && !entry->was_put_off_ ? 1 : 0;
+      wanted -= entry->state_ == Entry::State::kDisplaced ? 1 : 0;
+    }
+    size_t rank = user.running;
+    for (Entry* entry : own | std::views::reverse) {
+      if (wanted <= 0) break;
+      if (entry->state_ != Entry::State::kRunning) continue;
+      if (rank-- <= std::max(kLeastKept, user.running / 2)) break;
+      if (!entry->is_heavy_() && env_.now() - entry->started_ < kHeavyTime) continue;
+      CW_PROBE("jobs.displaced");
+      entry->state_ = Entry::State::kDisplaced;
+      entry->moved_.wake_all();
+      --wanted;
+    }
+  }
+}
+
+Task<> Admission::keep_admitting() {
+  const auto waits = [](const auto& user) { return user.second.waiting > 0; };
+  while (std::ranges::any_of(users_, waits)) {
+    co_await env_.sleep(kCheckInterval);
+    admit();
+    displace_for_newcomers();
+  }
 }
 
 }  // namespace chunkwise::jobs

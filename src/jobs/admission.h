@@ -1,6 +1,11 @@
 // Decides whose job a node drives next. No user can take all the places: each may hold up to three
 // times as many as are still free, so a newcomer starts at once however many jobs others have sent.
-// The queue is shared in the same way. For the node's thread only.
+// The queue is shared in the same way. While memory is tight, new jobs start a few at a time.
+//
+// Nobody knows that a job is heavy until it has run. So when a user's new jobs wait for a place,
+// the youngest of their heavy ones are put off: they stop, and start again once the user has few
+// running. So is a job that was crowded out of memory, which then waits for more room than before.
+// For the node's thread only.
 #pragma once
 
 #include <list>
@@ -13,26 +18,61 @@ namespace chunkwise::jobs {
 
 class Admission {
  public:
-  // Holds a place for as long as it lives.
-  using Place = std::shared_ptr<void>;
+  // One job's standing, over all its starts.
+  class Entry {
+   public:
+    Entry(Admission& admission, std::string user, std::function<bool()> is_heavy);
+    Entry(const Entry&) = delete;
+    ~Entry();
 
-  Admission(size_t places, size_t queue) : free_places_(places), free_queue_(queue) {}
+    // Waits for a place. Throws kLimitExceeded if the job is new, and the user's share of the queue
+    // is full.
+    Task<> enter();
+    // Ends when the job should give its place to a new one.
+    Task<> displaced();
+    bool is_displaced() const { return state_ == State::kDisplaced; }
+    // Gives up the place. The next `enter` waits until the node has that much memory free, or runs
+    // no older job.
+    void put_off(uint64_t memory_bytes);
 
-  // Throws kLimitExceeded if the user's share of the queue is full.
-  Task<Place> enter(std::string user);
+   private:
+    friend class Admission;
+    enum class State : uint8_t { kOutside, kWaiting, kRunning, kDisplaced };
+
+    void move_to(State state);
+
+    Admission& admission_;
+    std::string user_;
+    std::function<bool()> is_heavy_;
+    std::list<Entry*>::iterator position_;
+    State state_ = State::kOutside;
+    bool was_put_off_ = false;
+    uint64_t memory_bytes_ = 0;
+    Time started_;
+    WaitList moved_;
+  };
+
+  Admission(Env& env, size_t places, size_t queue)
+      : env_(env), free_places_(places), free_queue_(static_cast<int64_t>(queue)) {}
 
  private:
   struct User {
     size_t running = 0;
-    std::list<WaitList> waiting;
+    size_t waiting = 0;
   };
 
-  bool may_start(const User& user) const;
-  void tidy_and_wake();
+  // Null if none may start now.
+  Entry* next() const;
+  void admit();
+  void displace_for_newcomers();
+  Task<> keep_admitting();
 
+  Env& env_;
   size_t free_places_;
-  size_t free_queue_;
+  int64_t free_queue_;  // Jobs that are put off may overfill it.
   std::map<std::string, User> users_;
+  std::list<Entry*> entries_;  // The oldest first.
+  TaskGroup tasks_;
 };
 
 }  // namespace chunkwise::jobs

@@ -4,8 +4,10 @@
 #include "exchange/depot.h"
 #include "ingest/store_node.h"
 #include "jobs/crowding.h"
+#include "jobs/job_order.h"
 #include "jobs/peers.h"
 #include "jobs/programs.h"
+#include "jobs/result_memory.h"
 #include "jobs/settings.h"
 #include "jobs/traces.h"
 
@@ -29,6 +31,9 @@ struct Context {
                           return node != view.self() && peers.is_down(node);
                         },
                         {settings.job_memory_bytes, executor.slots(), 3 * settings.silence_limit}};
+  ResultMemory results{env, settings.job_memory_bytes};
+  JobOrder job_order{env, crowding, executor.slots(),
+                     [this](const exchange::SpaceId& job) { return depot.is_busy_with(job); }};
 
   // A peer that has just been told of a change, or a replica a little behind, gets this long.
   Duration lag_limit() const { return settings.silence_limit * 3 / 4; }
@@ -38,13 +43,9 @@ struct Context {
     if (view.epoch() < epoch) co_await within(lag_limit(), view.reach(epoch));
   }
 
-  // Throws kOutOfMemory if a round's results on this node have grown to too many `bytes`.
-  void check_results(uint64_t bytes) const {
-    if (bytes <= settings.job_memory_bytes) return;
-    throw Error(
-        ErrorCode::kOutOfMemory,
-        "a loop's results are over job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
-        settings.job_memory_bytes >> 20, env.address());
+  // What the node's own process holds for a job.
+  uint64_t bytes_in_node(const exchange::SpaceId& job) const {
+    return results.bytes_of(job) + depot.resident_bytes(job);
   }
 
   // Whether the keys after `result` may be left unread. A repair's seeds may be wrong.

@@ -9,6 +9,7 @@
 
 #include "base/job.h"
 #include "exchange/placement.h"
+#include "io/clock.h"
 #include "io/task.h"
 #include "jobs/view_source.h"
 
@@ -30,6 +31,7 @@ struct JobMemory {
   exchange::SpaceId space;
   std::function<uint64_t()> in_node = [] { return 0; };
   Thrift thrift = Thrift::kNone;
+  Time began;  // When the node is full, later jobs give way.
 };
 
 struct MachineCode {
@@ -51,6 +53,9 @@ class JobLink {
   virtual Task<MachineCode> machine_code(Bytes /*program*/) { co_return MachineCode(); }
   virtual exchange::Space& space() = 0;
   virtual JobMemory memory() = 0;
+  // Told now and then how much processor time the driver has used since the last call. Says
+  // whether it should be paused until the next.
+  virtual bool should_pause(Duration /*computed*/) { return false; }
   virtual uint64_t rough_size() = 0;  // As a TableLink's.
   virtual Task<> take_result(ResultPart part) = 0;
 };
@@ -69,6 +74,15 @@ struct RoundCode {
   CW_FIELDS(code, object, bounds, places, annex_id)
 };
 
+// Some rows of one of a piece's runs.
+struct RunPart {
+  uint32_t run = 0;  // Among the piece's, from 0.
+  bool is_first = true;
+  RunRows rows;
+
+  CW_FIELDS(run, is_first, rows)
+};
+
 struct PieceTask {
   std::shared_ptr<const RoundCode> round;
   Piece piece;
@@ -76,6 +90,8 @@ struct PieceTask {
   std::vector<jobs::SideViews> sides;
   RunId first_run;  // The runs that it writes are numbered on from here.
   JobMemory memory;
+  // Takes runs that are too large to come whole with the result. A first part replaces any before.
+  std::function<Task<>(RunPart)> keep;
 };
 
 struct PieceResult {
@@ -100,7 +116,8 @@ class Executor {
   // That user's processes get only the time that others leave over. Empty for nobody.
   virtual void set_background_user(const std::string& /*user*/) {}
 
-  // Runs a job's own code, and serves its requests from `link`. Throws the link's kScratchLost.
+  // Runs a job's own code, and serves its requests from `link`. Throws the link's kScratchLost,
+  // and kCrowdedOut if the job was stopped to make room.
   virtual Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) = 0;
 
   // Throws kCorrupt for a damaged replica, kUnreachable if the worker was lost through no fault of

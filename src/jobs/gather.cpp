@@ -174,7 +174,7 @@ class Gathering {
       hand_on(std::move(baton));
     }
     if (stop) leave_unread(*stop);
-    if (order_.round->page_records == 0) context_.check_results(ledger_.bytes());
+    if (order_.round->page_records == 0) charge_.resize(ledger_.bytes());
     std::erase_if(answer.refusals, [&](const Refusal& refusal) {
       return request.recalled && refusal.code == ErrorCode::kOverloaded;
     });
@@ -315,6 +315,7 @@ class Gathering {
   Order order_;
   Route route_;
   catalog::Ledger ledger_;
+  ResultMemory::Charge charge_{context_.results, order_.round->source.inventory.space};
   Answer answer_;
 
   std::vector<Request> requests_;  // Numbered as in `replies_`.

@@ -31,6 +31,8 @@ constexpr uint64_t kReadInPlaceRecords = 16;
 // memory.
 constexpr uint64_t kEarlyMergeBytes = 2 << 20;
 constexpr uint64_t kMemoryPerEarlyMerge = 64;
+// What a byte of a piece's runs or result costs later, in being sent, sorted or merged.
+constexpr double kLaterSecondsPerByte = 10e-9;
 
 struct Wanted {
   KeyInterval keys;
@@ -128,6 +130,10 @@ struct HolderRole::Work {
   const bool& recalled;
   PieceQueue::Demand demand;
   std::shared_ptr<const RoundCode> code;
+  Time job_began;
+  JobOrder::Claim claim;
+  ResultMemory::Charge charge;
+  double cost_left = 0;
   std::vector<PlannedPiece> pieces;  // Taken from the back.
   double record_bytes = 0;           // Of result, as the pieces were planned.
   uint64_t result_bytes = 0;
@@ -166,6 +172,7 @@ void HolderRole::recall(uint64_t ticket) {
     order->second = true;
   }
   queue_.stir();
+  context_.job_order.stir();
 }
 
 Task<Answer> HolderRole::run(Order order) {
@@ -279,8 +286,18 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
       .round = round.number,
       .arrival = context_.env.now() - Duration(order.waited_nanoseconds),
       .seniority = Duration(round.seniority_nanoseconds)};
-  Work work{order, round, answer, recalled, demand, co_await load_code(round)};
-  const auto counted = context_.crowding.count(round.user);
+  const exchange::SpaceId& space = round.source.inventory.space;
+  const Time job_began = demand.arrival - demand.seniority;
+  std::shared_ptr<const RoundCode> code = co_await load_code(round);
+  Work work{order,
+            round,
+            answer,
+            recalled,
+            demand,
+            std::move(code),
+            job_began,
+            {context_.job_order, JobOrder::Part::kShare, space, round.user, job_began},
+            {context_.results, space}};
   work.trace = context_.traces.begin(order, parts);
   answer.tiles = kept_.take(round, order.share, parts);
   const Time planning = context_.env.now();
@@ -295,7 +312,9 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
     work.unanswered.emplace(planned.piece.interval.begin, planned.piece.interval);
     work.demand.records = work.trace->cost += planned.cost;
     work.demand.total += context_.programs.predict(round, planned.cost);
+    work.cost_left += planned.cost;
   }
+  update_claim(work);
   answer.plan_seconds = to_seconds(context_.env.now() - planning);
 
   co_await run_lanes(work);
@@ -381,10 +400,15 @@ Error HolderRole::cut_smaller_if_it_helps(const Work& work, const PlannedPiece& 
 
 JobMemory HolderRole::memory_of(const Work& work) const {
   const exchange::SpaceId& space = work.round.source.inventory.space;
-  return {
-      space,
-      [this, &work, &space] { return work.result_bytes + context_.depot.resident_bytes(space); },
-      work.round.is_paged ? Thrift::kPages : Thrift::kNone};
+  return {space, [this, &space] { return context_.bytes_in_node(space); },
+          work.round.is_paged ? Thrift::kPages : Thrift::kNone, work.job_began};
+}
+
+void HolderRole::update_claim(Work& work) const {
+  const double bytes = work.cost_left * context_.programs.seen_bytes_per_record(work.round);
+  work.claim.want(std::min(work.unanswered.size(), context_.executor.slots()),
+                  context_.programs.predict(work.round, work.cost_left) +
+                      from_seconds(bytes * kLaterSecondsPerByte));
 }
 
 // Cancels the pieces that are past a stop.
@@ -405,6 +429,8 @@ Task<> HolderRole::run_lane(Work& work) {
     const KeyInterval keys = planned.piece.interval;
     Result<PartialResult> result = co_await attempt(run_piece(work, planned));
     work.unanswered.erase(keys.begin);
+    work.cost_left -= planned.cost;
+    update_claim(work);
     if (!result.ok()) {
       work.answer.refusals.push_back(
           refuse(work.round, keys, cut_smaller_if_it_helps(work, planned, result.error())));
@@ -430,7 +456,7 @@ Task<> HolderRole::run_lane(Work& work) {
         work.result_bytes > std::max(least, 2 * work.merged_bytes)) {
       co_await merge_so_far(work);
     }
-    context_.check_results(work.result_bytes);
+    work.charge.resize(work.result_bytes);
   }
 }
 
@@ -463,6 +489,11 @@ void HolderRole::skip_rest_if_void(Work& work, const Bytes& body) const {
 }
 
 Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
+  while (work.claim.is_held()) {
+    if (work.recalled) throw Error(ErrorCode::kOverloaded, "other holders have less to do");
+    co_await work.claim.wait();
+  }
+  work.demand.was_held = work.claim.was_held();
   const Duration predicted = context_.programs.predict(work.round, planned.cost);
   work.demand.started += predicted;
   auto sides = co_await open_sides(context_, work.round, planned.piece.keys);
@@ -472,9 +503,19 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   KeyInterval keys = planned.piece.interval;
   std::optional<KeptResults::Inputs> inputs = kept_.inputs_of(work.round, planned);
   const RunId first_run = context_.depot.name_piece();
+  uint64_t run_bytes = 0;
+  bool has_runs = false;
+  const auto keep = [&](RunPart part) {
+    has_runs = true;
+    run_bytes += part.rows.describe({}).bytes;
+    RunId id = first_run;
+    id.index += part.run;
+    return context_.depot.keep_rows(work.round.source.inventory, id, std::move(part.rows),
+                                    part.is_first);
+  };
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views), std::move(sides), first_run,
-       memory_of(work)});
+       memory_of(work), keep});
   turn.reset();
   const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
   const Duration took(std::min(result.nanoseconds, most));
@@ -488,16 +529,13 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   }
   work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
                   planned.cost);
-  uint64_t bytes = result.partial.body.size();
-  for (const RunRows& run : result.runs) {
-    bytes += run.describe({}).bytes;
+  for (uint32_t i = 0; i < result.runs.size(); ++i) {
+    co_await keep({.run = i, .rows = std::move(result.runs[i])});
   }
+  const uint64_t bytes = result.partial.body.size() + run_bytes;
   context_.programs.observe_size(work.round, planned.cost, bytes);
-  if (inputs && result.runs.empty()) kept_.keep(work.round, std::move(*inputs), result.partial);
-  if (!result.runs.empty()) {
-    co_await context_.depot.keep_runs(work.round.source.inventory, first_run,
-                                      std::move(result.runs));
-  }
+  work.claim.add_work(took + from_seconds(static_cast<double>(bytes) * kLaterSecondsPerByte));
+  if (inputs && !has_runs) kept_.keep(work.round, std::move(*inputs), result.partial);
   co_return std::move(result.partial);
 }
 

@@ -28,6 +28,7 @@ class HolderRole {
   size_t least_piece_count(const Round& round, double bytes) const;
   Error cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned, Error error);
   JobMemory memory_of(const Work& work) const;
+  void update_claim(Work& work) const;
   Task<> run_lanes(Work& work);
   Task<> run_lane(Work& work);
   Task<> merge_so_far(Work& work);

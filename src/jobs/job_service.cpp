@@ -1,5 +1,6 @@
 #include "jobs/job_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -17,9 +18,21 @@ constexpr Duration kLongestTimeout = 24h * 365;
 constexpr int kMostLosses = 9;
 // A job that gets its driver killed this often is taken to be the cause.
 constexpr int kMostKills = 3;
+// A job that is crowded out waits for an eighth of the node's memory, then a quarter, then half.
+// It also pauses, twice as long each time, in case another node was the full one.
+constexpr uint64_t kFirstRoomDivisor = 8;
+constexpr int kMostDoublings = 5;
+constexpr Duration kFirstPause = 200ms;
 
 Error timeout_error(const ReadPoint& point, const jobs::Reader& reader) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
+  if (!point.progress->started) {
+    return {
+        ErrorCode::kLimitExceeded,
+        "the job on table {} was still waiting for other jobs at its timeout of {:.3g} s; give it "
+        "a longer one, or send fewer at once",
+        point.table.name, to_seconds(point.deadline - point.started)};
+  }
   return {ErrorCode::kLimitExceeded,
           "the job on table {} did not finish within its timeout of {:.3g} s; give it a longer one",
           point.table.name, to_seconds(point.deadline - point.started)};
@@ -28,7 +41,7 @@ Error timeout_error(const ReadPoint& point, const jobs::Reader& reader) {
 Error killed_error(const Address& node) {
   return {ErrorCode::kLimitExceeded,
           "the job's process on node {} was killed {} times, perhaps because the machine is out of "
-          "memory; keep less in the job, or lower job_memory_bytes or running_jobs",
+          "memory; keep less in the job, or lower node_memory_bytes",
           node, kMostKills};
 }
 
@@ -43,21 +56,18 @@ JobFailure failure_of(const Error& error) {
 struct JobService::Parts {
   Parts(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
       : context{env, store, executor, settings},
-        admission(settings.running_jobs, settings.waiting_jobs) {}
+        admission(env, settings.running_jobs, settings.waiting_jobs) {}
 
   Task<JobOutcome> drive(const ReadPoint& point, std::string user, const JobRequest& request,
                          jobs::Reader& reader, jobs::ResultTaker& result, JobReport& report) {
     result.check();
-    const Time queued = context.env.now();
-    const jobs::Admission::Place place = co_await admission.enter(user);
-    const auto counted = context.crowding.count(user);
-    point.progress->started = true;
-    report.queue_seconds = to_seconds(context.env.now() - queued);
+    jobs::Admission::Entry entry(admission, user, [&reader] { return reader.is_heavy(); });
+    co_await wait_for_place(entry, point, report);
     // The catalog is brought up to date while the driver reads the job's source.
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
-    for (int losses = 0, kills = 0; true;) {
-      Result<JobOutcome> outcome = co_await attempt(drive_once(user, request, reader));
+    for (int losses = 0, kills = 0, crowdings = 0; true;) {
+      Result<JobOutcome> outcome = co_await attempt(drive_once(user, request, reader, entry));
       const std::optional<JobFailure> failure =
           outcome.ok() ? outcome->failure
                        : JobFailure{outcome.error().code(), outcome.error().what()};
@@ -69,6 +79,12 @@ struct JobService::Parts {
                      failure->message);
       } else if (!outcome.ok() && failure->code == ErrorCode::kScratchLost) {
         co_await outlive_loss(point, losses++, outcome.error());
+      } else if (!outcome.ok() && failure->code == ErrorCode::kCrowdedOut) {
+        spdlog::info("putting job {} off: {}", point.progress->job, failure->message);
+        reader.begin_attempt();
+        if (!entry.is_displaced()) ++crowdings;
+        co_await put_off(entry, point, crowdings);
+        co_await wait_for_place(entry, point, report);
       } else if (!outcome.ok() && failure->code == ErrorCode::kUnreachable) {
         CW_PROBE("jobs.driver_killed");
         if (++kills == kMostKills) throw killed_error(context.env.address());
@@ -79,6 +95,25 @@ struct JobService::Parts {
       reader.begin_attempt();
       co_await result.take({.first = true});
     }
+  }
+
+  Task<> wait_for_place(jobs::Admission::Entry& entry, const ReadPoint& point, JobReport& report) {
+    const Time queued = context.env.now();
+    const absl::Cleanup note = [&] {
+      report.queue_seconds += to_seconds(context.env.now() - queued);
+    };
+    co_await entry.enter();
+    point.progress->started = true;
+  }
+
+  Task<> put_off(jobs::Admission::Entry& entry, const ReadPoint& point, int crowdings) {
+    CW_PROBE("jobs.put_off");
+    point.progress->started = false;
+    const int factor = crowdings == 0 ? 0 : 1 << std::min(crowdings - 1, kMostDoublings);
+    entry.put_off(std::min(context.env.memory().limit() / kFirstRoomDivisor * factor,
+                           context.settings.job_memory_bytes));
+    co_await context.env.sleep(
+        from_seconds(to_seconds(kFirstPause * factor) * context.env.random().fraction()));
   }
 
   // The job is the lineage of its scratch tables: at one snapshot it makes the same ones again.
@@ -96,9 +131,17 @@ struct JobService::Parts {
     co_await context.env.sleep(earlier_losses * context.settings.silence_limit);
   }
 
-  Task<JobOutcome> drive_once(std::string user, const JobRequest& request, jobs::Reader& reader) {
+  Task<JobOutcome> drive_once(std::string user, const JobRequest& request, jobs::Reader& reader,
+                              jobs::Admission::Entry& entry) {
+    reader.claim_cores();
     jobs::ReadAhead link(reader);
-    co_return co_await context.executor.drive(std::move(user), request, link);
+    Completions<JobOutcome> first;
+    first.add(context.executor.drive(std::move(user), request, link));
+    first.add([&]() -> Task<JobOutcome> {
+      co_await entry.displaced();
+      throw Error(ErrorCode::kCrowdedOut, "it is heavy, and new jobs wait for its place");
+    });
+    co_return (co_await first.next()).result.take();
   }
 
   jobs::Context context;

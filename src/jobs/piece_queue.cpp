@@ -68,7 +68,7 @@ Task<> PieceQueue::Turn::step_aside(Duration patience) {
 }
 
 bool PieceQueue::is_long(const Demand& demand) const {
-  return (demand.round > kSeniorRounds && size_of(demand) > kPartOfLookup) ||
+  return demand.was_held || (demand.round > kSeniorRounds && size_of(demand) > kPartOfLookup) ||
          demand.total / slots_ > kLongTime;
 }
 

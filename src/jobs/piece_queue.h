@@ -22,7 +22,8 @@ class PieceQueue {
     Duration seniority{};  // How much earlier its job began.
     double records = 0;
     Duration total{};
-    Duration started{};  // Up to and including the piece that waits.
+    Duration started{};     // Up to and including the piece that waits.
+    bool was_held = false;  // Behind older heavy jobs (job_order.h). It is then a long one.
   };
 
   struct Ticket {

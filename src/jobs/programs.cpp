@@ -108,6 +108,7 @@ void Programs::observe_size(const Round& round, double cost, uint64_t bytes) {
   if (cost <= 0 || (cost < kTellingCost && bytes < kTellingBytes)) return;
   Pace pace = pace_of(round);
   pace.bytes_per_record = std::max(pace.bytes_per_record / 2, static_cast<double>(bytes) / cost);
+  pace.has_seen_size = true;
   remember(round, pace);
 }
 

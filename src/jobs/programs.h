@@ -33,6 +33,11 @@ class Programs {
 
   // The predicted size of a piece's result and runs, for one unit of its cost.
   double bytes_per_record(const Round& round) const { return pace_of(round).bytes_per_record; }
+  // The same, but 0 for a program that has not shown it.
+  double seen_bytes_per_record(const Round& round) const {
+    const Pace pace = pace_of(round);
+    return pace.has_seen_size ? pace.bytes_per_record : 0;
+  }
   void observe_size(const Round& round, double cost, uint64_t bytes);
 
  private:
@@ -45,6 +50,7 @@ class Programs {
     double seconds_per_record = 0;
     double repeated_bytes = 0;
     double bytes_per_record = 48;  // Until it has run: a narrow row for each.
+    bool has_seen_size = false;
   };
 
   Pace pace_of(const Round& round) const;

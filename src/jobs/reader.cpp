@@ -83,6 +83,15 @@ bool Reader::be_thriftier() {
   return true;
 }
 
+bool Reader::should_pause(Duration computed) {
+  // Less is a driver that mostly waits for its rounds.
+  constexpr Duration kBusyTime = 2ms;
+  const bool is_busy = is_paused_ || computed > kBusyTime;
+  claim_->add_work(computed);
+  claim_->want(is_busy ? 1 : 0);
+  return is_paused_ = is_busy && claim_->is_held();
+}
+
 Task<RoundResult> Reader::run_round(RoundRequest request) {
   co_await space_->prepare(request.source, /*for_round=*/true);
   exchange::PlacedSource source = space_->place(request.source);

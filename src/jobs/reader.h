@@ -32,8 +32,10 @@ class Reader final : public JobLink {
   }
   exchange::Space& space() override { return *space_; }
   JobMemory memory() override {
-    return {space_->id(), [this] { return context_.depot.resident_bytes(space_->id()); }, thrift_};
+    return {space_->id(), [this] { return context_.bytes_in_node(space_->id()); }, thrift_,
+            point_.started};
   }
+  bool should_pause(Duration computed) override;
 
   uint64_t rough_size() override { return head_.estimate_records(point_.table.id); }
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
@@ -41,8 +43,18 @@ class Reader final : public JobLink {
   // For a job that has run out of memory. False if there is nothing more to try.
   bool be_thriftier();
 
+  // Counts the job's driver among those that want this node's cores, until the next attempt.
+  void claim_cores() {
+    claim_.emplace(context_.job_order, JobOrder::Part::kDriver, space_->id(), user_,
+                   point_.started);
+  }
+  bool is_heavy() const { return claim_ && claim_->is_heavy(); }
+
   // Drops all scratch tables. No call may be under way.
-  void begin_attempt() { space_.emplace(context_.depot, schema()); }
+  void begin_attempt() {
+    claim_.reset();
+    space_.emplace(context_.depot, schema());
+  }
 
   // If a call was lately waiting for a range, the kUnavailable that names it.
   std::optional<Error> obstacle() const;
@@ -70,6 +82,8 @@ class Reader final : public JobLink {
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;
   std::optional<exchange::Space> space_;
+  std::optional<JobOrder::Claim> claim_;
+  bool is_paused_ = false;
   Thrift thrift_ = Thrift::kNone;
   bool has_uncut_state_ = false;  // Some piece of a scratch table must fit in one process.
   KeySet reading_;

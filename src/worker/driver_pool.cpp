@@ -45,8 +45,18 @@ void DriverPool::drop_spares() {
   fresh_.clear();
 }
 
+void DriverPool::shed(uint64_t bytes) {
+  // The last is kept, so that short jobs do not each need a fork.
+  for (; bytes > 0 && idle_.size() > 1; idle_.pop_back()) {
+    bytes -= std::min(bytes, idle_.back().driver->resident_bytes());
+  }
+  if (bytes == 0) return;
+  fresh_.clear();
+  fresh_wanted_ = 0;
+}
+
 void DriverPool::restock() {
-  while (fresh_.size() < fresh_wanted_) {
+  while (fresh_.size() < fresh_wanted_ && !env_.memory().is_tight()) {
     auto driver = capture([this] { return nursery_.fork(Role::kDriver); });
     if (!driver.ok()) return;
     fresh_.push_back(driver.take());

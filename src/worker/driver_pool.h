@@ -22,6 +22,9 @@ class DriverPool {
   // Whatever killed one driver may have killed the spare ones, unnoticed as yet.
   void drop_spares();
 
+  // Ends idle drivers, the least recently used first, until it has freed that much.
+  void shed(uint64_t bytes);
+
   // Replaces the fresh drivers that have been taken.
   void restock();
 

@@ -10,7 +10,7 @@
 namespace chunkwise::worker {
 namespace {
 
-constexpr long kMostGrowthKibibytes = 48 << 10;
+constexpr long kMostGrowthKibibytes = kMostDriverGrowth >> 10;
 
 class NodeLink final : public TableLink, public ScratchSpace {
  public:

@@ -12,11 +12,27 @@
 
 namespace chunkwise::worker {
 
-void keep_freed_memory() {
+namespace {
+
+void keep_freed_memory_for([[maybe_unused]] long milliseconds) {
 #if !__has_feature(address_sanitizer)
-  constexpr long kMilliseconds = 2000;
-  mi_option_set(mi_option_decommit_delay, kMilliseconds);
-  mi_option_set(mi_option_segment_decommit_delay, kMilliseconds);
+  mi_option_set(mi_option_decommit_delay, milliseconds);
+  mi_option_set(mi_option_segment_decommit_delay, milliseconds);
+#endif
+}
+
+constexpr long kKeptMilliseconds = 2000;
+
+}  // namespace
+
+void keep_freed_memory() {
+  keep_freed_memory_for(kKeptMilliseconds);
+}
+
+void release_freed_memory(bool is_short) {
+  keep_freed_memory_for(is_short ? 0 : kKeptMilliseconds);
+#if !__has_feature(address_sanitizer)
+  mi_collect(is_short);
 #endif
 }
 

@@ -11,6 +11,9 @@ namespace chunkwise::worker {
 // thread starts.
 void keep_freed_memory();
 
+// Gives freed memory back to the system: at once and from now on if `is_short`.
+void release_freed_memory(bool is_short);
+
 Descriptor open_sizes(int pid);
 
 // That process's resident memory, without files and shared memory that it maps. 0 if it has ended.

@@ -1,7 +1,10 @@
 #include "worker/memory_watch.h"
 
+#include <unistd.h>
+
 #include "base/probe.h"
 #include "frontend/memory_alarm.h"
+#include "worker/heap.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -10,13 +13,22 @@ namespace {
 constexpr Duration kCheckInterval = 10ms;
 // A driver gets this long to say which variable is too large.
 constexpr Duration kTimeToExplain = 3s;
+// For idle processes, and for a node that runs no job.
+constexpr Duration kIdleInterval = 200ms;
+// A job is large if it has this part of node_memory_bytes.
+constexpr uint64_t kLargeDivisor = 32;
+// The memory of a job that has ended takes a moment to come back.
+constexpr Duration kRivalLingers = 1s;
+constexpr size_t kSmallJobsSpared = 2;
 
 }  // namespace
 
 MemoryWatch::Seat::Seat(MemoryWatch& watch, JobMemory job, Role role)
     : watch_(watch), job_(std::move(job)), role_(role) {
-  watch_.jobs_[job_.space].seats.push_back(this);
-  if (watch_.tasks_.empty()) watch_.tasks_.spawn(watch_.watch());
+  Job& known = watch_.jobs_[job_.space];
+  if (known.seats.empty()) known.rival_seen = watch_.large_job_seen_;
+  known.seats.push_back(this);
+  watch_.job_came_.notify();
 }
 
 MemoryWatch::Seat::~Seat() {
@@ -49,48 +61,155 @@ void MemoryWatch::Seat::leave() {
   job.turn_ended.wake_all();
 }
 
+MemoryWatch::MemoryWatch(Env& env, Nursery& nursery, uint64_t job_limit, Spares spares)
+    : env_(env),
+      nursery_(nursery),
+      job_limit_(job_limit),
+      spares_(std::move(spares)),
+      own_sizes_(open_sizes(getpid())) {
+  tasks_.spawn(watch());
+}
+
 Error MemoryWatch::too_large() const {
   return {ErrorCode::kOutOfMemory,
           "the job needs more than job_memory_bytes ({} MiB) on node {}; keep less, or raise it",
-          limit_ >> 20, env_.address()};
+          job_limit_ >> 20, env_.address()};
+}
+
+Error MemoryWatch::crowded_out() const {
+  return {ErrorCode::kCrowdedOut, "node {} had too little of its node_memory_bytes ({} MiB) left",
+          env_.address(), env_.memory().limit() >> 20};
 }
 
 Task<> MemoryWatch::watch() {
-  while (!jobs_.empty()) {
-    co_await env_.sleep(kCheckInterval);
-    for (auto& [space, job] : jobs_) {
-      check(job);
+  while (true) {
+    if (jobs_.empty()) co_await within(kIdleInterval, job_came_.wait());
+    co_await env_.sleep(env_.memory().is_tight() ? kCheckInterval / 2 : kCheckInterval);
+    if (env_.now() - looked_around_ >= kIdleInterval) {
+      looked_around_ = env_.now();
+      nursery_.measure_all();
+    }
+    check_jobs();
+    check_node();
+  }
+}
+
+void MemoryWatch::measure(Job& job) const {
+  job.bytes = job.memory().in_node();
+  job.workers = 0;
+  job.largest = nullptr;
+  std::pair<bool, uint64_t> largest;
+  for (Seat* seat : job.seats) {
+    if (seat->child_ == nullptr) continue;
+    seat->child_->measure();
+    if (seat->verdict_ != Verdict::kNone) continue;
+    const std::pair size(seat->role_ == Role::kWorker, seat->child_->private_bytes());
+    job.bytes += size.second;
+    job.workers += size.first ? 1 : 0;
+    if (job.largest == nullptr || size > largest) {
+      std::tie(job.largest, largest) = std::pair(seat, size);
     }
   }
 }
 
-void MemoryWatch::check(Job& job) const {
-  uint64_t in_node = 0;
-  uint64_t in_processes = 0;
-  size_t workers = 0;
-  Seat* victim = nullptr;
-  std::pair<bool, uint64_t> largest;
-  for (Seat* seat : job.seats) {
-    in_node = std::max(in_node, seat->job_.in_node());
-    if (seat->child_ == nullptr) continue;
-    if (seat->verdict_ != Verdict::kNone) {
-      if (env_.now() - seat->judged_ > kTimeToExplain) seat->child_->kill();
-      continue;
+uint64_t MemoryWatch::measure_node() {
+  const uint64_t bytes = private_bytes_in(own_sizes_) + shared_image_bytes() +
+                         spares_.shared_bytes() + nursery_.resident_bytes();
+  env_.memory().note_use(bytes);
+  return bytes;
+}
+
+bool MemoryWatch::is_large(const Job& job) const {
+  return job.bytes > env_.memory().limit() / kLargeDivisor;
+}
+
+void MemoryWatch::check_jobs() {
+  size_t large = 0;
+  for (auto& [space, job] : jobs_) {
+    measure(job);
+    spares_.fit_job(space, job_limit_ - std::min(job_limit_, job.bytes));
+    if (job.largest != nullptr && job.bytes > job_limit_) {
+      condemn_largest(job, /*is_crowded_out=*/false);
     }
-    const std::pair size(seat->role_ == Role::kWorker, seat->child_->private_bytes());
-    in_processes += size.second;
-    workers += size.first ? 1 : 0;
-    if (victim == nullptr || size > largest) std::tie(victim, largest) = std::pair(seat, size);
+    large += is_large(job) ? 1 : 0;
   }
-  const uint64_t used = in_node + in_processes;
-  if (fit_idle) fit_idle(job.seats.front()->job_.space, limit_ - std::min(limit_, used));
-  if (victim == nullptr || used <= limit_) return;
-  const bool hopeful = workers > 1 || (workers == 1 && !victim->fresh_);
-  if (hopeful) CW_PROBE("worker.evicted");
-  job.most_pieces = std::max<size_t>(workers / 2, 1);
-  victim->verdict_ = hopeful ? Verdict::kRunAgain : Verdict::kTooLarge;
-  victim->judged_ = env_.now();
-  victim->child_->kill(victim->role_ == Role::kDriver ? kMemoryAlarmSignal : SIGKILL);
+  if (large > 0) large_job_seen_ = env_.now();
+  for (auto& [space, job] : jobs_) {
+    if (large > (is_large(job) ? 1 : 0)) job.rival_seen = env_.now();
+  }
+}
+
+void MemoryWatch::check_node() {
+  const MemoryBudget& budget = env_.memory();
+  const uint64_t before = budget.used();
+  uint64_t used = measure_node();
+  const uint64_t growth = std::min(used - std::min(used, before), budget.limit() / 8);
+  if (env_.now() - released_ >= kIdleInterval) {
+    released_ = env_.now();
+    release_freed_memory(budget.is_tight());
+    used = measure_node();
+  }
+  if (budget.is_tight()) {
+    nursery_.measure_all();
+    used = std::max(measure_node(), budget.tight_bytes());
+    spares_.shed(used - budget.tight_bytes());
+    used = measure_node();
+  }
+  // It must not be full at the next check either.
+  uint64_t staying = used + growth;
+  for (const auto& [space, job] : jobs_) {
+    for (const Seat* seat : job.seats) {
+      if (seat->child_ == nullptr || seat->verdict_ == Verdict::kNone) continue;
+      const bool is_overdue = env_.now() - seat->judged_ > kTimeToExplain ||
+                              used > (budget.full_bytes() + budget.limit()) / 2;
+      if (is_overdue) seat->child_->kill();
+      staying -= std::min(staying, seat->child_->resident_bytes());
+    }
+  }
+  while (staying > budget.full_bytes()) {
+    Job* const victim = choose_victim();
+    if (victim == nullptr) break;
+    // Waiting would not help a job that has had the node nearly to itself.
+    const bool is_alone = victim->bytes > budget.limit() / 3 &&
+                          budget.reserved() < budget.limit() / kLargeDivisor &&
+                          env_.now() - victim->rival_seen > kRivalLingers;
+    // It fails for what it has, and not for what it may take.
+    if (is_alone && staying - std::min(staying, growth) <= budget.full_bytes()) break;
+    staying -= std::min(staying, victim->largest->child_->resident_bytes());
+    condemn_largest(*victim, /*is_crowded_out=*/!is_alone);
+  }
+}
+
+MemoryWatch::Job* MemoryWatch::choose_victim() {
+  std::vector<Job*> large;
+  std::vector<Job*> small;
+  for (auto& [space, job] : jobs_) {
+    if (job.largest == nullptr) continue;
+    (is_large(job) ? large : small).push_back(&job);
+  }
+  const auto began = [](const Job* job) { return job->memory().began; };
+  if (large.size() > 1) return std::ranges::max(large, {}, began);
+  if (small.size() > kSmallJobsSpared) {
+    // The very youngest may be a short job that is about to end.
+    std::ranges::sort(small, std::greater(), began);
+    return small[kSmallJobsSpared];
+  }
+  return large.empty() ? nullptr : large.front();
+}
+
+void MemoryWatch::condemn_largest(Job& job, bool is_crowded_out) const {
+  Seat& victim = *job.largest;
+  const bool hopeful = job.workers > 1 || (job.workers == 1 && !victim.fresh_);
+  if (is_crowded_out) CW_PROBE("worker.crowded_out");
+  if (!is_crowded_out && hopeful) CW_PROBE("worker.evicted");
+  job.most_pieces = std::max<size_t>(job.workers / 2, 1);
+  victim.verdict_ = is_crowded_out ? Verdict::kCrowdedOut
+                    : hopeful      ? Verdict::kRunAgain
+                                   : Verdict::kTooLarge;
+  victim.judged_ = env_.now();
+  const bool may_explain = victim.role_ == Role::kDriver && !is_crowded_out;
+  victim.child_->kill(may_explain ? kMemoryAlarmSignal : SIGKILL);
+  measure(job);
 }
 
 }  // namespace chunkwise::worker

@@ -1,7 +1,12 @@
-// Holds each job to job_memory_bytes on this node, in sum: its driver, the workers that are running
-// or have last run its pieces, and what the node itself keeps for it. A job that is over has its
-// largest worker killed, and then runs fewer pieces at once. Only when that cannot help does it
-// fail. For the node's thread only.
+// Measures a node's processes, and holds them to two limits.
+//
+// job_memory_bytes is for each job in sum: its driver, the workers that are running or have last
+// run its pieces, and what the node itself keeps for it. A job that is over has its largest worker
+// killed, and then runs fewer pieces at once. Only when that cannot help does it fail.
+//
+// node_memory_bytes is for everything. When memory is tight, what is idle is freed. When it is
+// full, the youngest large jobs are crowded out: their pieces run again, or they start again later.
+// The oldest goes on, so one always finishes. For the node's thread only.
 #pragma once
 
 #include <list>
@@ -14,7 +19,16 @@ namespace chunkwise::worker {
 
 class MemoryWatch {
  public:
-  enum class Verdict : uint8_t { kNone, kRunAgain, kTooLarge };
+  enum class Verdict : uint8_t { kNone, kRunAgain, kTooLarge, kCrowdedOut };
+
+  // What the pools keep that is at work for no job.
+  struct Spares {
+    // Ends idle workers until those that last served the job have no more than `room`.
+    std::function<void(exchange::SpaceId job, uint64_t room)> fit_job;
+    // Ends idle processes to free about that much.
+    std::function<void(uint64_t bytes)> shed;
+    std::function<uint64_t()> shared_bytes;
+  };
 
   // One process at work for one job.
   class Seat {
@@ -45,13 +59,10 @@ class MemoryWatch {
     Time judged_;
   };
 
-  MemoryWatch(Env& env, uint64_t limit) : env_(env), limit_(limit) {}
+  MemoryWatch(Env& env, Nursery& nursery, uint64_t job_limit, Spares spares);
 
-  uint64_t limit() const { return limit_; }
   Error too_large() const;
-
-  // Ends idle workers until those that last served the job have no more than `room`.
-  std::function<void(exchange::SpaceId job, uint64_t room)> fit_idle;
+  Error crowded_out() const;
 
  private:
   struct Job {
@@ -59,14 +70,35 @@ class MemoryWatch {
     size_t pieces = 0;
     size_t most_pieces = SIZE_MAX;
     WaitList turn_ended;
+    Time rival_seen;  // Another job that was large.
+    // As last measured, without processes that are being ended:
+    uint64_t bytes = 0;
+    size_t workers = 0;
+    Seat* largest = nullptr;  // A worker if it has one.
+
+    const JobMemory& memory() const { return seats.front()->job_; }
   };
 
   Task<> watch();
-  void check(Job& job) const;
+  void measure(Job& job) const;
+  uint64_t measure_node();
+  bool is_large(const Job& job) const;
+  void check_jobs();
+  void check_node();
+  // Null if nothing can help.
+  Job* choose_victim();
+  void condemn_largest(Job& job, bool is_crowded_out) const;
 
   Env& env_;
-  uint64_t limit_;
+  Nursery& nursery_;
+  uint64_t job_limit_;
+  Spares spares_;
+  Descriptor own_sizes_;
   std::map<exchange::SpaceId, Job> jobs_;
+  Signal job_came_;
+  Time looked_around_;
+  Time released_;
+  Time large_job_seen_;
   TaskGroup tasks_{Priority::kUrgent};
 };
 

@@ -86,6 +86,9 @@ using FromDriver = std::variant<RoundRequest, PageRequest, RunRows, GatherReques
 using ToDriver =
     std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure, MachineCode>;
 
+// A driver that has grown by more takes no other job.
+inline constexpr uint64_t kMostDriverGrowth = 48 << 20;
+
 // What a driver says after an outcome, if it can take another job. Otherwise it ends.
 inline constexpr std::string_view kDriverReady = "ready";
 
@@ -136,6 +139,7 @@ struct RunPiece {
 };
 
 using ToWorker = std::variant<ChangeImages, SetShelf, SetRound, RunPiece>;
-using FromWorker = std::variant<PieceResult, JobFailure>;
+// Large runs come before their piece's result, a few rows at a time.
+using FromWorker = std::variant<PieceResult, JobFailure, RunPart>;
 
 }  // namespace chunkwise::worker

@@ -20,6 +20,8 @@ namespace chunkwise::worker {
 namespace {
 
 constexpr Duration kExitWait = 2s;
+// The node holds a message as it came, decoded, and once more while it passes it on.
+constexpr uint64_t kMemoryPerMessageByte = 6;
 
 // The zygote inherits nothing but its pipe and the node's standard error.
 pid_t spawn_zygote(const Descriptor& pipe, bool portable_math) {
@@ -56,6 +58,7 @@ std::string last_words(const Descriptor& errors) {
 Nursery::Child::Child(Nursery& nursery, uint64_t id, Descriptor pipe, Descriptor errors)
     : nursery_(nursery), id_(id), pipe_(std::move(pipe)), errors_(std::move(errors)) {
   nursery_.children_[id_] = this;
+  pipe_.receive_at_most(nursery_.env_.memory().limit() / kMemoryPerMessageByte);
 }
 
 Nursery::Child::~Child() {
@@ -63,10 +66,41 @@ Nursery::Child::~Child() {
   kill();
 }
 
+void Nursery::Child::measure() {
+  resident_bytes_ = !born_ ? nursery_.zygote_bytes_ : ended() ? 0 : private_bytes_in(sizes_);
+}
+
 uint64_t Nursery::Child::private_bytes() const {
-  if (!born_ || ended()) return 0;
-  const uint64_t bytes = private_bytes_in(sizes_);
-  return bytes - std::min(bytes, born_->inherited_bytes);
+  return born_ ? resident_bytes_ - std::min(resident_bytes_, born_->inherited_bytes) : 0;
+}
+
+void Nursery::measure_all() {
+  for (const auto& [id, child] : children_) {
+    child->measure();
+  }
+}
+
+// A page that a child still shares with the zygote is counted twice, as it may be copied unseen.
+uint64_t Nursery::resident_bytes() const {
+  uint64_t bytes = zygote_bytes_;
+  for (const auto& [id, child] : children_) {
+    bytes += child->resident_bytes_;
+  }
+  return bytes;
+}
+
+void Nursery::Child::set_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) == is_paused) return;
+  if (is_paused) CW_PROBE("worker.driver_paused");
+  kill(is_paused ? SIGSTOP : SIGCONT);
+}
+
+Duration Nursery::Child::processor_time() const {
+  clockid_t clock = 0;
+  timespec time{};
+  if (born_ && !ended() && clock_getcpuclockid(born_->pid, &clock) == 0)
+    clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 void Nursery::Child::work_for(std::string user) {
@@ -235,6 +269,7 @@ Task<> Nursery::receive_news() {
       child->second->exit_status_.set(exited->status);
     } else {
       child->second->born_ = std::get<Born>(news);
+      zygote_bytes_ = child->second->born_->inherited_bytes;
       child->second->sizes_ = open_sizes(child->second->born_->pid);
       child->second->settle_priority();
     }

@@ -33,7 +33,11 @@ class Nursery {
     void work_for(std::string user);
     // Leaving the background takes a privilege (RLIMIT_NICE) that the node may lack.
     bool stuck_in_background() const { return in_background_ && !belongs_in_background(); }
-    // How far it has grown since it was forked.
+    void set_paused(bool is_paused);
+    Duration processor_time() const;
+    void measure();
+    // As last measured: all of its memory, and how far it has grown since it was forked.
+    uint64_t resident_bytes() const { return resident_bytes_; }
     uint64_t private_bytes() const;
     // The size of its page file (page_file.h), or zero.
     uint64_t page_bytes() const { return page_bytes_; }
@@ -51,6 +55,8 @@ class Nursery {
     uint64_t id_;
     std::optional<Born> born_;
     Descriptor sizes_;
+    uint64_t resident_bytes_ = 0;
+    bool is_paused_ = false;
     std::string user_;
     bool in_background_ = false;
     uint64_t page_bytes_ = 0;
@@ -65,6 +71,10 @@ class Nursery {
   // The child can be written to at once, before it exists. Throws kUnreachable.
   std::unique_ptr<Child> fork(Role role, bool is_paged = false);
   void set_background_user(std::string user);
+
+  void measure_all();
+  // Of the zygote and all its children, as last measured.
+  uint64_t resident_bytes() const;
 
  private:
   struct Order {
@@ -86,6 +96,7 @@ class Nursery {
   std::deque<Order> orders_;  // A few at most for each child.
   Signal ordered_;
   uint64_t last_child_ = 0;
+  uint64_t zygote_bytes_ = 0;
   std::string background_user_;
   std::map<uint64_t, Child*> children_;
   TaskGroup tasks_;

@@ -138,6 +138,12 @@ void Pipe::begin_message() {
   Length length = 0;
   std::memcpy(&length, part_.data(), sizeof length);
   check_size(length);
+  if (length > most_received_) {
+    throw Error(ErrorCode::kOutOfMemory,
+                "the job moves {} MiB in one step, and node_memory_bytes allows {} MiB; keep or "
+                "return less, or raise it",
+                length >> 20, most_received_ >> 20);
+  }
   length_ = length;
   part_.clear();
   // Growing step by step would copy a long message again, and need up to three times its size.

@@ -41,6 +41,9 @@ class Pipe {
   Task<> send(Env& env, Bytes message, std::vector<Descriptor> descriptors = {});
   Task<Bytes> receive(Env& env);
 
+  // A longer message throws kOutOfMemory before it takes any, and nothing more can be received.
+  void receive_at_most(uint64_t bytes) { most_received_ = bytes; }
+
  private:
   class Frame;
   enum class Side : uint8_t { kChild, kNode };
@@ -52,6 +55,7 @@ class Pipe {
   Bytes take_message();
 
   Descriptor socket_;
+  uint64_t most_received_ = UINT64_MAX;
   std::deque<Bytes> messages_;
   std::optional<size_t> length_;  // Of the next message.
   Bytes part_;                    // Of that message, or of its length.

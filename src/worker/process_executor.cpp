@@ -19,6 +19,8 @@ constexpr size_t kIdleWorkersPerSlot = 4;
 // So that a few collections that are not held fit in the driver, whatever the limit.
 constexpr uint64_t kMemoryPerEntry = 2048;
 constexpr uint64_t kFewEntries = 64;
+constexpr uint64_t kMemoryPerAddendByte = 8;
+constexpr Duration kPacingInterval = 50ms;
 
 // glibc picks among variants of exp, log and others by what the processor has, and their last bits
 // differ.
@@ -77,18 +79,34 @@ Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
   }
 }
 
+// Pauses a driver that computes while its job should wait for older ones.
+Task<> pace(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& seat, JobLink& link) {
+  for (Duration before = driver.processor_time(); true;) {
+    co_await env.sleep(kPacingInterval);
+    const Duration now = std::max(before, driver.processor_time());
+    driver.set_paused(link.should_pause(now - std::exchange(before, now)) &&
+                      seat.verdict() == MemoryWatch::Verdict::kNone);
+  }
+}
+
 class ProcessExecutor final : public Executor {
  public:
   ProcessExecutor(Env& env, const WorkerSettings& settings)
-      : settings_(settings),
+      : env_(env),
+        settings_(settings),
         slots_(settings.workers),
         libraries_(fmt::format("CPython {} with glibc {} ({})", CHUNKWISE_PYTHON_VERSION,
                                gnu_get_libc_version(), libm_variant(settings))),
         nursery_(env, settings_),
         drivers_(env, nursery_, settings.worker_idle_time),
-        memory_(env, settings.job_memory_bytes),
+        memory_(env, nursery_, settings.job_memory_bytes,
+                {.fit_job = [this](exchange::SpaceId job,
+                                   uint64_t room) { workers_.fit_idle(job, room); },
+                 .shed = [this](uint64_t bytes) { drivers_.shed(workers_.shed(bytes)); },
+                 .shared_bytes = [this] { return workers_.shelf_bytes(); }}),
         workers_(env, nursery_, memory_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time,
-                 settings.kept_addend_bytes * slots_) {}
+                 std::min(settings.kept_addend_bytes * slots_,
+                          env.memory().limit() / kMemoryPerAddendByte)) {}
 
   size_t slots() const override { return slots_; }
   const std::string& cpu_level() const override { return cpu_level_; }
@@ -106,19 +124,27 @@ class ProcessExecutor final : public Executor {
     const uint64_t hold_above = std::min(
         settings_.hold_above,
         thrift != Thrift::kNone ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
+    TaskGroup pacing;
+    pacing.spawn(pace(env_, *driver, seat, link));
     Result<JobOutcome> outcome =
         co_await attempt(serve(*driver,
                                {request, link.schema(), hold_above, settings_.job_memory_bytes,
                                 link.rough_size(), driver->page_bytes()},
                                link));
+    pacing.cancel();
+    driver->set_paused(false);
     if (seat.verdict() != MemoryWatch::Verdict::kNone) {
       if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) {
-        throw memory_.too_large();
+        throw seat.verdict() == MemoryWatch::Verdict::kCrowdedOut ? memory_.crowded_out()
+                                                                  : memory_.too_large();
       }
       co_return outcome.take();  // It has said what is too large, or has finished in time.
     }
     if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) drivers_.drop_spares();
-    if (outcome.ok() && !is_paged) drivers_.give_back(std::move(driver), std::move(user));
+    // One that has grown would only leave, and should not hold its memory while it tidies up.
+    const bool has_grown = driver->private_bytes() > kMostDriverGrowth;
+    if (outcome.ok() && !is_paged && !has_grown)
+      drivers_.give_back(std::move(driver), std::move(user));
     co_return outcome.take();
   }
 
@@ -150,6 +176,7 @@ class ProcessExecutor final : public Executor {
   }
 
  private:
+  Env& env_;
   WorkerSettings settings_;
   size_t slots_;
   std::string cpu_level_ = host_cpu_level();

@@ -41,6 +41,14 @@ void Shelves::note_use(const MemoryPtr& memory) {
   if (std::exchange(memory->resident, resident) < resident) trim();
 }
 
+uint64_t Shelves::resident_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [user, weak] : by_user_) {
+    if (const MemoryPtr memory = weak.lock()) bytes += memory->resident;
+  }
+  return bytes;
+}
+
 void Shelves::trim() {
   std::erase_if(by_user_, [](const auto& entry) { return entry.second.expired(); });
   std::vector<MemoryPtr> all;

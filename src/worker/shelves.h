@@ -28,6 +28,7 @@ class Shelves {
   void note_use(const MemoryPtr& memory);
   // Wipes those that have lain unused, and the least recently used while there are too many pages.
   void trim();
+  uint64_t resident_bytes() const;
 
  private:
   Env& env_;

@@ -19,12 +19,22 @@ constexpr size_t kMaxMappings = 30'000;
 constexpr size_t kMaxCopiedBytes = 32 << 10;
 constexpr size_t kMostDecodedInPlace = 512 << 10;
 constexpr size_t kSampledViews = 6;
+// One such worker is kept however short memory is, so that short pieces do not each need a fork.
+constexpr uint64_t kSmallWorkerBytes = 16 << 20;
+// A piece that is crowded out waits this long, twice as long each time. Then its job is put off.
+constexpr Duration kFirstPause = 50ms;
+constexpr int kMostCrowdings = 6;
 
 // A worker may fail a piece only in ways that a piece can fail.
 Error believable(const JobFailure& failure) {
   const bool known = failure.code == ErrorCode::kCorrupt || failure.code == ErrorCode::kRefused ||
                      is_over_a_limit(failure.code);
   return {known ? failure.code : ErrorCode::kInternal, "{:.2000}", failure.message};
+}
+
+bool is_result(std::string_view message) {
+  auto reply = capture([&] { return decode<FromWorker>(message); });
+  return reply.ok() && std::holds_alternative<PieceResult>(*reply);
 }
 
 }  // namespace
@@ -134,9 +144,7 @@ WorkerPool::WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t i
       memory_(memory),
       idle_limit_(idle_limit),
       idle_time_(idle_time),
-      shelves_(env, shelf_bytes) {
-  memory_.fit_idle = [this](exchange::SpaceId job, uint64_t room) { fit_idle(job, room); };
-}
+      shelves_(env, shelf_bytes) {}
 
 // The most recently used are kept.
 void WorkerPool::fit_idle(exchange::SpaceId job, uint64_t room) {
@@ -151,16 +159,31 @@ void WorkerPool::fit_idle(exchange::SpaceId job, uint64_t room) {
   });
 }
 
+uint64_t WorkerPool::shed(uint64_t bytes) {
+  const auto size_of = [](const WorkerPtr& worker) { return worker->child->resident_bytes(); };
+  while (bytes > 0 && !idle_.empty()) {
+    const auto largest = std::ranges::max_element(idle_, {}, size_of);
+    if (idle_.size() == 1 && (*largest)->child->private_bytes() < kSmallWorkerBytes) break;
+    CW_PROBE("worker.shed");
+    bytes -= std::min(bytes, size_of(*largest));
+    idle_.erase(largest);
+  }
+  return bytes;
+}
+
 WorkerPool::~WorkerPool() = default;
 
 Task<PieceResult> WorkerPool::run(PieceTask task) {
   using Verdict = MemoryWatch::Verdict;
   MemoryWatch::Seat seat(memory_, task.memory, Role::kWorker);
-  while (true) {
+  for (int crowdings = 0; true;) {
     co_await seat.wait_for_turn();
     Result<PieceResult> result = co_await attempt(run_once(task, seat));
     if (result.ok() || seat.verdict() == Verdict::kNone) co_return result.take();
     if (seat.verdict() == Verdict::kTooLarge) throw memory_.too_large();
+    if (seat.verdict() != Verdict::kCrowdedOut) continue;
+    if (crowdings == kMostCrowdings) throw memory_.crowded_out();
+    co_await env_.sleep(kFirstPause * (1 << crowdings++));
   }
 }
 
@@ -176,20 +199,29 @@ Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat)
   co_await worker->start(task);
 
   absl::Cleanup if_cancelled = [&] { tasks_.spawn(drain(std::move(worker))); };
-  Result<Bytes> message = co_await attempt(worker->child->receive());
+  Result<FromWorker> reply = co_await attempt(receive(*worker, task));
   std::move(if_cancelled).Cancel();
 
-  const bool has_spoken = message.ok();
-  const bool is_long = has_spoken && message->size() > kMostDecodedInPlace;
-  auto read = [message = std::move(message)]() mutable { return decode<FromWorker>(*message); };
-  auto reply = is_long ? co_await attempt(env_.offload(std::move(read))) : capture(read);
-  if (has_spoken && !reply.ok()) throw Error(ErrorCode::kInternal, "a worker talked nonsense");
   // A worker whose piece failed may be left bloated or with a damaged mapping, so it is not kept.
   if (const auto* failure = std::get_if<JobFailure>(&*reply)) throw believable(*failure);
   worker->used = env_.now();
   shelves_.note_use(worker->shelf);
   if (seat.verdict() == MemoryWatch::Verdict::kNone) release(std::move(worker));
   co_return std::get<PieceResult>(std::move(*reply));
+}
+
+Task<FromWorker> WorkerPool::receive(Worker& worker, const PieceTask& task) {
+  while (true) {
+    Bytes message = co_await worker.child->receive();
+    const bool is_long = message.size() > kMostDecodedInPlace;
+    auto read = [message = std::move(message)] { return decode<FromWorker>(message); };
+    auto reply = is_long ? co_await attempt(env_.offload(std::move(read))) : capture(read);
+    if (!reply.ok()) throw Error(ErrorCode::kInternal, "a worker talked nonsense");
+    auto* const part = std::get_if<RunPart>(&*reply);
+    if (part == nullptr) co_return reply.take();
+    CW_PROBE("worker.run_came_in_parts");
+    co_await task.keep(std::move(*part));
+  }
 }
 
 WorkerPool::WorkerPtr WorkerPool::acquire(const PieceTask& task) {
@@ -223,7 +255,7 @@ void WorkerPool::release(WorkerPtr worker) {
 
 Task<> WorkerPool::drain(WorkerPtr worker) {
   auto reply = co_await attempt(with_timeout(kDrainTime, worker->child->receive()));
-  if (reply.ok() && capture([&] { std::get<PieceResult>(decode<FromWorker>(*reply)); }).ok()) {
+  if (reply.ok() && is_result(*reply)) {
     release(std::move(worker));
   } else {
     CW_PROBE("worker.stopped_mid_piece");

@@ -19,13 +19,20 @@ class WorkerPool {
   // As Executor::run_piece.
   Task<PieceResult> run(PieceTask task);
 
+  // Ends idle workers until those that last served the job have no more than `room`.
+  void fit_idle(exchange::SpaceId job, uint64_t room);
+  // Ends idle workers, the largest first, until it has freed that much. Returns what is lacking.
+  uint64_t shed(uint64_t bytes);
+  uint64_t shelf_bytes() const { return shelves_.resident_bytes(); }
+
  private:
   class Worker;
   using WorkerPtr = std::unique_ptr<Worker>;
 
   Task<PieceResult> run_once(PieceTask& task, MemoryWatch::Seat& seat);
+  // Passes on the parts of runs that come first.
+  Task<FromWorker> receive(Worker& worker, const PieceTask& task);
   WorkerPtr acquire(const PieceTask& task);
-  void fit_idle(exchange::SpaceId job, uint64_t room);
   void release(WorkerPtr worker);
   Task<> drain(WorkerPtr worker);
   Task<> tidy();

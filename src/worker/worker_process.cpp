@@ -13,6 +13,8 @@
 namespace chunkwise::worker {
 namespace {
 
+constexpr size_t kRunPartBytes = 8 << 20;
+
 uint64_t processor_nanoseconds() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -36,15 +38,37 @@ class PieceRuns final : public RunWriter {
   RunId next_;
 };
 
-Bytes encode_result(PieceResult result) {
-  size_t size = result.partial.body.size();
+// A hot key's rows may be gigabytes. In one message they would be in the node three times over
+// before it could spill them.
+void send_in_parts(Pipe& node, std::vector<RunRows> runs) {
+  for (uint32_t index = 0; index < runs.size(); ++index) {
+    std::vector<RecordBatch>& batches = runs[index].batches;
+    auto next = batches.begin();
+    do {
+      RunPart part{index, next == batches.begin(), {runs[index].schema}};
+      for (size_t bytes = 0; next != batches.end() && bytes < kRunPartBytes; ++next) {
+        bytes += part.rows.batches.emplace_back(std::move(*next)).byte_size();
+      }
+      node.send_now(encode(FromWorker(std::move(part))));
+      note_progress();
+    } while (next != batches.end());
+  }
+}
+
+void send_result(Pipe& node, PieceResult result) {
+  size_t size = 0;
   for (const RunRows& run : result.runs) {
     size += run.describe({}).bytes;
   }
+  if (size > kRunPartBytes) {
+    send_in_parts(node, std::exchange(result.runs, {}));
+    size = 0;
+  }
+  size += result.partial.body.size();
   Bytes bytes;
   bytes.reserve(size + size / 16 + 1024);
   Encoder{bytes}(FromWorker(std::move(result)));
-  return bytes;
+  node.send_now(bytes);
 }
 
 class WorkerProcess {
@@ -74,7 +98,7 @@ class WorkerProcess {
 
   void operator()(RunPiece request) {
     try {
-      node_.send_now(encode_result(run(std::move(request))));
+      send_result(node_, run(std::move(request)));
     } catch (const Error& error) {
       node_.send_now(encode(FromWorker(JobFailure{error.code(), error.what()})));
     }

@@ -224,6 +224,49 @@ TEST(Scheduling, AShortJobPassesLongOnes) {
   }
 }
 
+TEST(Scheduling, HeavyJobsFinishOneAfterAnotherAndLightOnesPassThem) {
+  JobCluster cluster({.nodes = 3, .ranges = 30, .accounts = 1000, .jobs = {.running_jobs = 16}});
+  cluster.set_time_per_record(80us);
+  cluster.scan(0);
+  const Duration alone = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
+  const ProbeCount displaced("jobs.displaced");
+  std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> heavy;
+  for (size_t i = 0; i < 30; ++i) {
+    heavy.push_back(cluster.start(0, {JobCluster::round()}));
+  }
+  cluster.simulator.run_for(100ms);
+  const KeySet one(KeyInterval::with_prefix(cluster.key(7)));
+  EXPECT_LT(cluster.wait(cluster.start(0, {JobCluster::round(one)})).time, alone);
+  std::vector<Duration> times;
+  for (const auto& job : heavy) {
+    cluster.check(cluster.wait(job));
+    times.push_back(job->value().time);
+  }
+  std::ranges::sort(times);
+  for (size_t i = 0; i < times.size(); ++i) {
+    EXPECT_LT(times[i], alone * (i + 4));
+  }
+  EXPECT_GT(displaced(), 0);
+}
+
+TEST(Rounds, JobsWhoseResultsDoNotFitTogetherTakeTurns) {
+  JobCluster cluster({.nodes = 3});
+  const size_t bytes = FakeExecutor::text_of(cluster.scan(0)).size();
+  cluster.machine(0).env().memory().set_limit(9 * bytes);
+  cluster.node(2).executor.before_result = [&](const Piece&) -> Task<> {
+    co_await cluster.machine(2).env().sleep(20ms);
+  };
+  const ProbeCount put_off("jobs.put_off");
+  std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> jobs;
+  for (size_t i = 0; i < 12; ++i) {
+    jobs.push_back(cluster.start(0, {JobCluster::round()}));
+  }
+  for (const auto& job : jobs) {
+    cluster.check(cluster.wait(job));
+  }
+  EXPECT_GT(put_off(), 0);
+}
+
 // Clients that each submit a scan as soon as they have the last one's answer.
 void keep_busy(JobCluster& cluster, size_t clients) {
   for (size_t client = 0; client < clients; ++client) {
