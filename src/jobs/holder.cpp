@@ -393,8 +393,11 @@ Error HolderRole::cut_smaller_if_it_helps(const Work& work, const PlannedPiece& 
       (table && table->one_part)) {
     return error;
   }
-  CW_PROBE("jobs.piece_too_large");
   context_.programs.observe_size(round, planned.cost, overflow);
+  // A piece that is too small to learn from would be planned just the same, until the timeout.
+  const double estimate = planned.cost * context_.programs.bytes_per_record(round);
+  if (estimate < static_cast<double>(overflow) / 2) return error;
+  CW_PROBE("jobs.piece_too_large");
   return {ErrorCode::kOverloaded, "{}", error.what()};
 }
 
