@@ -16,6 +16,7 @@
 #include "cpython/embed.h"
 #include "cpython/python_engine.h"
 #include "frontend/lower/lower_source.h"
+#include "generator/payments.h"
 #include "generator/stored_pieces.h"
 #include "generator/txns.h"
 
@@ -35,6 +36,7 @@ struct Options {
                                     "reach(seeds=[1, 2, 3, 4, 5], hops=1, floor=170.0)",
                                     "follow_the_money(source=1, floor=170.0, depth=4)",
                                     "account_rank(rounds=0, floor=450.0, k=20)"};
+  std::string table = "txns";
   uint64_t records = 8'000'000;
   uint64_t piece_records = 500'000;
   std::string cpu_level = host_cpu_level();
@@ -55,12 +57,17 @@ double least_seconds(int repeats, Action action) {
   return least.count();
 }
 
-std::span<const StoredPiece> pieces_for(const Program& program, const Options& options) {
-  static std::map<bool, std::vector<StoredPiece>> tables;
-  const bool with_raw = std::ranges::count(program.columns(), Txns::schema().index_of("raw")) > 0;
-  if (!tables.contains(with_raw))
-    tables[with_raw] = store_pieces(options.records, options.piece_records, with_raw);
-  return tables[with_raw];
+const Schema& schema_of(const Options& options) {
+  return options.table == "payments" ? Payments::schema() : Txns::schema();
+}
+
+std::vector<StoredPiece> pieces_for(const Program& program, const Options& options) {
+  const auto store = [&](const GeneratedTable& table) {
+    return store_pieces(table, schema_of(options), program.columns(), options.records,
+                        options.piece_records);
+  };
+  return options.table == "payments" ? store(Payments(options.records, 1))
+                                     : store(Txns(options.records, 1));
 }
 
 // The limits of top-k sinks are computed in the driver, which is not here.
@@ -106,7 +113,7 @@ double time_engine(Engine* engine, const Plan& plan, std::span<const StoredPiece
   return finished ? 1e9 * std::accumulate(best.begin(), best.end(), 0.0) / records : NAN;
 }
 
-void measure(const std::string& name, const Plan& plan, const Options& options) {
+void measure(const std::string& name, const Plan& plan, double planning, const Options& options) {
   const Program& program = plan.program;
   const Bytes bytes = encode(program);
   if (options.listing)
@@ -116,7 +123,8 @@ void measure(const std::string& name, const Plan& plan, const Options& options) 
                                          [&] { compiled = compile(bytes, options.cpu_level); });
   if (compiled.object.empty()) return fmt::print("{:28} {}\n", name, compiled.reason);
 
-  const std::span<const StoredPiece> pieces = pieces_for(program, options);
+  const std::vector<StoredPiece> stored = pieces_for(program, options);
+  const std::span<const StoredPiece> pieces = stored;
   const EngineInputs inputs = inputs_of(plan);
   PythonEngine python(program);
   python.set_inputs(inputs);
@@ -127,7 +135,7 @@ void measure(const std::string& name, const Plan& plan, const Options& options) 
   const double native =
       time_engine(code.make_engine(inputs, python).get(), plan, pieces, options.repeats);
   const uint64_t calls = (probe_counts()["codegen.library_call"] - calls_before) / options.repeats;
-  fmt::print("{:28} {:10.1f} {:8.2f} {:8.2f} {:10.2f} {:10.1f} {:14}\n", name, 1e3 * compiling,
+  fmt::print("{:28} {:7.1f} {:11.1f} {:8.2f} {:8.2f} {:10.2f} {:10.1f} {:14}\n", name, 1e3 * planning, 1e3 * compiling,
              1e3 * loading, time_engine(nullptr, plan, pieces, options.repeats), native,
              options.python ? time_engine(&python, plan, pieces.first(1), 1) : 0, calls);
 }
@@ -136,16 +144,17 @@ void run(const Options& options) {
   start_python();
   std::ostringstream source;
   source << std::ifstream(options.source).rdbuf();
-  fmt::print("{:28} compile ms  load ms  scan ns  native ns  Python ns  library calls\n", "loop");
+  fmt::print("{:28} plan ms  compile ms  load ms  scan ns  native ns  Python ns  library calls\n", "loop");
   for (const std::string& call : options.calls) {
     const std::string name = call.substr(0, call.find('('));
     const std::string parameters = name == call ? "{}" : "dict" + call.substr(name.size());
-    for (const LoweredLoop& loop : lower_source(source.str(), name, parameters, Txns::schema())) {
-      const Plan plan = plan_loop(loop);
+    for (const LoweredLoop& loop : lower_source(source.str(), name, parameters, schema_of(options))) {
+      Plan plan;
+      const double planning = least_seconds(1, [&] { plan = plan_loop(loop); });
       if (plan.mode == Mode::kSequential) {
         fmt::print("{:28} {}\n", name, plan.reason);
       } else {
-        measure(name, plan, options);
+        measure(name, plan, planning, options);
       }
     }
   }
@@ -162,6 +171,7 @@ int main(int argc, char** argv) {
   CLI::App app("Times native code on one core.");
   app.add_option("calls", options.calls, "Jobs, such as 'velocity(window=60, limit=3, k=5)'");
   app.add_option("--source", options.source, "The file that defines them");
+  app.add_option("--table", options.table)->check(CLI::IsMember({"txns", "payments"}));
   app.add_option("--records", options.records);
   app.add_option("--piece-records", options.piece_records);
   app.add_option("--cpu-level", options.cpu_level);

@@ -4,8 +4,8 @@
 
 #include <filesystem>
 #include <future>
+#include <set>
 
-#include "generator/txns.h"
 #include "io/posix.h"
 #include "storage/scanner.h"
 #include "storage/segment_writer.h"
@@ -27,12 +27,12 @@ ImagePtr map_as_file(std::string_view bytes) {
 
 }  // namespace
 
-std::vector<StoredPiece> store_pieces(uint64_t table_records, uint64_t piece_records,
-                                      bool with_raw) {
-  const Schema& schema = Txns::schema();
-  const Txns table(table_records, 1);
-  std::vector<ColumnIndex> columns = schema.all_columns();
-  if (!with_raw) std::erase(columns, schema.index_of("raw"));
+std::vector<StoredPiece> store_pieces(const GeneratedTable& table, const Schema& schema,
+                                      std::vector<ColumnIndex> wanted, uint64_t table_records,
+                                      uint64_t piece_records) {
+  std::set<ColumnIndex> distinct(wanted.begin(), wanted.end());
+  distinct.insert(schema.key.begin(), schema.key.end());
+  const std::vector<ColumnIndex> columns(distinct.begin(), distinct.end());
   const auto store = [&](uint64_t begin) {
     const RecordBatch records =
         table.page(begin, std::min(begin + piece_records, table_records), columns);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/record_source.h"
+#include "generator/generated_table.h"
 
 namespace chunkwise {
 
@@ -13,8 +14,9 @@ struct StoredPiece {
   uint64_t records = 0;
 };
 
-// Without `with_raw` that column is empty, which is much quicker to make.
-std::vector<StoredPiece> store_pieces(uint64_t table_records, uint64_t piece_records,
-                                      bool with_raw);
+// Columns other than the key and `wanted` are empty, which is much quicker to make.
+std::vector<StoredPiece> store_pieces(const GeneratedTable& table, const Schema& schema,
+                                      std::vector<ColumnIndex> wanted, uint64_t table_records,
+                                      uint64_t piece_records);
 
 }  // namespace chunkwise
