@@ -11,6 +11,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "worker/heap.h"
 #include "worker/page_file.h"
@@ -35,9 +36,14 @@ pid_t spawn_zygote(const Descriptor& pipe, bool portable_math) {
   posix_spawn_file_actions_addchdir_np(&actions, "/");
 
   const std::array<const char*, 3> arguments{"chunkwise", kZygoteArgument.data(), nullptr};
-  const std::array<const char*, 5> environment{
-      "PYTHONHASHSEED=0", "TZ=UTC0", "LD_BIND_NOW=1",
-      portable_math ? "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX,-AVX2,-FMA,-FMA4" : nullptr, nullptr};
+  const std::string without = fmt::format("{}={}", kWithoutVariable, optimisations_switched_off());
+  const std::array<const char*, 6> environment{
+      "PYTHONHASHSEED=0",
+      "TZ=UTC0",
+      "LD_BIND_NOW=1",
+      without.c_str(),
+      portable_math ? "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX,-AVX2,-FMA,-FMA4" : nullptr,
+      nullptr};
   pid_t pid = 0;
   errno = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr,
                       const_cast<char**>(arguments.data()), const_cast<char**>(environment.data()));
