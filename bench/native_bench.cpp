@@ -135,8 +135,9 @@ void measure(const std::string& name, const Plan& plan, double planning, const O
   const double native =
       time_engine(code.make_engine(inputs, python).get(), plan, pieces, options.repeats);
   const uint64_t calls = (probe_counts()["codegen.library_call"] - calls_before) / options.repeats;
-  fmt::print("{:28} {:7.1f} {:11.1f} {:8.2f} {:8.2f} {:10.2f} {:10.1f} {:14}\n", name, 1e3 * planning, 1e3 * compiling,
-             1e3 * loading, time_engine(nullptr, plan, pieces, options.repeats), native,
+  fmt::print("{:28} {:7.1f} {:11.1f} {:8.2f} {:8.2f} {:10.2f} {:10.1f} {:14}\n", name,
+             1e3 * planning, 1e3 * compiling, 1e3 * loading,
+             time_engine(nullptr, plan, pieces, options.repeats), native,
              options.python ? time_engine(&python, plan, pieces.first(1), 1) : 0, calls);
 }
 
@@ -144,11 +145,13 @@ void run(const Options& options) {
   start_python();
   std::ostringstream source;
   source << std::ifstream(options.source).rdbuf();
-  fmt::print("{:28} plan ms  compile ms  load ms  scan ns  native ns  Python ns  library calls\n", "loop");
+  fmt::print("{:28} plan ms  compile ms  load ms  scan ns  native ns  Python ns  library calls\n",
+             "loop");
   for (const std::string& call : options.calls) {
     const std::string name = call.substr(0, call.find('('));
     const std::string parameters = name == call ? "{}" : "dict" + call.substr(name.size());
-    for (const LoweredLoop& loop : lower_source(source.str(), name, parameters, schema_of(options))) {
+    for (const LoweredLoop& loop :
+         lower_source(source.str(), name, parameters, schema_of(options))) {
       Plan plan;
       const double planning = least_seconds(1, [&] { plan = plan_loop(loop); });
       if (plan.mode == Mode::kSequential) {
