@@ -41,6 +41,12 @@ as documented.
 A warm `lru_cache` is ordinary, as analysts try a job locally first. It matters only if it is stale. The cluster repeats the cached
 calls and compares the results, unless the function uses nothing but its arguments and the library.
 
+## The library
+
+The cluster compares the library's values that a job names. Patches that a job reaches only through the library, such as
+`calendar.mdays`, cannot be compared with the cluster's, as versions differ. The client looks in each module that the job uses for
+the analyst's functions, and for constants that no longer match the module's source. Other changes inside a module go unnoticed.
+
 ## Newer clients
 
 I compared the syntax trees of 38 modules of the library from 3.11 to 3.14, and the string methods on every code point.

@@ -1,8 +1,13 @@
 """The state of the client's standard library: settings are sent, and patches are refused."""
 
+import ast
+import collections
+import contextlib
 import decimal
 import functools
+import inspect
 import locale
+import re
 import sys
 from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
@@ -16,21 +21,38 @@ _MOCK = "a mock"
 _CONTEXT = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
 _DEFAULT_CONTEXT = [28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0]
 # These hold hooks and streams, which every shell replaces, and which a job cannot use.
-_OF_THE_PROCESS = {"sys", "os", "warnings", "logging", "linecache", "traceback", "threading"}
+_OF_THE_PROCESS = {
+    "sys",
+    "os",
+    "warnings",
+    "logging",
+    "linecache",
+    "traceback",
+    "threading",
+}
 _FOLLOW_LOCALE = {
     locale.LC_TIME: {"strftime", "strptime", "calendar", "month_name", "day_name"},
     locale.LC_NUMERIC: {"locale", "atof", "atoi", "format_string", "localeconv"},
     locale.LC_MONETARY: {"locale", "currency"},
     locale.LC_COLLATE: {"strxfrm", "strcoll"},
 }
-_FOLLOW_WEEK = {"monthcalendar", "firstweekday", "weekheader", "prmonth", "prcal", "calendar"}
+_FOLLOW_WEEK = {
+    "monthcalendar",
+    "firstweekday",
+    "weekheader",
+    "prmonth",
+    "prcal",
+    "calendar",
+}
 
 
 def settings() -> dict[str, Any]:
     context = decimal.getcontext()
     described = {name: getattr(context, name) for name in _CONTEXT}
     for name in "traps", "flags":
-        described[name] = [signal.__name__ for signal, on in getattr(context, name).items() if on]
+        described[name] = [
+            signal.__name__ for signal, on in getattr(context, name).items() if on
+        ]
     return {"decimal": described, "recursion_limit": sys.getrecursionlimit()}
 
 
@@ -39,17 +61,29 @@ def refuse_other_settings(words: frozenset[str], text: str) -> None:
     for category, users in _FOLLOW_LOCALE.items():
         chosen = locale.setlocale(category)
         formats = ":n}" in text or ("%" in text and category == locale.LC_TIME)
-        if chosen.partition(".")[0] not in ("C", "POSIX") and (words & users or formats):
-            raise Refused(f"locale.setlocale has chosen {chosen}, and the cluster has only C")
+        if chosen.partition(".")[0] not in ("C", "POSIX") and (
+            words & users or formats
+        ):
+            raise Refused(
+                f"locale.setlocale has chosen {chosen}, and the cluster has only C"
+            )
     if (calendar := sys.modules.get("calendar")) and words & _FOLLOW_WEEK:
         if is_standard("calendar") and calendar.firstweekday() != 0:
-            raise Refused("calendar.setfirstweekday cannot be sent; use a calendar.Calendar")
+            raise Refused(
+                "calendar.setfirstweekday cannot be sent; use a calendar.Calendar"
+            )
     if not words.isdisjoint(("Context", "DefaultContext")):
-        if [getattr(decimal.DefaultContext, name) for name in _CONTEXT] != _DEFAULT_CONTEXT:
-            raise Refused("decimal.DefaultContext has been changed, which cannot be sent")
+        if [
+            getattr(decimal.DefaultContext, name) for name in _CONTEXT
+        ] != _DEFAULT_CONTEXT:
+            raise Refused(
+                "decimal.DefaultContext has been changed, which cannot be sent"
+            )
 
 
-def data_and_aliases(used: Iterable[Global]) -> tuple[list[tuple[Global, Any]], list[list[str]]]:
+def data_and_aliases(
+    used: Iterable[Global],
+) -> tuple[list[tuple[Global, Any]], list[list[str]]]:
     """What the cluster can compare with its own library. Refuses what is plainly a patch."""
     data, aliases = [], []
     modules = set()
@@ -70,13 +104,21 @@ def data_and_aliases(used: Iterable[Global]) -> tuple[list[tuple[Global, Any]], 
     for name in modules - _OF_THE_PROCESS:
         for title, names in _namespaces(sys.modules[name]):
             _refuse_patches(title, names)
+        for title, names, member, written in _constants(sys.modules[name]):
+            if (
+                type(names.get(member)) in (int, float, str, list, tuple)
+                and names[member] != written
+            ):
+                raise _patched(f"{title}.{member}")
     return data, aliases
 
 
 def _origin(value: Any) -> str:
     """The module whose code it runs."""
     while isinstance(value, functools.partial | classmethod | staticmethod | property):
-        value = next(getattr(value, n) for n in ("func", "__func__", "fget") if hasattr(value, n))
+        value = next(
+            getattr(value, n) for n in ("func", "__func__", "fget") if hasattr(value, n)
+        )
     if isinstance(value, functools._lru_cache_wrapper):
         value = value.__wrapped__
     if isinstance(value, FunctionType):
@@ -97,11 +139,46 @@ def _namespaces(module: ModuleType) -> list[tuple[str, Any]]:
             if module.__name__ != "builtins" and is_standard(value.__module__):
                 found.append((f"{module.__name__}.{name}", vars(value)))
         elif isinstance(value, ModuleType) and value.__name__ not in _OF_THE_PROCESS:
-            found += [(value.__name__, vars(value))] if is_standard(value.__name__) else []
+            found += (
+                [(value.__name__, vars(value))] if is_standard(value.__name__) else []
+            )
     return found
 
 
-_unpatched: dict[str, tuple[list[int], list[Any]]] = {}  # Members that have been looked at.
+@functools.lru_cache(maxsize=None)
+def _constants(module: ModuleType) -> list[tuple[str, Any, str, Any]]:
+    """The public constants that its source spells out on one line, and never assigns again. The
+    cluster's may differ by version, so they are no measure. Parsing it all would be slow.
+    """
+    try:
+        text = inspect.getsource(module)
+    except (OSError, TypeError):  # It is written in C.
+        return []
+    text = re.sub(r'(?s)""".*?"""', "...", text)
+    assigned = collections.Counter(re.findall(r"\b(\w+) (?:[-+|]?=) ", text))
+    found, owner = [], None
+    for line in text.split("\n"):
+        if line[:1].isalpha():
+            header = re.match(r"class (\w+)", line)
+            owner = vars(module).get(header[1]) if header else None
+        match = re.fullmatch(r"(    )?([a-zA-Z]\w*) = ([-\d'\"\[(].*)", line)
+        if (
+            match
+            and assigned[match[2]] == 1
+            and (not match[1] or isinstance(owner, type))
+        ):
+            title = f"{module.__name__}.{getattr(owner, '__name__', '')}".rstrip(".")
+            with contextlib.suppress(SyntaxError, ValueError):
+                if written := ast.literal_eval(
+                    match[3]
+                ):  # An empty list is there to be filled.
+                    found.append((title, vars(owner or module), match[2], written))
+    return found
+
+
+_unpatched: dict[
+    str, tuple[list[int], list[Any]]
+] = {}  # Members that have been looked at.
 
 
 def _refuse_patches(title: str, names: Any) -> None:
