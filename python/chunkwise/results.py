@@ -11,16 +11,19 @@ import enum
 import functools
 import importlib
 import io
+import operator
 import pickle
 import re
 import sys
 from collections.abc import Iterable, Mapping
-from types import FrameType, TracebackType
+from types import FrameType, FunctionType, TracebackType
 from typing import IO, Any
 
 from .errors import Refused
 
-Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
+Definitions = Mapping[
+    tuple[str, str], Any
+]  # The client's objects, by the cluster's names.
 
 _ALLOWED = {
     "array": "array _array_reconstructor",
@@ -33,8 +36,11 @@ _ALLOWED = {
     "fractions": "Fraction",
     "ipaddress": "IPv4Address IPv4Network IPv6Address IPv6Network",
     "statistics": "LinearRegression NormalDist",
+    "time": "struct_time",
     "types": "SimpleNamespace",
+    "urllib.parse": "ParseResult SplitResult",
     "uuid": "SafeUUID UUID",
+    "zoneinfo": "ZoneInfo",
 }
 _EXCEPTION_MODULES = {
     *_ALLOWED,
@@ -50,6 +56,8 @@ class JobTraceback(Exception):
 
 def _enum_member(kind: Any, name: str) -> Any:
     """Stands in for getattr, through which some Pythons pickle the members of an Enum."""
+    if name == "_unpickle" and kind is importlib.import_module("zoneinfo").ZoneInfo:
+        return kind._unpickle
     if not isinstance(kind, enum.EnumMeta):
         raise Refused(
             f"the job's result holds the attribute {name!r} of {kind!r}; return its value"
@@ -77,6 +85,7 @@ _STAND_INS = {
     ("dataclasses", "make_dataclass"): _dataclass,
     ("functools", "partial"): _factory,
     ("copy", "deepcopy"): copy.deepcopy,
+    ("_operator", "or_"): operator.or_,  # For a Flag.
 }
 
 
@@ -98,13 +107,11 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
     return found if is_exception or name in _ALLOWED.get(module, "").split() else None
 
 
-class _Unpickler(pickle.Unpickler):
-    def __init__(self, pickled: IO[bytes], definitions: Definitions) -> None:
-        super().__init__(pickled)
-        self._definitions = definitions
+class _Finder:
+    definitions: Definitions
 
     def find_class(self, module: str, name: str) -> Any:
-        if (found := _find(module, name, self._definitions)) is None:
+        if (found := _find(module, name, self.definitions)) is None:
             raise Refused(
                 f"the job's result holds a {module}.{name}, which the client does not rebuild; "
                 "return plain data, or objects of the job's own classes"
@@ -112,8 +119,38 @@ class _Unpickler(pickle.Unpickler):
         return found
 
 
+class _Unpickler(_Finder, pickle.Unpickler):
+    pass
+
+
+def _has_own_arguments(kind: Any) -> bool:
+    """Pickle calls an exception's class with `args`, which such a constructor does not expect."""
+    if not (isinstance(kind, type) and issubclass(kind, BaseException)):
+        return False
+    return (
+        isinstance(kind.__init__, FunctionType)
+        and kind.__reduce__ is BaseException.__reduce__
+    )
+
+
+def _load_reduce(unpickler: Any) -> None:
+    arguments, maker = unpickler.stack.pop(), unpickler.stack.pop()
+    if _has_own_arguments(maker):
+        arguments, maker = (maker, *arguments), maker.__new__
+    unpickler.stack.append(maker(*arguments))
+
+
+class _SlowUnpickler(_Finder, pickle._Unpickler):
+    """Only the one that is written in Python lets a call be changed."""
+
+    dispatch = {**pickle._Unpickler.dispatch, pickle.REDUCE[0]: _load_reduce}
+
+
 def load_value(pickled: IO[bytes], definitions: Definitions) -> Any:
-    return _Unpickler(pickled, definitions).load()
+    needs_care = any(map(_has_own_arguments, definitions.values()))
+    unpickler: Any = (_SlowUnpickler if needs_care else _Unpickler)(pickled)
+    unpickler.definitions = definitions
+    return unpickler.load()
 
 
 def load_exception(
@@ -122,10 +159,14 @@ def load_exception(
     """The exception with its type, its message and frames for the analyst's lines."""
     try:
         error = load_value(io.BytesIO(pickled), definitions)
-        faithful = isinstance(error, BaseException) and str(error) == described["message"]
+        faithful = (
+            isinstance(error, BaseException) and str(error) == described["message"]
+        )
     except Exception:
         faithful = False  # Such as a class whose constructor takes other arguments than it passes.
-    rebuilt: BaseException = error if faithful else _from_description(described, definitions)
+    rebuilt: BaseException = (
+        error if faithful else _from_description(described, definitions)
+    )
     earlier, _, last = described["traceback"].rpartition(_TRACEBACK_HEADING)
     if earlier.strip():
         rebuilt.__cause__ = JobTraceback(f"\n{described['traceback']}")
@@ -136,14 +177,19 @@ def _full_name(definition: Any) -> str:
     return f"{definition.__module__}.{definition.__qualname__}"
 
 
-def _from_description(described: Mapping[str, str], definitions: Definitions) -> BaseException:
+def _from_description(
+    described: Mapping[str, str], definitions: Definitions
+) -> BaseException:
     module, _, name = described["type"].rpartition(".")
     own = (d for d in definitions.values() if described["type"] == _full_name(d))
     base = next(own, None) or _find(module or "builtins", name, definitions)
     if not (isinstance(base, type) and issubclass(base, BaseException)):
         base = Exception
     # A subclass, as the class's own __str__ may need attributes that were lost.
-    members = {"__module__": module or "builtins", "__str__": lambda _: described["message"]}
+    members = {
+        "__module__": module or "builtins",
+        "__str__": lambda _: described["message"],
+    }
     kind: type[BaseException] = type(name, (base,), members)
     error = kind.__new__(kind)
     error.args = (described["message"],)
@@ -162,8 +208,15 @@ def _frames(text: str) -> TracebackType | None:
 
 def _finished_frame(filename: str, line: int, name: str) -> FrameType:
     """All its instructions are on that line, in no column."""
-    place: Any = {"lineno": line, "end_lineno": line, "col_offset": -1, "end_col_offset": -1}
-    tree = ast.Expression(ast.Call(ast.Name("current", ast.Load(), **place), [], [], **place))
+    place: Any = {
+        "lineno": line,
+        "end_lineno": line,
+        "col_offset": -1,
+        "end_col_offset": -1,
+    }
+    tree = ast.Expression(
+        ast.Call(ast.Name("current", ast.Load(), **place), [], [], **place)
+    )
     code = compile(tree, filename, "eval").replace(co_name=name, co_qualname=name)
     frame: FrameType = eval(code, {"current": sys._getframe}, {})
     return frame

@@ -72,6 +72,15 @@ def refuse_other_settings(words: frozenset[str], text: str) -> None:
             raise Refused(
                 "calendar.setfirstweekday cannot be sent; use a calendar.Calendar"
             )
+    if (
+        (csv := sys.modules.get("csv"))
+        and is_standard("csv")
+        and "register_dialect" not in words
+    ):
+        for name in words.intersection(csv.list_dialects()) - {"excel", "unix"}:
+            raise Refused(
+                f"the csv dialect {name} cannot be sent; register it in the job"
+            )
     if not words.isdisjoint(("Context", "DefaultContext")):
         if [
             getattr(decimal.DefaultContext, name) for name in _CONTEXT
