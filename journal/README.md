@@ -8,7 +8,6 @@ One file for each key decision: the problem, the options and their numbers, what
 - [One port, one connection, three lanes](transport.md)
 - [Recovering the commit log from disks that go back](commit-log-recovery.md)
 - [Fast failover without false elections](commit-log-timing.md)
-- [](disk-reserve.md)
 - [Writes that could not be delivered](undeliverable-writes.md)
 - [Stalls of the event loop, and slow clients](stalls-and-slow-clients.md)
 - [A disk from when the log had other voters](earlier-voters.md)
@@ -35,6 +34,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [A driver for more than one job](reusing-drivers.md)
 - [The fixed costs of a job](fixed-costs.md)
 - [Sending a function to the cluster](sending-a-function.md)
+- [Rebuild and compare](rebuild-and-compare.md)
 - [Scratch tables: moving rows, losing nodes and bounding memory](scratch-tables.md)
 - [What an exchange costs each node, and how it grows](exchange-cost.md)
 - [State far beyond the memory limit](small-memory.md)

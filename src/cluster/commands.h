@@ -199,6 +199,15 @@ struct CommitLoad {
   CW_FIELDS(load, pages)
 };
 
+// The same, but refused if the table has taken another load since the epoch `after`.
+struct CommitNextLoad {
+  static constexpr std::string_view kName = "CommitNextLoad";
+  CommitLoad commit;
+  Epoch after;
+
+  CW_FIELDS(commit, after)
+};
+
 // Does nothing to a load that has committed.
 struct AbandonLoad {
   static constexpr std::string_view kName = "AbandonLoad";
@@ -275,7 +284,7 @@ using Command =
     std::variant<JoinNode, DrainNode, DedicateNodes, ChangeUsers, RemoveNode, CreateTable,
                  PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
                  MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
-                 RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention>;
+                 RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad>;
 
 Bytes encode_command(const Command& command);
 // Throws kInvalidInput, naming the command, if this build does not know it.

@@ -188,6 +188,18 @@ void ClusterState::run(const CommitLoad& commit, CommandResult& result) {
   }
 }
 
+void ClusterState::run(const CommitNextLoad& next, CommandResult& result) {
+  const auto found = writes_.loads.all().find(next.commit.load);
+  const bool is_open = found != writes_.loads.all().end() && !found->second.closed;
+  const TableInfo* table = is_open ? layout_.table(found->second.table) : nullptr;
+  if (table != nullptr && table->last_load > next.after) {
+    throw Error(ErrorCode::kInvalidInput,
+                "another load reached the table '{}' first, so this one wrote nothing; run it again",
+                table->name);
+  }
+  run(next.commit, result);
+}
+
 void ClusterState::run(const AbandonLoad& abandon, CommandResult& /*result*/) {
   writes_.loads.abandon(abandon.load, epoch());
 }

@@ -94,6 +94,7 @@ class ClusterState final : public StateMachine {
   void run(const CommitChunk& commit, CommandResult& result);
   void run(const StagePage& stage, CommandResult& result);
   void run(const CommitLoad& commit, CommandResult& result);
+  void run(const CommitNextLoad& next, CommandResult& result);
   void run(const AbandonLoad& abandon, CommandResult& result);
   void run(const RehomeChunks& rehome, CommandResult& result);
   void run(const Trim& trim, CommandResult& result);

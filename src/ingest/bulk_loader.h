@@ -22,7 +22,7 @@ class BulkLoader {
         settings_(settings) {}
 
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline);
-  Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline);
+  Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, std::optional<Epoch> after);
 
  private:
   using Page = std::shared_ptr<const WriteBatch>;

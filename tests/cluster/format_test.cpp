@@ -79,6 +79,9 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
     EXPECT_EQ(result.refusal.has_value(), std::holds_alternative<RemoveNode>(command))
         << name_of(command) << ": " << result.reason;
   }
+  // A command that is newer than the saved state below.
+  const Command newer = CommitNextLoad{{LoadId{8}, 1}, Epoch{7}};
+  names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));
   EXPECT_EQ(names.size(), std::variant_size_v<Command>);
   ClusterState restored;
   restored.restore({state.horizon().epoch}, stored("state, format 1", state.save()));

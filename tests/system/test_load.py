@@ -4,6 +4,8 @@ import gzip
 import itertools
 import json
 import subprocess
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from decimal import Decimal
 
@@ -239,6 +241,20 @@ def test_no_line_number_comes_twice(db, load, tmp_path):
     options = tmp_path / "more.json", "--line-column", "line"
     load('[{"n": 4}, {"n": 5}, {"n": 6}]', *options, name="a.json", table=made.table)
     assert [row[0] for row in rows(db, made)] == [1, 2, 3, 4, 5, 6, 7, 8]
+
+
+def test_numbered_loads_at_once_never_replace_each_other(db, load):
+    made = load("n\n0\n", "--line-column", "line")
+
+    def add(n):
+        text = "n\n" + f"{n}\n" * 2000
+        return load(text, "--line-column", "line", name=f"{n}.csv", table=made.table)
+
+    with ThreadPoolExecutor(6) as pool:
+        results = dict(zip(range(1, 7), pool.map(add, range(1, 7))))
+    loaded = {n: 2000 for n, result in results.items() if result.returncode == 0}
+    assert loaded and Counter(row[0] for row in rows(db, made)) == {0: 1, **loaded}
+    assert all("another load" in results[n].stderr for n in results.keys() - loaded.keys())
 
 
 def test_a_large_load_that_fails_leaves_no_table(db, load):

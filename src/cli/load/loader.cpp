@@ -91,7 +91,7 @@ class Loader {
     const bool small = bytes_ <= kMostWriteBytes && rows_ <= kMostWriteRecords &&
                        rows_ * schema_.columns.size() <= kMostWriteFields;
     absl::Cleanup undo = [this] { capture([&] { drop_empty_table(); }); };
-    const Json ack = small ? write() : bulk_load();
+    const Json ack = small && (rows_ == 0 || !lines_are_in_key()) ? write() : bulk_load();
     std::move(undo).Cancel();
     bar_.clear();
     note_repeated_keys();
@@ -163,11 +163,12 @@ class Loader {
     }
   }
 
-  uint64_t last_line_in_table() const {
+  uint64_t last_line_in_table() {
     int64_t last = 0;
     Json request = {{"columns", Json::array({options_.line_column})}};
     while (true) {
       const Json page = client_->post(table_path(options_.table, "scan"), request);
+      if (!request.contains("resume")) numbered_at_ = page["snapshot"].get<uint64_t>();
       for (const Json& row : page["rows"]) {
         if (!row.front().is_number_integer()) {
           throw Error(ErrorCode::kInvalidInput, "--line-column needs an int column, unlike '{}'",
@@ -257,8 +258,6 @@ class Loader {
     Result<Json> made = capture([&] { return client_->post("/v1/tables", request); });
     created_ = made.ok();
     if (!created_) {
-      // Another load may have made it meanwhile, and would have the same line numbers.
-      if (lines_are_in_key()) made.take();
       request["exist_ok"] = true;
       client_->post("/v1/tables", request);
     }
@@ -313,7 +312,9 @@ class Loader {
                            static_cast<double>(sent_) / static_cast<double>(rows_));
                });
     std::move(abandon).Cancel();
-    return client_->commit(load_path("commit", fmt::format("&pages={}", pages)));
+    std::string parameters = fmt::format("&pages={}", pages);
+    if (lines_are_in_key()) parameters += fmt::format("&first_after={}", numbered_at_);
+    return client_->commit(load_path("commit", parameters));
   }
 
   std::vector<uint64_t> stage(size_t file, const TextBlock& block, uint64_t number) const {
@@ -374,6 +375,7 @@ class Loader {
   uint64_t rows_ = 0;
   uint64_t bytes_ = 0;
   uint64_t sent_ = 0;
+  uint64_t numbered_at_ = 0;  // The snapshot at which the table's last line was found.
   RepeatCounter repeats_;
   uint64_t load_id_ = secure_random_number() | 1;
   ProgressLine bar_;

@@ -48,7 +48,7 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/tables/*/delete", routes::delete_keys, kWrite, kQuiet, kWriterParameters},
     {"POST", "/v1/tables/*/presplit", routes::presplit, kWrite, kQuiet, "bytes ranges"},
     {"POST", "/v1/tables/*/stage", routes::stage, kWrite, kQuiet, "load page"},
-    {"POST", "/v1/tables/*/commit", routes::commit, kWrite, kAudited, "load pages"},
+    {"POST", "/v1/tables/*/commit", routes::commit, kWrite, kAudited, "load pages first_after"},
     {"POST", "/v1/tables/*/abandon", routes::abandon, kWrite, kQuiet, "load"},
     {"POST", "/v1/tables/*/get", routes::get, kRead, kQuiet, "snapshot"},
     {"POST", "/v1/tables/*/scan", routes::scan, kRead, kQuiet, "snapshot"},

@@ -189,8 +189,10 @@ Task<HttpResponse> stage(ApiCall& call) {
 
 Task<HttpResponse> commit(ApiCall& call) {
   co_await call.find_table();
+  std::optional<Epoch> after;
+  if (const auto snapshot = call.number("first_after")) after = Epoch{*snapshot};
   co_return co_await call.acknowledge(doubt_failure(call.context.store.commit_load(
-      load_id(call), call.required_number("pages", 1), call.deadline())));
+      load_id(call), call.required_number("pages", 1), call.deadline(), after)));
 }
 
 Task<HttpResponse> abandon(ApiCall& call) {
