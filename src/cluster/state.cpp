@@ -193,9 +193,10 @@ void ClusterState::run(const CommitNextLoad& next, CommandResult& result) {
   const bool is_open = found != writes_.loads.all().end() && !found->second.closed;
   const TableInfo* table = is_open ? layout_.table(found->second.table) : nullptr;
   if (table != nullptr && table->last_load > next.after) {
-    throw Error(ErrorCode::kInvalidInput,
-                "another load reached the table '{}' first, so this one wrote nothing; run it again",
-                table->name);
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "another load reached the table '{}' first, so this one wrote nothing; run it again",
+        table->name);
   }
   run(next.commit, result);
 }

@@ -93,7 +93,8 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
   co_return stored;
 }
 
-Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline, std::optional<Epoch> after) {
+Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline,
+                               std::optional<Epoch> after) {
   const LogReply size = co_await log_.query(encode(Question(AskLoadBytes{load})), deadline);
   if (decode<AskLoadBytes::Answer>(size.bytes) > kMaxDescribedBytes) {
     throw Error(ErrorCode::kLimitExceeded,

@@ -149,7 +149,8 @@ Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBa
   co_await parts_->loader.stage(load, table, page, std::move(records), deadline);
 }
 
-Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, std::optional<Epoch> after) {
+Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline,
+                                   std::optional<Epoch> after) {
   if (pages == 0) co_return (co_await parts_->log.read_index(deadline)).epoch;
   co_return co_await parts_->loader.commit(load, pages, deadline, after);
 }

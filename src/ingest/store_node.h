@@ -50,7 +50,8 @@ class StoreNode {
   // load_timeout setting is abandoned.
   Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline);
   // With `after`, it is refused if the table has taken another load since then.
-  Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline, std::optional<Epoch> after = {});
+  Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline,
+                          std::optional<Epoch> after = {});
   Task<> abandon_load(LoadId load, Time deadline);
 
   // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The

@@ -173,6 +173,7 @@ Task<Page> Reader::read_page(PageRequest request) {
   const uint64_t max_records = std::max<uint64_t>(request.max_records, 1);
   const Order order = order_for(
       {.code = {.columns = std::move(request.columns)},
+       .bounds = std::move(request.bounds),
        .keep_cuts = true,
        .page_records = max_records,
        .page_bytes = std::min(kPageBytes, context_.settings.job_memory_bytes / kMemoryPerPageByte),
