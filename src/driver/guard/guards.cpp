@@ -21,7 +21,7 @@ using Test = std::function<bool(const py::args&)>;
 constexpr const char* kNetwork = "use the network";
 
 // Python's audit events, by how their names begin. The first match counts.
-constexpr std::array<std::pair<std::string_view, const char*>, 26> kEvents = {{
+constexpr std::array<std::pair<std::string_view, const char*>, 27> kEvents = {{
     {"open", kFiles},
     {"os.system", kProcesses},
     {"os.exec", kProcesses},
@@ -46,6 +46,7 @@ constexpr std::array<std::pair<std::string_view, const char*>, 26> kEvents = {{
     {"mmap.", kFiles},
     {"builtins.input", "read input"},
     {"builtins.breakpoint", "stop in a debugger"},
+    {"chunkwise.unsent", "use a global whose name it puts together; keep such values in a dict"},
     {"sys.settrace", "trace itself"},
     {"sys.setprofile", "profile itself"},
 }};
