@@ -21,9 +21,7 @@ from typing import IO, Any
 
 from .errors import Refused
 
-Definitions = Mapping[
-    tuple[str, str], Any
-]  # The client's objects, by the cluster's names.
+Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
 
 _ALLOWED = {
     "array": "array _array_reconstructor",
@@ -34,13 +32,19 @@ _ALLOWED = {
     "datetime": "date datetime time timedelta timezone",
     "decimal": "Decimal DecimalTuple",
     "fractions": "Fraction",
-    "ipaddress": "IPv4Address IPv4Network IPv6Address IPv6Network",
+    "ipaddress": "IPv4Address IPv4Interface IPv4Network IPv6Address IPv6Interface IPv6Network",
     "statistics": "LinearRegression NormalDist",
     "time": "struct_time",
     "types": "SimpleNamespace",
     "urllib.parse": "ParseResult SplitResult",
     "uuid": "SafeUUID UUID",
     "zoneinfo": "ZoneInfo",
+}
+_METHODS = {
+    "builtins.dict": "keys values items",
+    "collections.OrderedDict": "keys values items",
+    "datetime.date": "isocalendar",
+    "zoneinfo.ZoneInfo": "_unpickle",
 }
 _EXCEPTION_MODULES = {
     *_ALLOWED,
@@ -54,10 +58,12 @@ class JobTraceback(Exception):
     """The traceback as the cluster printed it, when it holds more than one exception."""
 
 
-def _enum_member(kind: Any, name: str) -> Any:
-    """Stands in for getattr, through which some Pythons pickle the members of an Enum."""
-    if name == "_unpickle" and kind is importlib.import_module("zoneinfo").ZoneInfo:
-        return kind._unpickle
+def _attribute(kind: Any, name: str) -> Any:
+    """Stands in for getattr, through which pickle names methods, inner classes and Enum members."""
+    if isinstance(kind, type):
+        is_inner_class = isinstance(vars(kind).get(name), type)
+        if is_inner_class or name in _METHODS.get(_full_name(kind), "").split():
+            return getattr(kind, name)
     if not isinstance(kind, enum.EnumMeta):
         raise Refused(
             f"the job's result holds the attribute {name!r} of {kind!r}; return its value"
@@ -97,7 +103,7 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
             found = vars(found).get(part) if isinstance(found, type) else None
         return found if not inner or isinstance(found, type) else None
     if (module, name) == ("builtins", "getattr"):
-        return _enum_member
+        return _attribute
     if (module, name) in _STAND_INS:
         return _STAND_INS[module, name]
     if module not in _EXCEPTION_MODULES:
@@ -127,10 +133,7 @@ def _has_own_arguments(kind: Any) -> bool:
     """Pickle calls an exception's class with `args`, which such a constructor does not expect."""
     if not (isinstance(kind, type) and issubclass(kind, BaseException)):
         return False
-    return (
-        isinstance(kind.__init__, FunctionType)
-        and kind.__reduce__ is BaseException.__reduce__
-    )
+    return isinstance(kind.__init__, FunctionType) and kind.__reduce__ is BaseException.__reduce__
 
 
 def _load_reduce(unpickler: Any) -> None:
@@ -159,14 +162,10 @@ def load_exception(
     """The exception with its type, its message and frames for the analyst's lines."""
     try:
         error = load_value(io.BytesIO(pickled), definitions)
-        faithful = (
-            isinstance(error, BaseException) and str(error) == described["message"]
-        )
+        faithful = isinstance(error, BaseException) and str(error) == described["message"]
     except Exception:
         faithful = False  # Such as a class whose constructor takes other arguments than it passes.
-    rebuilt: BaseException = (
-        error if faithful else _from_description(described, definitions)
-    )
+    rebuilt: BaseException = error if faithful else _from_description(described, definitions)
     earlier, _, last = described["traceback"].rpartition(_TRACEBACK_HEADING)
     if earlier.strip():
         rebuilt.__cause__ = JobTraceback(f"\n{described['traceback']}")
@@ -177,9 +176,7 @@ def _full_name(definition: Any) -> str:
     return f"{definition.__module__}.{definition.__qualname__}"
 
 
-def _from_description(
-    described: Mapping[str, str], definitions: Definitions
-) -> BaseException:
+def _from_description(described: Mapping[str, str], definitions: Definitions) -> BaseException:
     module, _, name = described["type"].rpartition(".")
     own = (d for d in definitions.values() if described["type"] == _full_name(d))
     base = next(own, None) or _find(module or "builtins", name, definitions)
@@ -214,9 +211,7 @@ def _finished_frame(filename: str, line: int, name: str) -> FrameType:
         "col_offset": -1,
         "end_col_offset": -1,
     }
-    tree = ast.Expression(
-        ast.Call(ast.Name("current", ast.Load(), **place), [], [], **place)
-    )
+    tree = ast.Expression(ast.Call(ast.Name("current", ast.Load(), **place), [], [], **place))
     code = compile(tree, filename, "eval").replace(co_name=name, co_qualname=name)
     frame: FrameType = eval(code, {"current": sys._getframe}, {})
     return frame

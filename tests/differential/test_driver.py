@@ -190,7 +190,7 @@ def test_results_that_a_client_could_not_import_get_stand_ins():
         )
     )
     row, table, items = pickle.loads(run.value)
-    assert (row.b, table["new"], items) == (2, [0], [(1, 2)])
+    assert (row.b, table["new"], items) == (2, [0], {1: 2}.items())
 
 
 def test_a_generator_as_the_result_is_run_to_its_end():

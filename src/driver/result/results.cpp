@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <sstream>
 
 #include "cpython/convert.h"
@@ -35,11 +36,73 @@ py::object name_in_client(py::handle object) {
   return {};
 }
 
+py::object recipe(const char* maker, auto&&... arguments) {
+  return py::make_tuple(library_object(maker), py::make_tuple(arguments...));
+}
+
+py::object view_recipe(py::handle view) {
+  const bool is_keys = PyDictKeys_Check(view.ptr());
+  const bool is_items = PyDictItems_Check(view.ptr());
+  const py::object pairs = is_items  ? py::reinterpret_borrow<py::object>(view)
+                           : is_keys ? library_object("builtins.zip")(view, view)
+                                     : library_object("builtins.enumerate")(view);
+  const bool is_ordered = Py_TYPE(view.ptr())->tp_base != &PyBaseObject_Type;
+  const py::object kind = library_object(is_ordered ? "collections.OrderedDict" : "builtins.dict");
+  const char* const part = is_keys ? "keys" : is_items ? "items" : "values";
+  return py::make_tuple(kind.attr(part), py::make_tuple(kind(pairs)));
+}
+
+// These classes pickle an object of a subclass without its attributes, and the dicts among them
+// call its constructor with their own arguments.
+py::object subclass_recipe(py::handle object) {
+  const py::handle kind = py::type::handle_of(object);
+  const auto inherits = [&](const char* name) {
+    const py::object base = library_object(name);
+    return !kind.is(base) && py::isinstance(object, base) &&
+           kind.attr("__reduce__").is(base.attr("__reduce__")) &&
+           kind.attr("__reduce_ex__").is(base.attr("__reduce_ex__"));
+  };
+  if (PyDict_Check(object.ptr())) {
+    const bool has_factory = inherits("collections.defaultdict");
+    if (!has_factory && !inherits("collections.Counter")) return {};
+    py::dict members;
+    if (has_factory) members["default_factory"] = object.attr("default_factory");
+    return py::make_tuple(library_object("copyreg.__newobj__"), py::make_tuple(kind),
+                          py::make_tuple(object.attr("__dict__"), members), py::none(),
+                          py::iter(object.attr("items")()));
+  }
+  if (!std::ranges::any_of(std::array{"decimal.Decimal", "fractions.Fraction", "datetime.date",
+                                      "datetime.datetime", "datetime.timedelta"},
+                           inherits)) {
+    return {};
+  }
+  const py::tuple plain = object.attr("__reduce_ex__")(kPickleProtocol);
+  return py::make_tuple(plain[0], plain[1], object.attr("__dict__"));
+}
+
+// For the objects that pickle would refuse, or would bring back changed. Null for the others.
+py::object faithful_recipe(py::handle object) {
+  PyObject* const raw = object.ptr();
+  const std::string_view type = Py_TYPE(raw)->tp_name;
+  if (PyDictKeys_Check(raw) || PyDictValues_Check(raw) || PyDictItems_Check(raw)) {
+    return view_recipe(object);
+  }
+  if (type == "datetime.IsoCalendarDate") {
+    const py::object date = library_object("datetime.date");
+    return py::make_tuple(date.attr("isocalendar"),
+                          py::make_tuple(date.attr("fromisocalendar")(*object)));
+  }
+  // Older protocols leave out `fold`.
+  if (type == "datetime.datetime" || type == "datetime.time") {
+    return object.attr("__reduce_ex__")(kPickleProtocol);
+  }
+  return Py_TYPE(raw)->tp_dictoffset != 0 && !PyType_Check(raw) ? subclass_recipe(object)
+                                                                : py::object();
+}
+
 // A client cannot import what was defined inside a function, so it gets the nearest thing.
 py::object stand_in(py::handle object) {
-  const auto recipe = [](const char* maker, auto&&... arguments) -> py::object {
-    return py::make_tuple(library_object(maker), py::make_tuple(arguments...));
-  };
+  if (py::object faithful = faithful_recipe(object)) return faithful;
   if (py::object name = name_in_client(object)) return name;
   if (PyFunction_Check(object.ptr()) && is_local(object)) {
     // Almost always a defaultdict's factory.
@@ -59,9 +122,6 @@ py::object stand_in(py::handle object) {
       return recipe("dataclasses.make_dataclass", name,
                     py::list(object.attr("__dataclass_fields__")));
     }
-  } else if (PyDictKeys_Check(object.ptr()) || PyDictValues_Check(object.ptr()) ||
-             PyDictItems_Check(object.ptr())) {
-    return recipe("builtins.list", library_object("builtins.list")(object));
   }
   return py::reinterpret_borrow<py::object>(Py_NotImplemented);
 }
@@ -82,11 +142,6 @@ py::object lenient_pickler(const py::cpp_function& reducer, py::handle buffer, i
 }
 
 Bytes pickled(py::handle value) {
-  try {
-    return library_object("pickle.dumps")(value, kPickleProtocol).cast<Bytes>();
-  } catch (const py::error_already_set& error) {
-    if (!error.matches(PyExc_Exception) || error.matches(PyExc_MemoryError)) throw;
-  }
   const py::object buffer = library_object("io.BytesIO")();
   lenient_pickler(py::cpp_function(stand_in), buffer, kPickleProtocol).attr("dump")(value);
   return buffer.attr("getvalue")().cast<Bytes>();
