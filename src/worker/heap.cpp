@@ -12,27 +12,17 @@
 
 namespace chunkwise::worker {
 
-namespace {
-
-void keep_freed_memory_for([[maybe_unused]] long milliseconds) {
+void keep_freed_memory([[maybe_unused]] bool briefly) {
 #if !__has_feature(address_sanitizer)
+  const long milliseconds = briefly ? 50 : 2000;
   mi_option_set(mi_option_decommit_delay, milliseconds);
   mi_option_set(mi_option_segment_decommit_delay, milliseconds);
 #endif
 }
 
-constexpr long kKeptMilliseconds = 2000;
-
-}  // namespace
-
-void keep_freed_memory() {
-  keep_freed_memory_for(kKeptMilliseconds);
-}
-
-void release_freed_memory(bool is_short) {
-  keep_freed_memory_for(is_short ? 0 : kKeptMilliseconds);
+void release_freed_memory() {
 #if !__has_feature(address_sanitizer)
-  mi_collect(is_short);
+  mi_collect(/*force=*/true);
 #endif
 }
 

@@ -7,12 +7,11 @@
 
 namespace chunkwise::worker {
 
-// Keeps freed memory from one job to the next, which saves faulting it in again. Call it before any
-// thread starts.
-void keep_freed_memory();
-
-// Gives freed memory back to the system: at once and from now on if `is_short`.
-void release_freed_memory(bool is_short);
+// Keeps freed memory from one job to the next, which saves faulting it in again, or only `briefly`.
+// Call it first before any thread starts.
+void keep_freed_memory(bool briefly = false);
+// Gives back to the system what is kept for no thread in particular.
+void release_freed_memory();
 
 Descriptor open_sizes(int pid);
 

@@ -68,6 +68,7 @@ MemoryWatch::MemoryWatch(Env& env, Nursery& nursery, uint64_t job_limit, Spares 
       spares_(std::move(spares)),
       own_sizes_(open_sizes(getpid())) {
   tasks_.spawn(watch());
+  tasks_.spawn(release_when_tight());
 }
 
 Error MemoryWatch::too_large() const {
@@ -91,6 +92,15 @@ Task<> MemoryWatch::watch() {
     }
     check_jobs();
     check_node();
+  }
+}
+
+// On another thread, as giving a gigabyte back to the system takes a good part of a second.
+Task<> MemoryWatch::release_when_tight() {
+  while (true) {
+    co_await env_.sleep(kIdleInterval);
+    keep_freed_memory(env_.memory().is_tight());
+    if (env_.memory().is_tight()) co_await env_.offload(release_freed_memory, Haste::kWrite);
   }
 }
 
@@ -144,11 +154,6 @@ void MemoryWatch::check_node() {
   const uint64_t before = budget.used();
   uint64_t used = measure_node();
   const uint64_t growth = std::min(used - std::min(used, before), budget.limit() / 8);
-  if (env_.now() - released_ >= kIdleInterval) {
-    released_ = env_.now();
-    release_freed_memory(budget.is_tight());
-    used = measure_node();
-  }
   if (budget.is_tight()) {
     nursery_.measure_all();
     used = std::max(measure_node(), budget.tight_bytes());

@@ -80,6 +80,7 @@ class MemoryWatch {
   };
 
   Task<> watch();
+  Task<> release_when_tight();
   void measure(Job& job) const;
   uint64_t measure_node();
   bool is_large(const Job& job) const;
@@ -97,7 +98,6 @@ class MemoryWatch {
   std::map<exchange::SpaceId, Job> jobs_;
   Signal job_came_;
   Time looked_around_;
-  Time released_;
   Time large_job_seen_;
   TaskGroup tasks_{Priority::kUrgent};
 };
