@@ -19,6 +19,7 @@ constexpr Duration kTrialTime = 500ms;
 constexpr Duration kHeavyTime = 2s;
 // A user's oldest jobs keep their places: half of them, and at least this many.
 constexpr size_t kLeastKept = 8;
+constexpr size_t kKeptWhenTight = 3;
 
 }  // namespace
 
@@ -103,9 +104,11 @@ Admission::Entry* Admission::next() const {
       return running < kHeldPerFree * free_places_ &&
              (used + kStartingBytes <= memory.tight_bytes() || on_trial < kTrialsWhenTight);
     }
+    // It leaves room for new jobs, which would otherwise displace it again.
+    const uint64_t needed =
+        std::max(used, promised) + std::max(entry.memory_bytes_, kStartingBytes);
     return running < free_places_ &&
-           std::max(used, promised) + std::max(entry.memory_bytes_, kStartingBytes) <=
-               memory.tight_bytes();
+           needed <= (running < kKeptWhenTight ? memory.tight_bytes() : memory.limit() / 2);
   };
   Entry* chosen = nullptr;
   size_t least_running = SIZE_MAX;
@@ -127,8 +130,11 @@ void Admission::admit() {
 }
 
 void Admission::displace_for_newcomers() {
+  const bool has_room = env_.memory().used() + kStartingBytes <= env_.memory().tight_bytes();
   for (const auto& [name, user] : users_) {
-    if (user.running < kHeldPerFree * free_places_) continue;
+    const bool has_place = user.running < kHeldPerFree * free_places_;
+    if (has_place && has_room) continue;
+    const size_t kept = has_room ? std::max(kLeastKept, user.running / 2) : kKeptWhenTight;
     auto own = entries_ | std::views::filter([&](Entry* entry) { return entry->user_ == name; });
     int64_t wanted = 0;
     for (const Entry* entry : own) {
@@ -139,7 +145,7 @@ void Admission::displace_for_newcomers() {
     for (Entry* entry : own | std::views::reverse) {
       if (wanted <= 0) break;
       if (entry->state_ != Entry::State::kRunning) continue;
-      if (rank-- <= std::max(kLeastKept, user.running / 2)) break;
+      if (rank-- <= kept) break;
       if (!entry->is_heavy_() && env_.now() - entry->started_ < kHeavyTime) continue;
       CW_PROBE("jobs.displaced");
       entry->state_ = Entry::State::kDisplaced;

@@ -2,10 +2,10 @@
 // times as many as are still free, so a newcomer starts at once however many jobs others have sent.
 // The queue is shared in the same way. While memory is tight, new jobs start a few at a time.
 //
-// Nobody knows that a job is heavy until it has run. So when a user's new jobs wait for a place,
-// the youngest of their heavy ones are put off: they stop, and start again once the user has few
-// running. So is a job that was crowded out of memory, which then waits for more room than before.
-// For the node's thread only.
+// Nobody knows that a job is heavy until it has run. So when a user's new jobs wait for a place or
+// for memory, the youngest of their heavy ones are put off: they stop, and start again once the
+// user has few running. So is a job that was crowded out of memory, which then waits for more room
+// than before. For the node's thread only.
 #pragma once
 
 #include <list>

@@ -156,12 +156,12 @@ void MemoryWatch::check_node() {
   const uint64_t growth = std::min(used - std::min(used, before), budget.limit() / 8);
   if (budget.is_tight()) {
     nursery_.measure_all();
-    used = std::max(measure_node(), budget.tight_bytes());
-    spares_.shed(used - budget.tight_bytes());
+    const uint64_t living = measure_node() - nursery_.dying_bytes();
+    if (living > budget.tight_bytes()) spares_.shed(living - budget.tight_bytes());
     used = measure_node();
   }
   // It must not be full at the next check either.
-  uint64_t staying = used + growth;
+  uint64_t staying = used - nursery_.dying_bytes() + growth;
   for (const auto& [space, job] : jobs_) {
     for (const Seat* seat : job.seats) {
       if (seat->child_ == nullptr || seat->verdict_ == Verdict::kNone) continue;

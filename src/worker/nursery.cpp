@@ -69,6 +69,7 @@ Nursery::Child::Child(Nursery& nursery, uint64_t id, Descriptor pipe, Descriptor
 
 Nursery::Child::~Child() {
   nursery_.children_.erase(id_);
+  if (!ended()) nursery_.dying_[id_] = std::max(resident_bytes_, nursery_.zygote_bytes_);
   kill();
 }
 
@@ -88,11 +89,19 @@ void Nursery::measure_all() {
 
 // A page that a child still shares with the zygote is counted twice, as it may be copied unseen.
 uint64_t Nursery::resident_bytes() const {
-  uint64_t bytes = zygote_bytes_;
+  uint64_t bytes = zygote_bytes_ + dying_bytes();
   for (const auto& [id, child] : children_) {
     bytes += child->resident_bytes_;
   }
   return bytes;
+}
+
+uint64_t Nursery::dying_bytes() const {
+  uint64_t sum = 0;
+  for (const auto& [id, bytes] : dying_) {
+    sum += bytes;
+  }
+  return sum;
 }
 
 void Nursery::Child::set_paused(bool is_paused) {
@@ -244,6 +253,7 @@ void Nursery::stop_zygote() {
   kill(zygote_, SIGKILL);
   waitpid(std::exchange(zygote_, 0), nullptr, 0);
   orders_.clear();
+  dying_.clear();
   for (const auto& [id, child] : children_) {
     child->exit_status_.set(SIGKILL);
   }
@@ -270,7 +280,10 @@ Task<> Nursery::receive_news() {
   while (true) {
     const auto news = decode<FromZygote>(co_await pipe_->receive(env_));
     const auto child = children_.find(std::visit([](auto each) { return each.child; }, news));
-    if (child == children_.end()) continue;
+    if (child == children_.end()) {
+      if (const auto* exited = std::get_if<Exited>(&news)) dying_.erase(exited->child);
+      continue;
+    }
     if (const auto* exited = std::get_if<Exited>(&news)) {
       child->second->exit_status_.set(exited->status);
     } else {

@@ -75,6 +75,8 @@ class Nursery {
   void measure_all();
   // Of the zygote and all its children, as last measured.
   uint64_t resident_bytes() const;
+  // The part of that which is in children that have been destroyed, but have yet to end.
+  uint64_t dying_bytes() const;
 
  private:
   struct Order {
@@ -99,6 +101,7 @@ class Nursery {
   uint64_t zygote_bytes_ = 0;
   std::string background_user_;
   std::map<uint64_t, Child*> children_;
+  std::map<uint64_t, uint64_t> dying_;  // Their bytes.
   TaskGroup tasks_;
 };
 

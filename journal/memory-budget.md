@@ -1,0 +1,80 @@
+# One memory budget for each node, and heavy jobs in order
+
+## The problem
+
+`job_memory_bytes` was 4 GiB on any machine, and nothing bounded the sum of jobs or the node's own process. On machines of 4 GiB one job
+like `longest_quiet_spell` (records listed by merchant, one of which has 7%) grew a node to 3.5 GiB, and the kernel killed it. And of 120
+heavy jobs with one timeout nearly none finished, where 40 did.
+
+These looked like one fault, and were two. The 120 were not short of memory. They shared the cores evenly, so all would have finished
+together, after the timeout.
+
+## Why the node grew
+
+A table of 5 million records with 80% under one key showed it on one machine: the node's own process reached 952 MiB.
+
+| guess | test | result |
+|---|---|---|
+| a piece's runs reach the node in one message, which is held three times | send runs in parts of 8 MiB | 982 MiB: wrong |
+| | page faults by call stack, with `perf` | the copies are in decoding, dealing, appending, writing the segment, reading a page and encoding it twice |
+
+The hot key's whole list is **one row** of the held dict. A row cannot be cut into waves, so it is copied about eight times on its way, and
+freed memory is kept for 2 s. A row is now refused above a twentieth of the budget, as `kOutOfMemory`, and steps of dealing and sorting take
+their room from a semaphore. The parts stayed, since messages are now bounded by the budget too, and runs of many rows must pass.
+
+That bounds the node, but does not make such a job fast: for that a held list would have to be many rows.
+
+## Reserving or measuring
+
+| option | why not, or why |
+|---|---|
+| reserve `job_memory_bytes` for each job | two jobs a node, when most need 20 MiB |
+| a cgroup for each node or job | needs a delegated hierarchy, which a laptop or a container rarely has. And the kernel chooses the victim |
+| **reserve what is known, measure the rest** | requests know their size, and wait only for each other. Job code gets what is left, and the youngest gives way |
+
+A job that is crowded out starts again, which every job can. It then waits for twice the room, so no size has to be estimated.
+
+Three things went wrong on the way:
+
+- A driver that had finished, and was still freeing 200 MiB, made the next job look too large for the node. A job is now blamed only if no
+  other large one has been seen for a second.
+- "The job with the most results goes on" let identical jobs all go on. It is now the first to come.
+- Killed processes were forgotten before they had ended, and waiting drivers filled the budget. Counting the former and putting off the
+  latter took three nodes with 1,227 MiB between them from a peak of 1,936 MiB to 986, and the worst wait of a short job from 6.6 s to 1.7.
+
+## The order of heavy jobs
+
+Only the last of these was built.
+
+| option | why not, or why |
+|---|---|
+| a few heavy places on each driver's node | the number running grows with the cluster, and every node holds rows for all of them |
+| first come, first served at each holder | a job of a second waits for one of an hour |
+| classes by work done, each with its places | jobs just over a class's edge all do most of their work before any finishes |
+| **wait for older jobs that are under 16 times as heavy** | equal jobs do a sixteenth of their work out of turn, and nothing is estimated beyond one round |
+
+Only jobs that are running on a node hold others up there, so nodes need not agree on the order.
+
+The same user's short job still waited up to 5 s at first. Held rounds had arrived long before, so their pieces were due ahead of it. They now
+go in the long line. Held rounds do not count as a flood either, which would put the user's short jobs in the background.
+
+## Figures
+
+Three nodes on four cores of a busy machine. Each heavy job puts 3 million pairs in a set, and takes 1.7 s alone. A one-record job runs
+beside them. One run each, so only large differences count.
+
+| | before | after |
+|---|--:|--:|
+| right answers in 70 s | 40, of 40 sent | 38, of 120 sent |
+| worst wait of the same user's short job | 39.6 s | 1.2 s |
+| worst wait of another user's | 0.15 s | 0.16 s |
+
+With the three nodes in one cgroup of 1.5 GiB, default settings, and 120 jobs with a timeout of 45 s:
+
+| | before | after |
+|---|--:|--:|
+| processes that the kernel killed | 58 | 0 |
+| right answers | 0 | 8 |
+| worst wait of the same user's short job | 18.5 s | 1.7 s |
+
+One job alone took 3.3 s there, so 8 is about 60% of the best rate.
