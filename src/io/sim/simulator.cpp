@@ -97,11 +97,15 @@ class Machine final : public SimNode {
     load_.peers = std::exchange(peers_, {}).size();
     return std::exchange(load_, {});
   }
+  void set_slowness(double slowness) override { slowness_ = slowness; }
+  Duration busy_time() const override { return busy_time_; }
   // Queues a message to or from `peer`, and gives the time until it is through.
   Duration charge(const sim::Process* peer, size_t bytes) {
     const NetworkCosts& costs = world_.costs;
     Duration cost = costs.message + costs.megabyte * static_cast<int64_t>(bytes) / 1'000'000;
     if (peer != nullptr && connected_.insert(peer).second) cost += costs.connection;
+    cost = std::chrono::duration_cast<Duration>(cost * slowness_);
+    busy_time_ += cost;
     const Time now = world_.events.now();
     busy_until_ = std::max(busy_until_, now) + cost;
     load_.busy += cost;
@@ -136,6 +140,8 @@ class Machine final : public SimNode {
   std::set<size_t> peers_;  // Hashes of their addresses.
   std::unordered_set<const sim::Process*> connected_;
   Time busy_until_;
+  Duration busy_time_{};
+  double slowness_ = 1;
   NetworkLoad load_;
   std::vector<std::unique_ptr<sim::Process>> processes_;
 };

@@ -85,6 +85,10 @@ class SimNode {
 
   // Since the last call.
   virtual NetworkLoad take_load() = 0;
+  // Multiplies the machine's network costs from now on.
+  virtual void set_slowness(double slowness) = 0;
+  // All the time that its queue has been given.
+  virtual Duration busy_time() const = 0;
 
   virtual DiskFaults& disk_faults() = 0;
   virtual DiskCopy copy_disk() const = 0;

@@ -4,7 +4,7 @@ namespace chunkwise::simulation {
 namespace {
 
 constexpr size_t kBatchRecords = 64;
-constexpr size_t kPageRecords = 8;
+constexpr size_t kPageRecords = 16;
 constexpr size_t kCompression = 3;  // That of the benchmark's records.
 constexpr Duration kPatience = 60s;
 constexpr int kAttempts = 3;

@@ -21,6 +21,11 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 1'000'000));
   app.add_option("--slowness", options.slowness,
                  "Multiplies what messages cost; 0 makes them free");
+  app.add_option("--unevenness", options.unevenness, "The slowest machine against the fastest")
+      ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--job-ms", options.job_ms, "What a job's pieces take of each core");
+  app.add_option("--in-flight", options.rates.in_flight, "Further scans, each begun as one ends");
+  app.add_option("--burst", options.burst, "Times the usual writes");
   app.add_option("--ranges-per-node", options.ranges_per_node)->check(CLI::Range(0.1, 100.0));
   app.add_option("--range-bytes", options.range_bytes, "What the load puts in each range");
   app.add_option("--batches", options.rates.batches, "Writes a second");

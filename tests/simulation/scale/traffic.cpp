@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kBatchRecords = 50;
 // Every job lists all that these wrote.
 constexpr double kCheckedBatches = 5;
+constexpr double kBatchesOfWriter = 10;  // A second.
 constexpr Duration kLongestSilence = 850ms;
 constexpr Duration kLongestWait = 60s;
 
@@ -32,7 +33,15 @@ Traffic::Waits Traffic::run(Rates rates, Duration length) {
   const Time end = world_.simulator.now() + length;
   world_.simulator.run([&]() -> Task<> {
     requests_.spawn(arrive(checked, end, &Traffic::write));
-    requests_.spawn(arrive(rates.batches - checked, end, &Traffic::write_ballast));
+    const double rate = rates.batches - checked;
+    const auto writers = static_cast<int>(std::ceil(rate / kBatchesOfWriter));
+    for (int writer = 0; writer < writers; ++writer) {
+      requests_.spawn(write_ballast(started_ + from_seconds(writer / rate),
+                                    from_seconds(writers / rate), end));
+    }
+    for (size_t slot = 0; slot < rates.in_flight; ++slot) {
+      requests_.spawn(run_jobs(end));
+    }
     requests_.spawn(arrive(rates.jobs, end, &Traffic::run_job));
     co_await world_.env().sleep(length);
     co_await requests_.join();
@@ -67,9 +76,8 @@ Task<> Traffic::until_silent(const Machine& machine) {
 }
 
 template <class Request>
-auto Traffic::insist(Request request, std::vector<Wait>& waits)
+auto Traffic::insist(Request request, std::vector<Wait>& waits, Time began)
     -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value> {
-  const Time began = world_.env().now();
   for (Duration patience = first_patience_;;) {
     const Time sent = world_.env().now();
     Machine& machine = pick_machine();
@@ -102,17 +110,26 @@ Task<> Traffic::write() {
       world_.table, {WriterId{++writers_}, 1, floor}, world_.write_batch(batch)};
   const Epoch epoch = co_await insist(
       [request](Server& server, Time deadline) { return server.store.write(request, deadline); },
-      waits_.writes);
+      waits_.writes, world_.env().now());
   world_.model.acknowledge(batch, epoch, floor);
 }
 
-Task<> Traffic::write_ballast() {
-  const WriteRequest request{ballast_.table(),
-                             {WriterId{++writers_}, 1, world_.model.newest()},
-                             ballast_.scattered_batch(batch_bytes_)};
-  co_await insist(
-      [request](Server& server, Time deadline) { return server.store.write(request, deadline); },
-      waits_.writes);
+Task<> Traffic::write_ballast(Time first, Duration gap, Time end) {
+  for (Time due = first; due < end; due += gap) {
+    co_await world_.env().sleep_until(due);
+    const WriteRequest request{ballast_.table(),
+                               {WriterId{++writers_}, 1, world_.model.newest()},
+                               ballast_.scattered_batch(batch_bytes_)};
+    co_await insist(
+        [request](Server& server, Time deadline) { return server.store.write(request, deadline); },
+        waits_.writes, due);
+  }
+}
+
+Task<> Traffic::run_jobs(Time end) {
+  while (world_.env().now() < end) {
+    co_await run_job();
+  }
 }
 
 Task<> Traffic::run_job() {
@@ -129,7 +146,7 @@ Task<> Traffic::run_job() {
                           .snapshot = point.snapshot.epoch,
                           .rows = rows_of(report.outcome)};
       },
-      waits_.jobs);
+      waits_.jobs, world_.env().now());
   world_.model.note_snapshot(reading.snapshot, floor);
   world_.model.add_reading(reading);
 }

@@ -1,5 +1,6 @@
-// Steady writes and jobs through random nodes of a large cluster. They go on whatever the answers
-// are, and each is retried elsewhere as the Python client would.
+// Steady writes and jobs through random nodes of a large cluster, each retried elsewhere as the
+// Python client would. As in bench/fleet, a writer sends ten batches a second, one at a time, and
+// catches up when it has been held back. Its waits count from when each batch was due.
 #pragma once
 
 #include "simulation/scale/ballast.h"
@@ -12,6 +13,7 @@ class Traffic {
     double batches = 0;  // A second.
     double jobs = 0;
     size_t batch_bytes = 0;  // Of those that go to the ballast, as most do.
+    size_t in_flight = 0;    // Further jobs, each of which begins when another ends.
   };
 
   struct Wait {
@@ -34,10 +36,11 @@ class Traffic {
   Machine& pick_machine();
   Task<> until_silent(const Machine& machine);
   Task<> write();
-  Task<> write_ballast();
+  Task<> write_ballast(Time first, Duration gap, Time end);
+  Task<> run_jobs(Time end);
   Task<> run_job();
   template <class Request>
-  auto insist(Request request, std::vector<Wait>& waits)
+  auto insist(Request request, std::vector<Wait>& waits, Time began)
       -> Task<typename std::invoke_result_t<Request, Server&, Time>::Value>;
 
   World& world_;

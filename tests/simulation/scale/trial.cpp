@@ -59,6 +59,24 @@ Trial::Trial(const TrialOptions& options)
       traffic_(world_, ballast_, static_cast<int64_t>(options.nodes) * kKeysPerRange,
                std::chrono::duration_cast<Duration>(options.patience * 1s)) {
   world_.simulator.network_costs() = costs_at(options.slowness);
+  world_.on_start = [this](Server& server) { give_core(server); };
+}
+
+void Trial::give_core(Server& server) {
+  const double drawn = std::pow(options_.unevenness, world_.random().fraction() - 0.5);
+  const double slowness = slowness_.try_emplace(server.env.address(), drawn).first->second;
+  auto core = std::make_shared<Core>(world_.simulator.node(server.env.address()), slowness);
+  if (options_.job_ms == 0) return;
+  const double range_seconds = options_.job_ms / 1e3 * static_cast<double>(options_.nodes) /
+                               static_cast<double>(scanned_ranges_);
+  server.executor.slot_count = 1;
+  server.executor.time_per_record = {};
+  server.executor.before_result = [this, &server, core, range_seconds](const Piece& piece) {
+    const auto ranges = server.store.view().layout().ranges_in(world_.table, piece.interval);
+    const auto read = std::ranges::count_if(
+        ranges, [&](const Range* range) { return piece.keys.overlaps(range->keys); });
+    return core->run(server.env, from_seconds(range_seconds * static_cast<double>(read)));
+  };
 }
 
 void Trial::run(const std::vector<std::string>& names) {
@@ -70,8 +88,9 @@ void Trial::run(const std::vector<std::string>& names) {
         [&] { return world_.log_is_sound() && world_.log_has_recovered(); }, 1min);
     world_.simulator.run_for(3s);
     std::vector<int64_t> cuts;
-    for (size_t range = 1; range < options_.nodes; ++range) {
-      cuts.push_back(static_cast<int64_t>(range) * kKeysPerRange);
+    for (size_t range = 1; range < scanned_ranges_; ++range) {
+      cuts.push_back(static_cast<int64_t>(range * options_.nodes) * kKeysPerRange /
+                     static_cast<int64_t>(scanned_ranges_));
     }
     world_.table = world_.create_table(World::kTable, cuts);
     ballast_.create();
@@ -97,12 +116,13 @@ void Trial::rest() {
 }
 
 void Trial::run_jobs() {
-  measure_traffic("jobs", {.jobs = options_.rates.jobs}, 3s);
+  measure_traffic("jobs", {.jobs = options_.rates.jobs, .in_flight = options_.rates.in_flight}, 3s);
 }
 
 void Trial::write() {
   Traffic::Rates rates = options_.rates;
   rates.jobs = 0;
+  rates.in_flight = 0;
   measure_traffic("writes", rates, 3s);
 }
 
@@ -112,8 +132,8 @@ void Trial::run_both() {
 
 void Trial::burst() {
   Traffic::Rates rates = options_.rates;
-  rates.batches *= 4;
-  measure_traffic("four times the writes", rates, 4s);
+  rates.batches *= options_.burst;
+  measure_traffic(fmt::format("{} times the writes", options_.burst), rates, 4s);
   measure_traffic("after the burst", options_.rates, 5s);
 }
 
@@ -148,7 +168,7 @@ void Trial::kill_domain() {
   for (const auto& [id, node] : layout().nodes()) {
     if (node.domain == "rack1") victims.push_back(node.address);
   }
-  measure_fault("a domain is killed", victims, false, 8s, 8s);
+  measure_fault("a domain is killed", victims, false, 25s, 3s);
 }
 
 void Trial::restart_all() {

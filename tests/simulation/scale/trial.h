@@ -2,6 +2,7 @@
 // prints what every role sent and how long requests waited, and every job's answer is checked.
 #pragma once
 
+#include "simulation/scale/core.h"
 #include "simulation/scale/meter.h"
 #include "simulation/scale/traffic.h"
 
@@ -15,6 +16,9 @@ struct TrialOptions {
   StoreSettings store;
   int starts = 1000;    // Of nodes, a second.
   double slowness = 1;  // Of the machines, against those of docs/scale.md.
+  double unevenness = 1;  // The slowest machine against the fastest.
+  double job_ms = 0;      // What a job's pieces take of each core.
+  double burst = 4;       // Times the usual writes.
   double ranges_per_node = 2;
   size_t range_bytes = 16 << 10;
   Traffic::Rates rates{.batches = 200, .jobs = 10, .batch_bytes = 4096};
@@ -51,6 +55,7 @@ class Trial {
   void restart_all();
   void grow();
 
+  void give_core(Server& server);
   void add_machines(size_t count);
   void await_all_up();
   void measure(std::string_view name, const std::function<void()>& phase);
@@ -64,6 +69,8 @@ class Trial {
 
   TrialOptions options_;
   World world_;
+  size_t scanned_ranges_ = options_.nodes * (options_.job_ms > 0 ? 4 : 1);
+  std::map<Address, double> slowness_;
   int64_t ranges_ = std::llround(options_.ranges_per_node * static_cast<double>(options_.nodes));
   Meter meter_{world_, options_.by_method};
   Ballast ballast_{world_, ranges_};

@@ -75,7 +75,9 @@ Machine& World::add_machine() {
     for (size_t seed = 0; seed < known; ++seed) {
       seeds.push_back(address_of(seed));
     }
-    return std::make_shared<Server>(env, scenario, settings, seeds, index == 0 && !founded_);
+    auto server = std::make_shared<Server>(env, scenario, settings, seeds, index == 0 && !founded_);
+    if (on_start) on_start(*server);
+    return server;
   });
   return machines.emplace_back(node);
 }

@@ -99,6 +99,7 @@ class World {
   const Schema schema;
   Model model;
   TableId table;
+  std::function<void(Server&)> on_start;  // Of any node's process.
   std::deque<Machine> machines;
   Simulator simulator;
 
