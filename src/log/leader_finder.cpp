@@ -32,11 +32,12 @@ std::vector<Address> LeaderFinder::contacts() const {
 }
 
 std::string LeaderFinder::trouble() const {
-  if (!trouble_.empty()) return trouble_;
+  const std::string cause = last_failure_.empty() ? "" : fmt::format(" ({})", last_failure_);
+  if (!trouble_.empty()) return trouble_ + cause;
   if (!leader_.empty()) return fmt::format("its leader {} has not answered", leader_);
   return fmt::format(
-      "none of {} knows of a leader. Start the members that are down, or restore the network",
-      fmt::join(members_, ", "));
+      "none of {} knows of a leader. Start the members that are down, or restore the network{}",
+      fmt::join(members_, ", "), cause);
 }
 
 Task<> LeaderFinder::wait_for_leader() {
@@ -61,6 +62,7 @@ Task<> LeaderFinder::look() {
 void LeaderFinder::confirm(std::vector<Address> members) {
   if (!members.empty()) members_ = std::move(members);
   trouble_.clear();
+  last_failure_.clear();
 }
 
 void LeaderFinder::forget(uint64_t term) {
@@ -111,6 +113,7 @@ Task<> LeaderFinder::run() {
     const Locate request{term, wait.count()};
     auto reply = co_await attempt(env_.rpc().call(next_contact(), request, 3 * wait));
     if (reply) learn(*reply);
+    if (!reply) last_failure_ = reply.error().what();
     if (term_ != term) {
       unasked_.clear();
     } else {

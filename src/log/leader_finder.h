@@ -41,6 +41,7 @@ class LeaderFinder {
   std::vector<Address> unasked_;
   Address leader_;
   uint64_t term_ = 0;
+  std::string last_failure_;
   std::string trouble_;
   uint64_t wanted_ = 0;  // Counts the calls of look.
   WaitList asked_;

@@ -73,7 +73,11 @@ TcpNetwork::Handle TcpNetwork::add_connection(const Address& peer) {
 Task<> TcpNetwork::close_on_failure(Handle connection, Task<> work) {
   const Error error = (co_await work.outcome()).error();
   const Address peer = connection->peer;
-  if (error.code() == ErrorCode::kDenied || error.code() == ErrorCode::kCorrupt) {
+  // A peer that is refused tries again many times a second.
+  const Time now = Scheduler::current().now();
+  std::erase_if(warned_, [&](const auto& entry) { return now - entry.second > 10s; });
+  if ((error.code() == ErrorCode::kDenied || error.code() == ErrorCode::kCorrupt) &&
+      warned_.try_emplace(error.what(), now).second) {
     spdlog::warn("closed a connection with {}: {}", peer.empty() ? "a stranger" : peer,
                  error.what());
   }

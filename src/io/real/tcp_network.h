@@ -60,6 +60,7 @@ class TcpNetwork final : public Network {
   Duration idle_time_;
   Receiver* receiver_ = nullptr;
   std::map<Address, Connection*> routes_;
+  std::map<std::string, Time> warned_;  // Of these causes, lately.
   std::list<Connection> connections_;
 };
 

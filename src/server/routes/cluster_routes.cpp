@@ -130,6 +130,7 @@ Task<HttpResponse> node_counters(ApiCall& call) {
   const ClusterView& view = call.context.store.view();
   co_return json_response({{"address", env.address()},
                            {"id", view.self().value},
+                           {"protocol", kProtocol},
                            {"epoch", view.epoch().value},
                            {"cell", view.cell().value},
                            {"leads_log", call.context.store.member().is_leader()},
