@@ -37,13 +37,13 @@ struct Gate::PassFeed {
 };
 
 Gate::Gate(Env& env, const ClusterView& view, LogClient& log, const LogMember& member,
-           MemberLink& members, Vigil& vigil, const ClusterSettings& settings)
+           MemberLink& members, PeerHealth& health, const ClusterSettings& settings)
     : env_(env),
       view_(view),
       log_(log),
       member_(member),
       members_(members),
-      vigil_(vigil),
+      health_(health),
       settings_(settings),
       service_(env.rpc()) {
   log.take_detour(*this);

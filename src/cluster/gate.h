@@ -6,7 +6,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/member_link.h"
 #include "cluster/settings.h"
-#include "io/vigil.h"
+#include "cluster/peer_health.h"
 #include "log/detour.h"
 #include "log/member.h"
 
@@ -15,7 +15,7 @@ namespace chunkwise {
 class Gate final : public raft::Detour {
  public:
   Gate(Env& env, const ClusterView& view, LogClient& log, const LogMember& member,
-       MemberLink& members, Vigil& vigil, const ClusterSettings& settings);
+       MemberLink& members, PeerHealth& health, const ClusterSettings& settings);
 
   bool is_crowded() const override;
   // The cell's gate; empty if it is this node.
@@ -23,7 +23,7 @@ class Gate final : public raft::Detour {
   // Calls a gate, which may take `hold` to answer. After a failure, `choose` may give another.
   template <class Request>
   Task<typename Request::Reply> call(Address gate, Request request, Duration hold) {
-    auto reply = co_await attempt(vigil_.call(gate, std::move(request), hold + kSlack));
+    auto reply = co_await attempt(health_.call({gate}, std::move(request), hold + kSlack));
     if (reply) {
       patience_ = kFirstPatience;
     } else {
@@ -56,7 +56,7 @@ class Gate final : public raft::Detour {
   LogClient& log_;
   const LogMember& member_;
   MemberLink& members_;
-  Vigil& vigil_;
+  PeerHealth& health_;
   const ClusterSettings& settings_;
   Address sponsor_;
   std::map<Address, Time> shunned_until_;

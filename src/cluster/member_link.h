@@ -2,13 +2,10 @@
 // the leader, or to another member while the leader is not known. For the node's thread only.
 #pragma once
 
+#include "cluster/peer_health.h"
 #include "log/client.h"
 
 namespace chunkwise {
-
-inline bool is_silence(const Error& error) {
-  return error.code() == ErrorCode::kTimeout || error.code() == ErrorCode::kUnreachable;
-}
 
 class MemberLink {
  public:

@@ -2,11 +2,12 @@
 
 #include "base/probe.h"
 #include "cluster/state.h"
+#include "io/backoff.h"
 
 namespace chunkwise {
 
 Task<> Membership::join() {
-  while (true) {
+  for (Backoff backoff(100ms, 200ms); true;) {
     const Result<> joined = co_await attempt([&]() -> Task<> {
       // A node that has had a layout may be somebody's sponsor already.
       const bool knows_its_way = node_.view.epoch() || !node_.member.voters().empty();
@@ -15,7 +16,7 @@ Task<> Membership::join() {
       co_await reload_layout(co_await try_join());
     });
     if (joined) co_return;
-    co_await env_.sleep(env_.random().between(20ms, 200ms));
+    co_await env_.sleep(backoff.next(env_.random()));
   }
 }
 
@@ -37,12 +38,12 @@ Task<Epoch> Membership::try_join() {
 }
 
 Task<> Membership::reload_layout(Epoch at_least) {
-  while (node_.view.epoch() < at_least) {
+  for (Backoff backoff(100ms, 200ms); node_.view.epoch() < at_least;) {
     auto whole = co_await attempt(node_.members.call(ReadLayout{at_least}, 5s));
     if (whole) {
       node_.view.reset(whole->layout, whole->horizon);
     } else {
-      co_await env_.sleep(env_.random().between(20ms, 200ms));
+      co_await env_.sleep(backoff.next(env_.random()));
     }
   }
 }

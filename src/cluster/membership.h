@@ -15,7 +15,7 @@ class Membership {
     const LogMember& member;
     MemberLink& members;
     Gate& gate;
-    Vigil& vigil;
+    PeerHealth& health;
     ClusterClient& client;
     ClusterView& view;
   };
@@ -38,7 +38,7 @@ class Membership {
   Env& env_;
   Neighbours node_;
   const ClusterSettings& settings_;
-  Usher usher_{env_, node_.view, node_.log, node_.vigil, settings_};
+  Usher usher_{env_, node_.view, node_.log, node_.health, settings_};
 };
 
 }  // namespace chunkwise

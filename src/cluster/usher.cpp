@@ -41,12 +41,12 @@ struct Usher::ReadView {
   CW_FIELDS(at_least)
 };
 
-Usher::Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil,
+Usher::Usher(Env& env, ClusterView& view, const LogClient& log, PeerHealth& health,
              const ClusterSettings& settings)
     : env_(env),
       view_(view),
       log_(log),
-      vigil_(vigil),
+      health_(health),
       few_guests_(std::min(kFewGuests, settings.funnel_nodes / 4)),
       service_(env.rpc()) {
   service_.serve<AskForSponsor>(
@@ -71,7 +71,7 @@ Task<Address> Usher::find_sponsor() {
 }
 
 Task<WholeLayout> Usher::read_layout(Address sponsor, Epoch at_least) {
-  return vigil_.call(std::move(sponsor), ReadView{at_least}, kLongestWait);
+  return health_.call({std::move(sponsor)}, ReadView{at_least}, kLongestWait);
 }
 
 // Asks one node after another, ever more slowly, and takes the first answer.

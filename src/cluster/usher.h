@@ -8,14 +8,14 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/settings.h"
-#include "io/vigil.h"
+#include "cluster/peer_health.h"
 #include "log/client.h"
 
 namespace chunkwise {
 
 class Usher {
  public:
-  Usher(Env& env, ClusterView& view, const LogClient& log, Vigil& vigil,
+  Usher(Env& env, ClusterView& view, const LogClient& log, PeerHealth& health,
         const ClusterSettings& settings);
 
   // A node that has joined and will help, or none if this one should call the log. Throws if
@@ -38,7 +38,7 @@ class Usher {
   Env& env_;
   ClusterView& view_;
   const LogClient& log_;
-  Vigil& vigil_;
+  PeerHealth& health_;
   size_t few_guests_;  // So many of a crowd get no sponsor from this node.
   Address last_sponsor_;
   std::map<uint64_t, Guest> guests_;  // Of the present crowd, by their hashes.

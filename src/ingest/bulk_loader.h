@@ -12,13 +12,13 @@ namespace chunkwise {
 class BulkLoader {
  public:
   BulkLoader(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, Intake& intake,
-             SlowNodes& slow, const StorageSettings& settings)
+             PeerHealth& health, const StorageSettings& settings)
       : env_(env),
         view_(view),
         log_(log),
         client_(client),
         intake_(intake),
-        slow_(slow),
+        health_(health),
         settings_(settings) {}
 
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline);
@@ -36,7 +36,7 @@ class BulkLoader {
   LogClient& log_;
   ClusterClient& client_;
   Intake& intake_;
-  SlowNodes& slow_;
+  PeerHealth& health_;
   const StorageSettings& settings_;
 };
 

@@ -9,20 +9,19 @@ constexpr Duration kLongestPatience = 1s;
 
 }  // namespace
 
-ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow,
-                             std::vector<NodeId> candidates, StoreChunk chunk)
+ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health,
+                             std::vector<NodeId> candidates, StoreChunk chunk, Duration usual_wait)
     : env_(env),
       view_(view),
-      slow_(slow),
+      health_(health),
       candidates_(std::move(candidates)),
       info_(chunk.info),
       chunk_(std::make_shared<const StoreChunk>(std::move(chunk))),
       wanted_(view.layout().copies()),
-      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * slow.usual_wait())) {
+      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * usual_wait)) {
 }
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
-  const Time began = env_.now();
   while (count(Progress::kSynced) < majority_of(wanted_)) {
     if (env_.now() >= deadline) throw unavailable_error();
     while (count(Progress::kSynced) + count(Progress::kSent) < wanted_ && send_to_another()) {
@@ -44,9 +43,6 @@ Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
         candidates_.push_back(copy.node);
       }
     }
-  }
-  if (info_.kind == ChunkKind::kBatches) {
-    slow_.note_wait(std::min(env_.now() - began, kLongestPatience / 3));
   }
   co_return StoredChunk{with_holders(), witnesses_};
 }
@@ -72,12 +68,12 @@ bool ChunkSpreader::send_to_another() {
     });
     const bool is_busy_relay =
         layout.cells().at(info.cell).size() > kSmallCell && view_.monitor_of(info.cell) == node;
-    return std::tuple(shares_domain, slow_.rank(node), !info.takes_data(), is_busy_relay);
+    return std::tuple(shares_domain, health_.state(node), !info.takes_data(), is_busy_relay);
   };
   // A second copy in one domain is better than waiting for a domain that seems to be down.
   const bool is_extra = copies_.size() >= wanted_;
   auto best = std::ranges::min_element(candidates_, {}, [&](NodeId node) {
-    return std::pair(is_extra && slow_.rank(node) > 0, cost(node));
+    return std::pair(is_extra && health_.state(node) != PeerState::kGood, cost(node));
   });
   if (best == candidates_.end()) return false;
   if (is_extra) CW_PROBE("ingest.extra_holder");
@@ -94,7 +90,7 @@ void ChunkSpreader::record(size_t index, Result<Incarnation>& result) {
     witnesses_[copy.node] = *result;
     return;
   }
-  slow_.add(copy.node);
+  health_.shun(copy.node);
   last_failure_ = result.error().what();
 }
 
@@ -102,7 +98,7 @@ void ChunkSpreader::mark_waiting_slow() {
   for (Copy& copy : copies_) {
     if (copy.progress != Progress::kSent) continue;
     copy.progress = Progress::kSlow;
-    slow_.add(copy.node);
+    health_.shun(copy.node);
   }
 }
 

@@ -5,7 +5,7 @@
 
 #include "cluster/commands.h"
 #include "ingest/chunk_calls.h"
-#include "ingest/slow_nodes.h"
+#include "cluster/peer_health.h"
 
 namespace chunkwise {
 
@@ -16,9 +16,10 @@ struct StoredChunk {
 
 class ChunkSpreader {
  public:
-  // `candidates` are in order of preference.
-  ChunkSpreader(Env& env, const ClusterView& view, SlowNodes& slow, std::vector<NodeId> candidates,
-                StoreChunk chunk);
+  // `candidates` are in order of preference. When holders usually take long, the cause is here or
+  // everywhere, and sending to more of them would only add to it.
+  ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health, std::vector<NodeId> candidates,
+                StoreChunk chunk, Duration usual_wait = {});
 
   // Throws kUnavailable.
   Task<StoredChunk> reach_majority(Time deadline);
@@ -41,7 +42,7 @@ class ChunkSpreader {
 
   Env& env_;
   const ClusterView& view_;
-  SlowNodes& slow_;
+  PeerHealth& health_;
   std::vector<NodeId> candidates_;
   ChunkInfo info_;
   std::shared_ptr<const StoreChunk> chunk_;  // Until no more copies will be sent.

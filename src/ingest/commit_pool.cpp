@@ -22,32 +22,31 @@ struct CommitPool::PoolCommand {
   CW_FIELDS(seen, command)
 };
 
-NodeId choose_pool(const ClusterView& view, const Address& leader, const SlowNodes& slow) {
+NodeId choose_pool(const ClusterView& view, const Address& leader, const PeerHealth& health) {
   NodeId pool;
   for (const NodeId id : view.layout().dedicated()) {
-    if (view.address_of(id) != leader && slow.rank(id) == 0) pool = id;
+    if (view.address_of(id) != leader && health.state(id) == PeerState::kGood) pool = id;
   }
   return pool;
 }
 
 CommitPool::CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client,
-                       Vigil& vigil, SlowNodes& slow)
+                       PeerHealth& health)
     : env_(env),
       view_(view),
       log_(log),
       client_(client),
-      vigil_(vigil),
-      slow_(slow),
+      health_(health),
       service_(env.rpc()) {
   service_.serve<PoolCommand>([this](PoolCommand request) { return take(std::move(request)); });
   tasks_.spawn(propose_forever());
 }
 
 Task<CommandResult> CommitPool::submit(CommitChunk commit, Time deadline) {
-  const NodeId pool = choose_pool(view_, log_.leader(), slow_);
+  const NodeId pool = choose_pool(view_, log_.leader(), health_);
   if (!pool || !log_.seems_up()) co_return co_await client_.submit(std::move(commit), deadline);
-  auto pooled = co_await attempt(vigil_.call(
-      view_.address_of(pool), PoolCommand{log_.seen(), encode_command(commit)}, kPatience));
+  auto pooled = co_await attempt(health_.call(
+      {view_.address_of(pool)}, PoolCommand{log_.seen(), encode_command(commit)}, kPatience));
   if (pooled && *pooled) {
     CW_PROBE("ingest.commit_pooled");
     log_.note((*pooled)->stamp);
@@ -55,7 +54,7 @@ Task<CommandResult> CommitPool::submit(CommitChunk commit, Time deadline) {
     result.throw_if_refused();
     co_return result;
   }
-  if (!pooled) slow_.add(pool);
+  if (!pooled) health_.shun(pool);
   auto result = co_await attempt(client_.submit(std::move(commit), deadline));
   // Even a refusal does not rule out a commit, as the message may arrive again.
   if (!result) throw Error(ErrorCode::kOutcomeUnknown, "{}", result.error().what());

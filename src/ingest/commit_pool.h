@@ -4,19 +4,17 @@
 #pragma once
 
 #include "cluster/cluster_client.h"
-#include "ingest/slow_nodes.h"
+#include "cluster/peer_health.h"
 #include "io/pacer.h"
-#include "io/vigil.h"
 
 namespace chunkwise {
 
 // None in a cluster that is too small to have dedicated members.
-NodeId choose_pool(const ClusterView& view, const Address& leader, const SlowNodes& slow);
+NodeId choose_pool(const ClusterView& view, const Address& leader, const PeerHealth& health);
 
 class CommitPool {
  public:
-  CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client, Vigil& vigil,
-             SlowNodes& slow);
+  CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client, PeerHealth& health);
 
   // As ClusterClient::submit.
   Task<CommandResult> submit(CommitChunk commit, Time deadline);
@@ -36,8 +34,7 @@ class CommitPool {
   const ClusterView& view_;
   LogClient& log_;
   ClusterClient& client_;
-  Vigil& vigil_;
-  SlowNodes& slow_;
+  PeerHealth& health_;
 
   std::vector<Waiting> waiting_;
   uint64_t waiting_bytes_ = 0;

@@ -105,7 +105,7 @@ class Fetcher::Gathering {
     const size_t sure = std::max<size_t>(holders.size() - 1, 1);
     const NodeId turn = holders[fetcher_.gate_.is_crowded() ? sure - 1 : view.cell().value % sure];
     auto best = std::ranges::min_element(holders, {}, [&](NodeId holder) {
-      return std::tuple(fetcher_.slow_.rank(holder), holder != view.self(), holder != turn);
+      return std::tuple(fetcher_.health_.state(holder), holder != view.self(), holder != turn);
     });
     const NodeId holder = *best;
     holders.erase(best);
@@ -124,7 +124,7 @@ class Fetcher::Gathering {
 
   void record(Asked& asked, Result<ReadSlices::Reply>& reply) {
     const std::vector<size_t> chunks = std::exchange(asked.chunks, {});
-    if (!reply) fetcher_.slow_.add(asked.holder);
+    if (!reply) fetcher_.health_.shun(asked.holder);
     std::vector<size_t> lacking;
     for (size_t position = 0; position < chunks.size(); ++position) {
       const size_t index = chunks[position];
@@ -142,7 +142,7 @@ class Fetcher::Gathering {
   void hedge() {
     CW_PROBE("ingest.slow_holder_hedged");
     for (const Asked& asked : asked_) {
-      if (!asked.chunks.empty()) fetcher_.slow_.add(asked.holder);
+      if (!asked.chunks.empty()) fetcher_.health_.shun(asked.holder);
     }
     ask_about(still_needed());
   }
@@ -225,7 +225,7 @@ Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
   if (env_.now() < follower_shunned_until_) co_return std::nullopt;
   std::vector<Address> followers = members_.followers();
   const NodeId pool =
-      followers.size() > 2 ? choose_pool(view_, members_.leader(), slow_) : NodeId{};
+      followers.size() > 2 ? choose_pool(view_, members_.leader(), health_) : NodeId{};
   std::erase_if(followers, [&](const Address& address) {
     const NodeInfo* node = view_.layout().node_at(address);
     return node == nullptr || node->id == pool || view_.is_suspect(node->id);

@@ -6,7 +6,7 @@
 #include "cluster/gate.h"
 #include "ingest/delivery.h"
 #include "ingest/settings.h"
-#include "ingest/slow_nodes.h"
+#include "cluster/peer_health.h"
 
 namespace chunkwise {
 
@@ -14,9 +14,9 @@ class ChunkHolder;
 
 class Fetcher {
  public:
-  Fetcher(Env& env, const ClusterView& view, MemberLink& members, Gate& gate, SlowNodes& slow,
+  Fetcher(Env& env, const ClusterView& view, MemberLink& members, Gate& gate, PeerHealth& health,
           const IngestSettings& settings)
-      : env_(env), view_(view), members_(members), gate_(gate), slow_(slow), settings_(settings) {}
+      : env_(env), view_(view), members_(members), gate_(gate), health_(health), settings_(settings) {}
 
   // Slices of this node's own chunks are then not encoded as a message.
   void use_own_holder(ChunkHolder& holder) { own_holder_ = &holder; }
@@ -48,7 +48,7 @@ class Fetcher {
   const ClusterView& view_;
   MemberLink& members_;
   Gate& gate_;
-  SlowNodes& slow_;
+  PeerHealth& health_;
   const IngestSettings& settings_;
   ChunkHolder* own_holder_ = nullptr;
   int feeds_timed_out_ = 0;  // In a row.

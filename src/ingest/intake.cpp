@@ -13,6 +13,7 @@ constexpr size_t kMaxBatchesInChunk = 4096;
 constexpr uint64_t kBytesChargedPerWrite = 1024;
 // A write that is about to time out must not cut short the others in its chunk.
 constexpr Duration kLeastTimeForChunk = 500ms;
+constexpr Duration kLongestUsualWait = 333ms;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
     : env_(env),
       view_(node.view),
       log_(node.log),
-      slow_(node.slow),
+      health_(node.health),
       offers_(node.offers),
       cluster_settings_(cluster_settings),
       settings_(settings),
@@ -33,7 +34,7 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
             return write_here(id, std::move(batch), deadline, false);
           },
           settings),
-      pool_(env, node.view, node.log, node.client, node.vigil, node.slow) {
+      pool_(env, node.view, node.log, node.client, node.health) {
   tasks_.spawn(seal_forever());
 }
 
@@ -191,9 +192,12 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot) {
   StoreChunk chunk = co_await pack(batches);
   // It runs once the holders have been sent their copies.
   tasks_.spawn(offers_.send(chunk.info, std::move(batches)));
-  ChunkSpreader spreader(env_, view_, slow_, nearby_nodes(view_), std::move(chunk));
+  ChunkSpreader spreader(env_, view_, health_, nearby_nodes(view_), std::move(chunk), usual_wait_);
   auto result = co_await attempt([&]() -> Task<CommandResult> {
-    co_return co_await commit(co_await spreader.reach_majority(deadline), writes, deadline);
+    const Time began = env_.now();
+    StoredChunk stored = co_await spreader.reach_majority(deadline);
+    usual_wait_ += (std::min(env_.now() - began, kLongestUsualWait) - usual_wait_) / 8;
+    co_return co_await commit(std::move(stored), writes, deadline);
   });
   for (size_t index = 0; index < writes.size(); ++index) {
     if (result) {

@@ -22,8 +22,7 @@ class Intake {
     LogClient& log;
     ClusterClient& client;
     Gate& gate;
-    Vigil& vigil;
-    SlowNodes& slow;
+    PeerHealth& health;
     Offers& offers;
   };
 
@@ -61,7 +60,7 @@ class Intake {
   Env& env_;
   ClusterView& view_;
   LogClient& log_;
-  SlowNodes& slow_;
+  PeerHealth& health_;
   Offers& offers_;
   const ClusterSettings& cluster_settings_;
   const IngestSettings& settings_;
@@ -72,6 +71,7 @@ class Intake {
   uint64_t queued_bytes_ = 0;
   Signal arrived_;
   Epoch newest_epoch_;
+  Duration usual_wait_{};  // For holders to store a chunk.
   bool log_in_doubt_ = false;  // The last commit failed.
 
   Funnel funnel_;

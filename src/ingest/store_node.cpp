@@ -42,7 +42,7 @@ struct StoreNode::Parts {
                      node.settings.storage, node.settings.ingest),
           trimmer(node.env,
                   {node.member, node.state, node.overseer.census(), node.view, node.client,
-                   node.fetcher, node.intake, node.slow},
+                   node.fetcher, node.intake, node.health},
                   node.settings.cluster) {}
 
     ReplicaHost host;
@@ -72,20 +72,19 @@ struct StoreNode::Parts {
   LogMember member;
   ClusterView view{env};
   MemberLink members{env, log};
-  Vigil vigil{env};
-  Gate gate{env, view, log, member, members, vigil, settings.cluster};
+  PeerHealth health{env, view};
+  Gate gate{env, view, log, member, members, health, settings.cluster};
   ClusterClient client{env, log, view};
   Snapshots snapshots{env, log, client, view, settings.cluster};
-  Membership membership{env, {log, member, members, gate, vigil, client, view}, settings.cluster};
+  Membership membership{env, {log, member, members, gate, health, client, view}, settings.cluster};
   Overseer overseer{env, member, state, view, client, settings.cluster};
   Beacon beacon;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
-  SlowNodes slow{env, view};
-  Fetcher fetcher{env, view, members, gate, slow, settings.ingest};
+  Fetcher fetcher{env, view, members, gate, health, settings.ingest};
   Offers offers{env, view, settings.ingest};
   Intake intake{
-      env, {view, log, client, gate, vigil, slow, offers}, settings.cluster, settings.ingest};
-  BulkLoader loader{env, view, log, client, intake, slow, settings.storage};
+      env, {view, log, client, gate, health, offers}, settings.cluster, settings.ingest};
+  BulkLoader loader{env, view, log, client, intake, health, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
   std::optional<Joined> joined;
@@ -178,6 +177,10 @@ void StoreNode::note_read(TableId table, const KeyInterval& keys, Duration time)
 
 ClusterView& StoreNode::view() {
   return parts_->view;
+}
+
+PeerHealth& StoreNode::health() {
+  return parts_->health;
 }
 
 ClusterClient& StoreNode::client() {

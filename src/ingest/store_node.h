@@ -6,6 +6,7 @@
 
 #include "cluster/census.h"
 #include "cluster/cluster_client.h"
+#include "cluster/peer_health.h"
 #include "cluster/snapshots.h"
 #include "ingest/local_read.h"
 #include "ingest/settings.h"
@@ -65,6 +66,7 @@ class StoreNode {
   void note_read(TableId table, const KeyInterval& keys, Duration time);
 
   ClusterView& view();
+  PeerHealth& health();
   ClusterClient& client();
   Snapshots& snapshots();
   LogClient& log();

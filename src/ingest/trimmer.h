@@ -21,7 +21,7 @@ class Trimmer {
     ClusterClient& client;
     Fetcher& fetcher;
     Intake& intake;
-    SlowNodes& slow;
+    PeerHealth& health;
   };
 
   Trimmer(Env& env, Neighbours neighbours, const ClusterSettings& settings);

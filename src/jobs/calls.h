@@ -140,11 +140,6 @@ struct DescribeRanges {
   CW_FIELDS(table, snapshot, ranges)
 };
 
-struct Ping : Empty {
-  static constexpr std::string_view kMethod = "jobs.ping";
-  using Reply = Empty;
-};
-
 // Whether another node, or a later try, may do better. Any other error ends the job.
 bool is_transient(ErrorCode code);
 

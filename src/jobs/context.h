@@ -19,7 +19,7 @@ struct Context {
   Executor& executor;
   JobSettings settings;
   ClusterView& view = store.view();
-  Peers peers{env, view, settings.silence_limit};
+  Peers peers{env, view, store.health(), settings.silence_limit};
   Programs programs{env, executor};
   Traces traces;
   Crowding crowding{env, executor};

@@ -1,17 +1,17 @@
-// What this node has lately seen of the nodes that it gives work to. A slow answer proves nothing,
-// since under load all answers are slow; so a node is given up on only when it also leaves a ping
-// unanswered. All rounds share the pings. For the node's thread only.
+// What this node has lately seen of the nodes that it gives work to: their backlogs, and through
+// PeerHealth whether they answer. For the node's thread only.
 #pragma once
 
 #include <map>
 
-#include "cluster/cluster_view.h"
+#include "cluster/peer_health.h"
 
 namespace chunkwise::jobs {
 
 class Peers {
  public:
-  Peers(Env& env, const ClusterView& view, Duration silence_limit);
+  Peers(Env& env, const ClusterView& view, PeerHealth& health, Duration silence_limit)
+      : env_(env), view_(view), health_(health), silence_limit_(silence_limit) {}
 
   // How often a round that is waiting should call `check`.
   Duration check_interval() const { return silence_limit_ / 8; }
@@ -22,12 +22,12 @@ class Peers {
   // Counts `node` as silent until it answers a ping.
   void lost(NodeId node);
   // It answers, but its replicas lag. Others are preferred for a while.
-  void shun(NodeId node);
+  void shun(NodeId node) { health_.shun(node); }
 
-  bool is_silent(NodeId node) const;
-  bool is_down(NodeId node) const;
-  bool is_shunned(NodeId node) const;
-  std::vector<NodeId> silent() const;
+  bool is_silent(NodeId node) const { return health_.is_silent(node); }
+  bool is_down(NodeId node) const { return health_.state(node) >= PeerState::kSilent; }
+  bool is_shunned(NodeId node) const { return health_.state(node) == PeerState::kShunned; }
+  std::vector<NodeId> silent() const { return health_.silent(); }
   // Seconds of work, for the nodes that are thought to have any.
   std::map<NodeId, double> backlogs() const;
 
@@ -36,25 +36,17 @@ class Peers {
   bool spend_hedge();
 
  private:
-  struct Peer {
-    Time heard;
-    Time shunned_until;
+  struct Backlog {
     Time reported;
-    double backlog_seconds = 0;
-    bool silent = false;
-    bool pinging = false;
+    double seconds = 0;
   };
-
-  void start_pinging(NodeId node);
-  Task<> ping_until_heard(NodeId node);
 
   Env& env_;
   const ClusterView& view_;
+  PeerHealth& health_;
   Duration silence_limit_;
-  std::map<NodeId, Peer> peers_;
+  std::map<NodeId, Backlog> backlogs_;
   double hedges_ = 1;
-  TaskGroup tasks_{Priority::kUrgent};
-  Service service_{env_.rpc(), Priority::kUrgent};
 };
 
 }  // namespace chunkwise::jobs
