@@ -121,12 +121,14 @@ class Launch {
   void require_same_protocol() const {
     const auto running = std::ranges::find(file_.nodes, Liveness::kRunning, liveness_of);
     if (running == file_.nodes.end()) return;
-    auto node = capture([&] { return ApiClient({running->address}, credentials_, 1s).get("/v1/node"); });
+    auto node =
+        capture([&] { return ApiClient({running->address}, credentials_, 1s).get("/v1/node"); });
     if (!node || node->value("protocol", 1U) >= kOldestProtocol) return;
-    throw Error(ErrorCode::kInvalidInput,
-                "{0} runs an earlier release, which cannot share a cluster with this one. Nothing was "
-                "changed. To upgrade, run `chunkwise down --dir {1}` and then `chunkwise up --dir {1}`",
-                running->address, file_.folder.string());
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "{0} runs an earlier release, which cannot share a cluster with this one. Nothing was "
+        "changed. To upgrade, run `chunkwise down --dir {1}` and then `chunkwise up --dir {1}`",
+        running->address, file_.folder.string());
   }
 
   // All ports are taken before any node starts, so that no node finds a seed's port closed.

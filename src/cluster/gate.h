@@ -5,8 +5,8 @@
 
 #include "cluster/cluster_view.h"
 #include "cluster/member_link.h"
-#include "cluster/settings.h"
 #include "cluster/peer_health.h"
+#include "cluster/settings.h"
 #include "log/detour.h"
 #include "log/member.h"
 

@@ -55,7 +55,8 @@ class PeerHealth {
     Completions<typename Request::Reply> calls;
     Attempts attempts{*this, std::move(peers)};
     while (true) {
-      if (const Address* next = attempts.next()) calls.add(env_.rpc().call(*next, request, timeout));
+      if (const Address* next = attempts.next())
+        calls.add(env_.rpc().call(*next, request, timeout));
       auto done = co_await calls.next_within(kTick);
       if (!done) continue;
       attempts.note(done->index, done->result ? std::nullopt : std::optional(done->result.error()));

@@ -7,8 +7,8 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
-#include "cluster/settings.h"
 #include "cluster/peer_health.h"
+#include "cluster/settings.h"
 #include "log/client.h"
 
 namespace chunkwise {

@@ -18,8 +18,7 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& heal
       info_(chunk.info),
       chunk_(std::make_shared<const StoreChunk>(std::move(chunk))),
       wanted_(view.layout().copies()),
-      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * usual_wait)) {
-}
+      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * usual_wait)) {}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
   while (count(Progress::kSynced) < majority_of(wanted_)) {

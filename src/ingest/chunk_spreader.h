@@ -4,8 +4,8 @@
 #pragma once
 
 #include "cluster/commands.h"
-#include "ingest/chunk_calls.h"
 #include "cluster/peer_health.h"
+#include "ingest/chunk_calls.h"
 
 namespace chunkwise {
 
@@ -18,8 +18,8 @@ class ChunkSpreader {
  public:
   // `candidates` are in order of preference. When holders usually take long, the cause is here or
   // everywhere, and sending to more of them would only add to it.
-  ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health, std::vector<NodeId> candidates,
-                StoreChunk chunk, Duration usual_wait = {});
+  ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health,
+                std::vector<NodeId> candidates, StoreChunk chunk, Duration usual_wait = {});
 
   // Throws kUnavailable.
   Task<StoredChunk> reach_majority(Time deadline);

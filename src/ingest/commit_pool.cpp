@@ -32,12 +32,7 @@ NodeId choose_pool(const ClusterView& view, const Address& leader, const PeerHea
 
 CommitPool::CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client,
                        PeerHealth& health)
-    : env_(env),
-      view_(view),
-      log_(log),
-      client_(client),
-      health_(health),
-      service_(env.rpc()) {
+    : env_(env), view_(view), log_(log), client_(client), health_(health), service_(env.rpc()) {
   service_.serve<PoolCommand>([this](PoolCommand request) { return take(std::move(request)); });
   tasks_.spawn(propose_forever());
 }

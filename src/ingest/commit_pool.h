@@ -14,7 +14,8 @@ NodeId choose_pool(const ClusterView& view, const Address& leader, const PeerHea
 
 class CommitPool {
  public:
-  CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client, PeerHealth& health);
+  CommitPool(Env& env, const ClusterView& view, LogClient& log, ClusterClient& client,
+             PeerHealth& health);
 
   // As ClusterClient::submit.
   Task<CommandResult> submit(CommitChunk commit, Time deadline);

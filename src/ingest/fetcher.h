@@ -4,9 +4,9 @@
 #pragma once
 
 #include "cluster/gate.h"
+#include "cluster/peer_health.h"
 #include "ingest/delivery.h"
 #include "ingest/settings.h"
-#include "cluster/peer_health.h"
 
 namespace chunkwise {
 
@@ -16,7 +16,12 @@ class Fetcher {
  public:
   Fetcher(Env& env, const ClusterView& view, MemberLink& members, Gate& gate, PeerHealth& health,
           const IngestSettings& settings)
-      : env_(env), view_(view), members_(members), gate_(gate), health_(health), settings_(settings) {}
+      : env_(env),
+        view_(view),
+        members_(members),
+        gate_(gate),
+        health_(health),
+        settings_(settings) {}
 
   // Slices of this node's own chunks are then not encoded as a message.
   void use_own_holder(ChunkHolder& holder) { own_holder_ = &holder; }

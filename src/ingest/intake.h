@@ -71,7 +71,7 @@ class Intake {
   uint64_t queued_bytes_ = 0;
   Signal arrived_;
   Epoch newest_epoch_;
-  Duration usual_wait_{};  // For holders to store a chunk.
+  Duration usual_wait_{};      // For holders to store a chunk.
   bool log_in_doubt_ = false;  // The last commit failed.
 
   Funnel funnel_;

@@ -82,8 +82,7 @@ struct StoreNode::Parts {
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
   Fetcher fetcher{env, view, members, gate, health, settings.ingest};
   Offers offers{env, view, settings.ingest};
-  Intake intake{
-      env, {view, log, client, gate, health, offers}, settings.cluster, settings.ingest};
+  Intake intake{env, {view, log, client, gate, health, offers}, settings.cluster, settings.ingest};
   BulkLoader loader{env, view, log, client, intake, health, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;

@@ -28,7 +28,8 @@ void Peers::lost(NodeId node) {
 std::map<NodeId, double> Peers::backlogs() const {
   std::map<NodeId, double> backlogs;
   for (const auto& [node, backlog] : backlogs_) {
-    const double left = backlog.seconds - kBacklogFading * to_seconds(env_.now() - backlog.reported);
+    const double left =
+        backlog.seconds - kBacklogFading * to_seconds(env_.now() - backlog.reported);
     if (left > 0) backlogs[node] = left;
   }
   return backlogs;

@@ -36,8 +36,8 @@ Traffic::Waits Traffic::run(Rates rates, Duration length) {
     const double rate = rates.batches - checked;
     const auto writers = static_cast<int>(std::ceil(rate / kBatchesOfWriter));
     for (int writer = 0; writer < writers; ++writer) {
-      requests_.spawn(write_ballast(started_ + from_seconds(writer / rate),
-                                    from_seconds(writers / rate), end));
+      requests_.spawn(
+          write_ballast(started_ + from_seconds(writer / rate), from_seconds(writers / rate), end));
     }
     for (size_t slot = 0; slot < rates.in_flight; ++slot) {
       requests_.spawn(run_jobs(end));

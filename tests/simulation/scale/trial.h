@@ -14,8 +14,8 @@ struct TrialOptions {
   size_t seeds = 3;
   size_t domains = 8;
   StoreSettings store;
-  int starts = 1000;    // Of nodes, a second.
-  double slowness = 1;  // Of the machines, against those of docs/scale.md.
+  int starts = 1000;      // Of nodes, a second.
+  double slowness = 1;    // Of the machines, against those of docs/scale.md.
   double unevenness = 1;  // The slowest machine against the fastest.
   double job_ms = 0;      // What a job's pieces take of each core.
   double burst = 4;       // Times the usual writes.
