@@ -78,3 +78,23 @@ With the three nodes in one cgroup of 1.5 GiB, default settings, and 120 jobs wi
 | worst wait of the same user's short job | 18.5 s | 1.7 s |
 
 One job alone took 3.3 s there, so 8 is about 60% of the best rate.
+
+On 16 one-core machines of 4 GiB with default settings (a budget of 3,187 MiB) and 20 million records, 40 heavy jobs of seven kinds were
+sent at once. The machines' speeds vary, and their network shares the core. Answers were compared only between runs of the same job.
+
+| | |
+|---|--:|
+| nodes or processes killed by the kernel | 0 |
+| the most that a node used, with its processes | 2,814 MiB |
+| jobs that finished | 37, within 139 s |
+| `longest_quiet_spell`, three times | timed out at 360 s, after a restart to hold more |
+| a light job beside them, of the same user: p50, p99, worst | 0.02 s, 0.97 s, 4.6 s |
+
+Nine attempts started again because a node seemed silent, and clients sent about 20 jobs again to another node. The cause is not known.
+In an earlier trial with a heavier mix, the node gave memory back to the system on its own thread; its longest turn was 0.95 s. That is now done aside.
+
+In those runs one job's results could have an eighth of the budget. With that, the hot-key table above took a node with 1,400 MiB to 1,326,
+as merging multiplies them. With a sixteenth, the most was 1,087.
+
+Forty clients with a short histogram got 334 to 353 answers a second before and 301 to 393 after, with a p99 of 0.21 to 0.23 s and
+0.24 to 0.36 s (three runs each, in turn). Other changes came between the two builds, so the worse p99 is not pinned on this one.

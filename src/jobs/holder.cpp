@@ -440,6 +440,7 @@ Task<> HolderRole::run_lane(Work& work) {
       continue;
     }
     work.result_bytes += result->body.size();
+    work.charge.resize(work.result_bytes);
     skip_rest_if_void(work, result->body);
     if (context_.ends_round(work.round, *result) && (!work.stop || keys.begin < *work.stop)) {
       work.stop = keys.begin;
@@ -459,7 +460,6 @@ Task<> HolderRole::run_lane(Work& work) {
         work.result_bytes > std::max(least, 2 * work.merged_bytes)) {
       co_await merge_so_far(work);
     }
-    work.charge.resize(work.result_bytes);
   }
 }
 
@@ -474,6 +474,7 @@ Task<> HolderRole::merge_so_far(Work& work) {
   work.is_merging = false;
   work.merged_bytes = bytes_of(tiles);
   work.result_bytes = work.merged_bytes + bytes_of(work.answer.tiles);
+  work.charge.resize(work.result_bytes);
   work.saved_bytes += bytes - std::min(bytes, work.merged_bytes);
   work.joins += count - tiles.size();
   for (catalog::Tile& tile : tiles) {

@@ -6,8 +6,8 @@ namespace chunkwise::jobs {
 namespace {
 
 // Of node_memory_bytes.
-constexpr uint64_t kOneJobDivisor = 8;
-constexpr uint64_t kAllJobsDivisor = 6;
+constexpr uint64_t kOneJobDivisor = 16;
+constexpr uint64_t kAllJobsDivisor = 8;
 constexpr uint64_t kSlightDivisor = 512;
 
 }  // namespace
@@ -26,7 +26,7 @@ void ResultMemory::Charge::resize(uint64_t bytes) {
   }
   if (bytes > node / kOneJobDivisor) {
     throw Error(ErrorCode::kOutOfMemory,
-                "a loop's results are over an eighth of node_memory_bytes ({} MiB) on node {}; "
+                "a loop's results are over a sixteenth of node_memory_bytes ({} MiB) on node {}; "
                 "keep less, or raise it",
                 node >> 20, address);
   }

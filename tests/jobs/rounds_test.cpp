@@ -251,10 +251,12 @@ TEST(Scheduling, HeavyJobsFinishOneAfterAnotherAndLightOnesPassThem) {
 
 TEST(Rounds, JobsWhoseResultsDoNotFitTogetherTakeTurns) {
   JobCluster cluster({.nodes = 3});
+  cluster.set_time_per_record(10us);
   const size_t bytes = FakeExecutor::text_of(cluster.scan(0)).size();
-  cluster.machine(0).env().memory().set_limit(9 * bytes);
+  cluster.machine(0).env().memory().set_limit(17 * bytes);
   cluster.node(2).executor.before_result = [&](const Piece&) -> Task<> {
-    co_await cluster.machine(2).env().sleep(20ms);
+    // Longer than admission holds new jobs back on so small a node.
+    co_await cluster.machine(2).env().sleep(1500ms);
   };
   const ProbeCount put_off("jobs.put_off");
   std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> jobs;
