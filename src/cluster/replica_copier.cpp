@@ -179,7 +179,7 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
     if (peers.empty()) throw Error(ErrorCode::kUnavailable, "{}", failure);
     auto copied = co_await attempt(
         copy_from(view_.address_of(peers.back()), {range.table, gaps.intervals().front(), oldest}));
-    host_.reconcile();
+    host_.reconcile(range.table, range.keys);
     if (!copied) failure = copied.error().what();
     if (!copied || host_.missing(range.table, range.keys) == gaps) peers.pop_back();
   }

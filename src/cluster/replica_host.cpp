@@ -3,6 +3,12 @@
 #include "base/probe.h"
 
 namespace chunkwise {
+namespace {
+
+// One takes about 10 µs.
+constexpr size_t kRangesInOneTurn = 256;
+
+}  // namespace
 
 ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
                          const ClusterSettings& settings)
@@ -10,7 +16,7 @@ ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
       view_(view),
       store_(store),
       settings_(settings),
-      listening_(view.listen([this](const LayoutChange*) { unsettled_ = true; })) {
+      listening_(view.listen([this](const LayoutChange* change) { note(change); })) {
   for (const ReplicaPtr& replica : store_.replicas()) {
     if (replica->complete() <= view_.epoch()) continue;
     env_.halt(fmt::format(
@@ -18,54 +24,149 @@ ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
         "history. Restore the folders of its members, or empty this node's to accept the loss",
         replica->complete(), view_.epoch()));
   }
-  reconcile();
+  note(nullptr);
+  settle_some();
+  tasks_.spawn(settle_forever());
   tasks_.spawn(sync_forever());
   tasks_.spawn(scrub_forever());
 }
 
+// Without a change, the whole layout is new.
+void ReplicaHost::note(const LayoutChange* change) {
+  if (change != nullptr) {
+    tables_changed_ |= !change->tables.empty() || !change->removed_tables.empty();
+    for (const RangeId id : change->removed_ranges) {
+      if (view_.layout().range(id) == nullptr) read_seconds_.erase(id);
+    }
+    for (const Range& range : change->ranges) {
+      unsettled_.insert(range.id);
+    }
+    return;
+  }
+  tables_changed_ = true;
+  std::erase_if(read_seconds_, [&](const auto& entry) { return !view_.layout().range(entry.first); });
+  for (const Range* range : view_.layout().ranges_on(view_.self())) {
+    unsettled_.insert(range->id);
+  }
+  for (const ReplicaPtr& replica : store_.replicas()) {
+    unsettle(*replica);
+  }
+}
+
+void ReplicaHost::unsettle(const Replica& replica) {
+  for (const Range* range : view_.layout().ranges_in(replica.label().table, replica.keys())) {
+    unsettled_.insert(range->id);
+  }
+}
+
 void ReplicaHost::follow_view() {
-  if (expire_reservations() || unsettled_ || reconciled_trim_ != view_.trim()) reconcile();
+  expire_reservations();
+  unsettled_.merge(std::exchange(unmerged_, {}));
+  if (std::exchange(followed_trim_, view_.trim()) != view_.trim()) {
+    for (const auto& [start, held] : in_use_) {
+      if (held.replica->complete() < view_.trim()) unsettle(*held.replica);
+    }
+  }
+  if (tables_changed_ || !unsettled_.empty()) settle_some();
   // Merges must know of every expiry through this epoch.
   store_.set_retention(std::min(view_.retention(), view_.epoch()));
   changed_.wake_all();
 }
 
-void ReplicaHost::reconcile() {
-  const Layout& layout = view_.layout();
-  unsettled_ = false;
-  reconciled_trim_ = view_.trim();
+void ReplicaHost::settle_some() {
+  std::vector<const Range*> ranges;
+  while (!unsettled_.empty() && ranges.size() < kRangesInOneTurn) {
+    const RangeId id = unsettled_.extract(unsettled_.begin()).value();
+    if (const Range* range = view_.layout().range(id)) ranges.push_back(range);
+  }
+  reconcile(ranges);
+  if (!unsettled_.empty()) more_to_settle_.notify();
+}
+
+Task<> ReplicaHost::settle_forever() {
+  while (true) {
+    co_await more_to_settle_.wait();
+    co_await env_.yield();
+    settle_some();
+  }
+}
+
+void ReplicaHost::reconcile(TableId table, const KeyInterval& keys) {
   expire_reservations();
-  follow_tables();
-  split_at_ranges();
+  tables_changed_ |= view_.layout().table(table) == nullptr;
+  reconcile(view_.layout().ranges_in(table, keys));
+}
 
-  std::map<RangeId, std::vector<ReplicaPtr>> by_range;
-  for (const Range* range : layout.ranges_on(view_.self())) {
-    by_range[range->id];
+void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
+  const Layout& layout = view_.layout();
+  if (std::exchange(tables_changed_, false)) follow_tables();
+  Candidates candidates;
+  TableKeys::Intervals intervals;
+  for (const Range* range : ranges) {
+    candidates[range->id];
+    intervals[range->table].push_back(range->keys);
   }
-  for (const auto& [range, reservation] : reservations_) {
-    by_range[range];
-  }
+  const TableKeys keys(std::move(intervals));
   for (const ReplicaPtr& replica : std::vector(store_.replicas())) {
-    // Only a damaged replica can still reach into several ranges.
-    auto ranges = layout.ranges_in(replica->label().table, replica->keys());
-    auto home = std::ranges::find_if(ranges, [&](const Range* range) { return wants(*range); });
-    if (home == ranges.end()) {
-      store_.drop(replica);
-    } else {
-      by_range[(*home)->id].push_back(replica);
-    }
+    if (keys.of(replica->label().table).overlaps(replica->keys())) share_out(replica, candidates);
   }
 
-  std::erase_if(read_seconds_, [&](const auto& entry) { return !by_range.contains(entry.first); });
-  in_use_.clear();
-  incomplete_.clear();
-  for (auto& [range, candidates] : by_range) {
-    settle(*layout.range(range), std::move(candidates));
+  std::erase_if(incomplete_,
+                [&](RangeId id) { return candidates.contains(id) || layout.range(id) == nullptr; });
+  for (auto& [id, replicas] : candidates) {
+    if (const Range& range = *layout.range(id); wants(range)) {
+      settle(range, std::move(replicas));
+    } else {
+      read_seconds_.erase(id);
+    }
   }
   changed_.wake_all();
 }
 
+// Cuts out its parts in the ranges of `candidates`, and lists or drops them. The rest serves on.
+void ReplicaHost::share_out(ReplicaPtr replica, Candidates& candidates) {
+  const TableId table = replica->label().table;
+  std::optional<bool> reserved;  // None unless it is in use.
+  const auto used = in_use_.find({table, replica->keys().begin});
+  if (used != in_use_.end() && used->second.replica == replica) {
+    reserved = used->second.reserved;
+    in_use_.erase(used);
+  }
+  const auto place = [&](ReplicaPtr part, const Range& range) {
+    const auto listed = candidates.find(range.id);
+    if (listed == candidates.end()) {
+      if (reserved) in_use_[{table, part->keys().begin}] = {part, *reserved};
+    } else if (wants(range)) {
+      listed->second.push_back(std::move(part));
+    } else {
+      store_.drop(part);
+    }
+  };
+
+  const auto ranges = view_.layout().ranges_in(table, replica->keys());
+  const auto home = std::ranges::find_if(ranges, [&](const Range* range) { return wants(*range); });
+  if (home == ranges.end()) return store_.drop(replica);
+  if (replica->damaged()) {
+    // It cannot be split, so it stays with one range until that has another copy.
+    if (std::exchange(reserved, std::nullopt)) unsettle(*replica);
+    return place(std::move(replica), **home);
+  }
+  for (size_t next = 1; next < ranges.size(); ++next) {
+    const Range& left = *ranges[next - 1];
+    const Range& right = *ranges[next];
+    if (!candidates.contains(left.id) && !candidates.contains(right.id)) continue;
+    CW_PROBE("cluster.replica_split");
+    ReplicaPtr first;
+    std::tie(first, replica) = store_.split(replica, right.keys.begin, left.id, right.id);
+    place(std::move(first), left);
+  }
+  place(std::move(replica), *ranges.back());
+}
+
 void ReplicaHost::follow_tables() {
+  const auto is_gone = [&](TableId table) { return view_.layout().table(table) == nullptr; };
+  std::erase_if(in_use_, [&](const auto& entry) { return is_gone(entry.first.first); });
+  store_.drop_if([&](const Replica& replica) { return is_gone(replica.label().table); });
   std::map<TableId, Expiries> expiries;
   for (const auto& [id, table] : view_.layout().tables()) {
     if (!table.expiries.empty()) expiries.emplace(id, table.expiries);
@@ -80,33 +181,21 @@ void ReplicaHost::widen(const TableInfo& table) {
   }
 }
 
-bool ReplicaHost::expire_reservations() {
-  return std::erase_if(reservations_, [&](const auto& entry) {
-           const auto& [id, reservation] = entry;
-           const Range* range = view_.layout().range(id);
-           if (range == nullptr || range->version != reservation.version) return true;
-           // Past this, the log would refuse a move that named the copy.
-           return env_.now() > reservation.holds_until &&
-                  range->oldest_replica(view_.trim()) > reservation.promised;
-         }) > 0;
+void ReplicaHost::expire_reservations() {
+  std::erase_if(reservations_, [&](const auto& entry) {
+    const auto& [id, reservation] = entry;
+    const Range* range = view_.layout().range(id);
+    // Past its time and its promise, the log would refuse a move that named the copy.
+    const bool is_over = range == nullptr || range->version != reservation.version ||
+                         (env_.now() > reservation.holds_until &&
+                          range->oldest_replica(view_.trim()) > reservation.promised);
+    if (is_over) unsettled_.insert(id);
+    return is_over;
+  });
 }
 
 bool ReplicaHost::wants(const Range& range) const {
   return range.holder(view_.self()) != nullptr || reservations_.contains(range.id);
-}
-
-void ReplicaHost::split_at_ranges() {
-  for (ReplicaPtr replica : std::vector(store_.replicas())) {
-    if (replica->damaged()) continue;
-    auto ranges = view_.layout().ranges_in(replica->label().table, replica->keys());
-    if (std::ranges::none_of(ranges, [&](const Range* range) { return wants(*range); })) continue;
-    for (size_t next = 1; next < ranges.size(); ++next) {
-      CW_PROBE("cluster.replica_split");
-      replica =
-          store_.split(replica, ranges[next]->keys.begin, ranges[next - 1]->id, ranges[next]->id)
-              .second;
-    }
-  }
 }
 
 // Picks the replicas that will serve the range.
@@ -128,7 +217,7 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates)
   const bool is_holder = range.holder(view_.self()) != nullptr;
   // An empty replica would do for a move too, but it would pin the trim epoch at the first write.
   if (!gaps.empty() && table.first_write && (table.first_write <= oldest || !is_holder)) {
-    if (is_holder) incomplete_.push_back(range.id);
+    if (is_holder) incomplete_.insert(range.id);
     return;
   }
   // Every write to the table is still in the intake chunks, so no peer is needed.
@@ -150,7 +239,7 @@ void ReplicaHost::merge_neighbours(const Range& range) {
   ReplicaPtr left = parts.front();
   for (const ReplicaPtr& right : std::span(parts).subspan(1)) {
     if (left->complete() != right->complete()) {
-      unsettled_ = true;
+      unmerged_.insert(range.id);
       left = right;
       continue;
     }
@@ -258,7 +347,7 @@ void ReplicaHost::reserve(const Range& range, Time holds_until, Epoch promised) 
   reservation.version = range.version;
   reservation.holds_until = holds_until;
   reservation.promised = std::max(promised, reservation.promised);
-  reconcile();
+  reconcile(range.table, range.keys);
 }
 
 Epoch ReplicaHost::synced(const Range& range, Epoch if_missing) const {
@@ -323,9 +412,8 @@ Task<> ReplicaHost::sync_forever() {
   while (true) {
     co_await env_.sleep(std::min(settings_.flush_interval, 2 * settings_.heartbeat_interval));
     // Compaction and scans find damage too.
-    if (std::ranges::any_of(in_use_,
-                            [](const auto& entry) { return entry.second.replica->damaged(); })) {
-      unsettled_ = true;
+    for (const auto& [start, held] : in_use_) {
+      if (held.replica->damaged()) unsettle(*held.replica);
     }
     follow_view();
     const uint64_t limit = settings_.untrimmed_limit(view_.layout().nodes().size());
@@ -365,7 +453,7 @@ Task<> ReplicaHost::scrub_forever() {
     CW_PROBE("cluster.damage_found");
     // Its successors share its files.
     if (replica->retired()) suspect_damage(replica->label().table, replica->keys());
-    reconcile();
+    reconcile(replica->label().table, replica->keys());
   }
 }
 

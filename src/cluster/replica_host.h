@@ -1,6 +1,7 @@
-// This node's replicas, kept in step with the layout. It never replays changes of the layout: it
-// compares what the disk has with what the layout gives the node, and splits, merges, creates and
-// drops to match. So a fresh, old, empty or damaged disk all take one path.
+// This node's replicas, kept in step with the layout. A change only says which ranges to look at.
+// For those it compares what the disk has with what the layout gives the node, and splits, merges,
+// creates and drops to match. So a fresh, old, empty or damaged disk all take one path. Many ranges
+// take several turns of the event loop, and meanwhile their old replicas serve.
 //
 // Invariants: the replicas in use are sound, disjoint and able to catch up; a replica of keys that
 // the node should hold is dropped only once others cover its range. For the node's thread only.
@@ -34,7 +35,8 @@ class ReplicaHost {
 
   // Call it after the view has moved. It is cheap when nothing has changed.
   void follow_view();
-  void reconcile();
+  // Looks at these keys now, as when the store has gained a replica of them.
+  void reconcile(TableId table, const KeyInterval& keys);
   // Wakes after every apply and reconcile.
   WaitList& changed() { return changed_; }
   Signal& damage_found() { return damage_found_; }
@@ -43,7 +45,7 @@ class ReplicaHost {
   std::vector<ReplicaPtr> replicas_in(TableId table, const KeyInterval& keys) const;
   KeySet missing(TableId table, const KeyInterval& keys) const;
   // Ranges of this node that need a copy from a peer.
-  const std::vector<RangeId>& incomplete() const { return incomplete_; }
+  const std::set<RangeId>& incomplete() const { return incomplete_; }
 
   // The replicas of this node's ranges that have reached the view's epoch, and those that have not
   // and that `include` accepts. One that is below the trim epoch comes alone.
@@ -89,15 +91,22 @@ class ReplicaHost {
     bool reserved = false;
   };
 
-  bool expire_reservations();
+  using Candidates = std::map<RangeId, std::vector<ReplicaPtr>>;
+
+  void note(const LayoutChange* change);
+  void unsettle(const Replica& replica);
+  void settle_some();
+  void reconcile(std::span<const Range* const> ranges);
+  void share_out(ReplicaPtr replica, Candidates& candidates);
+  void expire_reservations();
   bool wants(const Range& range) const;
   void follow_tables();
-  void split_at_ranges();
   void settle(const Range& range, std::vector<ReplicaPtr> candidates);
   void merge_neighbours(const Range& range);
   void use(ReplicaPtr replica, const Range& range);
   Epoch synced(const Range& range, Epoch if_missing) const;
 
+  Task<> settle_forever();
   Task<> sync_forever();
   Task<> scrub_forever();
 
@@ -108,12 +117,15 @@ class ReplicaHost {
 
   std::map<std::pair<TableId, Key>, Held> in_use_;
   std::map<RangeId, Reservation> reservations_;
-  std::vector<RangeId> incomplete_;
+  std::set<RangeId> incomplete_;
   std::map<RangeId, double> read_seconds_;
   std::map<Epoch, std::vector<NodeId>> unavailable_;
-  bool unsettled_ = true;  // There are replicas to merge, or the layout has changed.
+  std::set<RangeId> unsettled_;  // To be looked at.
+  std::set<RangeId> unmerged_;   // Likewise, once their replicas may have reached one epoch.
+  Signal more_to_settle_;
+  bool tables_changed_ = false;
   bool disk_failing_ = false;
-  Epoch reconciled_trim_;
+  Epoch followed_trim_;
   WaitList changed_;
   Signal damage_found_;
 

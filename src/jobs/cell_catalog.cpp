@@ -20,6 +20,8 @@ constexpr double kTellingChange = 0.03;
 // A head needs this many places to cut each node's share, and each range, to deal them out evenly.
 constexpr double kStepsPerNode = 64;
 constexpr double kLeastStepsPerRange = 8;
+// A catalog of this many is built in another turn of the event loop than the plan that needs it.
+constexpr size_t kManyRanges = 1000;
 
 // In key order. It takes no longer in a larger cluster.
 std::vector<const Range*> ranges_in_cell(const Layout& layout, TableId table, CellId cell) {
@@ -104,6 +106,10 @@ Task<> CellCatalog::prepare(Epoch snapshot) {
     }
   }
   if (now < wait_until_ && !fetches_.empty()) co_await until(wait_until_, fetches_.join());
+  if (std::exchange(has_new_outlines_, false)) catalog_.reset();
+  if (catalog_ || order_.size() < kManyRanges) co_return;
+  get();
+  co_await context_.env.yield();
 }
 
 Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRanges request) {
@@ -117,7 +123,7 @@ Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRang
     if (known == known_.end() || (*outlines)[i].empty()) continue;
     const double cost = cost_of(known->second.outline);
     if (std::abs(cost_of((*outlines)[i]) - cost) < kTellingChange * cost) continue;
-    catalog_.reset();
+    has_new_outlines_ = true;
     known->second.outline = std::move((*outlines)[i]);
   }
 }

@@ -37,6 +37,7 @@ class CellCatalog {
   Time next_look_;
   Time wait_until_;
   std::optional<catalog::Catalog> catalog_;
+  bool has_new_outlines_ = false;
   TaskGroup fetches_;
 };
 

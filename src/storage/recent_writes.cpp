@@ -24,14 +24,15 @@ Layer RecentWrites::Step::run(MergeRules rules) const {
   return merge_versions(rules, layers, batches).in_memory();
 }
 
-void RecentWrites::push(const Change& change, const KeyInterval& keys) {
+bool RecentWrites::push(const Change& change, const KeyInterval& keys) {
   const WriteBatch& batch = *std::get<std::shared_ptr<const WriteBatch>>(change.content);
   const size_t end = keys.end ? batch.lower_bound(*keys.end) : batch.size();
   const size_t records = end - batch.lower_bound(keys.begin);
-  if (records == 0) return;
+  if (records == 0) return false;
   batches_.push_back(change);
   before_.push_back(extent_);
   extent_ += {records, batch.byte_size() * records / batch.size()};
+  return true;
 }
 
 void RecentWrites::drop_first(size_t count) {

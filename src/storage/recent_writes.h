@@ -36,8 +36,8 @@ class RecentWrites {
   const Extent& extent() const { return extent_; }
   bool empty() const { return batches_.empty(); }
 
-  // It counts only what the batch has in `keys`.
-  void push(const Change& change, const KeyInterval& keys);
+  // It counts only what the batch has in `keys`. False if that is nothing.
+  bool push(const Change& change, const KeyInterval& keys);
   void drop_first(size_t count);
 
   // Sees to it that layers from now on have these columns. False if that would cost too much for a

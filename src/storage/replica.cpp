@@ -51,6 +51,7 @@ void Replica::apply(Epoch after, Epoch through, std::span<const Change> changes)
                 label_.range, complete_, after);
   }
   Epoch previous = complete_;
+  bool is_written = false;
   for (const Change& change : changes) {
     if (change.epoch <= complete_) continue;
     CW_CHECK(std::exchange(previous, change.epoch) <= change.epoch && change.epoch <= through);
@@ -59,12 +60,13 @@ void Replica::apply(Epoch after, Epoch through, std::span<const Change> changes)
       if (!change.touches(keys())) continue;
       seal();
       push_layer(bulk_layer(*segment, keys(), change.epoch), store_->files_.id_of(*segment));
+      is_written = true;
     } else {
-      recent_.push(change, keys());
+      is_written |= recent_.push(change, keys());
     }
   }
   complete_ = std::max(complete_, through);
-  if (!changes.empty()) store_->upkeep_->notice_writes(*this);
+  if (is_written) store_->upkeep_->notice_writes(*this);
 }
 
 void Replica::push_layer(Layer layer, FileId file) {

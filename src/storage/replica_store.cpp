@@ -164,6 +164,13 @@ void ReplicaStore::drop(const ReplicaPtr& replica) {
   std::erase(replicas_, ReplicaPtr(replica));  // A copy, as `replica` may be an element.
 }
 
+void ReplicaStore::drop_if(const std::function<bool(const Replica&)>& is_unwanted) {
+  std::erase_if(replicas_, [&](const ReplicaPtr& replica) {
+    if (is_unwanted(*replica)) replica->store_ = nullptr;
+    return replica->retired();
+  });
+}
+
 Task<ReplicaPtr> ReplicaStore::install(ReplicaState state, Fetch fetch) {
   std::vector<HeldLayer> copies;
   for (size_t i = 0; i < state.layers.size(); ++i) {

@@ -60,6 +60,7 @@ class ReplicaStore {
                                           RangeId right);
   ReplicaPtr merge(ReplicaPtr left, ReplicaPtr right, RangeId range);
   void drop(const ReplicaPtr& replica);
+  void drop_if(const std::function<bool(const Replica&)>& is_unwanted);
 
   // Copies a peer's Replica::export_state, checks every byte and saves it. To copy only part of
   // the peer's keys, narrow `state.label.keys` first. Throws what `fetch` throws, and kCorrupt.

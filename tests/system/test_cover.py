@@ -19,8 +19,6 @@ from local_cluster import wait_until
 
 def test_ten_thousand_chunks_are_covered_while_ranges_split_merge_and_move(start_cluster):
     cluster = start_cluster(4, range_bytes="32K", merge_after="1s", balance_interval="50ms")
-    # A known miss: a node takes up all the ranges of one epoch in one turn, at about 10 µs each.
-    cluster.stall_limit = 0.5
     db = cluster.connect()
     ledger = Ledger(db, accounts=20_000, ranges=10_000)
     ledger.fill(range(20_000), 2)
