@@ -251,6 +251,7 @@ void ReplicaHost::merge_neighbours(const Range& range) {
 }
 
 void ReplicaHost::use(ReplicaPtr replica, const Range& range) {
+  replica->set_schema(view_.layout().table(range.table)->schema);  // A peer's copy may lack columns.
   Held& held = in_use_[{range.table, replica->keys().begin}];
   held = {std::move(replica), range.holder(view_.self()) == nullptr};
 }
