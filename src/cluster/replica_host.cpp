@@ -44,7 +44,8 @@ void ReplicaHost::note(const LayoutChange* change) {
     return;
   }
   tables_changed_ = true;
-  std::erase_if(read_seconds_, [&](const auto& entry) { return !view_.layout().range(entry.first); });
+  std::erase_if(read_seconds_,
+                [&](const auto& entry) { return !view_.layout().range(entry.first); });
   for (const Range* range : view_.layout().ranges_on(view_.self())) {
     unsettled_.insert(range->id);
   }
@@ -251,7 +252,8 @@ void ReplicaHost::merge_neighbours(const Range& range) {
 }
 
 void ReplicaHost::use(ReplicaPtr replica, const Range& range) {
-  replica->set_schema(view_.layout().table(range.table)->schema);  // A peer's copy may lack columns.
+  replica->set_schema(
+      view_.layout().table(range.table)->schema);  // A peer's copy may lack columns.
   Held& held = in_use_[{range.table, replica->keys().begin}];
   held = {std::move(replica), range.holder(view_.self()) == nullptr};
 }
