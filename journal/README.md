@@ -68,6 +68,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Tokens and rights without a round trip](access.md)
 - [Progress, listings and pictures, at no cost to the job](watching-jobs.md)
 - [One analyst's 100 heavy jobs](noisy-neighbours.md)
+- [One memory budget for each node, and heavy jobs in order](memory-budget.md)
 - [Reading files as people save them](messy-files.md)
 - [Timing each way in and out](interfaces.md)
 - [Fuzzing the decoders](fuzzing.md)
