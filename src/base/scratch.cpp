@@ -15,19 +15,20 @@ uint64_t bytes_of(std::span<const RowRun> runs) {
 }
 
 RunRows RunRows::of(const Schema& schema, RecordBatch rows) {
-  constexpr size_t kBatchBytes = 1 << 20;
   RunRows run{schema};
+  run.add(std::move(rows));
+  return run;
+}
+
+void RunRows::add(RecordBatch rows) {
+  constexpr size_t kBatchBytes = 1 << 20;
   const size_t count = std::min(rows.size, rows.byte_size() / kBatchBytes);
-  if (count <= 1) {
-    run.batches.push_back(std::move(rows));
-    return run;
-  }
+  if (count <= 1) return batches.push_back(std::move(rows));
   const ColumnBatch view = rows.view(schema);
   for (size_t i = 0; i < count; ++i) {
-    run.batches.push_back(RecordBatch::with_all_columns(schema));
-    run.batches.back().append(view, rows.size * i / count, rows.size * (i + 1) / count);
+    batches.push_back(RecordBatch::with_all_columns(schema));
+    batches.back().append(view, rows.size * i / count, rows.size * (i + 1) / count);
   }
-  return run;
 }
 
 RowRun RunRows::describe(RunId id) const {

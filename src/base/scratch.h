@@ -48,6 +48,7 @@ struct RunRows {
   std::vector<RecordBatch> batches;
 
   static RunRows of(const Schema& schema, RecordBatch rows);
+  void add(RecordBatch rows);
   RowRun describe(RunId id) const;
 
   CW_FIELDS(schema, batches)
@@ -59,7 +60,10 @@ class RunWriter {
   virtual ~RunWriter() = default;
 
   // `rows` have all of the schema's columns, and are in any order.
-  virtual RowRun write(const Schema& schema, RecordBatch rows) = 0;
+  virtual RowRun write_run(RunRows rows) = 0;
+  RowRun write(const Schema& schema, RecordBatch rows) {
+    return write_run(RunRows::of(schema, std::move(rows)));
+  }
 };
 
 struct GatherRequest {

@@ -46,13 +46,20 @@ Strategy strategy_of(const Sink& sink) {
   return Strategy::kCollector;
 }
 
-uint32_t state_width(const Sink& sink) {
+uint32_t count_cells(std::span<const Form> forms) {
+  uint32_t cells = 0;
+  for (const Form& form : forms)
+    cells += form.items.empty() ? 1 : count_cells(form.items);
+  return cells;
+}
+
+uint32_t state_width(const Sink& sink, std::span<const Form> forms) {
   switch (strategy_of(sink)) {
     case Strategy::kFirstFew:
     case Strategy::kBestFew:
       return 1;
     case Strategy::kLast:
-      return sink.operands;
+      return count_cells(forms.subspan(sink.keys));
     case Strategy::kBestOne:
       return 1 + sink.operands;
     default:

@@ -39,8 +39,25 @@ bool is_small_range(const Value& value);
 
 Strategy strategy_of(const Sink& sink);
 
-// How many cells of state each group has.
-uint32_t state_width(const Sink& sink);
+// How an argument of a sink is handed over: in one cell, or as the items of a tuple, a named tuple
+// or a record, which is then never made.
+struct Form {
+  Tag tag = Tag::kUnbound;
+  int64_t number = 0;
+  std::vector<Form> items;
+
+  CW_FIELDS(tag, number, items)
+};
+
+uint32_t count_cells(std::span<const Form> forms);
+
+// How many cells of state each group has. `forms` are those of the keys, then of the operands.
+uint32_t state_width(const Sink& sink, std::span<const Form> forms);
+
+// A staged cell with this tag stands for a text field of the current batch, which need not be
+// interned. Its word is the column above the code.
+inline constexpr auto kFieldTag = static_cast<Tag>(static_cast<uint64_t>(Tag::kFailed) + 1);
+inline constexpr int kFieldCodeBits = 32;
 
 inline constexpr Tags kLeads = Tag::kInt | Tag::kFloat | kTimes | Tag::kDecimal | Tag::kStr;
 // The word of a lead is in its order: a Decimal's is a double, and a str's is its first bytes.
@@ -68,6 +85,11 @@ struct SinkState {
   uint32_t* addend_rows = nullptr;
   uint64_t addend_count = 0;
   uint64_t addend_capacity = 0;
+
+  // Calls that are kept as they are, and hold nothing that can change, are *staged* here: each as a
+  // cell with its tick, and then its own cells.
+  Cell* staged = nullptr;
+  Cell* staged_end = nullptr;
 };
 
 // An open-addressed table from the words of a sink's keys to their group. An entry is the group's
@@ -88,6 +110,7 @@ extern const std::array<double, 256> kDecimalDivisors;
 
 struct Frame {
   Session* session = nullptr;
+  uint64_t clock = 0;  // The next tick.
   Cell* variables = nullptr;
   const Cell* constants = nullptr;
   const ColumnView* columns = nullptr;
@@ -174,6 +197,7 @@ struct Manifest {
   std::vector<Value> constants;
   std::vector<uint64_t> variable_tags;  // What each variable may be when the body starts.
   std::vector<uint64_t> addend_tags;    // By sink.
+  std::vector<std::vector<Form>> forms;  // Likewise.
   std::vector<KeyIndexPlan> indexes;
   std::vector<EntryTablePlan> entry_tables;
   std::vector<TallyPlan> tallies;
@@ -184,7 +208,7 @@ struct Manifest {
   bool has_filter = false;
   bool computes_decimals = false;
 
-  CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, indexes, entry_tables,
+  CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes, entry_tables,
             tallies, filter_lines, tally_lines, scout, has_filter, computes_decimals)
 };
 

@@ -92,6 +92,25 @@ class NativeEngine : public Engine {
 
   uint64_t least_calls(SinkIndex sink) const override { return session_.sinks[sink].least_calls(); }
 
+  bool hands_over_calls() const override { return true; }
+
+  std::optional<CallTable> take_calls(SinkIndex sink) override {
+    for (size_t i = 0; i < session_.indexes.size(); ++i) {
+      if (session_.manifest.indexes[i].sink == sink) session_.indexes[i].clear();
+    }
+    session_.tallies->clear();
+    passing_.clear();
+    try {
+      return session_.sinks[sink].take();
+    } catch (const Raised&) {
+      return std::nullopt;
+    }
+  }
+
+  void skip_to_tick(uint64_t tick) override {
+    session_.frame.clock = std::max(session_.frame.clock, tick);
+  }
+
   std::optional<Stretch> take() override {
     if (entries_.finish != nullptr && call(entries_.finish, 0, 1) < 0) return std::nullopt;
     settle();
@@ -162,8 +181,10 @@ class NativeEngine : public Engine {
   }
 
   void settle() {
-    for (NativeSink& sink : session_.sinks)
+    for (NativeSink& sink : session_.sinks) {
+      sink.flush();
       sink.addends().settle();
+    }
   }
 
   // UBSan would look for a signature in front of the kernel.

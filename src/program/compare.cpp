@@ -207,6 +207,10 @@ bool holds_nan(const Value& value) {
   return value.kind() != Kind::kRecord && std::ranges::any_of(value.items(), holds_nan);
 }
 
+uint64_t hash_text(Kind kind, std::string_view text) {
+  return checksum(text, static_cast<uint64_t>(kind));
+}
+
 std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
   const auto kind = static_cast<uint64_t>(key.kind());
   switch (key.kind()) {
@@ -220,7 +224,7 @@ std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
     case Kind::kStr:
     case Kind::kBytes:
     case Kind::kLibrary:
-      return checksum(key.text(), kind);
+      return hash_text(key.kind(), key.text());
     case Kind::kNone:
     case Kind::kTimestamp:
     case Kind::kDatetime:
@@ -332,15 +336,21 @@ bool append_object_identity(Bytes& out, const Value& object, Classes classes) {
       classes);
 }
 
-}  // namespace
-
 bool append_tuple_identity(Bytes& out, std::span<const Value> items, Classes classes) {
-  out += static_cast<char>(Kind::kTuple);
+  out += kTupleIdentityBegin;
   for (const Value& item : items) {
     if (!append_identity(out, item, classes)) return false;
   }
-  out += '\xff';
+  out += kTupleIdentityEnd;
   return true;
+}
+
+}  // namespace
+
+void append_text_identity(Bytes& out, Kind kind, std::string_view text) {
+  if (kind != Kind::kBytes) return append_tagged(out, kind, text);
+  append_tagged(out, kind, text.size());
+  out += text;
 }
 
 bool append_identity(Bytes& out, const Value& key, Classes classes) {
@@ -355,11 +365,8 @@ bool append_identity(Bytes& out, const Value& key, Classes classes) {
       return append_number_identity(out, key);
     case Kind::kStr:
     case Kind::kLibrary:
-      append_tagged(out, key.kind(), key.text());
-      return true;
     case Kind::kBytes:
-      append_tagged(out, Kind::kBytes, key.text().size());
-      out += key.text();
+      append_text_identity(out, key.kind(), key.text());
       return true;
     case Kind::kNone:
     case Kind::kTimestamp:

@@ -43,13 +43,18 @@ inline uint64_t hash_integer(int64_t value) {
   return mix_hash(0x2545f4914f6cdd1d, value);
 }
 
+// hash_key of a str or bytes.
+uint64_t hash_text(Kind kind, std::string_view text);
+
 // Appends bytes that are the same exactly when keys are equal (1, 1.0 and True are), and are the
 // start of no other key's. They are in no useful order. False where hash_key gives none, and for a
 // function, since programs number those differently.
 bool append_identity(Bytes& out, const Value& key, std::span<const Class> classes = {});
-// As for a tuple of `items`.
-bool append_tuple_identity(Bytes& out, std::span<const Value> items,
-                           std::span<const Class> classes);
+// As for a str or bytes.
+void append_text_identity(Bytes& out, Kind kind, std::string_view text);
+// A tuple's is those of its items, between these.
+inline constexpr char kTupleIdentityBegin = static_cast<char>(Kind::kTuple);
+inline constexpr char kTupleIdentityEnd = '\xff';
 
 // Python's `==` on two values that hash_key accepts.
 bool same_key(const Value& left, const Value& right, std::span<const Class> classes = {});

@@ -1,10 +1,42 @@
 #include "runtime/calls.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "base/codec.h"
+#include "program/compare.h"
 
 namespace chunkwise {
+namespace {
+
+bool can_make(const Whole& whole, size_t items) {
+  if (whole.kind == Kind::kObject) return whole.names.size() == items;
+  if (whole.kind != Kind::kRecord) return whole.kind == Kind::kTuple;
+  return whole.columns.size() == items && whole.number >= 0 &&
+         std::cmp_less_equal(whole.number, kMaxColumns) &&
+         std::ranges::all_of(whole.columns, [&](int64_t column) { return column < whole.number; });
+}
+
+template <class T>
+void append_picked(std::vector<T>& to, const std::vector<T>& from, std::span<const uint32_t> rows) {
+  to.resize(to.size() + rows.size());
+  std::ranges::transform(rows, to.end() - std::ssize(rows), [&](uint32_t row) { return from[row]; });
+}
+
+}  // namespace
+
+ValueColumn ValueColumn::of_scalars(Scalars scalars) {
+  if (scalars.size() == 0) return {};
+  const bool is_number = scalars.kind == Kind::kInt || scalars.kind == Kind::kFloat;
+  if (!is_number || std::ranges::find(scalars.nones, 1) != scalars.nones.end()) {
+    return ValueColumn(std::move(scalars));
+  }
+  if (scalars.kind == Kind::kInt) return ValueColumn(std::move(scalars.words));
+  std::vector<double> floats(scalars.size());
+  std::memcpy(floats.data(), scalars.words.data(), floats.size() * sizeof(double));
+  return ValueColumn(std::move(floats));
+}
 
 ValueColumn ValueColumn::of_items(std::vector<ValueColumn> items, Whole whole) {
   ValueColumn tuples{std::vector<Value>()};
@@ -14,16 +46,42 @@ ValueColumn ValueColumn::of_items(std::vector<ValueColumn> items, Whole whole) {
 }
 
 void ValueColumn::save(Encoder& encoder) const {
-  if (items_.empty()) return void(encoder(storage_));
-  ValueColumn whole = *this;
-  whole.boxed();
-  encoder(whole.storage_);
+  encoder(items_);
+  items_.empty() ? encoder(storage_) : encoder(whole_);
 }
 
 void ValueColumn::load(Decoder& decoder) {
-  items_.clear();
-  whole_ = {};
-  decoder(storage_);
+  const Decoder::Nesting nesting(decoder);
+  *this = ValueColumn(std::vector<Value>());
+  decoder(items_);
+  items_.empty() ? decoder(storage_) : decoder(whole_);
+  if (const Scalars* scalars = flat()) scalars->verify();
+  const auto is_even = [&](const ValueColumn& item) { return item.size() == size(); };
+  if (!can_make(whole_, items_.size()) || !std::ranges::all_of(items_, is_even)) {
+    throw Error(ErrorCode::kCorrupt, "a column of tuples is malformed");
+  }
+}
+
+std::optional<ScalarsView> ValueColumn::scalars() const {
+  if (const auto* words = integers()) return ScalarsView{Kind::kInt, words->size(), words->data()};
+  if (const auto* words = floats()) return ScalarsView{Kind::kFloat, words->size(), words->data()};
+  const auto* const scalars = std::get_if<Scalars>(&storage_);
+  return scalars != nullptr ? std::optional(scalars->view()) : std::nullopt;
+}
+
+bool ValueColumn::holds_nan() const {
+  if (const std::optional<ScalarsView> view = scalars()) {
+    bool found = false;
+    for (size_t row = 0; view->kind == Kind::kFloat && row < view->size; ++row) {
+      found |= std::isnan(std::bit_cast<double>(view->word(row)));
+    }
+    return found;
+  }
+  if (const auto* boxed = values()) return std::ranges::any_of(*boxed, chunkwise::holds_nan);
+  if (const auto* boxes = encoded()) {
+    return std::ranges::any_of(*boxes, chunkwise::holds_nan, &EncodedValue::specimen);
+  }
+  return whole_.kind != Kind::kRecord && std::ranges::any_of(items_, &ValueColumn::holds_nan);
 }
 
 size_t ValueColumn::size() const {
@@ -35,6 +93,7 @@ Value ValueColumn::at(size_t row) const {
   if (const auto* values = integers()) return Value::integer((*values)[row]);
   if (const auto* values = floats()) return Value::real((*values)[row]);
   if (const auto* values = encoded()) return decode<Value>((*values)[row].bytes);
+  if (const auto* scalars = std::get_if<Scalars>(&storage_)) return scalars->view().at(row);
   if (items_.empty()) return std::get<2>(storage_)[row];
   std::vector<Value> tuple(items_.size());
   std::ranges::transform(items_, tuple.begin(),
@@ -48,7 +107,7 @@ void ValueColumn::push_back(const Value& value) {
     std::get<0>(storage_).push_back(value.number());
   } else if (value.kind() == Kind::kFloat && floats() != nullptr) {
     std::get<1>(storage_).push_back(value.as_float());
-  } else {
+  } else if (flat() == nullptr || !flat()->push_back(value)) {
     boxed().push_back(value);
   }
 }
@@ -66,19 +125,41 @@ void ValueColumn::set(size_t row, const Value& value) {
 void ValueColumn::append(const ValueColumn& other) {
   if (size() == 0) {
     *this = other;
-  } else if (!items_.empty() && items_.size() == other.items_.size() && whole_ == other.whole_) {
-    for (size_t i = 0; i < items_.size(); ++i) {
-      items_[i].append(other.items_[i]);
-    }
-  } else if (storage_.index() == other.storage_.index() && items_.empty() && other.items_.empty()) {
-    std::visit(
-        [&]<class Values>(Values& values) {
-          const auto& more = std::get<Values>(other.storage_);
-          values.insert(values.end(), more.begin(), more.end());
-        },
-        storage_);
   } else {
-    for (size_t row = 0; row < other.size(); ++row) {
+    append(other, row_range(0, other.size()));
+  }
+}
+
+void ValueColumn::append(const ValueColumn& other, std::span<const uint32_t> rows) {
+  if (rows.empty()) return;
+  if (size() == 0) {
+    *this = other.items_.empty() ? ValueColumn()
+                                 : of_items(std::vector<ValueColumn>(other.items_.size()), other.whole_);
+    if (other.floats() != nullptr) storage_.emplace<std::vector<double>>();
+    if (other.encoded() != nullptr) storage_.emplace<std::vector<EncodedValue>>();
+  }
+  const std::optional<ScalarsView> own = scalars();
+  const std::optional<ScalarsView> more = other.scalars();
+  if (!items_.empty() && items_.size() == other.items_.size() && whole_ == other.whole_) {
+    for (size_t i = 0; i < items_.size(); ++i) {
+      items_[i].append(other.items_[i], rows);
+    }
+  } else if (integers() != nullptr && other.integers() != nullptr) {
+    append_picked(*integers(), *other.integers(), rows);
+  } else if (floats() != nullptr && other.floats() != nullptr) {
+    append_picked(std::get<std::vector<double>>(storage_), *other.floats(), rows);
+  } else if (encoded() != nullptr && other.encoded() != nullptr) {
+    append_picked(std::get<std::vector<EncodedValue>>(storage_), *other.encoded(), rows);
+  } else if (own && more && (own->size == 0 || Scalars{own->kind}.takes(more->kind))) {
+    if (flat() == nullptr) {
+      Scalars scalars;
+      if (own->size > 0) scalars.append(*own, row_range(0, own->size));
+      storage_ = std::move(scalars);
+    }
+    flat()->append(*more, rows);
+    if (flat()->size() == rows.size()) *this = of_scalars(std::move(*flat()));
+  } else {
+    for (const uint32_t row : rows) {
       push_back(other.at(row));
     }
   }
@@ -98,32 +179,36 @@ std::vector<Value>& ValueColumn::boxed() {
 }
 
 ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows) {
-  if (const auto* integers = column.integers()) return ValueColumn(pick(*integers, rows));
-  if (const auto* floats = column.floats()) return ValueColumn(pick(*floats, rows));
-  if (const auto* encoded = column.encoded()) return ValueColumn(pick(*encoded, rows));
-  if (column.items().empty()) {
-    ValueColumn picked;
-    for (const uint32_t row : rows) {
-      picked.push_back((*column.values())[row]);
-    }
-    return picked;
-  }
-  std::vector<ValueColumn> items;
-  for (const ValueColumn& item : column.items()) {
-    items.push_back(pick(item, rows));
-  }
-  return ValueColumn::of_items(std::move(items), column.whole());
+  ValueColumn picked;
+  picked.append(column, rows);
+  return picked;
 }
 
 CallTable pick(const CallTable& table, std::span<const uint32_t> rows) {
-  CallTable picked{.ticks = pick(table.ticks, rows)};
-  for (const ValueColumn& column : table.keys) {
-    picked.keys.push_back(pick(column, rows));
-  }
-  for (const ValueColumn& column : table.operands) {
-    picked.operands.push_back(pick(column, rows));
-  }
+  CallTable picked{.keys = std::vector<ValueColumn>(table.keys.size()),
+                   .operands = std::vector<ValueColumn>(table.operands.size())};
+  append_calls(picked, table, rows);
   return picked;
+}
+
+void append_calls(CallTable& table, const CallTable& more, std::span<const uint32_t> rows,
+                  uint64_t tick_offset) {
+  append_picked(table.ticks, more.ticks, rows);
+  for (uint64_t& tick : std::span(table.ticks).last(rows.size())) {
+    tick += tick_offset;
+  }
+  for (size_t i = 0; i < more.keys.size(); ++i) {
+    table.keys[i].append(more.keys[i], rows);
+  }
+  for (size_t i = 0; i < more.operands.size(); ++i) {
+    table.operands[i].append(more.operands[i], rows);
+  }
+}
+
+std::vector<uint32_t> row_range(size_t begin, size_t end) {
+  std::vector<uint32_t> rows(end - begin);
+  std::iota(rows.begin(), rows.end(), begin);
+  return rows;
 }
 
 void verify(const CallTable& table, const Sink& sink) {

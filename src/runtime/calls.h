@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <stdexcept>
 #include <variant>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "base/fields.h"
 #include "program/packing.h"
 #include "program/value.h"
+#include "runtime/scalars.h"
 
 namespace chunkwise {
 
@@ -23,15 +25,16 @@ struct EncodedValue {
   CW_FIELDS(bytes, specimen)
 };
 
-// Values, packed while they are all ints or all floats. Tuples and records may be kept as columns
-// of their items, and containers encoded.
+// Values, packed while they are all ints or all floats. Other scalars may be kept flat, tuples and
+// records as columns of their items, and containers encoded.
 class ValueColumn {
  public:
   using Storage = std::variant<std::vector<int64_t>, std::vector<double>, std::vector<Value>,
-                               std::vector<EncodedValue>>;
+                               std::vector<EncodedValue>, Scalars>;
 
   ValueColumn() = default;
   explicit ValueColumn(Storage storage) : storage_(std::move(storage)) {}
+  static ValueColumn of_scalars(Scalars scalars);
   // There is at least one, and they have the same size.
   static ValueColumn of_items(std::vector<ValueColumn> items, Whole whole = {});
 
@@ -40,11 +43,15 @@ class ValueColumn {
   void push_back(const Value& value);
   void set(size_t row, const Value& value);
   void append(const ValueColumn& other);
+  void append(const ValueColumn& other, std::span<const uint32_t> rows);
 
   const std::vector<int64_t>* integers() const { return std::get_if<0>(&storage_); }
   std::vector<int64_t>* integers() { return std::get_if<0>(&storage_); }
   const std::vector<double>* floats() const { return std::get_if<1>(&storage_); }
-  // These two are null and empty unless it is kept so.
+  // Of ints and floats too.
+  std::optional<ScalarsView> scalars() const;
+  // These are null or empty unless it is kept so.
+  Scalars* flat() { return std::get_if<Scalars>(&storage_); }
   const std::vector<Value>* values() const {
     return items_.empty() ? std::get_if<2>(&storage_) : nullptr;
   }
@@ -58,6 +65,9 @@ class ValueColumn {
   Value specimen(size_t row) const {
     return encoded() != nullptr ? (*encoded())[row].specimen : at(row);
   }
+
+  // Those in a record's fields do not count.
+  bool holds_nan() const;
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
@@ -130,6 +140,12 @@ std::vector<T> pick(const std::vector<T>& values, std::span<const uint32_t> rows
 ValueColumn pick(const ValueColumn& column, std::span<const uint32_t> rows);
 // Only their ticks, keys and operands.
 CallTable pick(const CallTable& table, std::span<const uint32_t> rows);
+
+// Likewise, onto the end of `table`, which has as many columns.
+void append_calls(CallTable& table, const CallTable& more, std::span<const uint32_t> rows,
+                  uint64_t tick_offset = 0);
+// The rows [begin, end).
+std::vector<uint32_t> row_range(size_t begin, size_t end);
 
 // Throws kCorrupt unless `table` has the shape that `sink` gives it.
 void verify(const CallTable& table, const Sink& sink);

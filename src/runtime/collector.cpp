@@ -33,6 +33,24 @@ void SinkFolder::add_operands(uint64_t tick, std::span<const Value> operands) {
   }
 }
 
+void SinkFolder::add_operands(const CallTable& table, std::span<const uint32_t> rows,
+                              uint64_t tick_offset) {
+  for (const uint32_t row : rows) {
+    table_.ticks.push_back(table.ticks[row] + tick_offset);
+  }
+  for (size_t i = 0; i < sink_.operands; ++i) {
+    table_.operands[i].append(table.operands[i], rows);
+  }
+}
+
+std::vector<uint32_t> SinkFolder::opening_rows(std::span<const uint32_t> groups) const {
+  std::vector<uint32_t> rows;
+  for (uint32_t row = 0; row < groups.size(); ++row) {
+    if (groups[row] == table_.size() + rows.size()) rows.push_back(row);
+  }
+  return rows;
+}
+
 CallTable SinkFolder::take_groups() {
   table_.keys = groups_.take_keys();
   return take_table();
@@ -53,15 +71,7 @@ class AllFolder : public SinkFolder {
   void emit(uint64_t tick, std::span<const Value> arguments) override { add_call(tick, arguments); }
 
   void absorb(const CallTable& table, uint64_t tick_offset) override {
-    for (const uint64_t tick : table.ticks) {
-      table_.ticks.push_back(tick + tick_offset);
-    }
-    for (size_t i = 0; i < sink_.keys; ++i) {
-      table_.keys[i].append(table.keys[i]);
-    }
-    for (size_t i = 0; i < sink_.operands; ++i) {
-      table_.operands[i].append(table.operands[i]);
-    }
+    append_calls(table_, table, row_range(0, table.size()), tick_offset);
   }
 
   CallTable take() override { return take_table(); }
@@ -75,6 +85,16 @@ class FirstFolder : public SinkFolder {
     const uint32_t group = group_of(arguments);
     counts_.resize(groups_.size());
     if (counts_[group]++ < options_.limit) add_call(tick, arguments);
+  }
+
+  void absorb(const CallTable& table, uint64_t tick_offset) override {
+    const std::vector<uint32_t> groups = groups_.insert_all(table);
+    counts_.resize(groups_.size());
+    std::vector<uint32_t> rows;
+    for (uint32_t row = 0; row < groups.size(); ++row) {
+      if (counts_[groups[row]]++ < options_.limit) rows.push_back(row);
+    }
+    append_calls(table_, table, rows, tick_offset);
   }
 
   CallTable take() override {
@@ -91,6 +111,7 @@ class LastFolder : public SinkFolder {
   using SinkFolder::SinkFolder;
 
   void emit(uint64_t tick, std::span<const Value> arguments) override {
+    drop_earlier();
     const uint32_t group = group_of(arguments);
     const auto operands = arguments.subspan(sink_.keys);
     if (group == table_.size()) return add_operands(tick, operands);
@@ -99,7 +120,38 @@ class LastFolder : public SinkFolder {
     }
   }
 
-  CallTable take() override { return take_groups(); }
+  void absorb(const CallTable& table, uint64_t tick_offset) override {
+    const std::vector<uint32_t> groups = groups_.insert_all(table);
+    if (latest_.empty()) latest_ = row_range(0, kept_ = table_.size());
+    for (const uint32_t row : opening_rows(groups)) {
+      table_.ticks.push_back(table.ticks[row] + tick_offset);
+    }
+    latest_.resize(table_.size());
+    for (const uint32_t group : groups) {
+      latest_[group] = kept_++;
+    }
+    for (size_t i = 0; i < sink_.operands; ++i) {
+      table_.operands[i].append(table.operands[i]);
+    }
+  }
+
+  CallTable take() override {
+    drop_earlier();
+    return take_groups();
+  }
+
+ private:
+  void drop_earlier() {
+    if (latest_.empty()) return;
+    for (ValueColumn& column : table_.operands) {
+      column = pick(column, latest_);
+    }
+    latest_.clear();
+  }
+
+  // Unless it is empty, the operands have `kept_` rows, and this is each group's.
+  std::vector<uint32_t> latest_;
+  size_t kept_ = 0;
 };
 
 std::unique_ptr<SinkFolder> make_folder(const FoldContext& context) {

@@ -52,6 +52,13 @@ class Engine {
   // take() would give at least this many calls of the sink.
   virtual uint64_t least_calls(SinkIndex /*sink*/) const { return 0; }
 
+  // If it `hands_over_calls`: gives the calls that a sink has had so far, which it then forgets. None
+  // if it could not do so exactly; then only start() may follow.
+  virtual bool hands_over_calls() const { return false; }
+  virtual std::optional<CallTable> take_calls(SinkIndex /*sink*/) { return std::nullopt; }
+  // Later calls get no lower ticks.
+  virtual void skip_to_tick(uint64_t /*tick*/) {}
+
   // Runs the program's `finish` and hands over the calls made since the last start() or take().
   // run() may follow, and goes on from the same carry. None if it could not do so exactly.
   virtual std::optional<Stretch> take() = 0;

@@ -46,6 +46,10 @@ class SinkFolder {
   void add_call(uint64_t tick, std::span<const Value> arguments);
   // For folds whose rows are groups, and whose keys are therefore in `groups_`.
   void add_operands(uint64_t tick, std::span<const Value> operands);
+  // Likewise for these rows of another table.
+  void add_operands(const CallTable& table, std::span<const uint32_t> rows, uint64_t tick_offset);
+  // Of the rows with these `groups`, those that begin one which `table_` lacks.
+  std::vector<uint32_t> opening_rows(std::span<const uint32_t> groups) const;
   CallTable take_groups();
   CallTable take_table();
 

@@ -7,6 +7,97 @@
 #include "program/compare.h"
 
 namespace chunkwise {
+namespace {
+
+using Classes = std::span<const Class>;
+
+uint64_t checked(std::optional<uint64_t> hash) {
+  if (!hash) throw CannotFold("a key is NaN, or only CPython can tell its equals");
+  return *hash;
+}
+
+uint64_t with_next_key(uint64_t hash, uint64_t part) {
+  return std::rotl(hash, 23) * 3 + part;
+}
+
+// The hash_key of each row.
+std::vector<uint64_t> hash_column(const ValueColumn& column, Classes classes) {
+  std::vector<uint64_t> hashes(column.size(), static_cast<uint64_t>(Kind::kTuple));
+  if (!column.items().empty() && column.whole().kind == Kind::kTuple) {
+    for (const ValueColumn& item : column.items()) {
+      std::ranges::transform(hashes, hash_column(item, classes), hashes.begin(), mix_hash);
+    }
+  } else if (const auto* integers = column.integers()) {
+    std::ranges::transform(*integers, hashes.begin(), hash_integer);
+  } else if (const std::optional<ScalarsView> view = column.scalars()) {
+    for (size_t row = 0; row < hashes.size(); ++row) {
+      hashes[row] = has_entries(view->kind) && !view->is_none(row)
+                        ? hash_text(view->kind, view->text_at(row))
+                        : checked(hash_key(view->at(row)));
+    }
+  } else {
+    for (size_t row = 0; row < hashes.size(); ++row) {
+      hashes[row] = checked(hash_key(column.at(row), classes));
+    }
+  }
+  return hashes;
+}
+
+// Compares rows of two lists of columns, without making Values where their words tell.
+class KeyComparer {
+ public:
+  KeyComparer(std::span<const ValueColumn> left, std::span<const ValueColumn> right, Classes classes)
+      : classes_(classes) {
+    add(left, right);
+  }
+
+  bool are_same(size_t left_row, size_t right_row) const {
+    for (const auto& [left, right] : flat_) {
+      if (left.is_none(left_row) != right.is_none(right_row)) return false;
+      if (left.is_none(left_row)) continue;
+      if (has_entries(left.kind) ? left.text_at(left_row) != right.text_at(right_row)
+                                 : left.word(left_row) != right.word(right_row)) {
+        return false;
+      }
+    }
+    return std::ranges::all_of(others_, [&](const auto& pair) {
+      return same_key(pair.first->at(left_row), pair.second->at(right_row), classes_);
+    });
+  }
+
+ private:
+  void add(std::span<const ValueColumn> lefts, std::span<const ValueColumn> rights) {
+    for (size_t i = 0; i < lefts.size(); ++i) {
+      const ValueColumn& left = lefts[i];
+      const ValueColumn& right = rights[i];
+      const std::optional<ScalarsView> own = left.scalars();
+      const std::optional<ScalarsView> other = right.scalars();
+      if (own && other && own->kind == other->kind && own->kind != Kind::kFloat &&
+          own->kind != Kind::kDecimal) {
+        flat_.emplace_back(*own, *other);
+      } else if (!left.items().empty() && left.items().size() == right.items().size() &&
+                 left.whole().kind == Kind::kTuple && right.whole().kind == Kind::kTuple) {
+        add(left.items(), right.items());
+      } else {
+        others_.emplace_back(&left, &right);
+      }
+    }
+  }
+
+  Classes classes_;
+  std::vector<std::pair<ScalarsView, ScalarsView>> flat_;
+  std::vector<std::pair<const ValueColumn*, const ValueColumn*>> others_;
+};
+
+}  // namespace
+
+std::vector<uint64_t> hash_keys(const CallTable& table, Classes classes) {
+  std::vector<uint64_t> hashes(table.size());
+  for (const ValueColumn& column : table.keys) {
+    std::ranges::transform(hashes, hash_column(column, classes), hashes.begin(), with_next_key);
+  }
+  return hashes;
+}
 
 void GroupIndex::reserve(size_t groups) {
   if (groups * 2 <= slots_.size()) return;
@@ -38,9 +129,7 @@ uint32_t GroupIndex::find_or_add(uint64_t hash, Matches matches, Add add) {
 uint32_t GroupIndex::insert(std::span<const Value> keys) {
   uint64_t hash = 0;
   for (const Value& key : keys) {
-    const auto part = hash_key(key, classes_);
-    if (!part) throw CannotFold("a key is NaN, or only CPython can tell its equals");
-    hash = std::rotl(hash, 23) * 3 + *part;
+    hash = with_next_key(hash, checked(hash_key(key, classes_)));
   }
   const auto matches = [&](uint32_t group) {
     if (hashes_[group] != hash) return false;
@@ -60,25 +149,25 @@ std::vector<uint32_t> GroupIndex::insert_all(const CallTable& table) {
   std::vector<uint32_t> groups(table.size());
   if (groups.empty()) return groups;
   reserve(std::max(size(), groups.size()));
-
-  // Most large tables are keyed by one int.
-  if (keys_.size() == 1 && keys_[0].integers() != nullptr && table.keys[0].integers() != nullptr) {
-    std::vector<int64_t>& known = *keys_[0].integers();
-    for (size_t row = 0; row < groups.size(); ++row) {
-      const int64_t key = (*table.keys[0].integers())[row];
-      groups[row] = find_or_add(
-          hash_integer(key), [&](uint32_t group) { return known[group] == key; },
-          [&] { known.push_back(key); });
+  const std::vector<uint64_t> hashes = hash_keys(table, classes_);
+  const size_t known = size();
+  const KeyComparer with_known(keys_, table.keys, classes_);
+  const KeyComparer with_added(table.keys, table.keys, classes_);
+  std::vector<uint32_t> added;
+  for (uint32_t row = 0; row < groups.size(); ++row) {
+    constexpr size_t kRowsAhead = 8;
+    if (row + kRowsAhead < hashes.size()) {
+      __builtin_prefetch(&slots_[hashes[row + kRowsAhead] & (slots_.size() - 1)]);
     }
-    return groups;
+    const auto matches = [&](uint32_t group) {
+      return hashes_[group] == hashes[row] &&
+             (group < known ? with_known.are_same(group, row)
+                            : with_added.are_same(added[group - known], row));
+    };
+    groups[row] = find_or_add(hashes[row], matches, [&] { added.push_back(row); });
   }
-
-  std::vector<Value> keys(keys_.size());
-  for (size_t row = 0; row < groups.size(); ++row) {
-    for (size_t i = 0; i < keys.size(); ++i) {
-      keys[i] = table.keys[i].at(row);
-    }
-    groups[row] = insert(keys);
+  for (size_t i = 0; i < keys_.size(); ++i) {
+    keys_[i].append(table.keys[i], added);
   }
   return groups;
 }

@@ -15,6 +15,9 @@ struct CannotFold : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// For each row, a hash of its keys that is the same for equal ones. Throws CannotFold.
+std::vector<uint64_t> hash_keys(const CallTable& table, std::span<const Class> classes);
+
 class GroupIndex {
  public:
   GroupIndex(size_t keys, std::span<const Class> classes) : classes_(classes), keys_(keys) {}

@@ -24,8 +24,9 @@ struct RoundArguments {
 
   Value decimal_context;  // The driver's, which the job may have changed.
   std::vector<Output> outputs;
+  uint64_t portion = 8192;  // Of calls that become rows together (runtime/row_stream.h).
 
-  CW_FIELDS(inputs, min_summarised, decimal_context, outputs)
+  CW_FIELDS(inputs, min_summarised, decimal_context, outputs, portion)
 };
 
 struct Checkpoint {

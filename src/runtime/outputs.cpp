@@ -1,6 +1,7 @@
 #include "runtime/outputs.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <utility>
 
@@ -31,28 +32,16 @@ CallTable spread_addends(CallTable table, uint64_t& next_tick) {
   return spread;
 }
 
-// Takes the calls that become rows out of `table`.
-CallTable take_rows(const Output& output, CallTable& table, uint64_t& next_tick) {
-  CallTable all = spread_addends(std::exchange(table, {}), next_tick);
-  if (!output.keeps_ends && !output.condition) return all;
-  std::vector<uint32_t> taken;
-  std::vector<uint32_t> kept;
-  for (uint32_t row = 0; row < all.size(); ++row) {
-    if (output.keeps_ends && (row == 0 || row + 1 == all.size())) {
-      kept.push_back(row);
-    } else if (!output.condition || argument_of(all, *output.condition).at(row).number() != 0) {
-      taken.push_back(row);
-    }
-  }
-  if (!kept.empty()) table = pick(all, kept);
-  return pick(all, taken);
-}
-
 Type type_of(const ValueColumn& column) {
-  const bool is_packed = column.integers() != nullptr || column.floats() != nullptr;
   Type type;
-  for (size_t row = 0; row < (is_packed ? std::min<size_t>(column.size(), 1) : column.size());
-       ++row) {
+  if (const std::optional<ScalarsView> flat = column.scalars()) {
+    std::array<bool, 2> is_seen{};
+    for (size_t row = 0; row < flat->size; ++row) {
+      if (!std::exchange(is_seen[flat->is_none(row) ? 1 : 0], true)) widen(type, flat->at(row));
+    }
+    return type;
+  }
+  for (size_t row = 0; row < column.size(); ++row) {
     widen(type, column.specimen(row));
   }
   return type;
@@ -64,16 +53,16 @@ std::pair<std::vector<uint32_t>, uint32_t> number_values(const ValueColumn& colu
   GroupIndex index(1, {});
   std::vector<uint32_t> numbers;
   try {
-    SeenTexts seen;
-    for (uint32_t row = 0; row < column.size() && index.size() <= kFewGroups; ++row) {
-      const Value key = column.at(row);
-      const auto insert = [&] { return index.insert({&key, 1}); };
-      numbers.push_back(key.kind() == Kind::kStr ? seen.number_of(key, insert) : insert());
+    for (size_t row = 0; row < column.size() && index.size() <= kFewGroups; row = numbers.size()) {
+      const size_t end = std::min(column.size(), 2 * row + 2 * kFewGroups);
+      const CallTable some{std::vector<uint64_t>(end - row), {pick(column, row_range(row, end))}};
+      const std::vector<uint32_t> more = index.insert_all(some);
+      numbers.insert(numbers.end(), more.begin(), more.end());
     }
   } catch (const CannotFold&) {
     return {{}, kFewGroups + 1};
   }
-  return {std::move(numbers), index.size()};
+  return {std::move(numbers), std::min(index.size(), kFewGroups + 1)};
 }
 
 // The rows of each group. Empty if there are more than a few.
@@ -122,6 +111,10 @@ uint64_t rough_bytes(const Value& value) {
 uint64_t weight_of(const CallTable& table) {
   uint64_t rows = 0;
   for (const ValueColumn& column : table.operands) {
+    const std::optional<ScalarsView> flat = column.scalars();
+    for (size_t row = 0; flat && has_entries(flat->kind) && row < flat->size; ++row) {
+      rows += (sizeof(int64_t) + flat->text_at(row).size()) / kBytesPerRow;
+    }
     const auto* const encoded = column.encoded();
     if (encoded == nullptr && column.values() == nullptr) continue;
     for (size_t row = 0; row < column.size(); ++row) {
@@ -168,36 +161,53 @@ void Misfit::add(const CallSighting& sighting) {
   }
 }
 
-std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,
-                                      std::span<CallTable> calls, RunWriter& writer) {
-  uint64_t next_tick = 0;
-  for (const CallTable& table : calls) {
-    if (table.size() > 0) next_tick = std::max(next_tick, table.ticks.back() + 1);
-  }
-  std::vector<WrittenRun> runs;
-  Misfit misfit;
+RunMaker::RunMaker(const Program& program, std::span<const Output> outputs)
+    : program_(program), outputs_(outputs) {
   for (const Output& output : outputs) {
+    runs_.push_back({{.sink = output.sink}, {output.schema}});
+  }
+}
+
+uint64_t RunMaker::add(std::span<CallTable> calls) {
+  take(calls, false);
+  return next_tick_;
+}
+
+std::vector<WrittenRun> RunMaker::finish(std::span<CallTable> calls, RunWriter& writer) && {
+  take(calls, true);
+  std::vector<WrittenRun> all;
+  for (Run& run : runs_) {
+    if (run.rows.batches.empty()) continue;
+    WrittenRun& written = all.emplace_back(std::move(run.written));
+    written.ticks = next_tick_;
+    written.run = writer.write_run(std::move(run.rows));
+    if (run.is_sorted) written.run.ends = std::move(run.ends);
+  }
+  return all;
+}
+
+void RunMaker::take(std::span<CallTable> calls, bool are_last) {
+  for (const CallTable& table : calls) {
+    if (table.size() > 0) next_tick_ = std::max(next_tick_, table.ticks.back() + 1);
+  }
+  Misfit misfit;
+  for (size_t index = 0; index < outputs_.size(); ++index) {
+    const Output& output = outputs_[index];
     if (output.sink >= calls.size()) throw Error(ErrorCode::kCorrupt, "an output has no sink");
     CallTable& table = calls[output.sink];
-    if (table.size() == 0 || table.size() < output.least_rows) continue;
-    const CallTable taken = take_rows(output, table, next_tick);
+    if (are_last && table.size() < output.least_rows && runs_[index].rows.batches.empty()) continue;
+    const CallTable taken = take_rows(index, table, are_last);
     if (taken.size() == 0) continue;
-    const auto write = [&](const CallTable& rows, Value group) {
-      WrittenRun written{.sink = output.sink, .ticks = next_tick, .group = std::move(group)};
-      std::optional<RecordBatch> made = make_rows(program, output, rows, written.boxes);
-      if (!made) throw Misfit{{sighting_of(output.sink, rows)}};
-      auto ends = rows::ends_if_sorted(output.schema, made->view(output.schema));
-      written.run = writer.write(output.schema, std::move(*made));
-      written.run.ends = std::move(ends);
-      runs.push_back(std::move(written));
-    };
     try {
       if (output.split_by.empty()) {
-        write(taken, {});
+        add_rows(output, taken, runs_[index]);
         continue;
       }
-      table = write_apart(output, taken, write);
-      if (program.sinks[output.sink].fold == Fold::kSum) {
+      table = write_apart(output, taken, [&](const CallTable& rows, Value group) {
+        runs_.push_back({{.sink = output.sink, .group = std::move(group)}, {output.schema}});
+        add_rows(output, rows, runs_.back());
+      });
+      if (program_.sinks[output.sink].fold == Fold::kSum) {
         table.operands[0] = ValueColumn(std::vector<int64_t>(table.size()));
       }
     } catch (const Misfit& found) {
@@ -205,7 +215,44 @@ std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Ou
     }
   }
   if (!misfit.sightings.empty()) throw std::move(misfit);
-  return runs;
+}
+
+// Takes the calls that become rows out of `table`.
+CallTable RunMaker::take_rows(size_t index, CallTable& table, bool are_last) {
+  const Output& output = outputs_[index];
+  CallTable& first = runs_[index].first_call;
+  if (table.size() == 0 && first.size() == 0) return {};
+  CallTable all = spread_addends(std::exchange(table, {}), next_tick_);
+  if (!output.keeps_ends && !output.condition) return all;
+  size_t begin = 0;
+  size_t end = all.size();
+  if (output.keeps_ends && first.size() == 0) first = pick(all, row_range(0, ++begin));
+  if (output.keeps_ends && are_last) {
+    table = std::move(first);
+    if (begin < end) append_calls(table, all, std::array{static_cast<uint32_t>(--end)});
+  }
+  std::vector<uint32_t> taken = row_range(begin, end);
+  std::erase_if(taken, [&](uint32_t row) {
+    return output.condition && argument_of(all, *output.condition).at(row).number() == 0;
+  });
+  return pick(all, taken);
+}
+
+void RunMaker::add_rows(const Output& output, const CallTable& calls, Run& run) const {
+  std::optional<RecordBatch> made = make_rows(program_, output, calls, run.written.boxes);
+  if (!made) throw Misfit{{sighting_of(output.sink, calls)}};
+  if (run.is_sorted) {
+    auto ends = rows::ends_if_sorted(output.schema, made->view(output.schema));
+    run.is_sorted = ends && (!run.ends || run.ends->second < ends->first);
+    if (run.is_sorted && run.ends) ends->first = std::move(run.ends->first);
+    run.ends = std::move(ends);
+  }
+  run.rows.add(std::move(*made));
+}
+
+std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,
+                                      std::span<CallTable> calls, RunWriter& writer) {
+  return RunMaker(program, outputs).finish(calls, writer);
 }
 
 CallTable sorted_by(const CallTable& table, const ValueColumn& positions) {

@@ -87,6 +87,37 @@ struct Misfit {
   CW_FIELDS(sightings)
 };
 
+// Makes one run for each output out of a stretch's calls, which come a few thousand at a time so
+// that they stay in the processor's cache. Each portion is folded apart, as a stretch of its own is.
+class RunMaker {
+ public:
+  RunMaker(const Program& program, std::span<const Output> outputs);
+
+  // `calls` are by sink, and are not the stretch's last. Returns a tick above those of their rows,
+  // from which later calls must go on. No output may have `split_by`.
+  uint64_t add(std::span<CallTable> calls);
+  // Leaves the calls that have no rows in `calls`. These two throw FoldFailed and Misfit.
+  std::vector<WrittenRun> finish(std::span<CallTable> calls, RunWriter& writer) &&;
+
+ private:
+  struct Run {
+    WrittenRun written;
+    RunRows rows;
+    bool is_sorted = true;
+    std::optional<std::pair<Key, Key>> ends;
+    CallTable first_call;  // With Output::keeps_ends, once there has been one.
+  };
+
+  void take(std::span<CallTable> calls, bool are_last);
+  CallTable take_rows(size_t index, CallTable& table, bool are_last);
+  void add_rows(const Output& output, const CallTable& calls, Run& run) const;
+
+  const Program& program_;
+  std::span<const Output> outputs_;
+  std::vector<Run> runs_;  // By output, and then those of groups.
+  uint64_t next_tick_ = 0;
+};
+
 // Writes the runs of one link, and takes their calls out of its tables. The driver can do the same
 // with calls that reached it. Throws FoldFailed and Misfit.
 std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,

@@ -6,7 +6,9 @@
 #include "base/probe.h"
 #include "runtime/float_sum.h"
 #include "runtime/group_index.h"
+#include "runtime/growth.h"
 #include "runtime/leaders.h"
+#include "runtime/row_stream.h"
 #include "runtime/sealed_carry.h"
 
 namespace chunkwise {
@@ -191,6 +193,7 @@ class PieceRunner {
     std::optional<Stretch> stretch = take(engine);
     if (!stretch) return std::nullopt;
     link.calls = std::move(stretch->calls);
+    if (rows_) link.runs = rows_->finish(link.calls, *writer_);
     link.carry_out = std::move(stretch->carry);
     records_read_ += link.records;
     return link;
@@ -200,6 +203,12 @@ class PieceRunner {
     Progress progress{.end = until};
     const KeySet keys = piece_.keys.intersect(KeyInterval{*position_, until});
     const auto cursor = source_.scan(keys, columns_);
+    growths_.assign(program_.sinks.size(), {});
+    rows_.reset();
+    // A fold would join a later stretch's last calls to an earlier one's, across its rows.
+    if (streaming_ && engine != nullptr && RowStream::suits(*engine, arguments_.outputs)) {
+      rows_.emplace(program_, arguments_.outputs, arguments_.portion);
+    }
     if (engine != nullptr && engine->reads_decimal_words()) cursor->allow_decimal_words();
     while (const ColumnBatch* batch = cursor->next()) {
       if (program_.current_key && progress.records == 0) {
@@ -209,8 +218,9 @@ class PieceRunner {
         if (engine != nullptr) leave_earlier_key(*engine, progress.first_key);
       }
       const size_t wanted = std::min<uint64_t>(batch->size, limit - progress.records);
-      const size_t reached =
-          wanted == 0 || gives_up_early(*engine, progress) ? 0 : engine->run(*batch, 0, wanted);
+      const bool goes_on =
+          wanted > 0 && !gives_up_early(*engine, progress) && (!rows_ || rows_->drain(*engine));
+      const size_t reached = goes_on ? engine->run(*batch, 0, wanted) : 0;
       progress.records += reached;
       if (streaming_ && reached == wanted && engine != nullptr) stream_addends(*engine);
       if (reached < batch->size) {
@@ -227,8 +237,10 @@ class PieceRunner {
   bool gives_up_early(Engine& engine, const Progress& progress) {
     bool is_over = false;
     for (SinkIndex sink = 0; sink < early_limits_.size(); ++sink) {
-      is_over =
-          is_over || early_limits_[sink].is_too_many(engine.least_calls(sink), progress.records);
+      SinkOptions& limits = early_limits_[sink];
+      const uint64_t calls = engine.least_calls(sink);
+      if (growths_[sink].foretells_too_many(limits, calls, progress.records)) limits.most_rows = 0;
+      is_over = is_over || limits.is_too_many(calls, progress.records);
     }
     if (!is_over) return false;
     records_read_ += progress.records;
@@ -300,7 +312,8 @@ class PieceRunner {
   std::vector<Link> finish() {
     for (Link& link : links_) {
       if (arguments_.outputs.empty()) break;
-      link.runs = write_outputs(program_, arguments_.outputs, link.calls, *writer_);
+      std::ranges::move(write_outputs(program_, arguments_.outputs, link.calls, *writer_),
+                        std::back_inserter(link.runs));
     }
     for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
       if (program_.sinks[sink].fold != Fold::kSum) continue;
@@ -341,6 +354,8 @@ class PieceRunner {
   std::vector<Link> links_;
   std::vector<SinkOptions> early_limits_ = find_early_limits();
   std::map<SinkIndex, std::unique_ptr<AddendStream>> streams_;  // Of the stretch being run.
+  std::vector<Growth> growths_;  // Likewise, by sink.
+  std::optional<RowStream> rows_;  // Likewise.
   bool streaming_ = false;
   bool stopped_ = false;
   bool rejoined_ = false;

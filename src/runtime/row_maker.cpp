@@ -1,8 +1,9 @@
 #include "runtime/row_maker.h"
 
 #include <algorithm>
-#include <cmath>
+#include <array>
 
+#include "base/decimal_word.h"
 #include "program/compare.h"
 
 namespace chunkwise {
@@ -13,20 +14,6 @@ std::string_view bytes_of(const std::vector<T>& values) {
   return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)};
 }
 
-bool has_nan(const ValueColumn& column) {
-  if (const auto* floats = column.floats()) {
-    return std::ranges::any_of(*floats, [](double value) { return std::isnan(value); });
-  }
-  if (const auto* values = column.values()) {
-    return std::ranges::any_of(
-        *values, [](const Value& value) { return value.kind() != Kind::kStr && holds_nan(value); });
-  }
-  if (const auto* encoded = column.encoded()) {
-    return std::ranges::any_of(*encoded, holds_nan, &EncodedValue::specimen);
-  }
-  return column.whole().kind != Kind::kRecord && std::ranges::any_of(column.items(), has_nan);
-}
-
 // Adds an entry to the column's dictionary, without a row.
 uint32_t add_entry(ColumnData& column, std::string_view text) {
   if (column.text.size() + text.size() > UINT32_MAX) throw std::bad_alloc();
@@ -35,6 +22,81 @@ uint32_t add_entry(ColumnData& column, std::string_view text) {
   column.offsets.push_back(column.text.size());
   return column.offsets.size() - 2;
 }
+
+template <class T>
+std::span<T> make_values(ColumnData& column, size_t rows) {
+  column.values.resize(rows * sizeof(T));
+  return {reinterpret_cast<T*>(column.values.data()), rows};
+}
+
+void fill_decimals(ColumnData& column, const ScalarsView& from) {
+  // str() writes smaller ones with an exponent.
+  constexpr int kLeastPlainExponent = -6;
+  const std::span<uint32_t> codes = make_values<uint32_t>(column, from.size);
+  std::array<char, kMaxPlainDecimalBytes> text{};
+  for (size_t row = 0; row < from.size; ++row) {
+    const int64_t word = from.is_none(row) ? decimal_word(0, 0) : from.word(row);
+    codes[row] = exponent_of(word) <= 0 && exponent_of(word) >= kLeastPlainExponent
+                     ? add_entry(column, {text.data(), write_plain_decimal(word, text.data())})
+                     : add_entry(column, from.at(row).text());
+  }
+}
+
+// False unless they are of the column's type.
+bool fill_flat(ColumnData& column, const ScalarsView& from) {
+  const bool has_none = from.nones != nullptr && std::memchr(from.nones, 1, from.size) != nullptr;
+  if (has_none && !column.nullable) return false;
+  if (from.kind == Kind::kNone) return true;
+  if (from.kind != kind_of(column.type)) return false;
+  if (column.nullable) column.nulls.assign(from.size, '\0');
+  if (has_none) std::memcpy(column.nulls.data(), from.nones, from.size);
+  const auto narrow = [&]<class T>(std::span<T> values) {
+    for (size_t row = 0; row < values.size(); ++row) {
+      values[row] = static_cast<T>(from.word(row));
+    }
+  };
+  if (from.kind == Kind::kDecimal) {
+    fill_decimals(column, from);
+  } else if (has_entries(from.kind)) {
+    narrow(make_values<uint32_t>(column, from.size));
+    column.offsets.assign(from.offsets.begin(), from.offsets.end());
+    column.text = from.text;
+  } else if (from.kind == Kind::kBool) {
+    narrow(make_values<uint8_t>(column, from.size));
+  } else {
+    column.values.assign(static_cast<const char*>(from.words), from.size * sizeof(int64_t));
+  }
+  return true;
+}
+
+// Writes the append_identity of a column's rows, without making Values of tuples and texts.
+class IdentityWriter {
+ public:
+  explicit IdentityWriter(const ValueColumn& column) : column_(column), flat_(column.scalars()) {
+    if (column.whole().kind != Kind::kTuple) return;
+    for (const ValueColumn& item : column.items()) {
+      items_.emplace_back(item);
+    }
+  }
+
+  bool append(Bytes& out, size_t row, std::span<const Class> classes) const {
+    if (flat_ && has_entries(flat_->kind) && !flat_->is_none(row)) {
+      return append_text_identity(out, flat_->kind, flat_->text_at(row)), true;
+    }
+    if (items_.empty()) return append_identity(out, flat_ ? flat_->at(row) : column_.at(row), classes);
+    out += kTupleIdentityBegin;
+    for (const IdentityWriter& item : items_) {
+      if (!item.append(out, row, classes)) return false;
+    }
+    out += kTupleIdentityEnd;
+    return true;
+  }
+
+ private:
+  const ValueColumn& column_;
+  std::optional<ScalarsView> flat_;
+  std::vector<IdentityWriter> items_;
+};
 
 class RowMaker {
  public:
@@ -51,7 +113,7 @@ class RowMaker {
   std::optional<RecordBatch> make() && {
     for (size_t i = 0; i < output_.arguments.size(); ++i) {
       if (!output_.arguments[i]) continue;
-      if (!output_.copies_rows && has_nan(argument_of(calls_, i)))
+      if (!output_.copies_rows && argument_of(calls_, i).holds_nan())
         throw FoldFailed(output_.sink, "it keeps a NaN");
       if (!fill(*output_.arguments[i], argument_of(calls_, i))) return std::nullopt;
     }
@@ -79,21 +141,11 @@ class RowMaker {
     if (column.nullable) column.nulls.assign(rows_.size, '\0');
   }
 
-  bool try_packed(ColumnData& column, const ValueColumn& values) const {
-    if (values.integers() != nullptr && column.type == ColumnType::kInt) {
-      return fill_packed(column, bytes_of(*values.integers())), true;
-    }
-    if (values.floats() != nullptr && column.type == ColumnType::kFloat) {
-      return fill_packed(column, bytes_of(*values.floats())), true;
-    }
-    return false;
-  }
-
   bool fill(const Packing& packing, const ValueColumn& values) {
     if (packing.column && !packing.boxed) {
       ColumnData& column = rows_.columns.at(*packing.column);
-      return try_packed(column, values) ||
-             (values.values() != nullptr && fill_scalars(column, *values.values()));
+      if (const std::optional<ScalarsView> flat = values.scalars()) return fill_flat(column, *flat);
+      return values.values() != nullptr && fill_scalars(column, *values.values());
     }
     if (packing.column && values.encoded() != nullptr) {
       return fill_boxes(*packing.column, *values.encoded()), true;
@@ -115,30 +167,8 @@ class RowMaker {
   }
 
   static bool fill_scalars(ColumnData& column, std::span<const Value> values) {
-    const Kind kind = kind_of(column.type);
-    const size_t width = value_width(column.type);
-    column.values.assign(values.size() * width, '\0');
-    if (column.nullable) column.nulls.assign(values.size(), '\0');
-    if (is_text(column.type)) add_entry(column, "0");  // For Nones.
-    SeenTexts seen;
-    for (size_t row = 0; row < values.size(); ++row) {
-      const Value& value = values[row];
-      char* const field = &column.values[row * width];
-      if (value.kind() != kind) {
-        if (value.kind() != Kind::kNone || !column.nullable) return false;
-        column.nulls[row] = '\1';
-      } else if (width == sizeof(uint32_t)) {
-        const uint32_t code =
-            seen.number_of(value, [&] { return add_entry(column, value.text()); });
-        std::memcpy(field, &code, sizeof code);
-      } else if (width == sizeof(int64_t)) {
-        const int64_t word = value.number();
-        std::memcpy(field, &word, sizeof word);
-      } else {
-        *field = static_cast<char>(value.number());
-      }
-    }
-    return true;
+    return std::ranges::all_of(values,
+                               [&](const Value& value) { return append_value(column, value); });
   }
 
   bool fill_each(Packing packing, const ValueColumn& values) {
@@ -149,7 +179,7 @@ class RowMaker {
       if (!pack(packing, values.at(row), rows_)) return false;
     }
     for_each_leaf(packing, [&](Packing& leaf) {
-      if (leaf.boxed) boxes_[*leaf.column] = std::move(*leaf.boxed);
+      if (leaf.boxed) widen(boxes_[*leaf.column], *leaf.boxed);
     });
     return true;
   }
@@ -162,7 +192,8 @@ class RowMaker {
     ColumnData& column = rows_.columns.at(0);
     const ValueColumn& keys = argument_of(calls_, from.argument);
     if (from.grouping.by_identity) return fill_identities(column, keys), true;
-    if (try_packed(column, keys)) return true;
+    const std::optional<ScalarsView> flat = keys.scalars();
+    if (flat && fill_flat(column, *flat)) return true;
     for (size_t row = 0; row < rows_.size; ++row) {
       const std::optional<Value> group = from.grouping.group_of(keys.at(row), program_.classes);
       if (!group) refuse_keys();
@@ -173,21 +204,15 @@ class RowMaker {
   }
 
   void fill_identities(ColumnData& column, const ValueColumn& keys) const {
-    std::vector<Value> items(keys.whole().kind == Kind::kTuple ? keys.items().size() : 0);
-    std::vector<uint32_t> codes(rows_.size);
-    Bytes identity;
-    for (size_t row = 0; row < rows_.size; ++row) {
-      for (size_t i = 0; i < items.size(); ++i) {
-        items[i] = keys.items()[i].at(row);
-      }
-      identity.clear();
-      if (items.empty() ? !append_identity(identity, keys.at(row), program_.classes)
-                        : !append_tuple_identity(identity, items, program_.classes)) {
-        refuse_keys();
-      }
-      codes[row] = add_entry(column, identity);
+    const IdentityWriter writer(keys);
+    const std::span<uint32_t> codes = make_values<uint32_t>(column, rows_.size);
+    column.offsets.resize(rows_.size + 1);
+    for (uint32_t row = 0; row < rows_.size; ++row) {
+      if (!writer.append(column.text, row, program_.classes)) refuse_keys();
+      if (column.text.size() > UINT32_MAX) throw std::bad_alloc();
+      column.offsets[row + 1] = column.text.size();
+      codes[row] = row;
     }
-    fill_packed(column, bytes_of(codes));
   }
 
   const Program& program_;

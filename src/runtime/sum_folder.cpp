@@ -1,6 +1,7 @@
 // kSum: totals where the order of the addends cannot matter, and otherwise the addends in order.
 #include <algorithm>
 
+#include "base/decimal_word.h"
 #include "runtime/float_sum.h"
 #include "runtime/folder.h"
 #include "runtime/leaders.h"
@@ -28,20 +29,12 @@ class SumFolder : public SinkFolder {
     const size_t known = table_.size();
     const bool was_listed = !table_.addend_rows.empty();
     const bool listed = !table.addend_rows.empty();
-    if (listed && !was_listed) list_zeros(table_, identity(known));
+    if (listed && !was_listed) list_zeros(table_, row_range(0, known));
 
     const std::vector<uint32_t> groups = groups_.insert_all(table);
-    const size_t added = listed || was_listed ? 0 : add_int_totals(table, groups, tick_offset);
-    for (size_t row = added; row < groups.size(); ++row) {
-      if (groups[row] == table_.size()) {
-        table_.ticks.push_back(table.ticks[row] + tick_offset);
-        for (size_t i = 0; i < sink_.operands; ++i) {
-          table_.operands[i].push_back(table.operands[i].at(row));
-        }
-      } else if (!listed && !was_listed) {
-        add_to_total(groups[row], table.operands[0].at(row));
-      }
-    }
+    const std::vector<uint32_t> opening = opening_rows(groups);
+    add_operands(table, opening, tick_offset);
+    if (!listed && !was_listed) add_totals(table.operands[0], groups, opening);
     if (listed) {
       append_addends(table, groups);
     } else if (was_listed) {
@@ -60,39 +53,34 @@ class SumFolder : public SinkFolder {
   }
 
  private:
-  static std::vector<uint32_t> identity(size_t size) {
-    std::vector<uint32_t> groups(size);
-    std::ranges::generate(groups, [next = 0U]() mutable { return next++; });
-    return groups;
-  }
-
-  // The usual case, without boxing. Returns how many rows it took: it stops at an overflow.
-  size_t add_int_totals(const CallTable& table, std::span<const uint32_t> groups,
-                        uint64_t tick_offset) {
-    std::vector<int64_t>* totals = table_.operands[0].integers();
-    const std::vector<int64_t>* addends = table.operands[0].integers();
-    if (sink_.operands != 1 || totals == nullptr || addends == nullptr) return 0;
-    for (size_t row = 0; row < groups.size(); ++row) {
-      if (groups[row] == totals->size()) {
-        table_.ticks.push_back(table.ticks[row] + tick_offset);
-        totals->push_back(0);
-      }
-      int64_t sum = 0;
-      if (__builtin_add_overflow((*totals)[groups[row]], (*addends)[row], &sum)) return row;
-      (*totals)[groups[row]] = sum;
-    }
-    return groups.size();
-  }
-
-  void add_to_total(uint32_t group, const Value& addend) {
+  // Those of the `opening` rows are there already.
+  void add_totals(const ValueColumn& addends, std::span<const uint32_t> groups,
+                  std::span<const uint32_t> opening) {
+    const std::optional<ScalarsView> words = addends.scalars();
     ValueColumn& totals = table_.operands[0];
-    int64_t sum = 0;
-    if (totals.integers() != nullptr && addend.kind() == Kind::kInt &&
-        !__builtin_add_overflow((*totals.integers())[group], addend.number(), &sum)) {
-      totals.set(group, Value::integer(sum));
-    } else {
-      totals.set(group, add_exactly(totals.at(group), addend));
+    for (uint32_t row = 0; row < groups.size(); ++row) {
+      if (!opening.empty() && opening.front() == row) {
+        opening = opening.subspan(1);
+      } else if (!words || words->is_none(row) ||
+                 !add_word(totals, groups[row], words->kind, words->word(row))) {
+        totals.set(groups[row], add_exactly(totals.at(groups[row]), addends.at(row)));
+      }
     }
+  }
+
+  // The usual cases, without boxing. False, with nothing changed, for any other.
+  static bool add_word(ValueColumn& totals, uint32_t group, Kind kind, int64_t word) {
+    int64_t sum = 0;
+    if (std::vector<int64_t>* const integers = totals.integers()) {
+      if (kind != Kind::kInt || __builtin_add_overflow((*integers)[group], word, &sum)) return false;
+      return (*integers)[group] = sum, true;
+    }
+    Scalars* const flat = totals.flat();
+    if (flat == nullptr || flat->kind != kind || kind != Kind::kDecimal) return false;
+    int64_t& total = flat->words[group];
+    sum = decimal_word(coefficient_of(total) + coefficient_of(word), exponent_of(word));
+    if (sum == 0 || exponent_of(total) != exponent_of(word)) return false;
+    return total = sum, true;
   }
 
   // Totals can join a list of addends only if they were all zeros, as `x if c else 0` often gives.

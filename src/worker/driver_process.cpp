@@ -30,9 +30,7 @@ class NodeLink final : public TableLink, public ScratchSpace {
   }
   ScratchSpace* scratch() override { return this; }
 
-  RowRun write(const Schema& schema, RecordBatch rows) override {
-    return ask<RowRun>(RunRows::of(schema, std::move(rows)));
-  }
+  RowRun write_run(RunRows rows) override { return ask<RowRun>(std::move(rows)); }
   ScratchTable gather(const GatherRequest& request) override { return ask<ScratchTable>(request); }
   void drop(ScratchId table) override { node_.send_now(encode(FromDriver(Drop{table}))); }
   void drop_runs() override { node_.send_now(encode(FromDriver(Drop{}))); }

@@ -26,8 +26,8 @@ class PieceRuns final : public RunWriter {
  public:
   explicit PieceRuns(RunId first) : next_(first) {}
 
-  RowRun write(const Schema& schema, RecordBatch rows) override {
-    const RowRun run = runs.emplace_back(RunRows::of(schema, std::move(rows))).describe(next_);
+  RowRun write_run(RunRows rows) override {
+    const RowRun run = runs.emplace_back(std::move(rows)).describe(next_);
     ++next_.index;
     return run;
   }

@@ -8,9 +8,13 @@
 
 namespace chunkwise {
 
-RowRun MemoryScratch::write(const Schema& schema, RecordBatch rows) {
-  CW_CHECK(rows.columns.size() == schema.columns.size());
-  rows.validate(schema);
+RowRun MemoryScratch::write_run(RunRows given) {
+  RecordBatch rows = RecordBatch::with_all_columns(given.schema);
+  for (const RecordBatch& batch : given.batches) {
+    CW_CHECK(batch.columns.size() == given.schema.columns.size());
+    batch.validate(given.schema);
+    rows.append(batch.view(given.schema), 0, batch.size);
+  }
   const RowRun run{{{1}, ++last_id_}, rows.size, rows.byte_size()};
   runs_[run.id] = std::move(rows);
   return run;

@@ -23,7 +23,7 @@ class MemoryScratch : public ScratchSpace {
 
   explicit MemoryScratch(MemoryTable& job_table) : job_table_(job_table) {}
 
-  RowRun write(const Schema& schema, RecordBatch rows) override;
+  RowRun write_run(RunRows given) override;
   ScratchTable gather(const GatherRequest& request) override;
   void drop(ScratchId table) override { tables_.erase(table); }
   void drop_runs() override { runs_.clear(); }

@@ -148,6 +148,12 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
   }
   for (const Tags tags : knowledge.addends)
     manifest.addend_tags.push_back(tags.bits());
+  for (SinkIndex index = 0; const Sink& sink : program.sinks) {
+    manifest.forms.push_back(knowledge.forms.contains(index)
+                                 ? knowledge.forms[index]
+                                 : std::vector<Form>(sink.keys + sink.operands));
+    ++index;
+  }
   return module;
 }
 

@@ -1,7 +1,9 @@
 // Calls of sinks. Finding a known group and updating it is inline; the machine does the rest.
 #include <algorithm>
 
+#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/machine/objects.h"
 
@@ -26,19 +28,74 @@ Ref& addend_count(Flow& f, SinkIndex sink) {
   return f.slots[f.program.variables.size() + sink];
 }
 
+// Whether nothing in it can change.
+bool is_frozen(Ref value) {
+  const Tags rest = value->spread ? value->tags() - value->spread->tag : value->tags();
+  return !rest.has(kCompounds) && std::ranges::all_of(value->items, is_frozen);
+}
+
+// Two items that could change might be one object, which only the whole shows.
+Form form_of(Ref value) {
+  if (!value->is_spread(kTuples | Tag::kRecord) || value->items.empty() || !is_frozen(value) ||
+      (value->is(Tag::kTuple) && value->spread->number != 0)) {
+    return {};
+  }
+  Form form{value->spread->tag, value->spread->number};
+  std::ranges::transform(value->items, std::back_inserter(form.items), form_of);
+  return form;
+}
+
+// Makes `form` suit values of the `other` too. True if it did not.
+bool coarsen(Form& form, const Form& other) {
+  if (form.items.empty()) return false;
+  if (form.tag != other.tag || form.number != other.number ||
+      form.items.size() != other.items.size()) {
+    return form = {}, true;
+  }
+  bool changed = false;
+  for (size_t i = 0; i < form.items.size(); ++i)
+    changed |= coarsen(form.items[i], other.items[i]);
+  return changed;
+}
+
+const std::vector<Form>& forms_for(Flow& f, SinkIndex index, const Refs& arguments) {
+  const Sink& sink = f.program.sinks[index];
+  std::vector<Form> own(arguments.size());
+  if (sink.fold != Fold::kBest && sink.fold != Fold::kExactSum && CW_OPTIMISE("spread_calls")) {
+    std::ranges::transform(arguments, own.begin(), form_of);
+  }
+  if (sink.fold == Fold::kSum) own[sink.keys] = {};
+  std::vector<Form>& forms = f.knowledge.forms.try_emplace(index, own).first->second;
+  for (size_t i = 0; i < forms.size(); ++i)
+    f.types.changed |= coarsen(forms[i], own[i]);
+  return forms;
+}
+
+// What goes into each cell.
+Refs parts_of(std::span<const Ref> values, std::span<const Form> forms, Refs parts = {}) {
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (forms[i].items.empty()) parts.push_back(values[i]);
+    if (!forms[i].items.empty()) parts = parts_of(values[i]->items, forms[i].items, parts);
+  }
+  return parts;
+}
+
 class SinkEmitter {
  public:
   SinkEmitter(Flow& f, SinkIndex index, const Refs& arguments)
       : f_(f),
         index_(index),
         sink_(f.program.sinks[index]),
-        arguments_(arguments),
-        keys_(arguments.begin(), arguments.begin() + sink_.keys),
-        operands_(arguments.begin() + sink_.keys, arguments.end()) {}
+        forms_(forms_for(f, index, arguments)),
+        whole_keys_(arguments.begin(), arguments.begin() + sink_.keys),
+        keys_(parts_of(whole_keys_, forms_)),
+        arguments_(parts_of(arguments, forms_)),
+        operands_(arguments_.begin() + std::ssize(keys_), arguments_.end()) {}
 
   void run() {
     switch (strategy_of(sink_)) {
       case Strategy::kList:
+        return keep_or_stage();
       case Strategy::kCollector:
         return keep();
       case Strategy::kSum:
@@ -59,12 +116,37 @@ class SinkEmitter {
   Wire field(size_t member) { return f_.at(f_.frame(), offset_in_frame(index_, member)); }
   Wire state_of(Wire group) {
     return f_.element(f_.load_pointer(field(offsetof(SinkState, states))), group,
-                      state_width(sink_) * sizeof(Cell));
+                      state_width(sink_, forms_) * sizeof(Cell));
   }
 
   void keep() {
     f_.call_checked("keep", {f_.frame(), f_.word(index_), f_.spill(arguments_),
                              f_.getInt64(arguments_.size())});
+  }
+
+  void keep_or_stage() {
+    const auto is_scalar = [](Ref part) { return !part->tags().has(kCompounds); };
+    if (!std::ranges::all_of(arguments_, is_scalar) || !CW_OPTIMISE("staged_calls")) return keep();
+    const Wire next = field(offsetof(SinkState, staged));
+    f_.when(
+        f_.CreateICmpEQ(f_.load_word(next), f_.load_word(field(offsetof(SinkState, staged_end)))),
+        [&] { f_.call_checked("flush_calls", {f_.frame(), f_.word(index_)}); }, Odds::kUnlikely);
+    const Wire row = f_.load_pointer(next);
+    const Wire tick = f_.load_word(f_.frame(), offsetof(Frame, clock));
+    f_.store(f_.CreateAdd(tick, f_.word(1)), f_.frame(), offsetof(Frame, clock));
+    f_.store(tick, row, offsetof(Cell, word));
+    for (size_t i = 0; i < arguments_.size(); ++i)
+      stage(arguments_[i], f_.at(row, (1 + i) * sizeof(Cell)));
+    f_.store(f_.at(row, (1 + arguments_.size()) * sizeof(Cell)), next);
+  }
+
+  void stage(Ref part, Wire cell) {
+    const std::optional<TextRead> read = as_text_read(part->payload);
+    if (!read || !part->is(Tag::kStr | Tag::kBytes | Tag::kNone)) return f_.store_cell(part, cell);
+    f_.store(f_.CreateSelect(f_.has_tag(part, Tag::kNone), f_.word(Tag::kNone), f_.word(kFieldTag)),
+             cell);
+    f_.store(f_.CreateOr(f_.CreateShl(read->column, kFieldCodeBits), read->code), cell,
+             offsetof(Cell, word));
   }
 
   void describe(Ref key, KeyWords& keys) {
@@ -101,7 +183,7 @@ class SinkEmitter {
 
   KeyWords describe_keys() {
     KeyWords keys{.indexable = f_.getTrue()};
-    for (const Ref key : keys_)
+    for (const Ref key : whole_keys_)
       describe(key, keys);
     return keys;
   }
@@ -178,7 +260,7 @@ class SinkEmitter {
     f_.types.changed |= !addend->is(known);
     known = known | addend->tags();
     Refs opening = arguments_;
-    opening.erase(opening.begin() + sink_.keys);
+    opening.erase(opening.begin() + std::ssize(keys_));
     if (lists_words(known)) return tally(opening, f_.as_word(addend));
     const Wire group = find_group(opening);
     f_.call_checked("list_addend",
@@ -221,15 +303,9 @@ class SinkEmitter {
         f_.CreateICmpULT(count, f_.load_word(field(offsetof(SinkState, limit)))),
         [&] {
           f_.store(f_.CreateAdd(count, f_.word(1)), counter);
-          keep();
+          keep_or_stage();
         },
         Odds::kUnlikely);
-  }
-
-  // Whether nothing in it can change.
-  static bool is_frozen(Ref value) {
-    const Tags rest = value->spread ? value->tags() - value->spread->tag : value->tags();
-    return !rest.has(kCompounds) && std::ranges::all_of(value->items, is_frozen);
   }
 
   void keep_last() {
@@ -296,8 +372,11 @@ class SinkEmitter {
   Flow& f_;
   const SinkIndex index_;
   const Sink& sink_;
-  const Refs& arguments_;
+  const std::vector<Form> forms_;
+  const Refs whole_keys_;
+  // These are by cell.
   const Refs keys_;
+  const Refs arguments_;
   const Refs operands_;
 };
 

@@ -112,9 +112,7 @@ int64_t open_group(Frame* frame, uint64_t index, uint64_t* entry, const Cell* ce
     const SinkIndex sink_index = s.manifest.indexes[index].sink;
     NativeSink& sink = s.sinks[sink_index];
     const uint32_t group = sink.open_group({cells, count});
-    const size_t keys = s.machine.program().sinks[sink_index].keys;
-    if (entry != nullptr &&
-        std::all_of(cells, cells + keys, [&](Cell key) { return sink.pin(key); })) {
+    if (entry != nullptr && sink.pin({cells, sink.key_cells()})) {
       s.indexes[index].commit(entry, group);
     }
     return group;
@@ -123,6 +121,10 @@ int64_t open_group(Frame* frame, uint64_t index, uint64_t* entry, const Cell* ce
 
 int64_t keep(Frame* frame, uint64_t sink, const Cell* cells, size_t count) {
   return guarded_word(frame, [&](Session& s) { s.sinks[sink].keep({cells, count}); });
+}
+
+int64_t flush_calls(Frame* frame, uint64_t sink) {
+  return guarded_word(frame, [&](Session& s) { s.sinks[sink].flush(); });
 }
 
 int64_t offer(Frame* frame, uint64_t sink, uint64_t group, const Cell* cells, size_t count) {
@@ -190,6 +192,7 @@ std::vector<Helper> all_helpers() {
       helper("open_only_group", open_only_group),
       helper("open_group", open_group),
       helper("keep", keep),
+      helper("flush_calls", flush_calls),
       helper("offer", offer),
       helper("list_addend", list_addend),
       helper("select_rows", select_rows),

@@ -9,11 +9,6 @@
 namespace chunkwise::codegen {
 namespace {
 
-bool has_distinct_words(const Manifest& manifest, SinkIndex sink) {
-  const auto first = std::ranges::find(manifest.indexes, sink, &KeyIndexPlan::sink);
-  return std::ranges::count(manifest.indexes, sink, &KeyIndexPlan::sink) == 1 && first->exact;
-}
-
 // Sets that come straight from CPython list their items in its order. Those of a carry may not.
 void trust_set_order(Cell cell) {
   if (is(cell, kSequences)) std::ranges::for_each(sequence_of(cell).cells(), trust_set_order);
@@ -39,8 +34,7 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
   // Those that such a program goes through come from a held collection, as their members came.
   if (!program.walks_sets) std::ranges::for_each(variables, trust_set_order);
   for (SinkIndex i = 0; i < program.sinks.size(); ++i) {
-    sinks.emplace_back(machine, i, frame.sinks[i], Tags::of_bits(manifest.addend_tags[i]),
-                       inputs.sinks.at(i), has_distinct_words(manifest, i), clock);
+    sinks.emplace_back(machine, dictionaries, manifest, frame, i, inputs.sinks.at(i));
   }
   for (size_t i = 0; i < manifest.indexes.size(); ++i) {
     indexes.emplace_back(frame.indexes[i], manifest.indexes[i].words);
@@ -70,7 +64,7 @@ void Session::clear_calls() {
   for (KeyIndex& index : indexes)
     index.clear();
   tallies->clear();
-  clock = 0;
+  frame.clock = 0;
   fold_failure = nullptr;
 }
 
@@ -81,8 +75,8 @@ void Session::collect_garbage() {
   heap.mark(constants);
   for (const SealedDict& dict : sealed)
     heap.mark(dict.opened());
-  for (const NativeSink& sink : sinks)
-    sink.mark();
+  for (NativeSink& sink : sinks)
+    sink.prepare_sweep();
   dictionaries.prepare_sweep();
   machine.prepare_sweep();
   heap.sweep();

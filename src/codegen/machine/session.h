@@ -33,7 +33,6 @@ struct Session {
   Dictionaries dictionaries;
   Selection selection;
   Lookahead lookahead;
-  uint64_t clock = 0;  // The next tick.
   std::deque<SealedDict> sealed;
   std::vector<Cell> variables;
   std::vector<Cell> constants;

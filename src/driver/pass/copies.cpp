@@ -27,9 +27,7 @@ void refuse_logged_nans(const Plan& plan, const Link& link) {
   for (size_t sink = 0; sink < link.calls.size(); ++sink) {
     for (const auto* columns : {&link.calls[sink].keys, &link.calls[sink].operands}) {
       for (const ValueColumn& column : *columns) {
-        for (size_t row = 0; column.integers() == nullptr && row < column.size(); ++row) {
-          if (holds_nan(column.at(row))) throw nan_in(plan.program.sinks[sink].name);
-        }
+        if (column.holds_nan()) throw nan_in(plan.program.sinks[sink].name);
       }
     }
   }
@@ -39,7 +37,7 @@ void refuse_logged_sets(const Plan& plan, const Link& link) {
   for (size_t sink = 0; sink < link.calls.size(); ++sink) {
     if (!plan.shows_set_order[sink]) continue;
     for (const ValueColumn& column : link.calls[sink].operands) {
-      const bool boxed = column.integers() == nullptr && column.floats() == nullptr;
+      const bool boxed = !column.scalars();
       for (size_t row = 0; boxed && row < column.size(); ++row) {
         if (!holds_ordered_set(column.at(row))) continue;
         throw PassFailed{.reason = fmt::format("`{}` keeps a set whose order may be seen after "

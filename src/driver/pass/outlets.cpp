@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "runtime/group_index.h"
 #include "runtime/leaders.h"
@@ -22,6 +23,8 @@ constexpr uint64_t kCostOfLoggedCall = 16;
 constexpr uint64_t kExpectedPieces = 16;
 // Merging a group that is never replayed costs this many times less.
 constexpr uint64_t kUnreplayedPerCall = 16;
+// A node with less memory holds smaller collections, and makes fewer rows at a time.
+constexpr uint64_t kPortionsInLimit = 4;
 constexpr uint64_t kGroupsWorthAGuess = 1024;
 // A piece gives up on a log after this share of its limit, if it is set to pass that this many
 // times.
@@ -136,6 +139,7 @@ bool Outlets::writes_rows() const {
 
 void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const {
   std::vector<SinkOptions>& options = arguments.inputs.sinks;
+  arguments.portion = std::clamp<uint64_t>(Holding::threshold / kPortionsInLimit, 1, arguments.portion);
   for (const SinkIndex sink : plan_.limited) {
     if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = !plan_.filter});
   }
@@ -144,6 +148,7 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sif
       if (!outlet.is_limited) break;
       const uint64_t most = options[sink].most_rows = most_rows_of(*outlet.log);
       if (outlet.route || outlet.leaders.count > 0) continue;
+      if (CW_OPTIMISE("forecast_groups")) options[sink].all_records = records;
       if (outlet.log->grows_steadily && records > 0) {
         options[sink].trial_rows = most / kTrialsInLimit;
         options[sink].most_per_record = double(kSafetyOfForecast * most) / double(records);

@@ -180,12 +180,14 @@ bool Addends::total_like_decimals(CallTable& table) {
     totals[rows_[i]] += coefficient_of(words_[i]);
   }
   if (static_cast<uint8_t>(differences) != 0 || sizes >= INT64_MAX) return false;
-  ValueColumn column;
+  ColumnBuilder column;
   for (const uint64_t total : totals) {
     const SmallDecimal sum{static_cast<int64_t>(total), exponent_of(model)};
-    column.push_back(Value::of_text(Kind::kDecimal, to_string(sum)));
+    const Cell word = pack_decimal(sum);
+    column.push_back(machine_,
+                     word.bound() ? word : machine_.heap().text(Tag::kDecimal, to_string(sum)));
   }
-  table.operands[0] = std::move(column);
+  table.operands[0] = column.take();
   table.magnitude =
       static_cast<double>(sizes) * std::pow(10.0, exponent_of(model)) * kRoundingAllowance;
   return true;

@@ -21,49 +21,75 @@ bool has_plain_items(Cell cell, int depth = 0) {
 
 }  // namespace
 
+Whole whole_of(const Program& program, Tag tag, int64_t number) {
+  if (tag == Tag::kNamedTuple) return Whole::named_tuple(program, number);
+  return tag == Tag::kRecord ? Whole::record_of(program) : Whole();
+}
+
+size_t ColumnBuilder::push_words(const Cell* cells, size_t stride, size_t count) {
+  size_t alike = 0;
+  while (alike < count && cells[alike * stride].tag == packed_)
+    ++alike;
+  flat_.words.resize(flat_.size() + alike);
+  int64_t* const words = flat_.words.data() + flat_.size() - alike;
+  for (size_t i = 0; i < alike; ++i)
+    words[i] = cells[i * stride].word;
+  return alike;
+}
+
 bool ColumnBuilder::push_items(const Machine& machine, Cell cell) {
-  if (!words_.empty() || !values_.empty() || !has_plain_items(cell)) return false;
+  if ((items_.empty() && !is_empty()) || !has_plain_items(cell)) return false;
   const Sequence& tuple = sequence_of(cell);
   const bool is_named = cell.tag == Tag::kNamedTuple;
   if (items_.empty()) {
-    whole_ = is_named                   ? Whole::named_tuple(machine.program(), tuple.number)
-             : cell.tag == Tag::kRecord ? Whole::record_of(machine.program())
-                                        : Whole();
+    whole_ = whole_of(machine.program(), cell.tag, tuple.number);
   } else if (tuple.size != std::ssize(items_) ||
              whole_.kind != (is_named ? Kind::kObject : static_cast<Kind>(cell.tag)) ||
              (is_named && whole_.number != tuple.number)) {
     return false;
   }
-  packed_ = Tag::kFailed;
   items_.resize(tuple.size);
   for (size_t i = 0; i < items_.size(); ++i)
     items_[i].push_back(machine, tuple.items[i]);
   return true;
 }
 
+bool ColumnBuilder::admit(Kind kind) {
+  if (!(flat_.size() > 0 || is_empty()) || !flat_.takes(kind)) return box_all(), false;
+  if (kind == Kind::kNone) return true;
+  flat_.kind = kind;
+  if (has_entries(kind)) recent_.resize(size_t{1} << kRecentBits);
+  if (kImmediates.has(static_cast<Tag>(kind))) packed_ = static_cast<Tag>(kind);
+  return true;
+}
+
+void ColumnBuilder::box_all() {
+  if (!values_.empty()) return;
+  const ValueColumn column = take();
+  for (size_t row = 0; row < column.size(); ++row)
+    values_.push_back(column.at(row));
+}
+
 void ColumnBuilder::push_other(const Machine& machine, Cell cell) {
-  if (!boxes_.empty() ||
-      (is(cell, kMutables) && words_.empty() && values_.empty() && items_.empty())) {
+  const auto kind = static_cast<Kind>(cell.tag);
+  if (!boxes_.empty() || (is(cell, kMutables) && is_empty())) {
     boxes_.push_back(to_box(machine, cell));
-    packed_ = Tag::kFailed;
-    return;
+  } else if (has_entries(kind)) {
+    push_text(kind, {static_cast<uint64_t>(cell.word)}, [&] { return atom_of(cell).text; });
+  } else if (is_flat(kind) && !is_object(cell) && admit(kind)) {
+    flat_.words.push_back(kind == Kind::kNone ? 0 : cell.word);
+    if (kind != Kind::kNone) return;
+    flat_.nones.resize(flat_.size());
+    flat_.nones.back() = 1;
+  } else if (!push_items(machine, cell)) {
+    box_all();
+    values_.push_back(machine.to_tree(cell));
   }
-  if (push_items(machine, cell)) return;
-  if (!items_.empty()) {
-    const ValueColumn tuples = take();
-    for (size_t row = 0; row < tuples.size(); ++row)
-      values_.push_back(tuples.at(row));
-  }
-  if (cell.tag == Tag::kFloat && words_.empty() && values_.empty()) {
-    packed_ = Tag::kFloat;
-    words_.push_back(cell.word);
-    return;
-  }
-  for (const int64_t word : words_)
-    values_.push_back(machine.to_value({packed_, word}));
-  words_.clear();
-  packed_ = Tag::kFailed;
-  values_.push_back(machine.to_tree(cell));
+}
+
+void ColumnBuilder::forget_texts() {
+  std::ranges::fill(recent_, Recent());
+  std::ranges::for_each(items_, &ColumnBuilder::forget_texts);
 }
 
 ValueColumn ColumnBuilder::take() {
@@ -71,24 +97,15 @@ ValueColumn ColumnBuilder::take() {
     std::vector<ValueColumn> items;
     for (ColumnBuilder& item : std::exchange(items_, {}))
       items.push_back(item.take());
-    packed_ = Tag::kInt;
     return ValueColumn::of_items(std::move(items), whole_);
   }
-  ValueColumn::Storage storage;
-  if (packed_ == Tag::kInt) {
-    storage = words_;
-  } else if (packed_ == Tag::kFloat) {
-    auto& floats = storage.emplace<std::vector<double>>(words_.size());
-    std::ranges::transform(words_, floats.begin(),
-                           [](int64_t word) { return std::bit_cast<double>(word); });
-  } else if (!boxes_.empty()) {
-    storage = std::exchange(boxes_, {});
-  } else {
-    storage = std::exchange(values_, {});
-  }
-  words_.clear();
-  packed_ = Tag::kInt;
-  return ValueColumn(std::move(storage));
+  if (!boxes_.empty()) return ValueColumn(std::exchange(boxes_, {}));
+  if (!values_.empty()) return ValueColumn(std::exchange(values_, {}));
+  if (flat_.size() == 0) return {};
+  packed_ = Tag::kFailed;
+  forget_texts();
+  if (!flat_.nones.empty()) flat_.nones.resize(flat_.size());
+  return ValueColumn::of_scalars(std::exchange(flat_, {}));
 }
 
 }  // namespace chunkwise::codegen

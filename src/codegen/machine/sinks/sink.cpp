@@ -6,21 +6,44 @@
 #include "codegen/machine/order.h"
 
 namespace chunkwise::codegen {
+namespace {
 
-NativeSink::NativeSink(Machine& machine, SinkIndex index, SinkState& state, Tags addend_tags,
-                       SinkOptions options, bool distinct_words, uint64_t& clock)
+// They stay in the first-level cache until they are flushed.
+constexpr size_t kStagedCells = 1024;
+
+// Whether keys that miss the sink's key index are sure to be new.
+bool has_distinct_words(const Manifest& manifest, SinkIndex sink) {
+  const auto first = std::ranges::find(manifest.indexes, sink, &KeyIndexPlan::sink);
+  return std::ranges::count(manifest.indexes, sink, &KeyIndexPlan::sink) == 1 && first->exact;
+}
+
+}  // namespace
+
+NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const Manifest& manifest,
+                       Frame& frame, SinkIndex index, SinkOptions options)
     : machine_(machine),
+      dictionaries_(dictionaries),
+      frame_(frame),
       index_(index),
       sink_(machine.program().sinks[index]),
-      state_(state),
-      clock_(clock),
+      state_(frame.sinks[index]),
+      clock_(frame.clock),
       options_(options),
       strategy_(strategy_of(sink_)),
-      width_(state_width(sink_)),
-      columns_(sink_.keys + sink_.operands),
-      addends_(machine, state, addend_tags, options.ordered),
+      forms_(manifest.forms[index]),
+      key_cells_(count_cells(forms_.first(sink_.keys))),
+      width_(state_width(sink_, forms_)),
+      columns_(count_cells(forms_)),
+      addends_(machine, state_, Tags::of_bits(manifest.addend_tags[index]), options.ordered),
       contenders_(machine, sink_, options.limit) {
-  if (sink_.keys > 0 && !distinct_words) groups_.emplace(sink_.keys, machine.program().classes);
+  if (sink_.keys > 0 && !has_distinct_words(manifest, index)) {
+    groups_.emplace(sink_.keys, machine.program().classes);
+  }
+  if (strategy_ == Strategy::kList || strategy_ == Strategy::kFirstFew) {
+    const size_t stride = 1 + columns_.size();
+    staged_.resize((kStagedCells / stride + 1) * stride);
+    state_.staged_end = staged_.data() + staged_.size();
+  }
   state_.limit = options.limit;
   clear();
 }
@@ -39,30 +62,76 @@ void NativeSink::clear() {
   pins_.clear();
   addends_.clear();
   state_.groups = 0;
+  state_.staged = staged_.data();
   state_.threshold = Cell();
 }
 
-void NativeSink::mark() const {
+void NativeSink::prepare_sweep() {
+  flush();
+  std::ranges::for_each(columns_, &ColumnBuilder::forget_texts);
   machine_.heap().mark(states_);
   machine_.heap().mark(pins_);
   addends_.mark();
   contenders_.mark();
 }
 
-bool NativeSink::pin(Cell key) {
-  if (is(key, kAtoms)) pins_.push_back(key);
-  if (key.tag == Tag::kObject) return machine_.class_of(key).kind == ClassKind::kEnum;
-  if (!is(key, kSequences)) return true;
-  return std::ranges::all_of(sequence_of(key).cells(), [&](Cell item) { return pin(item); });
+bool NativeSink::pin(std::span<const Cell> keys) {
+  return std::ranges::all_of(keys, [&](Cell key) {
+    if (is(key, kAtoms)) pins_.push_back(key);
+    if (key.tag == Tag::kObject) return machine_.class_of(key).kind == ClassKind::kEnum;
+    return !is(key, kSequences) || pin(sequence_of(key).cells());
+  });
+}
+
+Value NativeSink::make_value(const Form& form, std::span<const Cell>& cells) const {
+  if (form.items.empty()) return machine_.to_value(std::exchange(cells, cells.subspan(1)).front());
+  std::vector<Value> items;
+  for (const Form& item : form.items)
+    items.push_back(make_value(item, cells));
+  return whole_of(machine_.program(), form.tag, form.number).make(std::move(items));
+}
+
+ValueColumn NativeSink::take_column(const Form& form, std::span<ColumnBuilder>& columns) const {
+  if (form.items.empty()) return std::exchange(columns, columns.subspan(1)).front().take();
+  std::vector<ValueColumn> items;
+  for (const Form& item : form.items)
+    items.push_back(take_column(item, columns));
+  if (items.front().size() == 0) return {};
+  return ValueColumn::of_items(std::move(items),
+                               whole_of(machine_.program(), form.tag, form.number));
+}
+
+void NativeSink::flush() {
+  const size_t stride = 1 + columns_.size();
+  const Cell* const cells = staged_.data();
+  if (state_.staged == cells) return;
+  const size_t count = (std::exchange(state_.staged, staged_.data()) - cells) / stride;
+  ticks_.resize(ticks_.size() + count);
+  for (size_t row = 0; uint64_t& tick : std::span(ticks_).last(count))
+    tick = cells[row++ * stride].word;
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    for (size_t row = columns_[i].push_words(cells + 1 + i, stride, count); row < count; ++row)
+      push_staged(columns_[i], cells[row * stride + 1 + i]);
+  }
+}
+
+inline void NativeSink::push_staged(ColumnBuilder& column, Cell cell) {
+  if (cell.tag != kFieldTag) return column.push_back(machine_, cell);
+  const auto field = static_cast<ColumnIndex>(cell.word >> kFieldCodeBits);
+  const bool is_str = machine_.program().schema.columns[field].type == ColumnType::kStr;
+  // An atom's name has no version, and a dictionary's is never zero.
+  column.push_text(is_str ? Kind::kStr : Kind::kBytes,
+                   {static_cast<uint64_t>(cell.word), dictionaries_.changes(field)},
+                   [&] { return frame_.columns[field].entry(static_cast<uint32_t>(cell.word)); });
 }
 
 uint32_t NativeSink::open_group(std::span<const Cell> arguments) {
   const auto group = static_cast<uint32_t>(state_.groups);
-  const auto keys = arguments.first(sink_.keys);
+  const auto keys = arguments.first(key_cells_);
   if (groups_) {
     scratch_.clear();
-    for (const Cell key : keys)
-      scratch_.push_back(machine_.to_value(key));
+    for (std::span<const Cell> rest = keys; const Form& form : forms_.first(sink_.keys))
+      scratch_.push_back(make_value(form, rest));
     try {
       if (const uint32_t known = groups_->insert(scratch_); known != group) return known;
     } catch (const CannotFold& why) {
@@ -101,6 +170,7 @@ void NativeSink::keep(std::span<const Cell> arguments) {
     return;
   }
   if (collector_) return collect(arguments);
+  flush();
   ticks_.push_back(clock_++);
   for (size_t i = 0; i < arguments.size(); ++i)
     columns_[i].push_back(machine_, arguments[i]);
@@ -153,8 +223,8 @@ std::vector<ValueColumn> NativeSink::take_keys() {
     return groups_->take_keys();
   }
   std::vector<ValueColumn> keys;
-  for (size_t i = 0; i < sink_.keys; ++i)
-    keys.push_back(columns_[i].take());
+  for (std::span rest(columns_); const Form& form : forms_.first(sink_.keys))
+    keys.push_back(take_column(form, rest));
   return keys;
 }
 
@@ -164,17 +234,17 @@ CallTable NativeSink::take() {
     contenders_.flush(*collector_);
     table = collector_->take();
   } else {
+    flush();
     table.ticks = ticks_;
     table.keys = take_keys();
-    for (uint32_t i = 0; i < sink_.operands; ++i) {
-      ColumnBuilder& column = columns_[sink_.keys + i];
-      if (strategy_ == Strategy::kLast || strategy_ == Strategy::kBestOne) {
-        for (uint32_t group = 0; group < state_.groups; ++group) {
-          column.push_back(machine_, state_of(group).last(sink_.operands)[i]);
-        }
-      }
-      table.operands.push_back(column.take());
+    std::span operands = std::span(columns_).subspan(key_cells_);
+    const bool are_states = strategy_ == Strategy::kLast || strategy_ == Strategy::kBestOne;
+    for (size_t i = 0; are_states && i < operands.size(); ++i) {
+      for (uint32_t group = 0; group < state_.groups; ++group)
+        operands[i].push_back(machine_, state_of(group).last(operands.size())[i]);
     }
+    for (const Form& form : forms_.subspan(sink_.keys))
+      table.operands.push_back(take_column(form, operands));
     if (strategy_ == Strategy::kSum) addends_.fill(table);
   }
   clear();

@@ -1,0 +1,43 @@
+// Tells from a stretch's first groups that a log will be too large for the driver, so that the round
+// which learns this ends after a few thousand records. A wrong forecast costs only time. Pure.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "runtime/collector.h"
+
+namespace chunkwise {
+
+class Growth {
+ public:
+  // To be called now and then, with the totals so far.
+  bool foretells_too_many(const SinkOptions& limits, uint64_t groups, uint64_t records) {
+    if (limits.all_records == 0 || limits.most_rows == UINT64_MAX || records <= records_ ||
+        groups < std::max({kLeastGroups, limits.most_rows / kTrialsInLimit, 2 * groups_})) {
+      return false;
+    }
+    const auto ratio = [](uint64_t a, uint64_t b) { return double(a) / double(b); };
+    const uint64_t earlier_groups = std::exchange(groups_, groups);
+    const uint64_t earlier_records = std::exchange(records_, records);
+    if (earlier_groups == 0) return false;
+    // The groups are taken to grow as this power of the records.
+    const double power = std::min(
+        1.0, std::log(ratio(groups, earlier_groups)) / std::log(ratio(records, earlier_records)));
+    return power >= kLeastPower && std::pow(ratio(limits.all_records, records), power) >
+                                       kSafety * ratio(limits.most_rows, groups);
+  }
+
+ private:
+  static constexpr uint64_t kLeastGroups = 64;
+  static constexpr uint64_t kTrialsInLimit = 32;
+  // Keys that are drawn from under about half the limit repeat too soon to show this much.
+  static constexpr double kLeastPower = 0.92;
+  static constexpr double kSafety = 2;
+
+  uint64_t groups_ = 0;  // When they had last doubled.
+  uint64_t records_ = 0;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,38 @@
+// Takes the calls that will be rows out of a running engine, a portion at a time. Its sinks' tables
+// then stay in the processor's cache, however many groups the stretch has.
+//
+// A group that comes again in a later portion makes another row. So where many do, portions grow.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "runtime/engine.h"
+#include "runtime/outputs.h"
+
+namespace chunkwise {
+
+class RowStream {
+ public:
+  static bool suits(const Engine& engine, std::span<const Output> outputs);
+
+  // A `portion` has at least that many calls.
+  RowStream(const Program& program, std::span<const Output> outputs, uint64_t portion);
+
+  // To be called between batches. False if the engine has lost its calls. Throws as RunMaker does.
+  bool drain(Engine& engine);
+  // As RunMaker::finish, but it does nothing unless there has been a portion.
+  std::vector<WrittenRun> finish(std::span<CallTable> calls, RunWriter& writer);
+
+ private:
+  void adapt_portions(std::span<const CallTable> calls);
+
+  const Program& program_;
+  std::span<const Output> outputs_;
+  std::optional<RunMaker> maker_;
+  uint64_t portion_;
+  std::vector<uint64_t> sampled_;  // Sorted hashes of some of the last portion's groups.
+};
+
+}  // namespace chunkwise
