@@ -1,10 +1,12 @@
 #include "base/record_batch.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <ranges>
 #include <utility>
 
+#include "base/decimal_word.h"
 #include "base/error.h"
 #include "base/text.h"
 
@@ -43,62 +45,102 @@ uint32_t append_entry(ColumnData& column, std::string_view entry) {
   return static_cast<uint32_t>(column.offsets.size() - 2);
 }
 
-// Appends a known number of rows of text. Entries that lie in a row in their source, as unique text
-// does, are copied in one go.
+// Appends a known number of rows of text.
 class TextAppender {
  public:
-  TextAppender(ColumnData& column, size_t rows) : column_(column), size_(column.text.size()) {
+  TextAppender(ColumnData& column, size_t rows) : column_(column) {
     if (column.offsets.empty()) column.offsets.push_back(0);
     column.values.resize(column.values.size() + rows * sizeof(uint32_t));
     codes_ = reinterpret_cast<uint32_t*>(column.values.data() + column.values.size()) - rows;
   }
 
-  // Copies each entry that `rows` use once if the dictionary is small, and otherwise once a row.
+  // Copies each entry that `rows` use once if the dictionary is small. Otherwise one may be copied
+  // again, unless its rows are close together.
   template <class Rows>
   void add(const ColumnView& from, const Rows& rows) {
-    constexpr uint32_t kNotCopied = UINT32_MAX;
     const auto* codes = static_cast<const uint32_t*>(from.values);
-    if (from.dictionary_size > rows.size()) {
-      for (const size_t row : rows) {
-        *codes_++ = add_entry(from.entry(codes[row]));
-      }
-      return;
+    const size_t count = rows.size();
+    if (count == 0) return;
+    Work& work = work_of_thread();
+    work.recent.assign(std::bit_ceil(std::min<size_t>(from.dictionary_size, count)), {});
+    if (work.entries.size() < count + 1) work.entries.resize(count + 1);
+    Recent* const recent = work.recent.data();
+    uint32_t* const entries = work.entries.data();
+    const size_t mask = work.recent.size() - 1;
+    const auto first = static_cast<uint32_t>(column_.offsets.size() - 1);
+    uint32_t added = 0;
+    // It has no branch on the codes, which would be mispredicted.
+    for (uint32_t* to = std::exchange(codes_, codes_ + count); const size_t row : rows) {
+      const uint32_t code = codes[row];
+      const Recent known = recent[code & mask];
+      const bool is_new = known.code != code;
+      const uint32_t own = is_new ? first + added : known.own;
+      recent[code & mask] = {code, own};
+      entries[added] = code;
+      added += is_new ? 1 : 0;
+      *to++ = own;
     }
-    copied_.assign(from.dictionary_size, kNotCopied);
-    for (const size_t row : rows) {
-      uint32_t& code = copied_[codes[row]];
-      if (code == kNotCopied) code = add_entry(from.entry(codes[row]));
-      *codes_++ = code;
-    }
+    copy_entries(from, {entries, added});
+    if (count > kMostKeptRows) work = {};
   }
 
-  void finish() { column_.text += std::exchange(waiting_, {}); }
-
  private:
-  uint32_t add_entry(std::string_view entry) {
-    check_text_size(size_ += entry.size());
-    if (waiting_.end() != entry.begin()) {
-      finish();
-      waiting_ = entry;
-    } else {
-      waiting_ = {waiting_.begin(), entry.end()};
+  static constexpr size_t kMostKeptRows = 1 << 16;
+  static constexpr size_t kShortText = 32;
+
+  struct Recent {
+    uint32_t code = UINT32_MAX;
+    uint32_t own = 0;
+  };
+  struct Work {
+    std::vector<Recent> recent;  // By the low bits of a code.
+    std::vector<uint32_t> entries;
+  };
+
+  static Work& work_of_thread() {
+    thread_local Work work;
+    return work;
+  }
+
+  void copy_entries(const ColumnView& from, std::span<const uint32_t> entries) {
+    const size_t start = column_.text.size();
+    size_t size = start;
+    column_.offsets.resize(column_.offsets.size() + entries.size());
+    uint32_t* offset = column_.offsets.data() + column_.offsets.size() - entries.size();
+    bool are_in_a_row = true;
+    for (uint32_t next = entries.front(); const uint32_t code : entries) {
+      *offset++ = size += from.offsets[code + 1] - from.offsets[code];
+      are_in_a_row &= code == next++;
     }
-    column_.offsets.push_back(static_cast<uint32_t>(size_));
-    return static_cast<uint32_t>(column_.offsets.size() - 2);
+    check_text_size(size);
+    if (are_in_a_row) {
+      column_.text.append(from.text + from.offsets[entries.front()], size - start);
+      return;
+    }
+    column_.text.resize(size);
+    char* to = column_.text.data() + start;
+    const char* const to_end = column_.text.data() + size;
+    const char* const from_end = from.text + from.offsets[from.dictionary_size];
+    for (const uint32_t code : entries) {
+      const std::string_view entry = from.entry(code);
+      const size_t room = std::min(to_end - to, from_end - entry.data());
+      // A copy of a fixed size needs no call.
+      if (entry.size() <= kShortText && room >= kShortText) {
+        std::memcpy(to, entry.data(), kShortText);
+      } else {
+        entry.copy(to, entry.size());
+      }
+      to += entry.size();
+    }
   }
 
   ColumnData& column_;
-  size_t size_;
   uint32_t* codes_;
-  std::string_view waiting_;
-  std::vector<uint32_t> copied_;
 };
 
 template <class Rows>
 void append_text(ColumnData& column, const ColumnView& from, const Rows& rows) {
-  TextAppender appender(column, rows.size());
-  appender.add(from, rows);
-  appender.finish();
+  TextAppender(column, rows.size()).add(from, rows);
 }
 
 // `array_of` gives a batch's values or None flags.
@@ -123,16 +165,29 @@ bool holds_type(const Field& field, ColumnType type) {
   return std::holds_alternative<int64_t>(field);
 }
 
+// All their bits together. Unlike a search, this is done many at a time.
+template <class T>
+T bits_of(std::span<const T> values) {
+  T bits = 0;
+  for (const T value : values) {
+    bits |= value;
+  }
+  return bits;
+}
+
 bool are_flags(std::string_view bytes) {
-  return std::ranges::all_of(bytes, [](char byte) { return byte == 0 || byte == 1; });
+  return (bits_of<char>(bytes) & ~1) == 0;
 }
 
 bool has_sound_dictionary(const ColumnData& data, size_t size) {
   if (!std::ranges::is_sorted(data.offsets)) return false;
   if (!data.offsets.empty() && data.offsets.back() > data.text.size()) return false;
   const ColumnView view = data.view();
-  return std::ranges::all_of(std::span(static_cast<const uint32_t*>(view.values), size),
-                             [&](uint32_t code) { return code < view.dictionary_size; });
+  uint32_t beyond = 0;
+  for (const uint32_t code : std::span(static_cast<const uint32_t*>(view.values), size)) {
+    beyond |= code >= view.dictionary_size ? 1 : 0;
+  }
+  return beyond == 0;
 }
 
 bool has_sound_buffers(const ColumnData& data, uint64_t size) {
@@ -151,13 +206,25 @@ std::optional<std::string_view> fault_of(ColumnType type, const Field& field) {
   } else if (type == ColumnType::kStr) {
     if (!is_utf8(std::get<std::string_view>(field))) return "is not valid UTF-8";
   } else if (type == ColumnType::kDecimal) {
-    if (!parse_decimal(std::get<std::string_view>(field))) return "is not a decimal number";
+    const auto text = std::get<std::string_view>(field);
+    if (parse_plain_decimal(text) == 0 && !parse_decimal(text)) return "is not a decimal number";
   }
   return std::nullopt;
 }
 
+// Whether a quick look shows that no field is at fault.
+bool is_plainly_sound(ColumnType type, const ColumnView& view, size_t size) {
+  if (size == 0 || type == ColumnType::kBytes) return true;
+  if (type == ColumnType::kStr) {
+    return (bits_of<char>({view.text, view.offsets[view.dictionary_size]}) & 0x80) == 0;
+  }
+  if (type != ColumnType::kTimestamp) return type != ColumnType::kDecimal;
+  const int64_t bits = bits_of<int64_t>({static_cast<const int64_t*>(view.values), size});
+  return bits >= 0 && bits <= kGreatestTimestamp;
+}
+
 void validate_fields(const Column& column, const ColumnView& view, size_t size) {
-  if (column.type != ColumnType::kTimestamp && !is_text(column.type)) return;
+  if (is_plainly_sound(column.type, view, size)) return;
   std::vector<bool> checked(view.dictionary_size);
   for (size_t row = 0; row < size; ++row) {
     if (view.nulls != nullptr && view.nulls[row] != 0) continue;
@@ -241,7 +308,6 @@ void ColumnData::append(std::span<const BatchRows> runs) {
       for (const BatchRows& run : whole) {
         appender.add(run.batch->columns[index], std::views::iota(run.begin, run.end));
       }
-      appender.finish();
     } else if (type == ColumnType::kBool) {
       gather<uint8_t>(values, whole, rows, values_of);
     } else {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/scratch.h"
+#include "rows/scatter.h"
 #include "rows/sort.h"
 #include "storage/segment_writer.h"
 
@@ -58,18 +59,9 @@ std::vector<std::vector<Bundle>> waves_of(std::vector<Bundle> bundles, uint64_t 
 
 RecordBatch open_all(const Schema& schema, std::span<Bundle> bundles) {
   if (bundles.size() == 1) return open(bundles.front());
-  RecordBatch all = RecordBatch::with_all_columns(schema);
-  const uint64_t bytes = bytes_of(bundles);
-  for (Bundle& bundle : bundles) {
-    const uint64_t share = std::max<uint64_t>(bundle.parcel.bytes(), 1);
-    const RecordBatch rows = open(bundle);
-    for (ColumnData& column : all.columns) {
-      if (all.size > 0) break;
-      column.values.reserve(rows.size * value_width(column.type) * bytes / share);
-    }
-    all.append(rows.view(schema), 0, rows.size);
-  }
-  return all;
+  std::vector<RecordBatch> batches;
+  std::ranges::transform(bundles, std::back_inserter(batches), open);
+  return rows::concatenate(schema, batches);
 }
 
 Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInterval keys,
@@ -85,7 +77,7 @@ Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInte
   if (!order.empty() && !(belongs(order.front()) && belongs(order.back()))) {
     throw Error(ErrorCode::kInvalidInput, "a run has rows outside its ends");
   }
-  SegmentOptions options{.compress = false, .joined_bytes = joined_bytes};
+  SegmentOptions options{.compress = false, .is_scratch = true, .joined_bytes = joined_bytes};
   options.block_records =
       std::min<uint64_t>(options.block_records, kUsualStepBytes / (joined_bytes + 1) + 1);
   SegmentWriter writer({.schema = schema, .keys = std::move(keys)}, options);

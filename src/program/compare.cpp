@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/multiprecision/cpp_int.hpp>
 #include <cmath>
 #include <numeric>
@@ -254,10 +255,19 @@ std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
 
 namespace {
 
+// The tag of a number also says how many bytes follow, and is no Kind.
+constexpr size_t number_tag(Kind kind, size_t bytes) {
+  constexpr size_t kFirstTag = 32;
+  return kFirstTag + static_cast<size_t>(kind) * (sizeof(uint64_t) + 1) + bytes;
+}
+
+// Short identities are quicker to move and to sort, and leading zeros tell nothing.
 void append_tagged(Bytes& out, Kind kind, uint64_t number) {
-  const uint64_t big_endian = __builtin_bswap64(number);
-  out += static_cast<char>(kind);
-  out.append(reinterpret_cast<const char*>(&big_endian), sizeof big_endian);
+  const size_t bytes = (std::bit_width(number) + 7) / 8;
+  const uint64_t big_endian = __builtin_bswap64(std::rotr(number, static_cast<int>(8 * bytes)));
+  std::array<char, 1 + sizeof number> tagged{static_cast<char>(number_tag(kind, bytes))};
+  std::memcpy(&tagged[1], &big_endian, sizeof big_endian);
+  out.append(tagged.data(), 1 + bytes);
 }
 
 // No text that is written here holds the byte that ends it.
@@ -346,6 +356,18 @@ bool append_tuple_identity(Bytes& out, std::span<const Value> items, Classes cla
 }
 
 }  // namespace
+
+std::optional<int64_t> integer_with_identity(std::string_view identity) {
+  if (static_cast<uint8_t>(identity.front()) != number_tag(Kind::kInt, identity.size() - 1) ||
+      identity.size() > 1 + sizeof(uint64_t)) {
+    return std::nullopt;
+  }
+  uint64_t number = 0;
+  for (const char byte : identity.substr(1)) {
+    number = number << 8 | static_cast<uint8_t>(byte);
+  }
+  return number;
+}
 
 void append_text_identity(Bytes& out, Kind kind, std::string_view text) {
   if (kind != Kind::kBytes) return append_tagged(out, kind, text);

@@ -50,6 +50,8 @@ uint64_t hash_text(Kind kind, std::string_view text);
 // start of no other key's. They are in no useful order. False where hash_key gives none, and for a
 // function, since programs number those differently.
 bool append_identity(Bytes& out, const Value& key, std::span<const Class> classes = {});
+// None unless it is an int's.
+std::optional<int64_t> integer_with_identity(std::string_view identity);
 // As for a str or bytes.
 void append_text_identity(Bytes& out, Kind kind, std::string_view text);
 // A tuple's is those of its items, between these.

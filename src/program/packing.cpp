@@ -203,8 +203,9 @@ std::optional<Value> Grouping::group_of(const Value& key, std::span<const Class>
   if (!append_identity(identity, key, classes)) return std::nullopt;
   if (by_identity) return Value::of_text(Kind::kBytes, std::move(identity));
   // Only a number can equal a key of another type.
-  if (identity.front() != static_cast<char>(Kind::kInt)) return Value();
-  const int64_t number = read_key_int(std::string_view(identity).substr(1)) ^ INT64_MIN;
+  const std::optional<int64_t> whole = integer_with_identity(identity);
+  if (!whole) return Value();
+  const int64_t number = *whole;
   if (type == ColumnType::kInt) return Value::integer(number);
   return type == ColumnType::kBool && (number == 0 || number == 1) ? Value::boolean(number == 1)
                                                                    : Value();

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "base/vector_clones.h"
@@ -29,7 +30,9 @@ uint64_t head_of(std::string_view key) {
   if (key.size() >= sizeof head) {
     std::memcpy(&head, key.data(), sizeof head);
   } else {
-    key.copy(reinterpret_cast<char*>(&head), sizeof head);
+    for (size_t i = 0; i < key.size(); ++i) {
+      head |= uint64_t{static_cast<uint8_t>(key[i])} << 8 * i;
+    }
   }
   return __builtin_bswap64(head);
 }
@@ -71,22 +74,70 @@ class Router {
   // `hands` has a zero for each row.
   void route_all(ColumnBatch rows, std::span<uint32_t> hands) {
     rows_ = std::move(rows);
-    std::array<uint64_t, kRowsAtOnce> buffer{};
-    for (size_t first = 0; first < hands.size(); first += kRowsAtOnce) {
-      const auto heads = std::span(buffer).first(std::min(kRowsAtOnce, hands.size() - first));
-      load_heads(first, heads);
-      count_below(heads, &hands[first]);
-      for (size_t i = 0; i < heads.size(); ++i) {
-        uint32_t& hand = hands[first + i];
-        if (heads_[hand] == heads[i] && hand < cuts_.size()) [[unlikely]]
-          hand = route_tie(first + i, hand);
-      }
-    }
+    if (stem_) return route_texts(hands);
+    route(
+        hands, [&](size_t first, std::span<uint64_t> heads) { load_heads(first, heads); },
+        [&](size_t row, size_t below) { return route_tie(row, below); });
   }
 
  private:
   static constexpr size_t kRowsAtOnce = 256;
   static constexpr size_t kFewCuts = 16;
+  // Marks the hand of a text that some cuts lie inside, and which is that of its first rows.
+  static constexpr uint32_t kDivided = 1U << 31;
+
+  template <class Load, class Untie>
+  void route(std::span<uint32_t> hands, const Load& load, const Untie& untie) const {
+    std::array<uint64_t, kRowsAtOnce> buffer{};
+    for (size_t first = 0; first < hands.size(); first += kRowsAtOnce) {
+      const auto heads = std::span(buffer).first(std::min(kRowsAtOnce, hands.size() - first));
+      load(first, heads);
+      count_below(heads, &hands[first]);
+      for (size_t i = 0; i < heads.size(); ++i) {
+        uint32_t& hand = hands[first + i];
+        if (heads_[hand] == heads[i] && hand < cuts_.size()) [[unlikely]]
+          hand = untie(first + i, hand);
+      }
+    }
+  }
+
+  // Each entry of the dictionary is routed once.
+  void route_texts(std::span<uint32_t> hands) {
+    const ColumnView& leading = rows_.columns[schema_.key.front()];
+    std::vector<uint32_t> by_code(leading.dictionary_size);
+    const auto load = [&](size_t first, std::span<uint64_t> heads) {
+      for (size_t i = 0; i < heads.size(); ++i) {
+        heads[i] = head_after_stem(leading.entry(first + i));
+      }
+    };
+    route(by_code, load, [&](size_t code, size_t below) {
+      const std::string_view text = leading.entry(code);
+      uint32_t hand = std::lower_bound(&texts_[below], &texts_.back() + 1, text) - texts_.data();
+      const auto has_text = [&] { return hand < texts_.size() && texts_[hand] == text; };
+      if (has_text() && rests_[hand].empty()) ++hand;
+      return has_text() ? hand | kDivided : hand;
+    });
+    const auto* const codes = static_cast<const uint32_t*>(leading.values);
+    for (size_t row = 0; row < hands.size(); ++row) {
+      hands[row] = by_code[codes[row]];
+      if (hands[row] >= kDivided) hands[row] = route_within_text(row, hands[row] - kDivided);
+    }
+  }
+
+  // The row has the text of cut `first`, which lies inside it.
+  uint32_t route_within_text(size_t row, uint32_t first) {
+    const ColumnIndex last = schema_.key.back();
+    if (schema_.key.size() != 2 || schema_.columns[last].type != ColumnType::kInt) {
+      return route_by_key(row, first);
+    }
+    const uint64_t second = static_cast<const uint64_t*>(rows_.columns[last].values)[row] ^ kSignBit;
+    uint32_t hand = first;
+    for (; hand < text_ends_[first]; ++hand) {
+      if (rests_[hand].size() != kIntKeyBytes) return route_by_key(row, first);
+      if (head_of(rests_[hand]) > second) break;
+    }
+    return hand;
+  }
 
   // Encoding a text is slow, and texts often start alike. So their heads are the eight bytes after
   // what all the cuts share.
@@ -104,12 +155,21 @@ class Router {
         texts.front().substr(0, shared == texts.front().size() && shared > 0 ? shared - 1 : shared);
     for (const Bytes& text : texts) {
       heads_.push_back(head_after_stem(text));
+      text_ends_.push_back(std::ranges::upper_bound(texts, text) - texts.begin());
     }
+    for (const std::string_view cut : cuts_ | std::views::transform(&Key::bytes)) {
+      rests_.push_back(cut.substr(leading_prefix(schema_, cut).size()));
+    }
+    texts_ = std::move(texts);
   }
 
   uint64_t head_after_stem(std::string_view text) const {
-    const int order = text.substr(0, stem_->size()).compare(*stem_);
-    if (order != 0) return order < 0 ? 0 : UINT64_MAX;
+    const std::string_view stem = *stem_;
+    // Stems are short, and calling memcmp costs more than this.
+    for (size_t i = 0; i < stem.size(); ++i) {
+      if (i == text.size()) return 0;
+      if (text[i] != stem[i]) return uint8_t(text[i]) < uint8_t(stem[i]) ? 0 : UINT64_MAX;
+    }
     return head_of(text.substr(stem_->size()));
   }
 
@@ -123,10 +183,8 @@ class Router {
       }
       return;
     }
-    const auto* codes = static_cast<const uint32_t*>(leading.values);
     for (size_t i = 0; i < heads.size(); ++i) {
-      heads[i] =
-          stem_ ? head_after_stem(leading.entry(codes[first + i])) : head_of(key_of(first + i));
+      heads[i] = head_of(key_of(first + i));
     }
   }
 
@@ -193,6 +251,10 @@ class Router {
   std::vector<uint64_t> seconds_;  // By cut, as are these:
   std::vector<size_t> tie_ends_;   // The first cut with a greater head.
   std::optional<Bytes> stem_;
+  // With a stem, by cut: its leading text, what follows that, and the first with a greater text.
+  std::vector<Bytes> texts_;
+  std::vector<std::string_view> rests_;
+  std::vector<size_t> text_ends_;
   Bytes key_;
 };
 

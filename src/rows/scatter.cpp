@@ -2,155 +2,154 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <cstring>
 #include <numeric>
-
-#include "base/error.h"
 
 namespace chunkwise::rows {
 namespace {
 
-// Every hand gets a whole dictionary if it has this many rows for each entry.
+// Every hand gets a whole dictionary if it has this many rows for each entry, and the entries are
+// few.
 constexpr size_t kRowsPerSharedEntry = 4;
+constexpr size_t kMostSharedEntries = 256;
 
 class Scatterer {
  public:
-  Scatterer(const Schema& schema, std::span<const RecordBatch> batches,
-            std::span<const uint32_t> routes, size_t hands)
-      : schema_(schema), routes_(routes), hands_(hands, RecordBatch::with_all_columns(schema)) {
+  Scatterer(const Schema& schema, std::span<const RecordBatch> batches, size_t hands)
+      : hands_(hands, RecordBatch::with_all_columns(schema)), recoded_(schema.columns.size()) {
     for (const RecordBatch& batch : batches) {
       views_.push_back(batch.view(schema));
-    }
-    for (const uint32_t hand : routes) {
-      ++hands_[hand].size;
+      rows_ += batch.size;
+      for (const ColumnData& column : batch.columns) {
+        text_bytes_[column.index] += column.text.size();
+        entries_[column.index] += column.offsets.size();
+      }
     }
   }
 
-  std::vector<RecordBatch> run() && {
-    for (column_ = 0; column_ < schema_.columns.size(); ++column_) {
-      const Column& column = schema_.columns[column_];
-      if (column.nullable) {
-        copy<uint8_t>(&ColumnData::nulls, [&](size_t batch) { return view_of(batch).nulls; });
-      }
-      if (is_text(column.type)) {
-        if (!share_dictionary()) copy_texts();
-      } else if (column.type == ColumnType::kBool) {
-        copy<uint8_t>(&ColumnData::values, [&](size_t batch) { return view_of(batch).values; });
-      } else {
-        copy<uint64_t>(&ColumnData::values, [&](size_t batch) { return view_of(batch).values; });
+  // With no routes, there is one hand.
+  std::vector<RecordBatch> run(std::span<const uint32_t> routes) && {
+    if (routes.empty()) hands_.front().size = rows_;
+    for (const uint32_t hand : routes) {
+      ++hands_[hand].size;
+    }
+    for (ColumnIndex column = 0; column < recoded_.size(); ++column) {
+      prepare(column);
+    }
+    for (size_t batch = 0; batch < views_.size(); ++batch) {
+      const size_t size = views_[batch].size;
+      if (!routes.empty()) group_by_hand(std::exchange(routes, routes.subspan(size)).first(size));
+      for (ColumnIndex column = 0; column < recoded_.size(); ++column) {
+        copy(batch, column);
       }
     }
     return std::move(hands_);
   }
 
  private:
-  const ColumnView& view_of(size_t batch) const { return views_[batch].columns[column_]; }
-
-  template <class T, class ArrayOf>
-  void copy(Bytes ColumnData::* buffer, const ArrayOf& array_of) {
-    std::vector<T*> ends;
+  void prepare(ColumnIndex index) {
+    const bool has_texts =
+        is_text(hands_.front().columns[index].type) && !share_dictionary(index);
     for (RecordBatch& hand : hands_) {
-      Bytes& bytes = hand.columns[column_].*buffer;
-      bytes.resize(hand.size * sizeof(T));
-      ends.push_back(reinterpret_cast<T*>(bytes.data()));
-    }
-    T** const next = ends.data();
-    const uint32_t* route = routes_.data();
-    for (size_t batch = 0; batch < views_.size(); ++batch) {
-      const auto* const from = static_cast<const T*>(array_of(batch));
-      for (const T value : std::span(from, views_[batch].size)) {
-        *next[*route++]++ = value;
-      }
+      if (hand.size == 0) continue;
+      ColumnData& column = hand.columns[index];
+      column.values.reserve(hand.size * value_width(column.type));
+      if (column.nullable) column.nulls.reserve(hand.size);
+      if (!has_texts) continue;
+      const auto share = [&](size_t all) { return (all + all / 8) * hand.size / rows_ + 64; };
+      column.text.reserve(share(text_bytes_[index]));
+      column.offsets.reserve(share(entries_[index]));
     }
   }
 
-  bool share_dictionary() {
-    size_t entries = 0;
-    for (size_t batch = 0; batch < views_.size(); ++batch) {
-      entries += view_of(batch).dictionary_size;
-    }
-    if (entries * kRowsPerSharedEntry > routes_.size()) return false;
+  bool share_dictionary(ColumnIndex column) {
+    if (entries_[column] * kRowsPerSharedEntry > rows_) return false;
+    const size_t most = std::min(kMostSharedEntries, rows_ / hands_.size() / kRowsPerSharedEntry);
     ColumnData shared{.type = ColumnType::kBytes};
     absl::flat_hash_map<std::string_view, uint32_t> known;
-    std::vector<std::vector<uint32_t>> recoded(views_.size());
-    for (size_t batch = 0; batch < views_.size(); ++batch) {
-      for (uint32_t code = 0; code < view_of(batch).dictionary_size; ++code) {
-        const auto [entry, is_new] = known.try_emplace(view_of(batch).entry(code), known.size());
+    std::vector<std::vector<uint32_t>> recoded;
+    for (const ColumnBatch& batch : views_) {
+      const ColumnView& view = batch.columns[column];
+      std::vector<uint32_t>& codes = recoded.emplace_back();
+      for (uint32_t code = 0; code < view.dictionary_size; ++code) {
+        const auto [entry, is_new] = known.try_emplace(view.entry(code), known.size());
         if (is_new) shared.append(entry->first);
-        recoded[batch].push_back(entry->second);
+        if (known.size() > most) return false;
+        codes.push_back(entry->second);
       }
-      if (known.size() * hands_.size() * kRowsPerSharedEntry > routes_.size()) return false;
     }
-    std::vector<uint32_t> codes;
-    copy<uint32_t>(&ColumnData::values, [&](size_t batch) {
-      const auto* const own = static_cast<const uint32_t*>(view_of(batch).values);
-      codes.resize(views_[batch].size);
-      std::transform(own, own + codes.size(), codes.begin(),
-                     [&](uint32_t code) { return recoded[batch][code]; });
-      return codes.data();
-    });
+    recoded_[column] = std::move(recoded);
     for (RecordBatch& hand : hands_) {
       if (hand.size == 0) continue;
-      hand.columns[column_].offsets = shared.offsets;
-      hand.columns[column_].text = shared.text;
+      hand.columns[column].offsets = shared.offsets;
+      hand.columns[column].text = shared.text;
     }
     return true;
   }
 
-  template <class Visit>
-  void for_each_text(const Visit& visit) const {
-    const uint32_t* route = routes_.data();
-    for (size_t batch = 0; batch < views_.size(); ++batch) {
-      const ColumnView view = view_of(batch);
-      for (const uint32_t code :
-           std::span(static_cast<const uint32_t*>(view.values), views_[batch].size)) {
-        visit(*route++, view.entry(code));
-      }
+  // One pass over the routes then serves all columns, which are each written in order.
+  void group_by_hand(std::span<const uint32_t> routes) {
+    ends_.assign(hands_.size(), 0);
+    for (const uint32_t hand : routes) {
+      ++ends_[hand];
+    }
+    std::exclusive_scan(ends_.begin(), ends_.end(), ends_.begin(), uint32_t{0});
+    grouped_.resize(routes.size());
+    for (uint32_t row = 0; row < routes.size(); ++row) {
+      grouped_[ends_[routes[row]]++] = row;
     }
   }
 
-  // Each row gets an entry of its own.
-  void copy_texts() {
-    struct Target {
-      uint64_t bytes = 0;
-      char* text = nullptr;
-      uint32_t* offset = nullptr;
-    };
-    std::vector<Target> targets(hands_.size());
-    for_each_text(
-        [&](uint32_t hand, std::string_view text) { targets[hand].bytes += text.size(); });
-    for (size_t i = 0; i < hands_.size(); ++i) {
-      if (hands_[i].size == 0) continue;
-      if (targets[i].bytes > UINT32_MAX) {
-        throw Error(ErrorCode::kLimitExceeded, "one column of a batch holds over 4 GiB of text");
-      }
-      ColumnData& column = hands_[i].columns[column_];
-      column.text.resize(targets[i].bytes);
-      column.offsets.resize(hands_[i].size + 1);
-      column.values.resize(hands_[i].size * sizeof(uint32_t));
-      std::iota(reinterpret_cast<uint32_t*>(column.values.data()),
-                reinterpret_cast<uint32_t*>(column.values.data()) + hands_[i].size, 0);
-      targets[i] = {0, column.text.data(), column.offsets.data()};
+  void copy(size_t batch, ColumnIndex index) {
+    const ColumnView& from = views_[batch].columns[index];
+    const size_t size = views_[batch].size;
+    if (ends_.empty()) {
+      ColumnData& to = hands_.front().columns[index];
+      if (recoded_[index].empty()) return to.append(from, 0, size);
+      grouped_.resize(size);
+      std::iota(grouped_.begin(), grouped_.end(), 0);
+      return recode(to, from, recoded_[index][batch], grouped_);
     }
-    for_each_text([&](uint32_t hand, std::string_view text) {
-      Target& target = targets[hand];
-      text.copy(target.text + target.bytes, text.size());
-      *++target.offset = target.bytes += text.size();
-    });
+    for (size_t hand = 0, begin = 0; hand < hands_.size(); begin = ends_[hand++]) {
+      const auto rows = std::span(grouped_).subspan(begin, ends_[hand] - begin);
+      if (rows.empty()) continue;
+      ColumnData& to = hands_[hand].columns[index];
+      recoded_[index].empty() ? to.append(from, rows)
+                              : recode(to, from, recoded_[index][batch], rows);
+    }
   }
 
-  const Schema& schema_;
-  std::span<const uint32_t> routes_;
+  static void recode(ColumnData& to, const ColumnView& from, std::span<const uint32_t> recoded,
+                     std::span<const uint32_t> rows) {
+    for (size_t i = 0; to.nullable && i < rows.size(); ++i) {
+      to.nulls += static_cast<char>(from.nulls[rows[i]]);
+    }
+    to.values.resize(to.values.size() + rows.size() * sizeof(uint32_t));
+    auto* code = reinterpret_cast<uint32_t*>(to.values.data() + to.values.size()) - rows.size();
+    for (const uint32_t row : rows) {
+      *code++ = recoded[static_cast<const uint32_t*>(from.values)[row]];
+    }
+  }
+
   std::vector<RecordBatch> hands_;
   std::vector<ColumnBatch> views_;
-  ColumnIndex column_ = 0;
+  size_t rows_ = 0;
+  // By column. Where the hands share a dictionary, then by batch and code.
+  std::vector<std::vector<std::vector<uint32_t>>> recoded_;
+  std::vector<size_t> text_bytes_ = std::vector<size_t>(recoded_.size());
+  std::vector<size_t> entries_ = std::vector<size_t>(recoded_.size());
+  std::vector<uint32_t> grouped_;  // The current batch's rows, hand after hand.
+  std::vector<uint32_t> ends_;     // Of each hand's.
 };
 
 }  // namespace
 
 std::vector<RecordBatch> scatter(const Schema& schema, std::span<const RecordBatch> batches,
                                  std::span<const uint32_t> routes, size_t hands) {
-  return Scatterer(schema, batches, routes, hands).run();
+  return Scatterer(schema, batches, hands).run(routes);
+}
+
+RecordBatch concatenate(const Schema& schema, std::span<const RecordBatch> batches) {
+  return std::move(Scatterer(schema, batches, 1).run({}).front());
 }
 
 }  // namespace chunkwise::rows

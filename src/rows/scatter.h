@@ -13,4 +13,6 @@ namespace chunkwise::rows {
 std::vector<RecordBatch> scatter(const Schema& schema, std::span<const RecordBatch> batches,
                                  std::span<const uint32_t> routes, size_t hands);
 
+RecordBatch concatenate(const Schema& schema, std::span<const RecordBatch> batches);
+
 }  // namespace chunkwise::rows

@@ -2,13 +2,12 @@
 // the highest bits in which its current words differ, and each run of ties is then sorted alone.
 #include "rows/sort.h"
 
-#include <absl/container/fixed_array.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/key.h"
@@ -23,6 +22,7 @@ constexpr size_t kTextBytesInWord = 7;
 constexpr int kDigitBits = 11;
 constexpr size_t kLeastForRadix = 128;
 constexpr size_t kMostForInsertion = 16;
+constexpr size_t kRowsPerRankedEntry = 2;
 
 uint64_t word_of_float(double value) {
   if (std::isnan(value)) throw Error(ErrorCode::kInvalidInput, "a NaN has no place in key order");
@@ -36,7 +36,9 @@ uint64_t word_of_text(std::string_view text) {
     std::memcpy(&word, text.data(), sizeof word);
     return (__builtin_bswap64(word) & ~uint64_t{0xff}) | (kTextBytesInWord + 1);
   }
-  text.copy(reinterpret_cast<char*>(&word), text.size());
+  for (size_t i = 0; i < text.size(); ++i) {
+    word |= uint64_t{static_cast<uint8_t>(text[i])} << 8 * i;
+  }
   return __builtin_bswap64(word) | text.size();
 }
 
@@ -45,6 +47,23 @@ CW_VECTOR_CLONES void note_rises(const int64_t* words, size_t pairs, uint8_t* __
   for (size_t i = 0; i < pairs; ++i) {
     rises[i] = (words[i] < words[i + 1]) | ((words[i] == words[i + 1]) & rises[i]);
   }
+}
+
+CW_VECTOR_CLONES void widen_extremes(const uint64_t* words, size_t count, uint64_t* extremes) {
+  uint64_t least = extremes[0];
+  uint64_t greatest = extremes[1];
+  for (size_t i = 0; i < count; ++i) {
+    least = std::min(least, words[i]);
+    greatest = std::max(greatest, words[i]);
+  }
+  extremes[0] = least;
+  extremes[1] = greatest;
+}
+
+std::array<uint64_t, 2> extremes_of(std::span<const uint64_t> words) {
+  std::array<uint64_t, 2> extremes = {UINT64_MAX, 0};
+  widen_extremes(words.data(), words.size(), extremes.data());
+  return extremes;
 }
 
 bool words_rise(const Schema& schema, const ColumnBatch& rows) {
@@ -61,33 +80,99 @@ bool words_rise(const Schema& schema, const ColumnBatch& rows) {
   return true;
 }
 
-// It may say false of rows whose keys hold decimals.
-bool keys_rise(const Schema& schema, const ColumnBatch& rows) {
-  if (std::ranges::all_of(schema.key,
-                          [&](ColumnIndex i) { return is_word(schema.columns[i].type); })) {
-    return words_rise(schema, rows);
-  }
-  const auto compare = [&](ColumnIndex index, size_t row) -> std::partial_ordering {
-    const ColumnType type = schema.columns[index].type;
-    const ColumnView& view = rows.columns[index];
-    if (type == ColumnType::kDecimal) return std::partial_ordering::unordered;
-    return view.field(type, row - 1) <=> view.field(type, row);
-  };
-  for (size_t row = 1; row < rows.size; ++row) {
-    std::partial_ordering order = std::partial_ordering::equivalent;
-    for (size_t i = 0; order == 0 && i < schema.key.size(); ++i) {
-      order = compare(schema.key[i], row);
+// Compares rows by their keys. It finds no order between decimals.
+class KeyLess {
+ public:
+  KeyLess(const Schema& schema, const ColumnBatch& rows) {
+    for (const ColumnIndex index : schema.key) {
+      columns_.emplace_back(schema.columns[index].type, rows.columns[index]);
     }
-    if (order != std::partial_ordering::less) return false;
   }
-  return true;
+
+  bool operator()(size_t left, size_t right) const {
+    for (const auto& [type, view] : columns_) {
+      const std::partial_ordering order = compare(type, view, left, right);
+      if (order != 0) return order < 0;
+    }
+    return false;
+  }
+
+ private:
+  static std::partial_ordering compare(ColumnType type, const ColumnView& view, size_t left,
+                                       size_t right) {
+    if (is_word(type)) {
+      const auto* const words = static_cast<const int64_t*>(view.values);
+      return words[left] <=> words[right];
+    }
+    if (type == ColumnType::kDecimal) return std::partial_ordering::unordered;
+    if (!is_text(type)) return view.field(type, left) <=> view.field(type, right);
+    const auto* const codes = static_cast<const uint32_t*>(view.values);
+    if (codes[left] == codes[right]) return std::partial_ordering::equivalent;
+    return view.entry(codes[left]) <=> view.entry(codes[right]);
+  }
+
+  std::vector<std::pair<ColumnType, ColumnView>> columns_;
+};
+
+struct Rise {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+};
+
+// The stretches in which keys rise, or none if there are more than `most`.
+std::vector<Rise> find_rises(const Schema& schema, const ColumnBatch& rows, size_t most) {
+  const auto size = static_cast<uint32_t>(rows.size);
+  const auto has_words = [&](ColumnIndex i) { return is_word(schema.columns[i].type); };
+  if (std::ranges::all_of(schema.key, has_words) && words_rise(schema, rows)) return {{0, size}};
+  const KeyLess less(schema, rows);
+  std::vector<Rise> rises = {{0, size}};
+  for (uint32_t row = 1; row < size; ++row) {
+    if (less(row - 1, row)) continue;
+    if (rises.size() == most) return {};
+    rises.back().end = row;
+    rises.push_back({row, size});
+  }
+  return rises;
 }
+
+// For rows that were sorted before they were put together, as most that stay in place are. None if
+// there are many rises, or they interleave finely.
+std::optional<std::vector<uint32_t>> merge_rises(const Schema& schema, const ColumnBatch& rows) {
+  constexpr size_t kMostRises = 32;
+  constexpr size_t kRowsPerTurn = 128;
+  std::vector<Rise> rises = find_rises(schema, rows, kMostRises);
+  if (rises.empty()) return std::nullopt;
+  const KeyLess less(schema, rows);
+  std::vector<uint32_t> order(rows.size);
+  uint32_t* next = order.data();
+  for (size_t turns = 0; !rises.empty(); ++turns) {
+    if (turns > kMostRises + rows.size / kRowsPerTurn) return std::nullopt;
+    std::ranges::partial_sort(rises, rises.begin() + std::min<ptrdiff_t>(2, std::ssize(rises)), less,
+                              &Rise::begin);
+    Rise& least = rises.front();
+    uint32_t end = least.end;
+    if (rises.size() > 1) {
+      const auto own = std::views::iota(least.begin, least.end);
+      const auto is_before = [&](uint32_t row) { return less(row, rises[1].begin); };
+      end = least.begin + (std::ranges::partition_point(own, is_before) - own.begin());
+      if (end == least.begin) return std::nullopt;
+    }
+    std::iota(next, next + (end - least.begin), least.begin);
+    next += end - std::exchange(least.begin, end);
+    if (end == least.end) rises.erase(rises.begin());
+  }
+  return order;
+}
+
+// A thread keeps these between sorts, so that they are in its cache.
+struct Workspace {
+  std::vector<uint64_t> words;
+  std::vector<uint64_t> spare;
+};
 
 class Sorter {
  public:
-  Sorter(const Schema& schema, const ColumnBatch& rows)
-      : order_(rows.size), words_(rows.size), items_(rows.size), spare_(rows.size) {
-    std::iota(order_.begin(), order_.end(), 0);
+  Sorter(const Schema& schema, const ColumnBatch& rows) : order_(rows.size) {
     encoded_.reserve(schema.key.size());
     for (const ColumnIndex index : schema.key) {
       const Column& column = schema.columns[index];
@@ -95,9 +180,22 @@ class Sorter {
       columns_.push_back(
           {column.type, column.type == ColumnType::kDecimal ? encoded(column, view) : view});
     }
+    KeyColumn& leading = columns_.front();
+    if (is_text(leading.type) && leading.view.dictionary_size * kRowsPerRankedEntry <= rows.size) {
+      leading.ranks = rank_entries(leading.view);
+    }
   }
 
   std::vector<uint32_t> sort() && {
+    constexpr size_t kMostKeptRows = 1 << 17;
+    thread_local Workspace kept;
+    Workspace own;
+    Workspace& space = order_.size() <= kMostKeptRows ? kept : own;
+    space.words.resize(std::max(space.words.size(), order_.size()));
+    space.spare.resize(space.words.size());
+    words_ = space.words;
+    spare_ = space.spare;
+    std::iota(order_.begin(), order_.end(), 0);
     if (order_.size() > 1) pending_.push_back({0, order_.size()});
     while (!pending_.empty()) {
       const Ties ties = pending_.back();
@@ -111,6 +209,9 @@ class Sorter {
   struct KeyColumn {
     ColumnType type;
     ColumnView view;
+    std::vector<uint32_t> ranks;  // If not empty, by code. They stand for its texts.
+
+    bool has_texts() const { return is_text(type) && ranks.empty(); }
   };
 
   // Rows that agree before this word of their keys.
@@ -120,6 +221,35 @@ class Sorter {
     size_t column = 0;
     size_t offset = 0;  // In a text.
   };
+
+  // Equal entries have one rank.
+  static std::vector<uint32_t> rank_entries(const ColumnView& view) {
+    std::vector<uint32_t> ranks(view.dictionary_size);
+    std::iota(ranks.begin(), ranks.end(), 0);
+    const std::vector<int64_t> numbers(ranks.begin(), ranks.end());
+    const Schema schema{.columns = {{.type = ColumnType::kBytes}, {}}, .key = {0, 1}};
+    ColumnBatch entries{ranks.size(), {view, {.values = numbers.data()}}};
+    entries.columns[0].values = ranks.data();
+    const std::vector<uint32_t> order = Sorter(schema, entries).sort();
+    for (uint32_t i = 0; i < order.size(); ++i) {
+      const bool repeats = i > 0 && view.entry(order[i - 1]) == view.entry(order[i]);
+      ranks[order[i]] = repeats ? ranks[order[i - 1]] : i;
+    }
+    return ranks;
+  }
+
+  // Texts often start alike, and a word that tells nothing costs a pass.
+  void skip_shared_bytes(Ties& ties) const {
+    const ColumnView& view = columns_[ties.column].view;
+    const auto text_at = [&](size_t i) {
+      return view.entry(static_cast<const uint32_t*>(view.values)[order_[i]]).substr(ties.offset);
+    };
+    std::string_view shared = text_at(ties.begin);
+    for (size_t i = ties.end - 1; i > ties.begin && !shared.empty(); --i) {
+      shared = {shared.begin(), std::ranges::mismatch(shared, text_at(i)).in1};
+    }
+    ties.offset += shared.size();
+  }
 
   ColumnView encoded(const Column& column, const ColumnView& view) {
     ColumnData& data = encoded_.emplace_back(ColumnData{.type = ColumnType::kBytes});
@@ -140,12 +270,15 @@ class Sorter {
     }
   }
 
-  void load_words(const Ties& ties) {
+  void load_words(Ties& ties) {
     if (ties.column == columns_.size()) {
       throw Error(ErrorCode::kInvalidInput, "two rows have the same key");
     }
-    const auto& [type, view] = columns_[ties.column];
-    if (is_text(type)) {
+    const auto& [type, view, ranks] = columns_[ties.column];
+    if (!ranks.empty()) {
+      load<uint32_t>(ties, [&](uint32_t code) { return ranks[code]; });
+    } else if (is_text(type)) {
+      if (ties.end - ties.begin >= kLeastForRadix) skip_shared_bytes(ties);
       load<uint32_t>(
           ties, [&](uint32_t code) { return word_of_text(view.entry(code).substr(ties.offset)); });
     } else if (type == ColumnType::kFloat) {
@@ -169,13 +302,13 @@ class Sorter {
 
   // Rows [begin, end) of `ties` all have `word`.
   void go_on(const Ties& ties, size_t begin, size_t end, uint64_t word) {
-    const bool longer = is_text(columns_[ties.column].type) && (word & 0xff) > kTextBytesInWord;
+    const bool longer = columns_[ties.column].has_texts() && (word & 0xff) > kTextBytesInWord;
     if (!longer && rises(ties.column + 1, begin, end)) return;
     pending_.push_back(longer ? Ties{begin, end, ties.column, ties.offset + kTextBytesInWord}
                               : Ties{begin, end, ties.column + 1});
   }
 
-  void sort_range(const Ties& ties) {
+  void sort_range(Ties ties) {
     load_words(ties);
     const auto words = std::span(words_).subspan(ties.begin, ties.end - ties.begin);
     if (words.size() <= kMostForInsertion) {
@@ -206,12 +339,12 @@ class Sorter {
   }
 
   // An item is those bits above a row's number.
-  void sort_by_high_bits(const Ties& ties, std::span<const uint64_t> words) {
-    const auto [least, greatest] = std::ranges::minmax(words);
+  void sort_by_high_bits(const Ties& ties, std::span<uint64_t> words) {
+    const auto [least, greatest] = extremes_of(words);
     const int differing = std::bit_width(greatest - least);
     const int bits = std::min(differing, words.size() < kLeastForRadix ? 32 : 2 * kDigitBits);
     const int shift = differing - bits;
-    std::span<uint64_t> items(items_.data(), words.size());
+    std::span<uint64_t> items = words;
     for (size_t i = 0; i < items.size(); ++i) {
       items[i] = (words[i] - least) >> shift << 32 | order_[ties.begin + i];
     }
@@ -254,10 +387,8 @@ class Sorter {
   }
 
   std::vector<uint32_t> order_;
-  // These are left uninitialised.
-  absl::FixedArray<uint64_t> words_;
-  absl::FixedArray<uint64_t> items_;
-  absl::FixedArray<uint64_t> spare_;
+  std::span<uint64_t> words_;
+  std::span<uint64_t> spare_;
   std::array<uint32_t, size_t{1} << kDigitBits> starts_{};
   std::vector<ColumnData> encoded_;
   std::vector<KeyColumn> columns_;
@@ -267,14 +398,12 @@ class Sorter {
 }  // namespace
 
 std::vector<uint32_t> key_order(const Schema& schema, const ColumnBatch& rows) {
-  if (!keys_rise(schema, rows)) return Sorter(schema, rows).sort();
-  std::vector<uint32_t> order(rows.size);
-  std::iota(order.begin(), order.end(), 0);
-  return order;
+  std::optional<std::vector<uint32_t>> order = merge_rises(schema, rows);
+  return order ? std::move(*order) : Sorter(schema, rows).sort();
 }
 
 std::optional<std::pair<Key, Key>> ends_if_sorted(const Schema& schema, const ColumnBatch& rows) {
-  if (rows.size == 0 || !keys_rise(schema, rows)) return std::nullopt;
+  if (rows.size == 0 || find_rises(schema, rows, 1).empty()) return std::nullopt;
   std::pair<Key, Key> ends;
   append_key(ends.first.bytes, schema, rows, 0);
   append_key(ends.second.bytes, schema, rows, rows.size - 1);

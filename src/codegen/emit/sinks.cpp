@@ -125,7 +125,7 @@ class SinkEmitter {
   }
 
   void keep_or_stage() {
-    const auto is_scalar = [](Ref part) { return !part->tags().has(kCompounds); };
+    const auto is_scalar = [](Ref part) { return part->is(kImmediates | kAtoms); };
     if (!std::ranges::all_of(arguments_, is_scalar) || !CW_OPTIMISE("staged_calls")) return keep();
     const Wire next = field(offsetof(SinkState, staged));
     f_.when(
