@@ -60,7 +60,12 @@ class TextAppender {
   void add(const ColumnView& from, const Rows& rows) {
     const auto* codes = static_cast<const uint32_t*>(from.values);
     const size_t count = rows.size();
-    if (count == 0) return;
+    if (count <= 1) {
+      for (const size_t row : rows) {
+        *codes_++ = append_entry(column_, from.entry(codes[row]));
+      }
+      return;
+    }
     Work& work = work_of_thread();
     work.recent.assign(std::bit_ceil(std::min<size_t>(from.dictionary_size, count)), {});
     if (work.entries.size() < count + 1) work.entries.resize(count + 1);

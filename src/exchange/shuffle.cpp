@@ -77,7 +77,7 @@ Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInte
   if (!order.empty() && !(belongs(order.front()) && belongs(order.back()))) {
     throw Error(ErrorCode::kInvalidInput, "a run has rows outside its ends");
   }
-  SegmentOptions options{.compress = false, .is_scratch = true, .joined_bytes = joined_bytes};
+  SegmentOptions options{.compress = false, .joined_bytes = joined_bytes, .is_scratch = true};
   options.block_records =
       std::min<uint64_t>(options.block_records, kUsualStepBytes / (joined_bytes + 1) + 1);
   SegmentWriter writer({.schema = schema, .keys = std::move(keys)}, options);

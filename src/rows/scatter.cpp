@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <numeric>
+#include <utility>
 
 namespace chunkwise::rows {
 namespace {

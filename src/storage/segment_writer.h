@@ -10,10 +10,10 @@ namespace chunkwise {
 struct SegmentOptions {
   uint32_t block_records = 4096;
   bool compress = true;  // Wide text. Off for segments that stay in memory and are soon replaced.
-  bool is_scratch = false;  // It will be read once or twice, so it is encoded in haste.
   ColumnSet columns =
       ColumnSet().set();      // Any other but the key's is left blank, and takes no space.
   uint64_t joined_bytes = 0;  // Counted in Block::plain_bytes for each record, but not stored.
+  bool is_scratch = false;  // It will be read once or twice, so it is encoded in haste.
 
   ColumnSet stored_columns(const Schema& schema) const;
 };
