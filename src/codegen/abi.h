@@ -195,8 +195,8 @@ struct Manifest {
   Bytes machine_code;                   // An ELF object.
   std::vector<Instruction> operations;  // Those that the code leaves to Machine::apply.
   std::vector<Value> constants;
-  std::vector<uint64_t> variable_tags;  // What each variable may be when the body starts.
-  std::vector<uint64_t> addend_tags;    // By sink.
+  std::vector<uint64_t> variable_tags;   // What each variable may be when the body starts.
+  std::vector<uint64_t> addend_tags;     // By sink.
   std::vector<std::vector<Form>> forms;  // Likewise.
   std::vector<KeyIndexPlan> indexes;
   std::vector<EntryTablePlan> entry_tables;
@@ -208,8 +208,8 @@ struct Manifest {
   bool has_filter = false;
   bool computes_decimals = false;
 
-  CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes, entry_tables,
-            tallies, filter_lines, tally_lines, scout, has_filter, computes_decimals)
+  CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
+            entry_tables, tallies, filter_lines, tally_lines, scout, has_filter, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

@@ -130,7 +130,8 @@ class Router {
     if (schema_.key.size() != 2 || schema_.columns[last].type != ColumnType::kInt) {
       return route_by_key(row, first);
     }
-    const uint64_t second = static_cast<const uint64_t*>(rows_.columns[last].values)[row] ^ kSignBit;
+    const uint64_t second =
+        static_cast<const uint64_t*>(rows_.columns[last].values)[row] ^ kSignBit;
     uint32_t hand = first;
     for (; hand < text_ends_[first]; ++hand) {
       if (rests_[hand].size() != kIntKeyBytes) return route_by_key(row, first);

@@ -48,8 +48,7 @@ class Scatterer {
 
  private:
   void prepare(ColumnIndex index) {
-    const bool has_texts =
-        is_text(hands_.front().columns[index].type) && !share_dictionary(index);
+    const bool has_texts = is_text(hands_.front().columns[index].type) && !share_dictionary(index);
     for (RecordBatch& hand : hands_) {
       if (hand.size == 0) continue;
       ColumnData& column = hand.columns[index];

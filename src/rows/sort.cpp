@@ -148,8 +148,8 @@ std::optional<std::vector<uint32_t>> merge_rises(const Schema& schema, const Col
   uint32_t* next = order.data();
   for (size_t turns = 0; !rises.empty(); ++turns) {
     if (turns > kMostRises + rows.size / kRowsPerTurn) return std::nullopt;
-    std::ranges::partial_sort(rises, rises.begin() + std::min<ptrdiff_t>(2, std::ssize(rises)), less,
-                              &Rise::begin);
+    std::ranges::partial_sort(rises, rises.begin() + std::min<ptrdiff_t>(2, std::ssize(rises)),
+                              less, &Rise::begin);
     Rise& least = rises.front();
     uint32_t end = least.end;
     if (rises.size() > 1) {

@@ -21,7 +21,8 @@ bool can_make(const Whole& whole, size_t items) {
 template <class T>
 void append_picked(std::vector<T>& to, const std::vector<T>& from, std::span<const uint32_t> rows) {
   to.resize(to.size() + rows.size());
-  std::ranges::transform(rows, to.end() - std::ssize(rows), [&](uint32_t row) { return from[row]; });
+  std::ranges::transform(rows, to.end() - std::ssize(rows),
+                         [&](uint32_t row) { return from[row]; });
 }
 
 }  // namespace
@@ -133,8 +134,9 @@ void ValueColumn::append(const ValueColumn& other) {
 void ValueColumn::append(const ValueColumn& other, std::span<const uint32_t> rows) {
   if (rows.empty()) return;
   if (size() == 0) {
-    *this = other.items_.empty() ? ValueColumn()
-                                 : of_items(std::vector<ValueColumn>(other.items_.size()), other.whole_);
+    *this = other.items_.empty()
+                ? ValueColumn()
+                : of_items(std::vector<ValueColumn>(other.items_.size()), other.whole_);
     if (other.floats() != nullptr) storage_.emplace<std::vector<double>>();
     if (other.encoded() != nullptr) storage_.emplace<std::vector<EncodedValue>>();
   }

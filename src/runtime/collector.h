@@ -21,7 +21,8 @@ struct SinkOptions {
   // A piece gives up on more calls than this, if they come at more than this rate.
   uint64_t trial_rows = UINT64_MAX;
   double most_per_record = 0;
-  // If not zero, also if they grow as if that many records would make too many (runtime/growth.h).
+  // If not zero, also if they grow as if that many records would make too many
+  // (runtime/group_forecast.h).
   uint64_t all_records = 0;
 
   bool is_too_many(uint64_t rows, uint64_t records) const {

@@ -52,8 +52,8 @@ class Engine {
   // take() would give at least this many calls of the sink.
   virtual uint64_t least_calls(SinkIndex /*sink*/) const { return 0; }
 
-  // If it `hands_over_calls`: gives the calls that a sink has had so far, which it then forgets. None
-  // if it could not do so exactly; then only start() may follow.
+  // If it `hands_over_calls`: gives the calls that a sink has had so far, which it then forgets.
+  // None if it could not do so exactly; then only start() may follow.
   virtual bool hands_over_calls() const { return false; }
   virtual std::optional<CallTable> take_calls(SinkIndex /*sink*/) { return std::nullopt; }
   // Later calls get no lower ticks.

@@ -46,7 +46,8 @@ std::vector<uint64_t> hash_column(const ValueColumn& column, Classes classes) {
 // Compares rows of two lists of columns, without making Values where their words tell.
 class KeyComparer {
  public:
-  KeyComparer(std::span<const ValueColumn> left, std::span<const ValueColumn> right, Classes classes)
+  KeyComparer(std::span<const ValueColumn> left, std::span<const ValueColumn> right,
+              Classes classes)
       : classes_(classes) {
     add(left, right);
   }

@@ -88,7 +88,8 @@ struct Misfit {
 };
 
 // Makes one run for each output out of a stretch's calls, which come a few thousand at a time so
-// that they stay in the processor's cache. Each portion is folded apart, as a stretch of its own is.
+// that they stay in the processor's cache. Each portion is folded apart, as a stretch of its own
+// is.
 class RunMaker {
  public:
   RunMaker(const Program& program, std::span<const Output> outputs);

@@ -5,8 +5,8 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "runtime/float_sum.h"
+#include "runtime/group_forecast.h"
 #include "runtime/group_index.h"
-#include "runtime/growth.h"
 #include "runtime/leaders.h"
 #include "runtime/row_stream.h"
 #include "runtime/sealed_carry.h"
@@ -203,7 +203,7 @@ class PieceRunner {
     Progress progress{.end = until};
     const KeySet keys = piece_.keys.intersect(KeyInterval{*position_, until});
     const auto cursor = source_.scan(keys, columns_);
-    growths_.assign(program_.sinks.size(), {});
+    forecasts_.assign(program_.sinks.size(), {});
     rows_.reset();
     // A fold would join a later stretch's last calls to an earlier one's, across its rows.
     if (streaming_ && engine != nullptr && RowStream::suits(*engine, arguments_.outputs)) {
@@ -239,7 +239,8 @@ class PieceRunner {
     for (SinkIndex sink = 0; sink < early_limits_.size(); ++sink) {
       SinkOptions& limits = early_limits_[sink];
       const uint64_t calls = engine.least_calls(sink);
-      if (growths_[sink].foretells_too_many(limits, calls, progress.records)) limits.most_rows = 0;
+      if (forecasts_[sink].foretells_too_many(limits, calls, progress.records))
+        limits.most_rows = 0;
       is_over = is_over || limits.is_too_many(calls, progress.records);
     }
     if (!is_over) return false;
@@ -354,8 +355,8 @@ class PieceRunner {
   std::vector<Link> links_;
   std::vector<SinkOptions> early_limits_ = find_early_limits();
   std::map<SinkIndex, std::unique_ptr<AddendStream>> streams_;  // Of the stretch being run.
-  std::vector<Growth> growths_;  // Likewise, by sink.
-  std::optional<RowStream> rows_;  // Likewise.
+  std::vector<GroupForecast> forecasts_;                        // Likewise, by sink.
+  std::optional<RowStream> rows_;                               // Likewise.
   bool streaming_ = false;
   bool stopped_ = false;
   bool rejoined_ = false;

@@ -83,7 +83,8 @@ class IdentityWriter {
     if (flat_ && has_entries(flat_->kind) && !flat_->is_none(row)) {
       return append_text_identity(out, flat_->kind, flat_->text_at(row)), true;
     }
-    if (items_.empty()) return append_identity(out, flat_ ? flat_->at(row) : column_.at(row), classes);
+    if (items_.empty())
+      return append_identity(out, flat_ ? flat_->at(row) : column_.at(row), classes);
     out += kTupleIdentityBegin;
     for (const IdentityWriter& item : items_) {
       if (!item.append(out, row, classes)) return false;

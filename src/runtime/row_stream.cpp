@@ -27,7 +27,8 @@ RowStream::RowStream(const Program& program, std::span<const Output> outputs, ui
 
 bool RowStream::drain(Engine& engine) {
   const auto calls_of = [&](const Output& output) -> uint64_t {
-    const uint64_t count = output.sink < program_.sinks.size() ? engine.least_calls(output.sink) : 0;
+    const uint64_t count =
+        output.sink < program_.sinks.size() ? engine.least_calls(output.sink) : 0;
     return count < output.least_rows ? 0 : count;
   };
   uint64_t waiting = 0;

@@ -19,8 +19,8 @@ Value ScalarsView::at(size_t row) const {
   if (is_none(row)) return Value::none();
   if (has_entries(kind)) return Value::of_text(kind, std::string(text_at(row)));
   if (kind != Kind::kDecimal) return Value::of_number(kind, word(row));
-  return Value::of_text(kind, decimal_text(fmt::format_int(coefficient_of(word(row))).str(),
-                                           exponent_of(word(row))));
+  return Value::of_text(
+      kind, decimal_text(fmt::format_int(coefficient_of(word(row))).str(), exponent_of(word(row))));
 }
 
 ScalarsView Scalars::view() const {

@@ -1,5 +1,5 @@
-// A column of scalars of one kind, and of Nones, in flat arrays. It costs a word for each row, where
-// a Value costs four and an allocation for its text.
+// A column of scalars of one kind, and of Nones, in flat arrays. It costs a word for each row,
+// where a Value costs four and an allocation for its text.
 #pragma once
 
 #include <cstring>
@@ -50,7 +50,9 @@ struct Scalars {
 
   size_t size() const { return words.size(); }
   ScalarsView view() const;
-  bool takes(Kind other) const { return kind == other || kind == Kind::kNone || other == Kind::kNone; }
+  bool takes(Kind other) const {
+    return kind == other || kind == Kind::kNone || other == Kind::kNone;
+  }
 
   // Returns its number.
   int64_t add_entry(std::string_view entry);

@@ -72,7 +72,8 @@ class SumFolder : public SinkFolder {
   static bool add_word(ValueColumn& totals, uint32_t group, Kind kind, int64_t word) {
     int64_t sum = 0;
     if (std::vector<int64_t>* const integers = totals.integers()) {
-      if (kind != Kind::kInt || __builtin_add_overflow((*integers)[group], word, &sum)) return false;
+      if (kind != Kind::kInt || __builtin_add_overflow((*integers)[group], word, &sum))
+        return false;
       return (*integers)[group] = sum, true;
     }
     Scalars* const flat = totals.flat();

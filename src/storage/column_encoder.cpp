@@ -141,7 +141,8 @@ Dictionary build_dictionary_in_haste(const ColumnView& view, size_t records, boo
   }
   const std::span codes(static_cast<const uint32_t*>(view.values), records);
   dictionary.codes.resize(records);
-  std::ranges::transform(codes, dictionary.codes.begin(), [&](uint32_t code) { return recoded[code]; });
+  std::ranges::transform(codes, dictionary.codes.begin(),
+                         [&](uint32_t code) { return recoded[code]; });
   return dictionary;
 }
 
@@ -274,8 +275,8 @@ ColumnBlock encode_key_column(Bytes& out, const Column& column, const ColumnView
   return encode(out, column, view, records, {});
 }
 
-ColumnBlock encode_in_haste(Bytes& out, const Column& column, const ColumnView& view, size_t records,
-                            bool in_key) {
+ColumnBlock encode_in_haste(Bytes& out, const Column& column, const ColumnView& view,
+                            size_t records, bool in_key) {
   return encode(out, column, view, records, {.decimal_words = !in_key, .haste = true});
 }
 

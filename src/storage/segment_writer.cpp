@@ -93,8 +93,10 @@ void SegmentWriter::finish_block() {
   const auto encode = [&](const Column& column, const ColumnView& view, size_t records,
                           bool in_key) {
     Bytes& out = columns_[block_.columns.size()];
-    block_.columns.push_back(options_.is_scratch ? encode_in_haste(out, column, view, records, in_key) : in_key ? encode_key_column(out, column, view, records)
-                                    : encode_column(out, column, view, records, options_.compress));
+    block_.columns.push_back(
+        options_.is_scratch ? encode_in_haste(out, column, view, records, in_key)
+        : in_key            ? encode_key_column(out, column, view, records)
+                            : encode_column(out, column, view, records, options_.compress));
   };
   block_.columns.reserve(columns_.size());
   for (ColumnData& data : records_.columns) {

@@ -13,7 +13,7 @@ struct SegmentOptions {
   ColumnSet columns =
       ColumnSet().set();      // Any other but the key's is left blank, and takes no space.
   uint64_t joined_bytes = 0;  // Counted in Block::plain_bytes for each record, but not stored.
-  bool is_scratch = false;  // It will be read once or twice, so it is encoded in haste.
+  bool is_scratch = false;    // It will be read once or twice, so it is encoded in haste.
 
   ColumnSet stored_columns(const Schema& schema) const;
 };

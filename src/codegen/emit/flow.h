@@ -24,7 +24,7 @@ struct Knowledge {
 
   TypeGraph types;
   std::map<Site, LoopLayouts> loops;
-  std::vector<Tags> addends;  // By sink.
+  std::vector<Tags> addends;                     // By sink.
   std::map<SinkIndex, std::vector<Form>> forms;  // Those that suit all its calls.
   // Of the current emission's manifest, by sink and form of keys.
   std::map<std::pair<SinkIndex, std::string>, size_t> key_indexes;

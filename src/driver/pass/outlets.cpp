@@ -139,7 +139,8 @@ bool Outlets::writes_rows() const {
 
 void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const {
   std::vector<SinkOptions>& options = arguments.inputs.sinks;
-  arguments.portion = std::clamp<uint64_t>(Holding::threshold / kPortionsInLimit, 1, arguments.portion);
+  arguments.portion =
+      std::clamp<uint64_t>(Holding::threshold / kPortionsInLimit, 1, arguments.portion);
   for (const SinkIndex sink : plan_.limited) {
     if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = !plan_.filter});
   }

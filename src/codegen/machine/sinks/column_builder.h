@@ -55,7 +55,8 @@ class ColumnBuilder {
 
   void push_other(const Machine& machine, Cell cell);
   bool push_items(const Machine& machine, Cell cell);
-  // Whether `flat_` can take a scalar of this kind. If not, all that there is has gone to `values_`.
+  // Whether `flat_` can take a scalar of this kind. If not, all that there is has gone to
+  // `values_`.
   bool admit(Kind kind);
   void box_all();
   bool is_empty() const {

@@ -15,8 +15,8 @@
 
 namespace chunkwise::codegen {
 
-// Arguments come as the cells of the manifest's forms. Each of these may throw FoldFailed or Raised,
-// after which only clear() may follow.
+// Arguments come as the cells of the manifest's forms. Each of these may throw FoldFailed or
+// Raised, after which only clear() may follow.
 class NativeSink {
  public:
   NativeSink(Machine& machine, const Dictionaries& dictionaries, const Manifest& manifest,

@@ -1,5 +1,6 @@
-// Tells from a stretch's first groups that a log will be too large for the driver, so that the round
-// which learns this ends after a few thousand records. A wrong forecast costs only time. Pure.
+// Tells from a stretch's first groups that a log will be too large for the driver, so that the
+// round which learns this ends after a few thousand records. A wrong forecast costs only time.
+// Pure.
 #pragma once
 
 #include <algorithm>
@@ -10,7 +11,7 @@
 
 namespace chunkwise {
 
-class Growth {
+class GroupForecast {
  public:
   // To be called now and then, with the totals so far.
   bool foretells_too_many(const SinkOptions& limits, uint64_t groups, uint64_t records) {
