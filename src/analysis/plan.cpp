@@ -16,6 +16,7 @@
 #include "analysis/write/assemble.h"
 #include "analysis/write/lengths.h"
 #include "analysis/write/narrow.h"
+#include "analysis/specialise/specialise.h"
 
 namespace chunkwise {
 namespace analysis {
@@ -250,12 +251,10 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   return filter;
 }
 
-}  // namespace analysis
+namespace {
 
-Plan plan_loop(const LoweredLoop& lowered) {
-  using namespace analysis;
-  Loop loop(lowered);
-  if (lowered.source) read_source(loop, *lowered.source);
+Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
+  spell_out_field_names(loop);
   fix_set_orders(loop);
   if (lowered.source ||
       std::ranges::any_of(loop.facts, [](auto& facts) { return facts.held.has_value(); })) {
@@ -283,6 +282,23 @@ Plan plan_loop(const LoweredLoop& lowered) {
     if (joined.mode == plan.mode) plan.with_uploads = std::make_shared<Plan>(std::move(joined));
   }
   return plan;
+}
+
+}  // namespace
+}  // namespace analysis
+
+Plan plan_loop(const LoweredLoop& lowered) {
+  using namespace analysis;
+  Loop loop(lowered);
+  if (lowered.source) read_source(loop, *lowered.source);
+  std::optional<Specialised> specialised = specialise(loop);
+  if (!specialised) return plan_as_it_is(std::move(loop), lowered);
+  Plan plan = plan_as_it_is(std::move(specialised->loop), lowered);
+  plan.fixed.assign(specialised->fixed.begin(), specialised->fixed.end());
+  if (plan.mode == Mode::kParallel) return plan;
+  // Copies of the code that updates a variable may agree less well than one loop does.
+  Plan plain = plan_as_it_is(std::move(loop), lowered);
+  return plain.mode < plan.mode ? plain : plan;
 }
 
 }  // namespace chunkwise

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cpython/objects.h"
+#include "program/forest.h"
 
 namespace chunkwise {
 namespace {
@@ -130,6 +131,27 @@ py::object unpack(PyObject* iterable, size_t count) {
   throw py::error_already_set();
 }
 
+py::object decide(std::span<PyObject* const> arguments) {
+  constexpr double kExact = 0x1p53;
+  std::vector<double> numbers;
+  bool are_exact = true;
+  for (PyObject* const number : arguments.subspan(1)) {
+    const bool is_int = PyLong_CheckExact(number) || PyBool_Check(number);
+    const bool is_number = is_int || PyFloat_CheckExact(number);
+    numbers.push_back(is_number ? PyFloat_AsDouble(number) : std::bit_cast<double>(kNoneFeature));
+    if (PyErr_Occurred() != nullptr) throw py::error_already_set();
+    const bool is_none = std::bit_cast<uint64_t>(numbers.back()) == kNoneFeature;
+    are_exact &= is_none ? number == Py_None : !is_int || std::fabs(numbers.back()) < kExact;
+  }
+  const std::optional<double> total =
+      are_exact ? walk_forest(py::handle(arguments[0]).cast<std::string_view>(), numbers[0],
+                              std::span(numbers).subspan(1))
+                : std::nullopt;
+  if (total) return py::float_(*total);
+  PyErr_SetString(PyExc_TypeError, "a tree cannot compare this value");
+  throw py::error_already_set();
+}
+
 py::object build(const Step& step, PyObject* const* arguments, const Definitions& definitions) {
   const size_t count = step.arguments.size();
   switch (step.op) {
@@ -158,6 +180,8 @@ py::object build(const Step& step, PyObject* const* arguments, const Definitions
     }
     case Op::kFormat:
       return checked(PyObject_Format(checked(step.unary(arguments[0])).ptr(), arguments[1]));
+    case Op::kDecide:
+      return decide({arguments, count});
     case Op::kConcatenate:
       return checked(PyUnicode_Join(py::str().ptr(), tuple_of(arguments, count).ptr()));
     default:

@@ -53,6 +53,11 @@ enum class Op : uint8_t {
   kConcatenate,   // Of strs.
   kUnbox,         // A fresh copy of the value that the bytes a0 encode, as box `index` describes.
   kMakeRecord,    // A record of the job's table, whose columns `keywords` are the arguments.
+  // The current record's column that the str a0 names. The analysis leaves none.
+  kFieldByName,
+  // The float a1 plus a leaf of each tree in the table a0 (program/forest.h), given the features
+  // a2, a3, ... Raises unless each is None, or a number that a float holds exactly.
+  kDecide,
 
   // The last keywords.size() arguments of a call are passed by keyword.
   kCallLibrary,   // `name`, such as "builtins.max" or "datetime.datetime.fromtimestamp".

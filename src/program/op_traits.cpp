@@ -35,6 +35,8 @@ const OpTraits& traits_of(Op op) {
       {"concatenate", 0, kAny},
       {"unbox", 1, 1, kBox},
       {"make_record", 0, kAny},
+      {"field_by_name", 1, 1},
+      {"decide", 2, kAny},
       {"call_library", 0, kAny},
       {"call_method", 1, kAny},
       {"call_function", 0, kAny, kFunction},

@@ -313,6 +313,10 @@ Abstract Inferrer::evaluate(const Instruction& instruction, const Call& call) {
       return render(call.at(0)), Abstract{kStr};
     case Op::kConcatenate:
       return cannot_raise(), Abstract{kStr};
+    case Op::kFieldByName:
+      return Abstract{kScalars & ~kBuilt};
+    case Op::kDecide:
+      return Abstract{kFloat};
     case Op::kUnbox:
       return cannot_raise(), unbox(loop_.program.boxes[instruction.index]);
     case Op::kCallLibrary:

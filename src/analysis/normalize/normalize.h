@@ -19,7 +19,8 @@ void normalize(Loop& loop);
 bool reuse_branches(Loop& loop, const Inference& inference);
 
 // A variable that every record writes before it reads becomes a register.
-bool promote_privates(Loop& loop, const Inference& inference);
+// `own` are those that the body assigns, and no other function uses.
+bool promote_privates(Loop& loop, const IndexSet& own);
 
 // Each part of a dict, list or object that is used only at constant keys becomes a variable.
 bool split_records(Loop& loop, const Inference& inference);

@@ -1,6 +1,7 @@
 // Sends each instruction to its emitter.
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/unsupported.h"
+#include "program/forest.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -28,6 +29,28 @@ Ref emit_made_record(Flow& f, const std::vector<std::string>& names, const Refs&
     fields.push_back(arguments[name - names.begin()]);
   }
   return f.aggregate({Tag::kRecord}, std::move(fields));
+}
+
+Ref emit_decision(Flow& f, const Refs& arguments) {
+  const Ref table = f.expect(arguments[0], Tag::kBytes);
+  const Wire start = f.as_double(f.expect(arguments[1], kNumbers));
+  const std::span<const Ref> features = std::span(arguments).subspan(2);
+  const Wire array = f.scratch(features.size());
+  for (size_t i = 0; i < features.size(); ++i) {
+    const Ref feature = f.expect(features[i], kNumbers | Tag::kNone);
+    f.guard(f.either(f.CreateNot(f.has_tag(feature, Tag::kInt)),
+                     f.in_range(f.as_word(feature), -kExactInFloat, kExactInFloat)));
+    const Wire none = f.has_tag(feature, Tag::kNone);
+    const Wire bits =
+        feature->is(Tag::kNone)
+            ? f.word(0)
+            : f.CreateBitCast(f.as_double(f.narrow(feature, kNumbers)), f.getInt64Ty());
+    f.guard(f.either(none, f.CreateICmpNE(bits, f.getInt64(kNoneFeature))));
+    f.store(f.CreateSelect(none, f.getInt64(kNoneFeature), bits), array, i * sizeof(double));
+  }
+  const Wire total = f.call("decide", {table->payload, start, array, f.getInt64(features.size())});
+  f.guard(f.CreateFCmpORD(total, total));
+  return f.real(total);
 }
 
 }  // namespace
@@ -90,6 +113,8 @@ Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& argumen
     case Op::kUnbox:
       return apply(f, instruction, arguments,
                    f.knowledge.types.import(f.program.boxes[instruction.index].type, f.site));
+    case Op::kDecide:
+      return emit_decision(f, arguments);
     case Op::kMakeList:
       return emit_list(f, arguments);
     case Op::kMakeObject:

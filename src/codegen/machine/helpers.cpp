@@ -10,6 +10,7 @@
 #include "codegen/machine/order.h"
 #include "codegen/machine/session.h"
 #include "codegen/machine/table.h"
+#include "program/forest.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -148,6 +149,11 @@ int64_t grow_addends(Frame* frame, uint64_t sink) {
   return guarded_word(frame, [&](Session& s) { s.sinks[sink].addends().grow(); });
 }
 
+// NaN if only the Python engine can tell.
+double decide(const Atom* table, double start, const double* features, size_t count) {
+  return walk_forest(table->text, start, {features, count}).value_or(NAN);
+}
+
 template <class T>
 constexpr char letter() {
   if constexpr (std::is_same_v<T, Cell> || std::is_same_v<T, Codes>) {
@@ -198,6 +204,7 @@ std::vector<Helper> all_helpers() {
       helper("select_rows", select_rows),
       helper("intern_entries", intern_entries),
       helper("grow_addends", grow_addends),
+      helper("decide", decide, Effects::kReads),
       helper("round_to_digits", round_to_digits, Effects::kNone),
       binary("float_modulo", float_modulo),
       binary("float_floor_divide", float_floor_divide),

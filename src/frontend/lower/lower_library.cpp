@@ -266,7 +266,7 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const bool getting = name == "builtins.getattr" && (given.size() == 2 || given.size() == 3);
   if (!getting && !(name == "builtins.hasattr" && given.size() == 2)) return std::nullopt;
   const auto field = settled_value(given[1]);
-  if (!field && getting && first.form == Form::kRecord) return field_by_name(given[1]);
+  if (!field && getting && first.form == Form::kRecord) return emit(Op::kFieldByName, {given[1]});
   if (!field || !PyUnicode_Check(field->ptr())) return std::nullopt;
   const auto attribute_name = field->cast<std::string>();
   if (getting && given.size() == 2) return attribute(first, attribute_name, call_site_);
@@ -274,19 +274,6 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const bool present = program_.schema.find(attribute_name).has_value();
   if (!getting) return Operand::constant(py::bool_(present));
   return present ? attribute(first, attribute_name, nullptr) : given[2];
-}
-
-// The name is taken to be that of a column which the job or its parameters spell out.
-Operand Lowerer::field_by_name(const Operand& name) {
-  const std::function<Operand(size_t)> from = [&](size_t i) {
-    if (i == program_.record_columns.size()) return out_->stop(""), Operand::none();
-    const ColumnIndex column = program_.record_columns[i];
-    return choose(
-        compare("==", name, Operand::constant(py::str(program_.schema.columns[column].name))),
-        [&] { return Operand::in(out_->value({.op = Op::kField, .index = column})); },
-        [&] { return from(i + 1); });
-  };
-  return from(0);
 }
 
 // Without its cache a function gives the same results if it is pure, and if no two arguments are

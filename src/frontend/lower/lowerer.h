@@ -229,7 +229,6 @@ class Lowerer {
   std::optional<Operand> call_with_star(const Operand& callee, const Node& call);
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
   Operand call_cached(const py::object& callee, Arguments arguments);
-  Operand field_by_name(const Operand& name);
   Operand of_dataclass(Operand object, const Typed& use);
   bool may_read_ahead(const Operand& generator) const;
   bool may_group_ahead(const Arguments& arguments) const;

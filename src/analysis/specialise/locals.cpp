@@ -1,0 +1,208 @@
+// The lists, dicts and objects that a record makes, while their entries are in registers.
+#include <algorithm>
+
+#include "analysis/specialise/specialiser.h"
+#include "base/optimisation.h"
+#include "base/text.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+constexpr size_t kMostEntries = 256;
+
+// Whether its instances do nothing but hold their attributes.
+bool only_holds(const Class& type) {
+  return (type.kind == ClassKind::kPlain || type.kind == ClassKind::kDataclass ||
+          type.kind == ClassKind::kNamedTuple) &&
+         type.properties.empty();
+}
+
+}  // namespace
+
+bool Specialiser::Local::is_certain() const {
+  return std::ranges::all_of(entries, [](const Entry& entry) { return entry.present == nullptr; });
+}
+
+const Specialiser::Local* Specialiser::local_of(Fact value) const {
+  if (!value->is(Form::kLocal)) return nullptr;
+  const Local& local = state_->locals.at(value->index);
+  return local.reg == kNoRegister && !local.is_taken ? &local : nullptr;
+}
+
+Fact Specialiser::add_local(Local local) {
+  if (local.maker->op != Op::kForEach) idle_makers.insert(local.maker);
+  state_->locals.emplace(next_local_, std::move(local));
+  return folder_.keep({.form = Form::kLocal, .index = next_local_++});
+}
+
+void Specialiser::note_read(Fact value) {
+  if (!value->is(Form::kLocal)) return;
+  const auto visit = [&](const auto& self, uint32_t id) -> void {
+    const auto local = state_->locals.find(id);
+    if (local == state_->locals.end()) return;
+    read_makers_.insert(local->second.maker);
+    if (local->second.kind != kIterator && local->second.kind != kRange) note_gain();
+    for (const uint32_t source : local->second.sources) {
+      self(self, source);
+    }
+  };
+  visit(visit, value->index);
+}
+
+// An iterator or a view has copied the entries, and would miss the change.
+Specialiser::Local& Specialiser::change(Fact value) {
+  Local& local = state_->locals.at(value->index);
+  if (value->index < first_unlocked_) keep_as_it_is(local.maker);
+  const auto watches = [&](const auto& other) {
+    return std::ranges::count(other.second.sources, value->index) > 0;
+  };
+  if (std::ranges::none_of(state_->locals, watches)) return local;
+  State now = *state_;
+  const Instruction& current = *frames_.back().current;
+  drop_dead(now, liveness().before(current) | live_after(current));
+  for (const uint32_t id : locals_in_use(now)) {
+    if (watches(*now.locals.find(id))) keep_as_it_is(local.maker);
+  }
+  return local;
+}
+
+Register Specialiser::allocate(Fact value) {
+  const Local local = state_->locals.at(value->index);
+  if (local.reg != kNoRegister) return local.reg;
+  if (local.kind == kIterator || local.kind == kRange) keep_as_it_is(local.maker);
+  // Until it has a register, reaching it again means that it holds itself.
+  if (std::exchange(change(value).is_taken, true)) keep_as_it_is(local.maker);
+  Instruction maker{.op = local.kind == Kind::kList   ? Op::kMakeList
+                          : local.kind == Kind::kDict ? Op::kMakeDict
+                                                      : Op::kMakeObject};
+  if (local.kind == Kind::kObject) maker.index = local.maker->index;
+  std::vector<std::pair<Fact, Register>> appended;
+  for (const Local::Entry& entry : local.entries) {
+    if (local.kind == Kind::kObject) maker.keywords.emplace_back(entry.key->value.text());
+    if (local.kind == Kind::kDict) maker.arguments.push_back(reg(entry.key));
+    const Register item = reg(entry.value);
+    if (entry.present == nullptr && appended.empty()) {
+      maker.arguments.push_back(item);
+    } else {
+      appended.emplace_back(entry.present, item);
+    }
+  }
+  const Register made = out_.value(std::move(maker));
+  for (const auto& [present, item] : appended) {
+    const auto append = [&] { out_.call_method("append", {made, item}); };
+    present == nullptr ? append() : out_.branch(reg(present), append);
+  }
+  state_->locals.at(value->index) = {.maker = local.maker, .kind = local.kind, .reg = made};
+  return made;
+}
+
+// Its place, or the number of entries if it is absent.
+std::optional<size_t> Specialiser::find_entry(const Local& local, Fact key) const {
+  const Value* const wanted = folder_.as_key(key);
+  if (wanted == nullptr) return std::nullopt;
+  const auto is_wanted = [&](const Local::Entry& entry) {
+    return equal_keys(entry.key->value, *wanted).value();
+  };
+  return std::ranges::find_if(local.entries, is_wanted) - local.entries.begin();
+}
+
+Fact Specialiser::make_local(const Instruction& maker, const Facts& arguments) {
+  const bool is_source = &maker == frames_.back().current;
+  if (!is_source || subject_.kept.contains(&maker) || arguments.size() > kMostEntries) {
+    return nullptr;
+  }
+  Local local{.maker = &maker};
+  if (maker.op == Op::kMakeList) {
+    for (const Fact item : arguments) {
+      local.entries.push_back({.value = item});
+    }
+  } else if (maker.op == Op::kMakeDict) {
+    local.kind = Kind::kDict;
+    for (size_t i = 0; i < arguments.size(); i += 2) {
+      if (find_entry(local, arguments[i]) != local.entries.size()) return nullptr;
+      local.entries.push_back({arguments[i], arguments[i + 1]});
+    }
+  } else if (maker.op == Op::kMakeObject && only_holds(program_.classes[maker.index])) {
+    local.kind = Kind::kObject;
+    for (size_t i = 0; i < arguments.size(); ++i) {
+      const Fact name = folder_.literal(Value::str(maker.keywords[i]));
+      if (find_entry(local, name) != local.entries.size()) return nullptr;
+      local.entries.push_back({name, arguments[i]});
+    }
+  } else {
+    return nullptr;
+  }
+  return CW_OPTIMISE("containers_in_registers") ? add_local(std::move(local)) : nullptr;
+}
+
+Fact Specialiser::look_into_local(const Instruction& instruction, std::span<const Fact> arguments) {
+  const Op op = instruction.op;
+  const std::string& name = instruction.name;
+  const bool searches = op == Op::kCompare && name.ends_with("in");
+  if (arguments.empty() || !instruction.keywords.empty()) return nullptr;
+  const Fact container = arguments[searches ? 1 : 0];
+  const Local* const local = local_of(container);
+  if (local == nullptr || !local->is_certain() || local->kind == kIterator) return nullptr;
+  const std::vector<Local::Entry>& entries = local->entries;
+  const auto entry_at = [&](Fact key, Fact otherwise) {
+    const std::optional<size_t> place = find_entry(*local, key);
+    return !place ? nullptr : *place < entries.size() ? entries[*place].value : otherwise;
+  };
+  Fact value = nullptr;
+  if (local->kind == Kind::kObject) {
+    if (op == Op::kGetAttribute) value = entry_at(folder_.literal(Value::str(name)), nullptr);
+    if (op == Op::kCallLibrary && name == "builtins.type" && arguments.size() == 1) {
+      value = folder_.literal(
+          Value::of_text(Kind::kBuilt, "class", {Value::integer(local->maker->index)}));
+    }
+  } else if (op == Op::kUnary && among(name, {"bool", "not"})) {
+    value = truth_value(entries.empty() == (name == "not"));
+  } else if (op == Op::kCallLibrary && name == "builtins.len" && arguments.size() == 1) {
+    value = folder_.count(entries.size());
+  } else if (local->kind == Kind::kList && op == Op::kGetItem && !arguments[1]->is(Form::kSlice)) {
+    Facts items;
+    std::ranges::transform(entries, std::back_inserter(items), &Local::Entry::value);
+    value = folder_.subscript(items, arguments[1]);
+  } else if (local->kind == Kind::kDict && op == Op::kGetItem) {
+    value = entry_at(arguments[1], nullptr);
+  } else if (local->kind == Kind::kDict && op == Op::kCallMethod && name == "get" &&
+             (arguments.size() == 2 || arguments.size() == 3)) {
+    value = entry_at(arguments[1],
+                     arguments.size() == 3 ? arguments[2] : folder_.literal(Value::none()));
+  } else if (local->kind == Kind::kDict && searches) {
+    const std::optional<size_t> place = find_entry(*local, arguments[0]);
+    if (place) value = truth_value((*place < entries.size()) == (name == "in"));
+  }
+  if (value != nullptr) note_read(container);
+  return value;
+}
+
+Fact Specialiser::update_local(const Instruction& instruction, const Facts& arguments) {
+  const Local* const local = arguments.empty() ? nullptr : local_of(arguments[0]);
+  if (local == nullptr || !instruction.keywords.empty() || local->entries.size() >= kMostEntries) {
+    return nullptr;
+  }
+  const Op op = instruction.op;
+  Fact key = nullptr;
+  std::optional<size_t> place;
+  if (local->kind == Kind::kList && op == Op::kCallMethod && instruction.name == "append" &&
+      arguments.size() == 2) {
+    place = local->entries.size();
+  } else if (local->kind == Kind::kList && op == Op::kSetItem && local->is_certain()) {
+    const int64_t index = folder_.as_int(arguments[1]).value_or(-1);
+    if (index >= 0 && index < std::ssize(local->entries)) place = index;
+  } else if (local->kind == Kind::kDict && op == Op::kSetItem) {
+    place = find_entry(*local, key = arguments[1]);
+  } else if (local->kind == Kind::kObject && op == Op::kSetAttribute) {
+    const Class& type = program_.classes[local->maker->index];
+    if (type.frozen || type.kind == ClassKind::kNamedTuple) return nullptr;
+    place = find_entry(*local, key = folder_.literal(Value::str(instruction.name)));
+  }
+  if (!place) return nullptr;
+  std::vector<Local::Entry>& entries = change(arguments[0]).entries;
+  if (*place == entries.size()) entries.push_back({key});
+  entries[*place].value = arguments.back();
+  return folder_.literal(Value::none());
+}
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,137 @@
+#include "analysis/specialise/specialise.h"
+
+#include <algorithm>
+
+#include "analysis/normalize/normalize.h"
+#include "analysis/specialise/specialiser.h"
+#include "base/optimisation.h"
+
+namespace chunkwise::analysis {
+namespace {
+
+constexpr int kMostAttempts = 40;
+
+bool has_instruction(const Loop& loop, std::initializer_list<Op> ops) {
+  bool found = false;
+  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
+    found |= std::ranges::count(ops, instruction.op) > 0;
+  });
+  return found;
+}
+
+// Those that the body assigns, and no other function mentions.
+IndexSet own_variables(const Loop& loop) {
+  IndexSet stored;
+  IndexSet shared;
+  for (const Function& function : loop.program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& step) {
+      if (step.op == Op::kStore) stored.insert(step.index);
+      const bool is_access = step.op >= Op::kLoad && step.op <= Op::kIsBound;
+      if (is_access && &function != &loop.body()) shared.insert(step.index);
+    });
+  }
+  return stored - shared;
+}
+
+// Drops the constants, loads and tuples that were written in case they were needed.
+void drop_unused(Function& body, const IndexSet& fixed) {
+  for (bool dropped = true; std::exchange(dropped, false);) {
+    IndexSet used;
+    for_each_instruction(body.body, [&](const Instruction& step) {
+      used.merge(IndexSet(step.arguments));
+    });
+    rewrite(body, body.body, [&](Instruction& step, Builder&) {
+      const bool is_idle = step.op == Op::kConstant || step.op == Op::kField ||
+                           step.op == Op::kRecord || step.op == Op::kMakeTuple ||
+                           step.op == Op::kMakeFunction ||
+                           (step.op == Op::kLoad && fixed.contains(step.index));
+      return is_idle && !used.contains(step.result) && (dropped = true);
+    });
+  }
+}
+
+// So that the program does not depend on how many turns were unrolled without a trace.
+void renumber_labels(Loop& loop, uint32_t first) {
+  std::map<uint32_t, uint32_t> labels;
+  for_each_instruction(loop.body().body, [&](Instruction& step) {
+    if (!has_label(step) && step.op != Op::kLeave && step.op != Op::kContinue) return;
+    step.index = labels.try_emplace(step.index, first + labels.size()).first->second;
+  });
+  loop.labels = first + labels.size();
+}
+
+void add_named_columns(const Value& value, const Schema& schema, IndexSet& columns) {
+  const auto column = value.kind() == Kind::kStr ? schema.find(value.text()) : std::nullopt;
+  if (column) columns.insert(*column);
+  for (const Value& item : value.items()) {
+    add_named_columns(item, schema, columns);
+  }
+}
+
+}  // namespace
+
+std::optional<Specialised> specialise(const Loop& original) {
+  if (!has_instruction(original, {Op::kForEach, Op::kLoop, Op::kMakeList, Op::kMakeDict,
+                                  Op::kMakeObject, Op::kCall, Op::kCallFunction, Op::kFieldByName})) {
+    return std::nullopt;
+  }
+  Loop loop = original;
+  promote_privates(loop, own_variables(loop));
+  Subject subject(loop);
+  for (int attempt = 0; attempt < kMostAttempts; ++attempt) {
+    Specialiser specialiser(subject);
+    try {
+      specialiser.run();
+    } catch (const AnotherAttempt&) {
+      continue;
+    }
+    if (!specialiser.gained) break;
+    if (!specialiser.idle_makers.empty()) {
+      subject.kept.merge(specialiser.idle_makers);
+      continue;
+    }
+    Loop& result = specialiser.result;
+    drop_unused(result.body(), specialiser.fixed);
+    renumber(result.body(), {});
+    renumber_labels(result, loop.labels);
+    // The first inference does not follow code that pieces could not run before, but now can.
+    const IndexSet changed = Inference(result).written & specialiser.fixed;
+    if (subject.changing.merge(changed)) continue;
+    if (!CW_OPTIMISE("specialising")) break;
+    return Specialised{std::move(result), std::move(specialiser.fixed)};
+  }
+  return std::nullopt;
+}
+
+void spell_out_field_names(Loop& loop) {
+  if (!has_instruction(loop, {Op::kFieldByName})) return;
+  const Schema& schema = loop.program.schema;
+  IndexSet named;
+  for (const VariableFacts& facts : loop.facts) {
+    add_named_columns(facts.value, schema, named);
+  }
+  for (const Function& function : loop.program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      add_named_columns(instruction.constant, schema, named);
+    });
+  }
+  for (const ColumnIndex column : loop.program.record_columns) {
+    named.insert(column);
+  }
+  const std::vector<ColumnIndex> columns(named.begin(), named.end());
+  rewrite(loop.body(), loop.body().body, [&](Instruction& read, Builder& out) {
+    if (read.op != Op::kFieldByName) return false;
+    const std::function<void(size_t)> from = [&](size_t i) {
+      if (i == columns.size()) return out.stop();
+      const Register name = out.constant(Value::str(schema.columns[columns[i]].name));
+      out.branch(
+          out.compare(read.arguments[0], "==", name),
+          [&] { out.move(read.result, out.value({.op = Op::kField, .index = columns[i]})); },
+          [&] { from(i + 1); });
+    };
+    from(0);
+    return true;
+  });
+}
+
+}  // namespace chunkwise::analysis
