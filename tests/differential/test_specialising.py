@@ -1,0 +1,108 @@
+"""Loops over fixed structure, and over the containers that each record makes."""
+
+import pytest
+import random_structures
+import tables
+from harness import check, split
+from seeds import outcomes_of
+
+TABLE = tables.awkward(200)
+
+RULES = """
+    import operator
+    OPS = {">": operator.gt, "==": operator.eq, "in": lambda a, b: a in b}
+    def job(txns, rules):
+        hits = dict.fromkeys(rules, 0)
+        for t in txns:
+            for name, tests in rules.items():
+                if all(OPS[op](getattr(t, column), value) for column, op, value in tests):
+                    hits[name] += 1
+        return hits
+"""
+TREES = """
+    def predict(node, t):
+        while isinstance(node, dict):
+            value = getattr(t, node["column"])
+            node = node["low"] if value is None or value < node["limit"] else node["high"]
+        return node
+    def job(txns, trees):
+        return [0.5 + sum(predict(tree, t) for tree in trees) for t in txns]
+"""
+
+
+def rules(floor, tag):
+    return {tag: [("x", ">", floor), ("tag", "==", tag)], "b": [("note", "in", ["x", tag])]}
+
+
+def tree(depth, scale):
+    if depth == 0:
+        return scale / 7
+    low, high = tree(depth - 1, scale * 2), tree(depth // 2, scale - 3)
+    return dict(column=["x", "wild", "maybe"][depth % 3], limit=scale % 5, low=low, high=high)
+
+
+def body_of(run):
+    assert run.modes == {"parallel"} and run.engines == {"native"}
+    return run.programs[0].split("\nfunction")[0]
+
+
+def test_rules_are_unrolled_and_their_numbers_and_names_stay_parameters():
+    run = check(RULES, TABLE, rules=rules(3.5, "a"))
+    assert "for_each" not in body_of(run)
+    assert split(RULES, TABLE, parameters=dict(rules=rules(9.0, "c"))).programs == run.programs
+
+
+def test_trees_of_any_number_and_shape_share_one_program():
+    run = check(TREES, TABLE, trees=[tree(4, 1), tree(3, 2)])
+    assert body_of(run).count("decide") == 1
+    others = [tree(depth, depth) for depth in range(1, 9)] * 5
+    assert check(TREES, TABLE, trees=others).programs == run.programs
+
+
+def test_too_many_rules_are_not_unrolled_and_still_split():
+    many = {i: [("x", ">", i), ("small", "==", i % 5)] for i in range(400)}
+    assert "for_each" in body_of(check(RULES, TABLE, cuts=(50,), rules=many))
+
+
+@pytest.mark.parametrize(
+    "score",
+    [
+        "sum(w * v for w, v in zip(weights, [t.x, t.small, t.flag]))",
+        "sum(coef[k] * v for k, v in {'a': t.x, 'b': t.small}.items())",
+        "max([w * t.x for w in weights])",
+        "len([w for w in weights if w < t.x])",
+        "min(range(len(weights)), key=lambda i: abs(weights[i] - t.x))",
+        "Point(t.x, t.small).size()",
+    ],
+)
+def test_a_records_own_containers_are_not_made(score):
+    source = f"""
+        class Point:
+            def __init__(self, a, b):
+                self.a, self.b = a, b
+            def size(self):
+                return self.a * self.b
+        def job(txns, weights, coef):
+            return sum({score} > 1 for t in txns)
+    """
+    body = body_of(check(source, TABLE, weights=[0.5, -2.0, 30.0], coef={"a": 1.5, "b": 2}))
+    assert not any(f"= {maker}" in body for maker in ("list", "dict", "object", "for_each"))
+
+
+def test_a_comparison_that_raises_in_a_tree_is_not_lost_with_its_result():
+    source = TREES.replace("value is None or ", "").split("    def job")[0] + """
+    def job(txns, trees):
+        total = 0.0
+        for t in txns:
+            score = sum(predict(tree, t) for tree in trees)
+            if t.k > 99:
+                total += score
+        return total
+    """
+    assert check(source, TABLE, trees=[tree(4, 1)]).exception[0].endswith("TypeError")
+
+
+def test_random_structures():
+    outcomes = outcomes_of(random_structures, 100)
+    # A fallback passes trivially, so most of them must really have been split.
+    assert outcomes.count("parallel") >= 60
