@@ -13,10 +13,10 @@
 #include "analysis/route/routes.h"
 #include "analysis/route/sides.h"
 #include "analysis/route/stages.h"
+#include "analysis/specialise/specialise.h"
 #include "analysis/write/assemble.h"
 #include "analysis/write/lengths.h"
 #include "analysis/write/narrow.h"
-#include "analysis/specialise/specialise.h"
 
 namespace chunkwise {
 namespace analysis {
@@ -295,10 +295,13 @@ Plan plan_loop(const LoweredLoop& lowered) {
   if (!specialised) return plan_as_it_is(std::move(loop), lowered);
   Plan plan = plan_as_it_is(std::move(specialised->loop), lowered);
   plan.fixed.assign(specialised->fixed.begin(), specialised->fixed.end());
-  if (plan.mode == Mode::kParallel) return plan;
+  const auto cost = [](const Plan& each) {
+    return std::pair(each.mode, std::ranges::count(each.logs, false, &Log::is_folded) > 0);
+  };
+  if (cost(plan) == std::pair(Mode::kParallel, false)) return plan;
   // Copies of the code that updates a variable may agree less well than one loop does.
   Plan plain = plan_as_it_is(std::move(loop), lowered);
-  return plain.mode < plan.mode ? plain : plan;
+  return cost(plain) < cost(plan) ? plain : plan;
 }
 
 }  // namespace chunkwise

@@ -167,7 +167,7 @@ struct Plan {
 
   // The loop's variables keep their indexes; the analysis's own follow them.
   Program program;
-  std::vector<Value> values;  // By variable, at loop entry. Unbound will do for kDriver.
+  std::vector<Value> values;         // By variable, at loop entry. Unbound will do for kDriver.
   std::vector<VariableIndex> fixed;  // Never changed, and built into the program.
   std::vector<Condition> conditions;
   // By sink: the job may see the order of a set that its handler stores. A logged set is a copy,

@@ -43,7 +43,7 @@ def tree(depth, scale):
 
 def body_of(run):
     assert run.modes == {"parallel"} and run.engines == {"native"}
-    return run.programs[0].split("\nfunction")[0]
+    return run.programs[0]
 
 
 def test_rules_are_unrolled_and_their_numbers_and_names_stay_parameters():
@@ -90,7 +90,9 @@ def test_a_records_own_containers_are_not_made(score):
 
 
 def test_a_comparison_that_raises_in_a_tree_is_not_lost_with_its_result():
-    source = TREES.replace("value is None or ", "").split("    def job")[0] + """
+    source = (
+        TREES.replace("value is None or ", "").split("    def job")[0]
+        + """
     def job(txns, trees):
         total = 0.0
         for t in txns:
@@ -99,6 +101,7 @@ def test_a_comparison_that_raises_in_a_tree_is_not_lost_with_its_result():
                 total += score
         return total
     """
+    )
     assert check(source, TABLE, trees=[tree(4, 1)]).exception[0].endswith("TypeError")
 
 

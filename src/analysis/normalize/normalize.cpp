@@ -138,8 +138,7 @@ void replace_uses(Loop& loop, const std::vector<Use>& uses,
 
 bool promote_privates(Loop& loop, const IndexSet& own) {
   Function& body = loop.body();
-  IndexSet privates =
-      own - Liveness(body.body, {}).at_start().variables;
+  IndexSet privates = own - Liveness(body.body, {}).at_start().variables;
   IndexSet loaded;
   IndexSet unbound;
   for_each_instruction(body.body, [&](const Instruction& instruction) {
@@ -205,12 +204,13 @@ void normalize(Loop& loop) {
     for (VariableFacts& facts : loop.facts) {
       facts.layout_seen |= inference.walks_sets;
     }
-    if (!promote_privates(loop, inference.rebound - inference.captured) && !reuse_branches(loop, inference) &&
-        !skip_key_views(loop, inference) && !split_records(loop, inference) &&
-        !freeze_defaultdicts(loop, inference) && !test_before_lookups(loop, inference) &&
-        !freeze_keys(loop, inference) && !spell_out_updates(loop, inference) &&
-        !test_for_none(loop, inference) && !recompute_memos(loop, inference) &&
-        !create_by_setdefault(loop, inference) && !read_held(loop, inference)) {
+    if (!promote_privates(loop, inference.rebound - inference.captured) &&
+        !reuse_branches(loop, inference) && !skip_key_views(loop, inference) &&
+        !split_records(loop, inference) && !freeze_defaultdicts(loop, inference) &&
+        !test_before_lookups(loop, inference) && !freeze_keys(loop, inference) &&
+        !spell_out_updates(loop, inference) && !test_for_none(loop, inference) &&
+        !recompute_memos(loop, inference) && !create_by_setdefault(loop, inference) &&
+        !read_held(loop, inference)) {
       return;
     }
   }

@@ -58,9 +58,9 @@ Register Specialiser::fixed_reg(Fact value, bool is_only_read) {
     const bool is_small = value->value.number() >= 0 && value->value.number() < 64;
     return is_small ? out_.constant(value->value) : parameter("a length", value->value);
   }
-  const bool will_do = is_plain(value->value) ||
-                       (is_only_read && value->is_fixed(kSequences | kSets) &&
-                        std::ranges::all_of(value->value.items(), is_plain));
+  const bool will_do =
+      is_plain(value->value) || (is_only_read && value->is_fixed(kSequences | kSets) &&
+                                 std::ranges::all_of(value->value.items(), is_plain));
   if (!will_do && value->parent != nullptr) {
     const Register parent = fixed_reg(value->parent);
     if (!value->parent->is_fixed(kinds_of(Kind::kObject))) {
@@ -174,9 +174,9 @@ Fact Specialiser::apply(const Instruction& instruction, const Facts& arguments) 
     placed.reg = reg(value);
     return folder_.keep(std::move(placed));
   }
-  for (const auto attempt : {&Specialiser::make_local, &Specialiser::update_local,
-                             &Specialiser::make_iterator, &Specialiser::consume,
-                             &Specialiser::call_known}) {
+  for (const auto attempt :
+       {&Specialiser::make_local, &Specialiser::update_local, &Specialiser::make_iterator,
+        &Specialiser::consume, &Specialiser::call_known}) {
     if (const Fact value = (this->*attempt)(instruction, arguments)) return value;
   }
   return emit(instruction, arguments);

@@ -147,7 +147,9 @@ Fact Specialiser::best_of(const Instruction& call, const Facts& items, Fact key)
 Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const Local& walk) {
   const std::string& name = call.name;
   const std::vector<Local::Entry>& entries = walk.entries;
-  const auto constantly = [&](bool truth) { return [=, this](auto...) { return truth_value(truth); }; };
+  const auto constantly = [&](bool truth) {
+    return [=, this](auto...) { return truth_value(truth); };
+  };
   const auto add_up = [&](const std::function<Fact(const Local::Entry&, Fact)>& added) {
     Fact total = folder_.literal(Value::integer(0));
     for (const Local::Entry& entry : entries) {
@@ -162,7 +164,8 @@ Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const 
   const bool is_list = local_of(arguments[call.op == Op::kCompare ? 1 : 0])->kind == Kind::kList;
 
   if (call.op == Op::kUnary && is_list && among(name, {"bool", "not"})) {
-    return first_that(entries, constantly(true), constantly(name == "bool"), constantly(name != "bool"));
+    return first_that(entries, constantly(true), constantly(name == "bool"),
+                      constantly(name != "bool"));
   }
   if (call.op == Op::kCompare && is_list) {
     if (walk.is_certain()) return emit(call, {arguments[0], folder_.tuple(items)});

@@ -159,7 +159,9 @@ void Specialiser::meet(Join& join, const IndexSet* live) {
     return std::ranges::all_of(join, [&](auto& each) { return each.state.locals.contains(id); });
   };
   for (const uint32_t id : join.size() > 1 ? locals_in_use(join[0].state) : std::set<uint32_t>()) {
-    const auto uses_it = [&](const Arrival& each) { return locals_in_use(each.state).contains(id); };
+    const auto uses_it = [&](const Arrival& each) {
+      return locals_in_use(each.state).contains(id);
+    };
     if (is_everywhere(id) && std::ranges::all_of(join, uses_it)) merge_local(join, id);
   }
   // Merging may have put more of them in memory, on some paths.

@@ -199,6 +199,8 @@ Fact Specialiser::update_local(const Instruction& instruction, const Facts& argu
     place = find_entry(*local, key = folder_.literal(Value::str(instruction.name)));
   }
   if (!place) return nullptr;
+  // An unrolled comprehension becomes a display.
+  if (expanding_ != nullptr) read_makers_.insert(local->maker);
   std::vector<Local::Entry>& entries = change(arguments[0]).entries;
   if (*place == entries.size()) entries.push_back({key});
   entries[*place].value = arguments.back();

@@ -37,9 +37,8 @@ IndexSet own_variables(const Loop& loop) {
 void drop_unused(Function& body, const IndexSet& fixed) {
   for (bool dropped = true; std::exchange(dropped, false);) {
     IndexSet used;
-    for_each_instruction(body.body, [&](const Instruction& step) {
-      used.merge(IndexSet(step.arguments));
-    });
+    for_each_instruction(body.body,
+                         [&](const Instruction& step) { used.merge(IndexSet(step.arguments)); });
     rewrite(body, body.body, [&](Instruction& step, Builder&) {
       const bool is_idle = step.op == Op::kConstant || step.op == Op::kField ||
                            step.op == Op::kRecord || step.op == Op::kMakeTuple ||
@@ -71,8 +70,9 @@ void add_named_columns(const Value& value, const Schema& schema, IndexSet& colum
 }  // namespace
 
 std::optional<Specialised> specialise(const Loop& original) {
-  if (!has_instruction(original, {Op::kForEach, Op::kLoop, Op::kMakeList, Op::kMakeDict,
-                                  Op::kMakeObject, Op::kCall, Op::kCallFunction, Op::kFieldByName})) {
+  if (!has_instruction(original,
+                       {Op::kForEach, Op::kLoop, Op::kMakeList, Op::kMakeDict, Op::kMakeObject,
+                        Op::kCall, Op::kCallFunction, Op::kFieldByName})) {
     return std::nullopt;
   }
   Loop loop = original;

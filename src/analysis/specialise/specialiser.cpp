@@ -46,7 +46,8 @@ void Specialiser::run() {
   if (state_) walk_rest();
   splice_patches(body_);
   result.body().body = std::move(body_);
-  std::erase_if(idle_makers, [&](const Instruction* maker) { return read_makers_.contains(maker); });
+  std::erase_if(idle_makers,
+                [&](const Instruction* maker) { return read_makers_.contains(maker); });
 }
 
 void Specialiser::keep_as_it_is(const Instruction* site) {

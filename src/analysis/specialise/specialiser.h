@@ -24,7 +24,7 @@ struct Subject {
 
   const Loop& loop;
   const Inference inference;
-  IndexSet changing;  // Variables.
+  IndexSet changing;                  // Variables.
   std::set<const Instruction*> kept;  // Loops, calls, and the makers of containers.
   std::set<const Instruction*> no_trees;
   std::map<FunctionIndex, Liveness> liveness;
@@ -177,7 +177,8 @@ class Specialiser {
   Fact add_tree(Fact left, Fact right);
   Register walk(Fact value);
   Register walk_forest(Fact start, const Facts& choices);
-  void branch_through(const Tree& tree, Tree::Node node, const std::function<void(size_t)>& at_leaf);
+  void branch_through(const Tree& tree, Tree::Node node,
+                      const std::function<void(size_t)>& at_leaf);
   // Walks the state's trees, but for those in `spared`.
   void walk_rest(std::span<const Tree* const> spared = {});
 
@@ -200,9 +201,9 @@ class Specialiser {
   int try_depth_ = 0;
 
   const Instruction* expanding_ = nullptr;  // The outermost.
-  size_t size_ = 0;  // Of what expansions have written.
-  size_t branches_ = 0;  // That trees have become.
-  size_t insights_ = 0;  // Counts what has been seen through.
+  size_t size_ = 0;                         // Of what expansions have written.
+  size_t branches_ = 0;                     // That trees have become.
+  size_t insights_ = 0;                     // Counts what has been seen through.
 };
 
 }  // namespace chunkwise::analysis

@@ -44,13 +44,15 @@ size_t size_of(const Tree& tree, size_t most) {
 }
 
 bool is_float(Fact value) {
-  if (!value->is(Known::Form::kChoice)) return value->is(Known::Form::kSum) || value->is_fixed(kFloat);
+  if (!value->is(Known::Form::kChoice))
+    return value->is(Known::Form::kSum) || value->is_fixed(kFloat);
   return std::ranges::all_of(value->items, is_float);
 }
 
 bool has_number_leaves(Fact value) {
-  return value->is(Known::Form::kChoice) &&
-         std::ranges::all_of(value->items, [](Fact leaf) { return exact_double(leaf).has_value(); });
+  return value->is(Known::Form::kChoice) && std::ranges::all_of(value->items, [](Fact leaf) {
+           return exact_double(leaf).has_value();
+         });
 }
 
 std::pair<bool, uint32_t> order_of(Fact feature) {

@@ -77,7 +77,9 @@ bool only_gathers(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
       if (instruction.op == Op::kLoad || instruction.op == Op::kStore) {
         const bool gathers = loop.places[instruction.index].is_in(nest.back().frame);
-        repeatable &= gathers || plan.program.variables[instruction.index].role == Role::kConstant || std::ranges::count(plan.fixed, instruction.index) > 0;
+        repeatable &= gathers ||
+                      plan.program.variables[instruction.index].role == Role::kConstant ||
+                      std::ranges::count(plan.fixed, instruction.index) > 0;
       }
     });
   }
