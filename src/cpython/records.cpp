@@ -3,6 +3,8 @@
 #include <structmember.h>
 
 #include <algorithm>
+#include <list>
+#include <ranges>
 
 #include "base/error.h"
 #include "cpython/convert.h"
@@ -11,6 +13,17 @@
 #include "cpython/scalars.h"
 
 namespace chunkwise {
+namespace {
+
+class ValueOrigin;
+
+// A job that reads a column of one record most often goes on to those that were made after it. So
+// each fetch takes this many times more of them than the last.
+constexpr size_t kFirstFetch = 64;
+constexpr size_t kGrowthOfFetch = 16;
+constexpr size_t kLargestFetch = 1 << 16;
+
+}  // namespace
 
 // CPython's type points into this, so it is kept for as long as the process.
 struct RecordClass::State {
@@ -28,6 +41,8 @@ struct RecordClass::State {
   py::object type;
   // Dicts and sets tell NaNs apart by identity, so in a driver a record's NaN is always one object.
   py::dict nans;
+  mutable std::list<ValueOrigin*> living;  // In the order that they were made, if there is a fetch.
+  mutable size_t next_fetch = kFirstFetch;
 };
 
 namespace {
@@ -47,21 +62,99 @@ RecordObject& as_record(PyObject* object) {
   return *reinterpret_cast<RecordObject*>(object);
 }
 
+std::shared_ptr<const RecordClass::Fetched> fetch_columns(const State& state,
+                                                          std::span<const Value* const> records,
+                                                          std::span<const ColumnIndex> columns) {
+  if (!state.fetch) throw NotPlainData("a column that the pass did not read");
+  std::vector<std::pair<Key, uint32_t>> places;
+  for (const Value* record : records) {
+    places.emplace_back(key_of_record(state.schema, *record), places.size());
+  }
+  if (!std::ranges::is_sorted(places)) std::ranges::sort(places);
+  const auto fetched = std::make_shared<RecordClass::Fetched>();
+  fetched->rows.resize(records.size());
+  std::vector<Key> keys;
+  for (auto& [key, place] : places) {
+    if (keys.empty() || keys.back() != key) keys.push_back(std::move(key));
+    fetched->rows[place] = keys.size() - 1;
+  }
+  fetched->batch = state.fetch(keys, columns);
+  CW_CHECK(fetched->batch.size == keys.size());
+  fetched->view = fetched->batch.view(state.schema);
+  return fetched;
+}
+
 class ValueOrigin : public RecordOrigin {
  public:
-  ValueOrigin(const State& state, Value record) : state_(state), record_(std::move(record)) {}
+  ValueOrigin(const State& state, Value record) : state_(state), record_(std::move(record)) {
+    if (state.fetch) place_ = state.living.insert(state.living.end(), this);
+  }
+  ValueOrigin(const ValueOrigin&) = delete;
+  ~ValueOrigin() override {
+    if (state_.fetch) state_.living.erase(place_);
+  }
 
   py::object field(size_t /*row*/, ColumnIndex column) override {
     if (py::object known = scalar_to_python(record_.items()[column])) return known;
-    if (!state_.fetch) throw NotPlainData("a column that the pass did not read");
-    return state_.fetch(record_, column);
+    if (lacks(column)) fetch({&column, 1});
+    const Part& part = *part_with(column);
+    const ColumnType type = state_.schema.columns[column].type;
+    return scalar_to_python(
+        Value::of_field(type, part.fetched->view.columns[column].field(type, part.row)));
+  }
+
+  void complete() override {
+    std::vector<ColumnIndex> columns = state_.schema.all_columns();
+    std::erase_if(columns, [&](ColumnIndex column) { return !lacks(column); });
+    if (!columns.empty()) fetch(columns);
   }
 
   const Value* value() const override { return &record_; }
 
  private:
+  struct Part {
+    std::shared_ptr<const RecordClass::Fetched> fetched;
+    uint32_t row = 0;
+  };
+
+  const Part* part_with(ColumnIndex column) const {
+    const auto found = std::ranges::find_if(parts_, [&](const Part& part) {
+      return std::ranges::count(part.fetched->batch.columns, column, &ColumnData::index) > 0;
+    });
+    return found != parts_.end() ? &*found : nullptr;
+  }
+
+  bool lacks(ColumnIndex column) const {
+    return !record_.items()[column].bound() && part_with(column) == nullptr;
+  }
+
+  // For this record and its neighbours on both sides.
+  void fetch(std::span<const ColumnIndex> columns) {
+    if (!state_.fetch) throw NotPlainData("a column that the pass did not read");
+    const size_t wanted = std::min(state_.next_fetch, state_.living.size());
+    state_.next_fetch = std::min(state_.next_fetch * kGrowthOfFetch, kLargestFetch);
+    auto [begin, end] = std::pair(place_, place_);
+    for (size_t count = 0; count < wanted; ++count) {
+      end != state_.living.end() ? ++end : --begin;
+    }
+    // The fetch may run a collection, which could free any of them.
+    std::vector<std::shared_ptr<RecordOrigin>> origins;
+    std::vector<const Value*> records;
+    for (ValueOrigin* origin : std::ranges::subrange(begin, end)) {
+      if (!origin->lacks(columns.front())) continue;
+      origins.push_back(origin->shared_from_this());
+      records.push_back(&origin->record_);
+    }
+    const auto fetched = fetch_columns(state_, records, columns);
+    for (size_t i = 0; i < origins.size(); ++i) {
+      static_cast<ValueOrigin&>(*origins[i]).parts_.push_back({fetched, fetched->rows[i]});
+    }
+  }
+
   const State& state_;
   Value record_;
+  std::vector<Part> parts_;
+  std::list<ValueOrigin*>::iterator place_;
 };
 
 py::object field_of(RecordObject& record, ColumnIndex column) {
@@ -103,6 +196,7 @@ py::object settled(py::object object) {
 
 py::dict fields_of(PyObject* object) {
   RecordObject& record = as_record(object);
+  if (record.origin) record.origin->complete();
   py::dict fields;
   for (ColumnIndex i = 0; i < record.state->schema.columns.size(); ++i) {
     fields[py::str(record.state->schema.columns[i].name)] = field_of(record, i);
@@ -236,6 +330,14 @@ py::object field_to_python(ColumnType type, const ColumnView& column, size_t row
   }
 }
 
+Key key_of_record(const Schema& schema, const Value& record) {
+  std::vector<Field> fields;
+  for (const ColumnIndex column : schema.key) {
+    fields.push_back(record.items()[column].as_field());
+  }
+  return make_key(schema, fields);
+}
+
 RecordClass::RecordClass(Schema schema, std::vector<ColumnIndex> eager, Fetch fetch) {
   static auto* const kept = new std::vector<std::shared_ptr<State>>;
   state_ = kept->emplace_back(
@@ -277,6 +379,11 @@ py::object RecordClass::make(const Value& record) const {
     *slot++ = origin->field(0, column).release().ptr();
   }
   return settled(std::move(object));
+}
+
+std::shared_ptr<const RecordClass::Fetched> RecordClass::fetch(
+    std::span<const Value* const> records, std::span<const ColumnIndex> columns) const {
+  return fetch_columns(*state_, records, columns);
 }
 
 Value RecordClass::to_value(py::handle object) const {

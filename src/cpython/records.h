@@ -8,7 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "base/column_batch.h"
+#include "base/key.h"
+#include "base/record_batch.h"
 #include "program/value.h"
 
 namespace chunkwise {
@@ -17,11 +18,15 @@ namespace py = pybind11;
 
 py::object field_to_python(ColumnType type, const ColumnView& column, size_t row);
 
+Key key_of_record(const Schema& schema, const Value& record);
+
 // Where a record finds the columns that it was not made with.
-class RecordOrigin {
+class RecordOrigin : public std::enable_shared_from_this<RecordOrigin> {
  public:
   virtual ~RecordOrigin() = default;
   virtual py::object field(size_t row, ColumnIndex column) = 0;
+  // All the columns are about to be read.
+  virtual void complete() {}
   // The kRecord that the record was made from, if any.
   virtual const Value* value() const { return nullptr; }
 };
@@ -30,8 +35,9 @@ class RecordOrigin {
 // others are fetched when they are read, so a job pays for the columns that it names.
 class RecordClass {
  public:
-  // Gives a column that a kRecord value lacks. Without one, reading such a column raises.
-  using Fetch = std::function<py::object(const Value& record, ColumnIndex column)>;
+  // Reads columns that kRecord values lack, for keys that are sorted and distinct. Without one,
+  // reading such a column raises.
+  using Fetch = std::function<RecordBatch(std::span<const Key>, std::span<const ColumnIndex>)>;
 
   RecordClass(Schema schema, std::vector<ColumnIndex> eager, Fetch fetch = {});
 
@@ -46,6 +52,15 @@ class RecordClass {
 
   // A kRecord with the eager columns and the key.
   Value to_value(py::handle record) const;
+
+  // Some columns of kRecord values: record i has row `rows[i]`.
+  struct Fetched {
+    RecordBatch batch;
+    ColumnBatch view;
+    std::vector<uint32_t> rows;
+  };
+  std::shared_ptr<const Fetched> fetch(std::span<const Value* const> records,
+                                       std::span<const ColumnIndex> columns) const;
 
   struct State;
 

@@ -1,7 +1,8 @@
 #include "driver/table_reader.h"
 
 #include <algorithm>
-#include <map>
+#include <functional>
+#include <list>
 
 #include "base/error.h"
 
@@ -11,27 +12,16 @@ namespace {
 constexpr uint64_t kFirstPageRecords = 256;
 constexpr uint64_t kMaxPageRecords = 65'536;
 
-// One column of exactly the records in `keys`.
-RecordBatch read_column(TableLink& table, KeySet keys, ColumnIndex column) {
-  RecordBatch all = RecordBatch::with_columns(table.schema(), std::span(&column, 1));
-  while (!keys.empty()) {
-    const Page page = table.read_page({keys, {column}, kMaxPageRecords});
-    all.append(page.records.view(table.schema()), 0, page.records.size);
-    keys = page.resume ? keys.intersect(KeyInterval{*page.resume}) : KeySet();
-  }
-  return all;
-}
-
-// A page's records fetch a column that they lack once, for all of them.
+// A page's records fetch the columns that they lack once, for all of them.
 class PageOrigin : public RecordOrigin {
  public:
-  PageOrigin(TableLink& table, KeySet keys, RecordBatch records)
+  // Without `keys`, the records are only some of those between the first and the last.
+  PageOrigin(TableLink& table, std::optional<KeySet> keys, RecordBatch records)
       : table_(table),
         keys_(std::move(keys)),
-        records_(std::move(records)),
-        view_(records_.view(table.schema())),
+        view_(batches_.emplace_back(std::move(records)).view(table.schema())),
         present_(table.schema().columns.size()) {
-    for (const ColumnData& column : records_.columns) {
+    for (const ColumnData& column : batches_.front().columns) {
       present_[column.index] = true;
     }
   }
@@ -39,60 +29,80 @@ class PageOrigin : public RecordOrigin {
   const ColumnBatch& view() const { return view_; }
 
   py::object field(size_t row, ColumnIndex column) override {
-    if (!present_[column]) {
-      const RecordBatch& fetched = fetched_[column] = read_column(table_, keys_, column);
-      CW_CHECK(fetched.size == records_.size);
-      view_.columns[column] = fetched.columns.front().view();
-      present_[column] = true;
-    }
+    if (!present_[column]) fetch({&column, 1});
     return field_to_python(table_.schema().columns[column].type, view_.columns[column], row);
   }
 
+  void complete() override {
+    std::vector<ColumnIndex> columns = table_.schema().all_columns();
+    std::erase_if(columns, [&](ColumnIndex column) { return present_[column]; });
+    if (!columns.empty()) fetch(columns);
+  }
+
  private:
+  void fetch(std::span<const ColumnIndex> columns) {
+    std::vector<Key> each(keys_ ? 0 : view_.size);
+    for (size_t row = 0; row < each.size(); ++row) {
+      append_key(each[row].bytes, table_.schema(), view_, row);
+    }
+    const RecordBatch& fetched =
+        batches_.emplace_back(keys_ ? read_records(table_, *keys_, columns, false)
+                                    : fetch_records(table_, each, columns));
+    CW_CHECK(fetched.size == view_.size);
+    for (const ColumnData& column : fetched.columns) {
+      view_.columns[column.index] = column.view();
+      present_[column.index] = true;
+    }
+  }
+
   TableLink& table_;
-  KeySet keys_;
-  RecordBatch records_;
+  std::optional<KeySet> keys_;
+  std::list<RecordBatch> batches_;
   ColumnBatch view_;
   std::vector<bool> present_;
-  std::map<ColumnIndex, RecordBatch> fetched_;
 };
 
 }  // namespace
 
 RecordClass make_record_class(TableLink& table, std::vector<ColumnIndex> eager) {
-  const auto fetch = [&table](const Value& record, ColumnIndex column) {
-    const Schema& schema = table.schema();
-    std::vector<Field> fields;
-    for (const ColumnIndex part : schema.key) {
-      fields.push_back(record.items()[part].as_field());
-    }
-    const Key key = make_key(schema, fields);
-    const RecordBatch found = read_column(table, KeySet({key, key.successor()}), column);
-    CW_CHECK(found.size == 1);
-    return field_to_python(schema.columns[column].type, found.columns.front().view(), 0);
-  };
-  return {table.schema(), std::move(eager), fetch};
+  return {table.schema(), std::move(eager), std::bind_front(fetch_records, std::ref(table))};
+}
+
+std::vector<ColumnIndex> columns_to_read(const RecordClass& records) {
+  std::vector<ColumnIndex> columns = records.eager();
+  std::ranges::copy(records.schema().key, std::back_inserter(columns));
+  std::ranges::sort(columns);
+  columns.erase(std::ranges::unique(columns).begin(), columns.end());
+  return columns;
 }
 
 struct TableReader::State {
   TableLink& table;
   const RecordClass& records;
   KeySet keys;
+  std::optional<Picks> picks;
   KeySet unread = keys;
   uint64_t page_records = kFirstPageRecords;
   std::shared_ptr<RecordOrigin> origin;
   const ColumnBatch* page = nullptr;
   size_t row = 0;
 
+  Page read_page() {
+    const std::vector<ColumnIndex> columns = columns_to_read(records);
+    if (!picks) return table.read_page({unread, columns, page_records});
+    Page next =
+        picks->many
+            ? picks->many->read_page({unread, picks->many->schema().all_columns(), kMaxPageRecords})
+            : Page{std::move(picks->few)};
+    return {renumbered(std::move(next.records), columns), next.resume};
+  }
+
   // False at the end. An empty page leaves the last one in place, for remaining().
   bool turn_page() {
-    std::vector<ColumnIndex> columns = records.eager();
-    std::ranges::copy(table.schema().key, std::back_inserter(columns));
-    std::ranges::sort(columns);
-    columns.erase(std::ranges::unique(columns).begin(), columns.end());
     while (!unread.empty()) {
-      Page next = table.read_page({unread, columns, page_records});
-      KeySet covered = unread.intersect(KeyInterval{{}, next.resume});
+      Page next = read_page();
+      std::optional<KeySet> covered;
+      if (!picks) covered = unread.intersect(KeyInterval{{}, next.resume});
       unread = next.resume ? unread.intersect(KeyInterval{*next.resume}) : KeySet();
       page_records = std::min(page_records * 4, kMaxPageRecords);
       if (next.records.size == 0) continue;
@@ -107,8 +117,9 @@ struct TableReader::State {
   }
 };
 
-TableReader::TableReader(TableLink& table, const RecordClass& records, KeySet keys)
-    : state_(std::make_unique<State>(table, records, std::move(keys))) {}
+TableReader::TableReader(TableLink& table, const RecordClass& records, KeySet keys,
+                         std::optional<Picks> picks)
+    : state_(std::make_unique<State>(table, records, std::move(keys), std::move(picks))) {}
 
 TableReader::~TableReader() = default;
 
@@ -120,7 +131,7 @@ py::object TableReader::next() {
 
 KeySet TableReader::remaining() const {
   const State& state = *state_;
-  if (state.page == nullptr) return state.unread;
+  if (state.page == nullptr) return state.keys;
   const Schema& schema = state.table.schema();
   std::vector<Field> fields;
   for (const ColumnIndex part : schema.key) {

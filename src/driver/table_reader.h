@@ -5,15 +5,21 @@
 
 #include "base/round.h"
 #include "cpython/records.h"
+#include "driver/pass/picks.h"
 
 namespace chunkwise {
 
 // The class of `table`'s records, whose other columns are fetched through it when they are read.
 RecordClass make_record_class(TableLink& table, std::vector<ColumnIndex> eager);
 
+// The eager columns and the key's, in order.
+std::vector<ColumnIndex> columns_to_read(const RecordClass& records);
+
 class TableReader {
  public:
-  TableReader(TableLink& table, const RecordClass& records, KeySet keys);
+  // With `picks`, which have the columns_to_read, it gives only those of the records in `keys`.
+  TableReader(TableLink& table, const RecordClass& records, KeySet keys,
+              std::optional<Picks> picks = {});
   ~TableReader();
 
   // Null at the end. Pages start small and grow. Throws the link's errors.

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "driver/loop_runner.h"
+#include "driver/picker.h"
 
 namespace chunkwise {
 namespace {
@@ -13,15 +14,26 @@ using Clock = std::chrono::steady_clock;
 
 class TableStream : public RecordStream {
  public:
-  explicit TableStream(const StreamContext& context) : context_(context), runner_(context) {}
+  explicit TableStream(const StreamContext& context)
+      : context_(context), runner_(context), picker_(context) {}
   TableStream(const TableStream&) = delete;
   TableStream& operator=(const TableStream&) = delete;
   ~TableStream() override { close_reader(); }
 
   py::object next(const Asker& asker) override {
     if (runner_.take_asker(asker)) change_asker();
+    if (state_ == State::kPicked && !picker_.are_current()) {
+      leave_picks();
+      read_in_order(asker, runner_.receipt().reason);
+    }
     if (state_ == State::kUndecided) decide(asker);
     if (state_ == State::kReading) return read();
+    if (state_ == State::kPicked) {
+      if (py::object record = reader_->next()) return record;
+      leave_picks();
+      keys_ = stop_ ? keys_.intersect(KeyInterval{*stop_}) : KeySet();
+      state_ = State::kPassed;
+    }
     if (!picked_.empty()) {
       last_picked_ = std::move(picked_.front());
       picked_.pop_front();
@@ -36,6 +48,7 @@ class TableStream : public RecordStream {
     kUndecided,  // `keys_` remain.
     kPassed,     // A pass has left `picked_`, and then `keys_`, the first of which stopped it.
     kReading,    // `reader_` has what remains.
+    kPicked,     // It has those that matter to the asker, before any `stop_`.
   };
 
   void change_asker() {
@@ -44,7 +57,7 @@ class TableStream : public RecordStream {
     if (last_picked_) keys_ = KeySet(KeyInterval{key_of(last_picked_).successor()});
     last_picked_ = {};
     picked_.clear();
-    close_reader();
+    state_ == State::kPicked ? leave_picks() : close_reader();
     state_ = State::kUndecided;
   }
 
@@ -62,7 +75,7 @@ class TableStream : public RecordStream {
     if (keys_.empty()) return;
     const auto result = runner_.run(asker, keys_);
     const auto* outcome = std::get_if<PassOutcome>(&result);
-    if (outcome == nullptr) return read_in_order(std::get<std::string>(result));
+    if (outcome == nullptr) return read_in_order(asker, std::get<std::string>(result));
     picked_.assign(outcome->picked.begin(), outcome->picked.end());
     keys_ = outcome->stop ? keys_.intersect(KeyInterval{*outcome->stop}) : KeySet();
   }
@@ -79,11 +92,30 @@ class TableStream : public RecordStream {
     return record;
   }
 
-  void read_in_order(const std::string& reason) {
-    runner_.report_sequential(reason);
-    reader_ = std::make_unique<TableReader>(context_.table, context_.records, keys_);
+  void read_in_order(const Asker& asker, std::string reason) {
+    PassReceipt& receipt = runner_.receipt();
+    std::optional<Picks> picks;
+    if (Picker::pays(context_)) {
+      picks = picker_.pick(asker.nest(context_.source), keys_, std::nullopt, receipt);
+    }
+    if (picks) {
+      stop_ = picks->stop;
+      receipt.records += picks->read;
+      receipt.mode = "partly";
+      receipt.reason = std::move(reason);
+    } else {
+      runner_.report_sequential(reason);
+    }
+    state_ = picks ? State::kPicked : State::kReading;
+    reader_ =
+        std::make_unique<TableReader>(context_.table, context_.records, keys_, std::move(picks));
     reading_since_ = Clock::now();
-    state_ = State::kReading;
+  }
+
+  void leave_picks() {
+    close_reader();
+    state_ = State::kUndecided;
+    picker_.finish();
   }
 
   py::object read() {
@@ -107,6 +139,8 @@ class TableStream : public RecordStream {
 
   const StreamContext& context_;
   LoopRunner runner_;
+  Picker picker_;
+  std::optional<Key> stop_;
   State state_ = State::kUndecided;
   KeySet keys_ = KeySet::all();
   std::deque<py::object> picked_;

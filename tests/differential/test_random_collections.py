@@ -1,6 +1,7 @@
 """A collection that stays in the driver passes trivially, so tests count those that did not."""
 
 import random_collections
+import random_picks
 import random_searches
 import random_sets
 import random_sources
@@ -30,6 +31,10 @@ def test_pieces_go_through_sets_in_cpythons_order():
 
 def test_searches_that_cannot_be_split_run_natively_in_the_driver():
     assert outcomes_of(random_searches, 100).count("natively") >= 15
+
+
+def test_picked_records_count_only_while_their_guards_stand():
+    assert outcomes_of(random_picks, 200).count("picked") >= 50
 
 
 def test_queues_and_frontiers_become_passes():

@@ -47,6 +47,11 @@ Value EntryReader::key() const {
   return packing ? unpack(*packing, held_->table->schema(), view_, next_row_ - 1) : Value();
 }
 
+Value EntryReader::value() const {
+  const std::optional<Packing>& packing = held_->format.value;
+  return packing ? unpack(*packing, held_->table->schema(), view_, next_row_ - 1) : Value();
+}
+
 int64_t EntryReader::position() const {
   return static_cast<const int64_t*>(view_.columns[held_->format.position].values)[next_row_ - 1];
 }

@@ -22,8 +22,9 @@ class EntryReader {
   bool advance();
 
   Entry entry();
-  // The key as a value, which a list lacks; and the position.
+  // Its parts as values, unbound where it lacks them; and the position.
   Value key() const;
+  Value value() const;
   int64_t position() const;
   Key row_key() const;
   // The keys after this row's.

@@ -6,7 +6,7 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kEntriesAtOnce = 1024;
+constexpr size_t kEntriesAtOnce = 16'384;
 constexpr uint64_t kPageRows = 65'536;
 
 void read_held(HeldRemote& remote, py::handle like, const ResultEntries::Take& take) {
@@ -34,7 +34,7 @@ void read_held(HeldRemote& remote, py::handle like, const ResultEntries::Take& t
 std::optional<ResultEntries> ResultEntries::of(py::handle value) {
   if (const HeldRemote::Ptr remote = HeldRemote::of(value)) {
     const auto like = py::reinterpret_borrow<py::object>(StandIn::of(value)->original());
-    return ResultEntries{like, true, *remote->size(),
+    return ResultEntries{like, remote, *remote->size(),
                          [remote, like](const Take& take) { read_held(*remote, like, take); }};
   }
   PyObject* const raw = value.ptr();
@@ -42,7 +42,7 @@ std::optional<ResultEntries> ResultEntries::of(py::handle value) {
     return std::nullopt;
   }
   const auto whole = py::reinterpret_borrow<py::object>(value);
-  return ResultEntries{whole, false, py::len(whole), [whole](const Take& take) { take(whole); }};
+  return ResultEntries{whole, nullptr, py::len(whole), [whole](const Take& take) { take(whole); }};
 }
 
 }  // namespace chunkwise

@@ -5,18 +5,21 @@
 #include <pybind11/pybind11.h>
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 namespace chunkwise {
 
 namespace py = pybind11;
 
+class HeldRemote;
+
 struct ResultEntries {
   // Takes a dict of some of a dict's entries, or some of a list's or a set's items.
   using Take = std::function<void(py::handle entries)>;
 
   py::object like;  // Of the collection's type. If it is held, this is empty.
-  bool held = false;
+  std::shared_ptr<HeldRemote> held;
   uint64_t size = 0;
   std::function<void(const Take&)> read;  // In order; it may be called again.
 

@@ -274,6 +274,7 @@ Bytes PartPickler::dump(py::handle value) {
   auto bytes = buffer_.attr("getvalue")().cast<Bytes>();
   buffer_.attr("seek")(0);
   buffer_.attr("truncate")();
+  bytes.pop_back();
   return bytes;
 }
 

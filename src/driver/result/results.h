@@ -26,6 +26,7 @@ class PartPickler {
  public:
   PartPickler();
 
+  // Leaves the value on the stack, and does not stop.
   Bytes dump(py::handle value);
 
  private:

@@ -1,12 +1,19 @@
 #include "driver/result/send_result.h"
 
+#include "base/optimisation.h"
 #include "base/probe.h"
+#include "driver/held/held_remote.h"
+#include "driver/result/pickle_opcodes.h"
 #include "driver/result/results.h"
+#include "driver/result/value_pickler.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr size_t kPartBytes = 1 << 20;
+// Their records' other columns are fetched together.
+constexpr uint64_t kRowsAtOnce = 65'536;
+constexpr size_t kEntriesAtOnce = 512;
 
 // A stream of pickle's opcodes: first the container, then each run of entries as the opcodes that
 // would have filled a container of its own.
@@ -15,31 +22,25 @@ class PickleStream {
   explicit PickleStream(py::handle like) : is_set_(PyAnySet_Check(like.ptr())), like_(like) {}
 
   Bytes begin() {
-    if (!is_set_) return without_stop(pickler_.dump(like_));
-    return without_stop(pickler_.dump(py::type::of(like_))) + kEmptyList;
+    if (!is_set_) return pickler_.dump(like_);
+    return pickler_.dump(py::type::of(like_)) + pickle::kEmptyList;
   }
 
   Bytes add(py::handle entries) {
-    const Bytes bytes = without_stop(pickler_.dump(entries));
+    const Bytes bytes = pickler_.dump(entries);
     // The protocol's two bytes, the empty container's one, and its place in the memo.
     constexpr size_t kMemoAt = 3;
-    return bytes.substr(kMemoAt + (bytes.at(kMemoAt) == kShortPut ? 2 : 5));
+    return bytes.substr(kMemoAt + (bytes.at(kMemoAt) == pickle::kShortPut ? 2 : 5));
   }
 
-  Bytes end() const { return is_set_ ? Bytes{kOneTuple, kReduce, kStop} : Bytes{kStop}; }
+  Bytes end() const {
+    return is_set_ ? Bytes{pickle::kOneTuple, pickle::kReduce, pickle::kStop}
+                   : Bytes{pickle::kStop};
+  }
+
+  PartPickler& pickler() { return pickler_; }
 
  private:
-  static constexpr char kEmptyList = ']';
-  static constexpr char kShortPut = 'q';
-  static constexpr char kOneTuple = '\x85';
-  static constexpr char kReduce = 'R';
-  static constexpr char kStop = '.';
-
-  static Bytes without_stop(Bytes bytes) {
-    bytes.pop_back();
-    return bytes;
-  }
-
   bool is_set_;
   py::handle like_;
   PartPickler pickler_;
@@ -66,17 +67,78 @@ class TextStream {
   Bytes separator_;
 };
 
+void send_if_full(ResultPart& part, const SendPart& send) {
+  if (part.bytes.size() < kPartBytes) return;
+  send(part);
+  part.first = false;
+  part.bytes.clear();
+}
+
 template <class Stream>
 Bytes send_stream(const ResultEntries& entries, Stream stream, const SendPart& send) {
   ResultPart part{.first = true, .total_entries = entries.size, .bytes = stream.begin()};
   entries.read([&](py::handle some) {
     part.bytes += stream.add(some);
     part.entries += py::len(some);
-    if (part.bytes.size() < kPartBytes) return;
-    send(part);
-    part.first = false;
-    part.bytes.clear();
+    send_if_full(part, send);
   });
+  send(part);
+  return stream.end();
+}
+
+// The job's classes that the rows hold, and null for the others. None unless a ValuePickler writes
+// all that they hold.
+std::optional<std::vector<py::object>> classes_in(const HeldCollection& held) {
+  std::vector<py::object> classes(held.classes.size());
+  for (const std::optional<Packing>& packing : {held.format.key, held.format.value}) {
+    const Type type = packing ? type_of(*packing, held.format.schema) : Type();
+    if (!ValuePickler::writes(type, held.classes)) return std::nullopt;
+    has_shape(type, [&](const Shape& shape) {
+      if (shape.kind == Kind::kObject) classes[shape.number] = held.classes[shape.number];
+      return false;
+    });
+  }
+  return classes;
+}
+
+bool holds_records(const HeldCollection& held) {
+  return std::ranges::any_of(std::array{held.format.key, held.format.value}, [&](auto& packing) {
+    return packing && has_shape(type_of(*packing, held.format.schema),
+                                [](const Shape& shape) { return shape.kind == Kind::kRecord; });
+  });
+}
+
+// The same stream as send_stream makes of a PickleStream. None if it takes CPython's pickler.
+std::optional<Bytes> send_rows(const ResultEntries& entries, const SendPart& send) {
+  const bool is_dict = PyDict_Check(entries.like.ptr());
+  const bool is_set = PyAnySet_Check(entries.like.ptr());
+  const auto rows = is_set ? entries.held->in_any_order() : entries.held->in_order();
+  const auto classes = classes_in(*rows.held);
+  if (!classes || !CW_OPTIMISE("pickled_rows")) return std::nullopt;
+
+  PickleStream stream(entries.like);
+  ResultPart part{.first = true, .total_entries = entries.size, .bytes = stream.begin()};
+  ValuePickler pickler(part.bytes, stream.pickler(), *classes, *rows.held->records);
+  EntryReader reader(rows.held, rows.keys, kRowsAtOnce);
+  const size_t width = is_dict ? 2 : 1;
+  const size_t most = width * (holds_records(*rows.held) ? kRowsAtOnce : kEntriesAtOnce);
+  std::vector<Value> values;
+  for (bool more = reader.advance(); more; values.clear()) {
+    for (; more && values.size() < most; more = reader.advance()) {
+      if (is_dict || is_set) values.push_back(reader.key());
+      if (!is_set) values.push_back(reader.value());
+    }
+    pickler.prepare(values);
+    for (std::span<const Value> rest = values; !rest.empty();) {
+      const size_t count = std::min(rest.size(), width * kEntriesAtOnce);
+      part.bytes += pickle::kMark;
+      std::ranges::for_each(rest.first(count), [&](const Value& value) { pickler.write(value); });
+      part.bytes += is_dict ? pickle::kSetItems : pickle::kAppends;
+      part.entries += count / width;
+      rest = rest.subspan(count);
+      send_if_full(part, send);
+    }
+  }
   send(part);
   return stream.end();
 }
@@ -91,9 +153,11 @@ bool can_stream(const ResultEntries& entries, ResultFormat format) {
 
 Bytes stream_entries(const ResultEntries& entries, ResultFormat format, const SendPart& send) {
   CW_PROBE("driver.result_streamed");
-  if (format == ResultFormat::kPickle)
-    return send_stream(entries, PickleStream(entries.like), send);
-  return send_stream(entries, TextStream(entries.like, format), send);
+  if (format != ResultFormat::kPickle) {
+    return send_stream(entries, TextStream(entries.like, format), send);
+  }
+  if (std::optional<Bytes> end = send_rows(entries, send)) return std::move(*end);
+  return send_stream(entries, PickleStream(entries.like), send);
 }
 
 Bytes send_encoded(py::handle value, ResultFormat format, const SendPart& send) {

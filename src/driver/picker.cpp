@@ -1,0 +1,74 @@
+#include "driver/picker.h"
+
+#include <chrono>
+
+#include "analysis/write/picking.h"
+#include "base/optimisation.h"
+#include "base/probe.h"
+#include "frontend/hooks/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The name under which picking is banned, like a model.
+constexpr const char* kPicks = "<picks>";
+
+// In nanoseconds, as ChangeWatch::cost is: reading a record in order and finding that it does not
+// matter.
+constexpr uint64_t kCostOfRecord = 300;
+
+}  // namespace
+
+bool Picker::pays(const StreamContext& context) {
+  return context.table.rough_size() > Holding::threshold;
+}
+
+std::optional<Picks> Picker::pick(const Nest& nest, const KeySet& keys,
+                                  std::optional<uint64_t> most, PassReceipt& receipt) {
+  if (passes_left_ == 0 || current_run().banned.contains(kPicks)) return std::nullopt;
+  --passes_left_;
+  const Clock::time_point start = Clock::now();
+  auto lowered = lower_nest(nest, context_.source, context_.records);
+  auto* const loop = std::get_if<LiveLoop>(&lowered);
+  if (loop == nullptr) return std::nullopt;
+  analysis::IndexSet changing;
+  std::vector<py::object> variables;
+  for (const Place& place : loop->places) {
+    if (changing_.contains(place)) changing.insert(variables.size());
+    variables.push_back(place.get());
+  }
+  const std::vector<ColumnIndex> columns = columns_to_read(context_.records);
+  const std::optional<PickingPlan> picking = plan_picking(loop->lowered, changing, columns);
+  if (!picking || !CW_OPTIMISE("picked_records")) return std::nullopt;
+
+  std::optional<Picks> picks = run_picking(picking->plan, columns, keys, context_.table,
+                                           loop->definitions, std::move(variables), most, receipt);
+  receipt.seconds += std::chrono::duration<double>(Clock::now() - start).count();
+  if (!picks) return std::nullopt;
+  watch_.emplace(*loop, picking->read);
+  const uint64_t spared = std::max(picks->read, context_.table.rough_size());
+  if (picks->size() * watch_->cost() > spared * kCostOfRecord) {
+    CW_PROBE("driver.picks_too_dear_to_watch");
+    watch_.reset();
+    return std::nullopt;
+  }
+  if (context_.explanation != nullptr) context_.explanation->add(loop->lowered, picking->plan);
+  return picks;
+}
+
+bool Picker::are_current() {
+  const std::optional<ChangeWatch::Change> change = watch_->find_change();
+  if (!change) return true;
+  CW_PROBE("driver.picks_outdated");
+  if (change->variable) changing_.insert(*change->variable);
+  return false;
+}
+
+void Picker::finish() {
+  watch_.reset();
+  if (library_is_patched()) give_up_model(kPicks);
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,275 @@
+#include "driver/result/value_pickler.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "cpython/convert.h"
+#include "cpython/scalars.h"
+#include "driver/result/pickle_opcodes.h"
+
+namespace chunkwise {
+namespace {
+
+namespace chrono = std::chrono;
+using namespace pickle;
+
+// The first of a result's short texts are most often those that come again.
+constexpr size_t kLongestSharedText = 32;
+constexpr size_t kMostSharedTexts = 4096;
+
+bool is_named_tuple(py::handle type) {
+  return PyType_FastSubclass(reinterpret_cast<PyTypeObject*>(type.ptr()),
+                             Py_TPFLAGS_TUPLE_SUBCLASS);
+}
+
+// Whether pickle would rebuild its instances from their fields alone.
+bool pickles_plainly(py::handle type) {
+  const py::handle object = reinterpret_cast<PyObject*>(&PyBaseObject_Type);
+  const bool has_own_way = std::ranges::any_of(
+      std::array{"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__",
+                 "__getnewargs_ex__"},
+      [&](const char* name) {
+        return !py::getattr(type, name, py::none()).is(py::getattr(object, name, py::none()));
+      });
+  return !has_own_way && (is_named_tuple(type) ||
+                          !(py::hasattr(type, "__slots__") || py::hasattr(type, "__getnewargs__")));
+}
+
+void find_records(const Value& value, std::vector<const Value*>& records) {
+  if (value.kind() == Kind::kRecord) return records.push_back(&value);
+  for (const Value& item : value.items()) {
+    find_records(item, records);
+  }
+}
+
+}  // namespace
+
+bool ValuePickler::writes(const Type& type, std::span<const py::object> classes) {
+  return !has_shape(type, [&](const Shape& shape) {
+    if (shape.kind == Kind::kObject) return !pickles_plainly(classes[shape.number]);
+    return shape.kind == Kind::kDefaultDict || shape.kind > Kind::kObject;
+  });
+}
+
+ValuePickler::ValuePickler(Bytes& out, PartPickler& pickler, std::span<const py::object> classes,
+                           const RecordClass& records)
+    : out_(out), records_(records) {
+  std::vector<py::object> constants;
+  for (const char* name : {"decimal.Decimal", "datetime.datetime", "datetime.timezone.utc",
+                           "datetime.date", "datetime.timedelta", "types.SimpleNamespace",
+                           "collections.Counter", "collections.OrderedDict", "collections.deque"}) {
+    constants.push_back(library_object(name));
+  }
+  for (const py::object& type : classes) {
+    constants.push_back(type ? type : py::none());
+    is_named_tuple_.push_back(type && is_named_tuple(type));
+  }
+  for (const Column& column : records.schema().columns) {
+    column_names_.push_back(constants.size());
+    constants.push_back(py::str(column.name));
+  }
+  for (const py::object& constant : constants) {
+    out_ += pickler.dump(constant);
+  }
+  next_place_ = constants.size();
+  for (uint32_t place = next_place_; place-- > 0;) {
+    put(kLongPut, place);
+    out_ += kPop;
+  }
+}
+
+void ValuePickler::prepare(std::span<const Value> values) {
+  std::vector<const Value*> records;
+  for (const Value& value : values) {
+    find_records(value, records);
+  }
+  std::vector<ColumnIndex> columns = records_.schema().all_columns();
+  std::erase_if(columns, [&](ColumnIndex column) {
+    return std::ranges::all_of(records, [&](auto* each) { return each->items()[column].bound(); });
+  });
+  fetched_ = columns.empty() ? nullptr : records_.fetch(records, columns);
+  next_record_ = 0;
+}
+
+template <class Number>
+void ValuePickler::put(char opcode, Number number) {
+  std::array<char, 1 + sizeof number> bytes{opcode};
+  std::memcpy(&bytes[1], &number, sizeof number);
+  out_.append(bytes.data(), bytes.size());
+}
+
+void ValuePickler::recall(uint32_t place) {
+  place <= UINT8_MAX ? put(kShortGet, static_cast<uint8_t>(place)) : put(kLongGet, place);
+}
+
+void ValuePickler::write_int(int64_t number) {
+  if (std::in_range<int32_t>(number)) return put(kInt32, static_cast<int32_t>(number));
+  out_ += kShortLong;
+  put(sizeof number, number);
+}
+
+void ValuePickler::write_big_int(const Value& value) {
+  const py::object number = scalar_to_python(value);
+  const uint32_t size = number.attr("bit_length")().cast<uint32_t>() / 8 + 1;
+  put(kLongLong, size);
+  out_ += number.attr("to_bytes")(size, "little", py::arg("signed") = true).cast<Bytes>();
+}
+
+void ValuePickler::write_text(std::string_view text) {
+  text.size() <= UINT8_MAX ? put(kShortStr, static_cast<uint8_t>(text.size()))
+                           : put(kLongStr, text.size());
+  out_ += text;
+}
+
+void ValuePickler::write_str(std::string_view text) {
+  if (text.size() > kLongestSharedText) return write_text(text);
+  if (const auto known = texts_.find(absl::string_view(text.data(), text.size()));
+      known != texts_.end()) {
+    return recall(known->second);
+  }
+  write_text(text);
+  if (texts_.size() == kMostSharedTexts) return;
+  texts_.emplace(text, next_place_);
+  put(kLongPut, next_place_++);
+}
+
+void ValuePickler::write_decimal(std::string_view text) {
+  recall(kDecimal);
+  write_text(text);
+  out_ += {kOneTuple, kReduce};
+}
+
+// Dates and datetimes take their fields as bytes, with the high ones first.
+void ValuePickler::write_time(Kind kind, int64_t number) {
+  const chrono::microseconds since(kind == Kind::kDate ? 0 : number);
+  const chrono::days days =
+      kind == Kind::kDate ? chrono::days(number) : chrono::floor<chrono::days>(since);
+  const chrono::hh_mm_ss time(kind == Kind::kDate ? since : since - days);
+  const int64_t fraction = time.subseconds().count();
+  if (kind == Kind::kTimedelta) {
+    recall(kTimedelta);
+    write_int(days.count());
+    write_int(chrono::floor<chrono::seconds>(time.to_duration()).count());
+    write_int(fraction);
+    out_ += {kThreeTuple, kReduce};
+    return;
+  }
+  const chrono::year_month_day date{chrono::sys_days(days)};
+  const int year{date.year()};
+  const std::array<int64_t, 10> fields = {year >> 8,
+                                          year,
+                                          unsigned{date.month()},
+                                          unsigned{date.day()},
+                                          time.hours().count(),
+                                          time.minutes().count(),
+                                          time.seconds().count(),
+                                          fraction >> 16,
+                                          fraction >> 8,
+                                          fraction};
+  const uint8_t count = kind == Kind::kDate ? 4 : fields.size();
+  recall(kind == Kind::kDate ? kDate : kDatetime);
+  put(kShortBytes, count);
+  for (const int64_t field : std::span(fields).first(count)) {
+    out_ += static_cast<char>(field);
+  }
+  if (kind == Kind::kTimestamp) recall(kUtc);
+  out_ += {kind == Kind::kTimestamp ? kTwoTuple : kOneTuple, kReduce};
+}
+
+void ValuePickler::write_items(std::span<const Value> items, char closing) {
+  out_ += kMark;
+  for (const Value& item : items) {
+    write(item);
+  }
+  out_ += closing;
+}
+
+void ValuePickler::write_object(const Value& object) {
+  recall(kClasses + object.number());
+  if (!is_named_tuple_[object.number()]) {
+    out_ += {kEmptyTuple, kNewObject};
+    write_items(object.items(), kDict);
+    out_ += kBuild;
+    return;
+  }
+  out_ += kMark;
+  for (size_t i = 1; i < object.items().size(); i += 2) {
+    write(object.items()[i]);
+  }
+  out_ += {kTuple, kNewObject};
+}
+
+void ValuePickler::write_record(const Value& record) {
+  recall(kNamespace);
+  out_ += {kEmptyTuple, kNewObject, kMark};
+  for (ColumnIndex column = 0; column < column_names_.size(); ++column) {
+    recall(column_names_[column]);
+    if (const Value& known = record.items()[column]; known.bound()) {
+      write(known);
+      continue;
+    }
+    const ColumnType type = records_.schema().columns[column].type;
+    const Field field = fetched_->view.columns[column].field(type, fetched_->rows[next_record_]);
+    const auto* const text = std::get_if<std::string_view>(&field);
+    text != nullptr&& type == ColumnType::kStr ? write_str(*text)
+                                               : write(Value::of_field(type, field));
+  }
+  out_ += {kDict, kBuild};
+  ++next_record_;
+}
+
+void ValuePickler::write(const Value& value) {
+  switch (value.kind()) {
+    case Kind::kNone:
+      return out_.push_back(kNone);
+    case Kind::kBool:
+      return out_.push_back(value.number() != 0 ? kTrue : kFalse);
+    case Kind::kInt:
+      return write_int(value.number());
+    case Kind::kBigInt:
+      return write_big_int(value);
+    case Kind::kFloat:
+      return put(kFloat, __builtin_bswap64(value.number()));
+    case Kind::kStr:
+      return write_str(value.text());
+    case Kind::kBytes:
+      put(kLongBytes, value.text().size());
+      return void(out_ += value.text());
+    case Kind::kDecimal:
+      return write_decimal(value.text());
+    case Kind::kTimestamp:
+    case Kind::kDatetime:
+    case Kind::kDate:
+    case Kind::kTimedelta:
+      return write_time(value.kind(), value.number());
+    case Kind::kTuple:
+      return write_items(value.items(), kTuple);
+    case Kind::kList:
+      return write_items(value.items(), kList);
+    case Kind::kDict:
+      return write_items(value.items(), kDict);
+    case Kind::kFrozenSet:
+      return write_items(value.items(), kFrozenSet);
+    case Kind::kSet:
+      out_ += kEmptySet;
+      return write_items(value.items(), kAddItems);
+    case Kind::kDeque:
+      recall(kDeque);
+      write_items(value.items(), kList);
+      write(value.number() < 0 ? Value::none() : Value::integer(value.number()));
+      return void(out_ += {kTwoTuple, kReduce});
+    case Kind::kCounter:
+    case Kind::kOrderedDict:
+      recall(value.kind() == Kind::kCounter ? kCounter : kOrderedDict);
+      out_ += {kEmptyTuple, kNewObject};
+      return write_items(value.items(), kSetItems);
+    case Kind::kRecord:
+      return write_record(value);
+    case Kind::kObject:
+      return write_object(value);
+    default:
+      throw Error(ErrorCode::kInternal, "a {} cannot be pickled", name_of(value.kind()));
+  }
+}
+
+}  // namespace chunkwise

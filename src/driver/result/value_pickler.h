@@ -1,0 +1,66 @@
+// Writes Values as the opcodes of a pickle, with no Python object on the way. No two of their parts
+// are one object, so only classes and short texts go in the memo. For the driver's thread only.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "cpython/records.h"
+#include "driver/result/results.h"
+#include "program/type.h"
+
+namespace chunkwise {
+
+class ValuePickler {
+ public:
+  // Whether it can write every value of `type`, whose objects are of these `classes`.
+  static bool writes(const Type& type, std::span<const py::object> classes);
+
+  // Appends opcodes that leave the stack as it was. `pickler` must write nothing afterwards.
+  ValuePickler(Bytes& out, PartPickler& pickler, std::span<const py::object> classes,
+               const RecordClass& records);
+
+  // Fetches what the records inside these values lack. They are the next to be written, in order.
+  void prepare(std::span<const Value> values);
+  void write(const Value& value);
+
+ private:
+  // The first places of the memo. The job's classes follow them.
+  enum Constant : uint32_t {
+    kDecimal,
+    kDatetime,
+    kUtc,
+    kDate,
+    kTimedelta,
+    kNamespace,
+    kCounter,
+    kOrderedDict,
+    kDeque,
+    kClasses
+  };
+
+  template <class Number>
+  void put(char opcode, Number number);
+  void recall(uint32_t place);
+  void write_int(int64_t number);
+  void write_big_int(const Value& value);
+  void write_text(std::string_view text);
+  void write_str(std::string_view text);
+  void write_decimal(std::string_view text);
+  void write_time(Kind kind, int64_t number);
+  void write_items(std::span<const Value> items, char closing);
+  void write_object(const Value& object);
+  void write_record(const Value& record);
+
+  Bytes& out_;
+  const RecordClass& records_;
+  std::vector<bool> is_named_tuple_;  // By class.
+  uint32_t next_place_ = 0;
+  absl::flat_hash_map<std::string, uint32_t> texts_;
+  std::vector<uint32_t> column_names_;  // Their places.
+  std::shared_ptr<const RecordClass::Fetched> fetched_;
+  size_t next_record_ = 0;
+};
+
+}  // namespace chunkwise
