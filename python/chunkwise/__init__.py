@@ -19,8 +19,10 @@ from .errors import (
     SnapshotExpired,
     Unavailable,
 )
+from .frames import to_pandas
 from .job import Job
 from .local_cluster import local
+from .models import model
 from .packing import Source
 from .records import Record
 from .table import Table
@@ -45,4 +47,6 @@ __all__ = [
     "Unavailable",
     "connect",
     "local",
+    "model",
+    "to_pandas",
 ]

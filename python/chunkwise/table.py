@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from typing import Any
 
-from . import loading
+from . import frames, loading
 from .arrow import read_parquet
 from .batches import is_arrow, is_frame, pack_batch
 from .columns import convert
@@ -21,6 +21,7 @@ from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .writers import Ack, Writers
 
 PAGE_SHARE = 2.0  # Seconds.
+FRAME_PAGE = 1 << 19  # Records.
 SPREAD_BYTES = 16 << 20  # A larger load first spreads an empty table over the nodes.
 
 
@@ -108,8 +109,31 @@ class Table:
     ) -> Iterator[Record]:
         """The records in key order, at one snapshot. `prefix`, `start` and `before` are values of
         the first key columns. `timeout` is for each page."""
+        options = {"prefix": prefix, "start": start, "before": before, "snapshot": snapshot}
+        pages = self._pages({}, columns, timeout=timeout, **options)
+        return itertools.chain.from_iterable(map(unpack_lazily, pages))
+
+    def to_pandas(self, columns: Sequence[str] | None = None, **options: Any) -> Any:
+        """What `scan` gives for the same arguments, as a DataFrame."""
+        return frames.pages_to_pandas(self._pages({"limit": FRAME_PAGE}, columns, **options))
+
+    def to_arrow(self, columns: Sequence[str] | None = None, **options: Any) -> Any:
+        """What `scan` gives for the same arguments, as an Arrow table."""
+        return frames.pages_to_arrow(self._pages({"limit": FRAME_PAGE}, columns, **options))
+
+    def _pages(
+        self,
+        members: dict[str, Any],
+        columns: Sequence[str] | None,
+        *,
+        prefix: Any = None,
+        start: Any = None,
+        before: Any = None,
+        snapshot: int | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Iterator[bytes]:
         bounds = {"prefix": prefix, "from": start, "before": before}
-        members: dict[str, Any] = {
+        members |= {
             name: self._json_key(bound, whole=False)
             for name, bound in bounds.items()
             if bound is not None
@@ -121,15 +145,15 @@ class Table:
             request = self._read_request("scan", members, at)
             return self._transport.call(request, timeout, PAGE_SHARE)
 
-        def records(body: bytes, headers: Mapping[str, str]) -> Iterator[Record]:
-            yield from unpack_lazily(body)
+        def pages(body: bytes, headers: Mapping[str, str]) -> Iterator[bytes]:
+            yield body
             while "chunkwise-resume" in headers:
                 members["resume"] = headers["chunkwise-resume"]
                 body, headers = fetch(int(headers["chunkwise-snapshot"]))
-                yield from unpack_lazily(body)
+                yield body
 
         # The first page is fetched now, so that the snapshot is that of this call.
-        return records(*fetch(snapshot))
+        return pages(*fetch(snapshot))
 
     def run(self, function: Function, /, **params: Any) -> Any:
         """Returns what `function(records, **params)` returns, or raises what it raises."""

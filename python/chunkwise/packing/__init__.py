@@ -10,6 +10,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   scopes.py        says what their names mean now
   classes.py       writes a class statement from a class
   values.py        writes a value as an expression; sets.py keeps a set's order
+  foreign.py       the plain values that stand for those of NumPy and pandas
   packer.py        follows names from the function to all that it needs
   lookups.py       adds what the job could reach without naming it
   units.py         lays the statements out as the request's sources
@@ -25,7 +26,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from ..errors import InvalidInput
-from . import expectation, lookups, versions
+from . import expectation, foreign, lookups, versions
 from .packer import Packer
 from .units import VALUES_FILENAME
 from .versions import Totals
@@ -60,7 +61,7 @@ def pack_job(
         raise InvalidInput(f"a job must be a function, not {type(function).__name__}")
     with _parsing:
         try:
-            return _pack(function, params, set(), Totals.AS_WRITTEN)
+            return _pack(function, foreign.with_plain_arrays(function, params), set(), Totals.AS_WRITTEN)
         except RecursionError:
             raise InvalidInput(
                 "a value that the job uses is nested too deeply to send"

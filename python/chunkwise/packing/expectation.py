@@ -6,8 +6,8 @@ import json
 from collections.abc import Mapping
 from typing import Any
 
-from ..columns import plain
 from . import library, support
+from .foreign import plain_value
 from .lookups import Cache, subclasses_in_order, words_of
 from .packer import Packer
 from .scopes import UNDEFINED
@@ -31,7 +31,7 @@ def write(
     definitions = [value for _, value in packer.definitions]
     named = [(place.name, value) for place, value in variables]
     named += [(f"parameter '{name}'", value) for name, value in params.items()]
-    description = support.describe(definitions, named, plain=plain)
+    description = support.describe(definitions, named, plain=plain_value)
     numbers = {id(value): number for number, value in enumerate(definitions)}
     expected = {
         **library.settings(),

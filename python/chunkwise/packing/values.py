@@ -25,8 +25,8 @@ from types import (
 )
 from typing import Any, Protocol
 
-from ..columns import plain
 from ..errors import InvalidInput, Refused
+from .foreign import plain_value
 from . import support
 from .sets import unusual_layout
 
@@ -166,7 +166,7 @@ class ValueWriter:
         if isinstance(value, ModuleType):
             self._linker.add_module(value)
             return import_expression(value.__name__)
-        if (scalar := plain(value)) is not value:
+        if (scalar := plain_value(value)) is not value:
             return self.write(scalar, module)
         if id(value) in self._shared:
             place: Global | None = self._linker.share(value)

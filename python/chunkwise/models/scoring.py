@@ -1,0 +1,65 @@
+"""A trained model as plain Python. This travels with the jobs that use it, as their own code does."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Any
+
+Score = Callable[[Sequence[Any]], float]
+Margin = Callable[[list[float]], float]
+# For each feature: what is subtracted, what divides, what multiplies and what is added, in turn.
+Scaler = tuple[tuple[float, float, float, float], ...]
+
+LARGEST = 1.7976931348623157e308
+
+
+def linear_margin(weights: list[float], intercept: float) -> Margin:
+    def margin(x: list[float]) -> float:
+        total = intercept
+        for weight, value in zip(weights, x):
+            total += weight * value
+        return total
+
+    return margin
+
+
+def forest_margin(
+    start: float,
+    roots: list[int],
+    inputs: list[int],
+    numbers: list[float],
+    below: list[int],
+    above: list[int],
+) -> Margin:
+    """A node whose input is -1 is a leaf, and its number is its value. Each feature gives two
+    inputs: in the first a missing value is above every number, and in the second below."""
+
+    def margin(x: list[float]) -> float:
+        high = [LARGEST if value > LARGEST else value for value in x]
+        row = high + [value if value == value else -math.inf for value in high]
+        total = start
+        for node in roots:
+            while inputs[node] >= 0:
+                node = below[node] if row[inputs[node]] <= numbers[node] else above[node]
+            total += numbers[node]
+        return total
+
+    return margin
+
+
+def scorer(width: int, scalers: list[Scaler], takes_missing: bool, margin: Margin, link: str) -> Score:
+    def score(features: Sequence[Any]) -> float:
+        if len(features) != width:
+            raise ValueError(f"the model takes {width} features, not {len(features)}")
+        x = [math.nan if value is None else float(value) for value in features]
+        if not takes_missing:
+            for value in x:
+                if value != value:
+                    raise ValueError("a feature is missing, which this model does not allow")
+        for scaler in scalers:
+            x = [(value - a) / b * c + d for value, (a, b, c, d) in zip(x, scaler)]
+        z = margin(x)
+        if link == "logistic":
+            return 0.0 if z < -700.0 else 1.0 / (1.0 + math.exp(-z))
+        return math.exp(z) if link == "exp" else z
+
+    return score

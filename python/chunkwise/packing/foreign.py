@@ -1,0 +1,62 @@
+"""Values of NumPy and pandas, which the cluster lacks, as the plain ones that act the same."""
+
+import ast
+import datetime
+import inspect
+import sys
+from collections.abc import Mapping
+from typing import Any
+
+from ..columns import plain
+from ..errors import Refused
+from .sources import find_function
+
+_READERS = "len", "zip", "enumerate"
+
+
+def _is(value: Any, module: str, name: str) -> bool:
+    return type(value) is getattr(sys.modules.get(module), name, None)
+
+
+def plain_value(value: Any) -> Any:
+    """`value` itself, unless it is such a number or time."""
+    if _is(value, "pandas", "Timedelta") and not value.nanoseconds:
+        return value.to_pytimedelta()
+    # In a zone with summer time, pandas adds hours otherwise than datetime does.
+    if _is(value, "pandas", "Timestamp") and not value.nanosecond:
+        if value.tzinfo is None:
+            return value.to_pydatetime()
+        if (offset := value.tzinfo.utcoffset(None)) is not None:
+            return value.to_pydatetime().replace(tzinfo=datetime.timezone(offset))
+    return plain(value)
+
+
+def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: int) -> bool:
+    parent = parents[use]
+    if isinstance(parent, ast.Subscript) and parent.value is use:
+        is_item = isinstance(parent.ctx, ast.Load) and not isinstance(parent.slice, ast.Slice)
+        return is_item and (dimensions == 1 or _acts_as_list(parent, parents, dimensions - 1))
+    if isinstance(parent, ast.Call) and use in parent.args:
+        name = ast.unparse(parent.func)
+        return name == "len" or (dimensions == 1 and name in _READERS)
+    if isinstance(parent, ast.Compare) and parent.comparators == [use]:
+        return dimensions == 1 and isinstance(parent.ops[0], ast.In | ast.NotIn)
+    return dimensions == 1 and getattr(parent, "iter", None) is use
+
+
+def with_plain_arrays(function: Any, params: Mapping[str, Any]) -> Mapping[str, Any]:
+    """An array becomes a list if the job only reads its items."""
+    arrays = {name: value for name, value in params.items() if _is(value, "numpy", "ndarray")}
+    if not arrays or not inspect.isfunction(function):
+        return params
+    tree = find_function(function).node
+    parents = {child: node for node in ast.walk(tree) for child in ast.iter_child_nodes(node)}
+    for name, array in arrays.items():
+        uses = [node for node in parents if isinstance(node, ast.Name) and node.id == name]
+        is_simple = array.ndim > 0 and array.dtype.kind in "biuUO" or array.dtype == "float64"
+        if not (is_simple and uses and all(_acts_as_list(u, parents, array.ndim) for u in uses)):
+            raise Refused(
+                f"parameter '{name}' is a NumPy array of {array.dtype}, which might not act as a "
+                f"list does here, and the cluster has no NumPy; pass {name}.tolist()"
+            )
+    return {**params, **{name: array.tolist() for name, array in arrays.items()}}

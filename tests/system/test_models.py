@@ -1,0 +1,130 @@
+"""Trained models score as their libraries do, in the client and in a job."""
+
+import math
+
+import numpy
+import pytest
+
+import chunkwise
+
+xgboost, lightgbm = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
+ensemble, linear = map(pytest.importorskip, ["sklearn.ensemble", "sklearn.linear_model"])
+scaling, pipeline = map(pytest.importorskip, ["sklearn.preprocessing", "sklearn.pipeline"])
+neighbors = pytest.importorskip("sklearn.neighbors")
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+XGB = {"n_estimators": 40, "max_depth": 4, "n_jobs": 1}
+LGB = {"n_estimators": 30, "n_jobs": 1, "verbose": -1}
+WITH_MISSING = {
+    "forest": lambda: ensemble.RandomForestClassifier(10, max_depth=7),
+    "extra trees": lambda: ensemble.ExtraTreesRegressor(10, max_depth=7),
+    "histogram": lambda: ensemble.HistGradientBoostingClassifier(max_iter=20),
+    "poisson histogram": lambda: ensemble.HistGradientBoostingRegressor(loss="poisson"),
+    "xgboost": lambda: xgboost.XGBClassifier(**XGB),
+    "xgboost regressor": lambda: xgboost.XGBRegressor(**XGB),
+    "scaled xgboost": lambda: pipeline.make_pipeline(
+        scaling.MinMaxScaler(), xgboost.XGBClassifier(**XGB)
+    ),
+    "lightgbm": lambda: lightgbm.LGBMClassifier(sigmoid=0.7, **LGB),
+    "lightgbm with zeros": lambda: lightgbm.LGBMRegressor(zero_as_missing=True, **LGB),
+    "lightgbm unaware": lambda: lightgbm.LGBMRegressor(use_missing=False, **LGB),
+    "lightgbm forest": lambda: lightgbm.LGBMClassifier(
+        boosting_type="rf", subsample=0.5, subsample_freq=1, **LGB
+    ),
+}
+WITHOUT_MISSING = {
+    "logistic": lambda: pipeline.make_pipeline(
+        scaling.StandardScaler(), linear.LogisticRegression()
+    ),
+    "ridge": lambda: pipeline.make_pipeline(scaling.RobustScaler(), linear.Ridge()),
+    "poisson": linear.PoissonRegressor,
+    "boosted": lambda: ensemble.GradientBoostingClassifier(n_estimators=20),
+    "boosted regressor": lambda: ensemble.GradientBoostingRegressor(n_estimators=20),
+}
+
+
+def sample(seed, missing):
+    rng = numpy.random.default_rng(seed)
+    rows = numpy.column_stack(
+        [rng.normal(size=2000), rng.integers(-2, 3, 2000), rng.integers(0, 30, 2000) / 10]
+    )
+    labels = (rows[:, 0] + rows[:, 1] * rows[:, 2] + rng.normal(size=2000) > 0).astype(int)
+    if missing:
+        rows[rng.random(rows.shape) < 0.1 * (1 + labels[:, None])] = math.nan
+    return rows, labels
+
+
+def library_scores(trained, rows):
+    has_classes = hasattr(trained, "predict_proba")
+    return trained.predict_proba(rows)[:, 1] if has_classes else trained.predict(rows)
+
+
+@pytest.mark.parametrize("name", WITH_MISSING | WITHOUT_MISSING)
+def test_scores_are_the_librarys_at_every_edge(name):
+    trained = (WITH_MISSING | WITHOUT_MISSING)[name]().fit(*sample(1, name in WITH_MISSING))
+    score = chunkwise.model(trained)
+    seen, _ = sample(1, name in WITH_MISSING)
+    rows = numpy.vstack([seen, seen * (1 - 3e-8), seen * (1 + 3e-8), seen + 0.05, seen - 0.5])
+    ours = [score([None if value != value else value for value in row]) for row in rows.tolist()]
+    assert {type(value) for value in ours} == {float}
+    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
+
+
+def test_boosters_and_early_stopping():
+    rows, labels = sample(1, True)
+    stopped = xgboost.XGBClassifier(early_stopping_rounds=3, learning_rate=0.9, **XGB)
+    stopped.fit(rows, labels, eval_set=[sample(2, True)], verbose=False)
+    assert stopped.best_iteration < 30
+    light = lightgbm.LGBMClassifier(**LGB).fit(rows, labels).booster_
+    for trained, expected in [
+        (stopped, library_scores(stopped, rows)),
+        (stopped.get_booster(), stopped.get_booster().inplace_predict(rows)),
+        (light, light.predict(rows)),
+    ]:
+        assert abs(expected - list(map(chunkwise.model(trained), rows.tolist()))).max() < 1e-6
+
+
+def test_other_models_are_refused_by_name():
+    rows, labels = sample(1, False)
+    squared = pipeline.make_pipeline(scaling.PolynomialFeatures(), linear.Ridge())
+    for trained, message in [
+        (neighbors.KNeighborsClassifier().fit(rows, labels), "KNeighborsClassifier"),
+        (linear.LogisticRegression(), "not been fitted"),
+        (linear.LogisticRegression().fit(rows, rows[:, 1]), "5 classes"),
+        (linear.SGDClassifier("modified_huber").fit(rows, labels), "SGDClassifier"),
+        (squared.fit(rows, labels), "PolynomialFeatures"),
+        (lightgbm.LGBMRegressor(linear_tree=True, **LGB).fit(rows, labels), "linear models"),
+        ("a model", "str"),
+    ]:
+        with pytest.raises(chunkwise.Refused, match=message):
+            chunkwise.model(trained)
+    with pytest.raises(ValueError, match="takes 3 features, not 2"):
+        chunkwise.model(linear.Ridge().fit(rows, labels))([1, 2])
+
+
+def alerts(txns, score, second):
+    found, total = [], 0.0
+    for t in txns:
+        features = [t.a, t.b, t.c]
+        total += score(features)
+        if second([t.a or 0, t.b, t.c]) > 0.99:
+            found.append(t.id)
+    return total, found
+
+
+def test_a_job_scores_as_cpython_does(table):
+    rows, labels = sample(1, False)
+    records = [
+        {"id": i, "a": a if i % 7 else None, "b": int(b), "c": c}
+        for i, (a, b, c) in enumerate(rows.tolist())
+    ]
+    txns = table({"id": "int", "a": "float?", "b": "int", "c": "float"}, "id", records)
+    params = {
+        "score": chunkwise.model(WITH_MISSING["xgboost"]().fit(rows, labels)),
+        "second": chunkwise.model(WITHOUT_MISSING["logistic"]().fit(rows, labels)),
+    }
+    job = txns.submit(alerts, params)
+    assert job.result() == alerts(list(txns.scan()), **params) and job.result()[1]
+    assert [(each["mode"], each["engine"]) for each in job.receipt["passes"]] == [
+        ("parallel", "native")
+    ]
