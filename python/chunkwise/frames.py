@@ -119,7 +119,8 @@ def _exact_series(values: Sequence[Any]) -> Any:
     pandas = _library("pandas")
     series = pandas.Series(values, dtype=None if values else object)
     if series.dtype.kind == "f" and set(map(type, values)) == {int, type(None)}:
-        return pandas.Series(values, dtype=object).convert_dtypes()
+        fits = all(-(2**63) <= value < 2**63 for value in values if value is not None)
+        return pandas.Series(values, dtype="Int64" if fits else object)
     return series
 
 
