@@ -71,6 +71,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [One memory budget for each node, and heavy jobs in order](memory-budget.md)
 - [Reading files as people save them](messy-files.md)
 - [Timing each way in and out](interfaces.md)
+- [Trained models as plain Python](trained-models.md)
 - [Fuzzing the decoders](fuzzing.md)
 
 ## Checking and measuring

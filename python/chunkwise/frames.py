@@ -35,7 +35,9 @@ def _arrow_array(column: PackedColumn) -> Any:
         len(offsets) // 4 - 1,
         [None, pyarrow.py_buffer(offsets), pyarrow.py_buffer(column.text)],
     )
-    codes = numpy.frombuffer(column.values, "uint32") if column.values else numpy.arange(len(entries))
+    codes = (
+        numpy.frombuffer(column.values, "uint32") if column.values else numpy.arange(len(entries))
+    )
     return entries.take(pyarrow.array(codes, mask=_nulls(column)))
 
 
@@ -89,7 +91,9 @@ def _series(parts: Sequence[PackedColumn]) -> Any:
 
 
 def pages_to_pandas(pages: Iterable[bytes]) -> Any:
-    return _library("pandas").DataFrame({parts[0].name: _series(parts) for parts in _by_column(pages)})
+    return _library("pandas").DataFrame(
+        {parts[0].name: _series(parts) for parts in _by_column(pages)}
+    )
 
 
 def _names_in(item: Any) -> list[Any] | None:
@@ -138,6 +142,8 @@ def to_pandas(result: Any, columns: Sequence[str] | None = None) -> Any:
     names = [name for name, _ in parts] if columns is None else list(columns)
     if len(names) != len(parts):
         raise InvalidInput(f"the result has {len(parts)} columns, not {len(names)}")
-    frame = _library("pandas").DataFrame({i: _exact_series(part[1]) for i, part in enumerate(parts)})
+    frame = _library("pandas").DataFrame(
+        {i: _exact_series(part[1]) for i, part in enumerate(parts)}
+    )
     frame.columns = names
     return frame

@@ -60,7 +60,9 @@ def read(estimator: Any) -> Reading:
             raise Unsupported("it starts from another model")
         factor = 2 if estimator.loss == "exponential" else 1
         for (tree,) in estimator.estimators_:
-            _add_tree(forest, tree.tree_, tree.tree_.value[:, 0, 0] * estimator.learning_rate * factor)
+            _add_tree(
+                forest, tree.tree_, tree.tree_.value[:, 0, 0] * estimator.learning_rate * factor
+            )
         start = estimator._raw_predict_init([[0.0] * forest.width]).item() * factor
         return forest.reading(start, _link_of(estimator), predict, takes_missing)
     trees = [tree.tree_ for tree in getattr(estimator, "estimators_", [estimator])]

@@ -1,4 +1,4 @@
-"""A trained model as plain Python. This travels with the jobs that use it, as their own code does."""
+"""A trained model as plain Python. It travels with the jobs that use it, like their own code."""
 
 import math
 from collections.abc import Callable, Sequence
@@ -46,7 +46,9 @@ def forest_margin(
     return margin
 
 
-def scorer(width: int, scalers: list[Scaler], takes_missing: bool, margin: Margin, link: str) -> Score:
+def scorer(
+    width: int, scalers: list[Scaler], takes_missing: bool, margin: Margin, link: str
+) -> Score:
     def score(features: Sequence[Any]) -> float:
         if len(features) != width:
             raise ValueError(f"the model takes {width} features, not {len(features)}")

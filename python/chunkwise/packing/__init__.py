@@ -50,22 +50,18 @@ class PackedJob:
     definitions: dict[tuple[str, str], Any]  # By module and name in the cluster.
 
 
-def pack_job(
-    function: Callable[..., Any] | Source, params: Mapping[str, Any]
-) -> PackedJob:
-    if not isinstance(params, Mapping) or not all(
-        isinstance(name, str) for name in params
-    ):
+def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -> PackedJob:
+    if not isinstance(params, Mapping) or not all(isinstance(name, str) for name in params):
         raise InvalidInput("a job's parameters must be a dict with names as its keys")
     if not callable(function) and not isinstance(function, Source):
         raise InvalidInput(f"a job must be a function, not {type(function).__name__}")
     with _parsing:
         try:
-            return _pack(function, foreign.with_plain_arrays(function, params), set(), Totals.AS_WRITTEN)
+            return _pack(
+                function, foreign.with_plain_arrays(function, params), set(), Totals.AS_WRITTEN
+            )
         except RecursionError:
-            raise InvalidInput(
-                "a value that the job uses is nested too deeply to send"
-            ) from None
+            raise InvalidInput("a value that the job uses is nested too deeply to send") from None
 
 
 def _pack(
@@ -95,9 +91,5 @@ def _pack(
     values = [unit["text"] for unit in sources if unit["filename"] == VALUES_FILENAME]
     versions.refuse_changes(sent, packer.standard, "".join([*values, parameters]))
     check, definitions = expectation.write(packer, params, caches)
-    members = {
-        "sources": [*sources, last],
-        "function": name,
-        "python_parameters": parameters,
-    }
+    members = {"sources": [*sources, last], "function": name, "python_parameters": parameters}
     return PackedJob(members | check, definitions)

@@ -50,9 +50,7 @@ def settings() -> dict[str, Any]:
     context = decimal.getcontext()
     described = {name: getattr(context, name) for name in _CONTEXT}
     for name in "traps", "flags":
-        described[name] = [
-            signal.__name__ for signal, on in getattr(context, name).items() if on
-        ]
+        described[name] = [signal.__name__ for signal, on in getattr(context, name).items() if on]
     return {"decimal": described, "recursion_limit": sys.getrecursionlimit()}
 
 
@@ -61,33 +59,17 @@ def refuse_other_settings(words: frozenset[str], text: str) -> None:
     for category, users in _FOLLOW_LOCALE.items():
         chosen = locale.setlocale(category)
         formats = ":n}" in text or ("%" in text and category == locale.LC_TIME)
-        if chosen.partition(".")[0] not in ("C", "POSIX") and (
-            words & users or formats
-        ):
-            raise Refused(
-                f"locale.setlocale has chosen {chosen}, and the cluster has only C"
-            )
+        if chosen.partition(".")[0] not in ("C", "POSIX") and (words & users or formats):
+            raise Refused(f"locale.setlocale has chosen {chosen}, and the cluster has only C")
     if (calendar := sys.modules.get("calendar")) and words & _FOLLOW_WEEK:
         if is_standard("calendar") and calendar.firstweekday() != 0:
-            raise Refused(
-                "calendar.setfirstweekday cannot be sent; use a calendar.Calendar"
-            )
-    if (
-        (csv := sys.modules.get("csv"))
-        and is_standard("csv")
-        and "register_dialect" not in words
-    ):
+            raise Refused("calendar.setfirstweekday cannot be sent; use a calendar.Calendar")
+    if (csv := sys.modules.get("csv")) and is_standard("csv") and "register_dialect" not in words:
         for name in words.intersection(csv.list_dialects()) - {"excel", "unix"}:
-            raise Refused(
-                f"the csv dialect {name} cannot be sent; register it in the job"
-            )
+            raise Refused(f"the csv dialect {name} cannot be sent; register it in the job")
     if not words.isdisjoint(("Context", "DefaultContext")):
-        if [
-            getattr(decimal.DefaultContext, name) for name in _CONTEXT
-        ] != _DEFAULT_CONTEXT:
-            raise Refused(
-                "decimal.DefaultContext has been changed, which cannot be sent"
-            )
+        if [getattr(decimal.DefaultContext, name) for name in _CONTEXT] != _DEFAULT_CONTEXT:
+            raise Refused("decimal.DefaultContext has been changed, which cannot be sent")
 
 
 def data_and_aliases(
@@ -125,9 +107,7 @@ def data_and_aliases(
 def _origin(value: Any) -> str:
     """The module whose code it runs."""
     while isinstance(value, functools.partial | classmethod | staticmethod | property):
-        value = next(
-            getattr(value, n) for n in ("func", "__func__", "fget") if hasattr(value, n)
-        )
+        value = next(getattr(value, n) for n in ("func", "__func__", "fget") if hasattr(value, n))
     if isinstance(value, functools._lru_cache_wrapper):
         value = value.__wrapped__
     if isinstance(value, FunctionType):
@@ -148,9 +128,7 @@ def _namespaces(module: ModuleType) -> list[tuple[str, Any]]:
             if module.__name__ != "builtins" and is_standard(value.__module__):
                 found.append((f"{module.__name__}.{name}", vars(value)))
         elif isinstance(value, ModuleType) and value.__name__ not in _OF_THE_PROCESS:
-            found += (
-                [(value.__name__, vars(value))] if is_standard(value.__name__) else []
-            )
+            found += [(value.__name__, vars(value))] if is_standard(value.__name__) else []
     return found
 
 
@@ -171,23 +149,15 @@ def _constants(module: ModuleType) -> list[tuple[str, Any, str, Any]]:
             header = re.match(r"class (\w+)", line)
             owner = vars(module).get(header[1]) if header else None
         match = re.fullmatch(r"(    )?([a-zA-Z]\w*) = ([-\d'\"\[(].*)", line)
-        if (
-            match
-            and assigned[match[2]] == 1
-            and (not match[1] or isinstance(owner, type))
-        ):
+        if match and assigned[match[2]] == 1 and (not match[1] or isinstance(owner, type)):
             title = f"{module.__name__}.{getattr(owner, '__name__', '')}".rstrip(".")
             with contextlib.suppress(SyntaxError, ValueError):
-                if written := ast.literal_eval(
-                    match[3]
-                ):  # An empty list is there to be filled.
+                if written := ast.literal_eval(match[3]):  # An empty list is there to be filled.
                     found.append((title, vars(owner or module), match[2], written))
     return found
 
 
-_unpatched: dict[
-    str, tuple[list[int], list[Any]]
-] = {}  # Members that have been looked at.
+_unpatched: dict[str, tuple[list[int], list[Any]]] = {}  # Members that have been looked at.
 
 
 def _refuse_patches(title: str, names: Any) -> None:

@@ -24,9 +24,7 @@ from .snippets import READS_ANNOTATIONS, Snippet
 from .values import SUPPORT, Global, is_standard, standard_global
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
-Cache = tuple[
-    Any, Global, list[Any]
-]  # A function, where its calls are listed, and their results.
+Cache = tuple[Any, Global, list[Any]]  # A function, where its calls are listed, and their results.
 
 
 def complete(packer: Packer, parameters: str) -> list[Cache]:
@@ -53,18 +51,10 @@ def complete(packer: Packer, parameters: str) -> list[Cache]:
         for kind in new("subclasses", definitions) if "__subclasses__" in words else ():
             for subclass in type.__subclasses__(kind) if isinstance(kind, type) else ():
                 packer.define(subclass)
-        reads_types = "type" in words and not words.isdisjoint(
-            ("fields", "__dataclass_fields__")
-        )
-        for owner in (
-            new("types", definitions)
-            if reads_types or words & READS_ANNOTATIONS
-            else ()
-        ):
+        reads_types = "type" in words and not words.isdisjoint(("fields", "__dataclass_fields__"))
+        for owner in new("types", definitions) if reads_types or words & READS_ANNOTATIONS else ():
             annotations = inspect.get_annotations(owner)
-            packer.call(
-                f"{SUPPORT}.annotate", owner, annotations, user=owner.__qualname__
-            )
+            packer.call(f"{SUPPORT}.annotate", owner, annotations, user=owner.__qualname__)
         for module in new("module", packer.whole_modules):
             _send_module(packer, module)
         for snippet, scope, home in new("names", packer.sent):
@@ -76,15 +66,9 @@ def complete(packer: Packer, parameters: str) -> list[Cache]:
 
 def mark_unsent(packer: Packer) -> None:
     """A job that finds globals through text may ask for one that nothing here foresaw."""
-    searched = {
-        home: scope for snippet, scope, home in packer.sent if _finds_globals(snippet)
-    }
+    searched = {home: scope for snippet, scope, home in packer.sent if _finds_globals(snippet)}
     for home, scope in searched.items():
-        names = [
-            n
-            for n in scope.namespace
-            if not n.startswith("__") and n not in vars(builtins)
-        ]
+        names = [n for n in scope.namespace if not n.startswith("__") and n not in vars(builtins)]
         packer.units.add_statement(home, f"{SUPPORT}.mark_unsent(globals(), {names!r})")
 
 
@@ -109,9 +93,7 @@ def subclasses_in_order(packer: Packer) -> list[type]:
 def _send_module(packer: Packer, module: ModuleType) -> None:
     for name, value in list(vars(module).items()):
         if not name.startswith("__") or name in ("__all__", "__getattr__"):
-            packer.bind(
-                Global(module.__name__, name), Variable(value, (id(vars(module)), name))
-            )
+            packer.bind(Global(module.__name__, name), Variable(value, (id(vars(module)), name)))
 
 
 def _names_looked_up(snippet: Snippet, packer: Packer, parameters: str) -> list[str]:
@@ -119,48 +101,29 @@ def _names_looked_up(snippet: Snippet, packer: Packer, parameters: str) -> list[
     place = f"{snippet.filename}:{snippet.first_line}"
     for path in snippet.paths:
         if path[1:2] == ("__subclasses__",) and path[0] in vars(builtins):
-            raise Refused(
-                f"{place} uses {path[0]}.__subclasses__, which cannot all be sent"
-            )
+            raise Refused(f"{place} uses {path[0]}.__subclasses__, which cannot all be sent")
     if ("sys", "modules") in (path[:2] for path in snippet.paths):
-        raise Refused(
-            f"{place} uses sys.modules, which cannot be sent; import what it needs"
-        )
+        raise Refused(f"{place} uses sys.modules, which cannot be sent; import what it needs")
     if not _finds_globals(snippet):
         return []
     for node in ast.walk(snippet.tree):
         for child in ast.iter_child_nodes(node):
             if isinstance(child, ast.Call) and ast.unparse(child) == "globals()":
-                by_name = (
-                    isinstance(node, ast.Subscript)
-                    or getattr(node, "attr", "") == "get"
-                )
-                if (
-                    not by_name
-                    and not isinstance(node, ast.Call | ast.Compare)
-                    or _lists(node)
-                ):
+                by_name = isinstance(node, ast.Subscript) or getattr(node, "attr", "") == "get"
+                if not by_name and not isinstance(node, ast.Call | ast.Compare) or _lists(node):
                     raise Refused(
                         f"{place} goes through globals(), which cannot all be sent; put what it "
                         "looks for in a list or dict"
                     )
-    values = [
-        unit["text"]
-        for unit in packer.units.to_json()
-        if unit["filename"] == "<values>"
-    ]
+    values = [unit["text"] for unit in packer.units.to_json() if unit["filename"] == "<values>"]
     strings = re.findall(r"""'[^'\n]*'|"[^"\n]*\"""", "\n".join([parameters, *values]))
     for sent, _, _ in packer.sent:
-        constants = (
-            n.value for n in ast.walk(sent.tree) if isinstance(n, ast.Constant)
-        )
+        constants = (n.value for n in ast.walk(sent.tree) if isinstance(n, ast.Constant))
         strings += [constant for constant in constants if isinstance(constant, str)]
     words = set(re.findall(r"[^\W\d]\w*", " ".join(strings)))
     # A name may be put together, as in globals()[f"rule_{kind}"].
     starts = tuple(word for word in words if word.endswith("_") and word.strip("_"))
-    ends = tuple(
-        word for word in words if word.startswith("_") and not word.startswith("__")
-    )
+    ends = tuple(word for word in words if word.startswith("_") and not word.startswith("__"))
     names = {name for _, scope, _ in packer.sent for name in scope.namespace}
     found = [n for n in names if n in words or n.startswith(starts) or n.endswith(ends)]
     return sorted(name for name in found if not name.startswith("__"))
@@ -182,11 +145,7 @@ def _standard_registrations(_token: object) -> list[tuple[Any, Any]]:
 
 
 def _send_registrations(packer: Packer, kind: type) -> None:
-    pairs = [
-        pair
-        for pair in _standard_registrations(abc.get_cache_token())
-        if pair[1] is kind
-    ]
+    pairs = [pair for pair in _standard_registrations(abc.get_cache_token()) if pair[1] is kind]
     if isinstance(kind, abc.ABCMeta):
         pairs += [(kind, subclass) for subclass in _registered(kind)]
     for pair in pairs:
@@ -210,15 +169,11 @@ def _send_cache(packer: Packer, cached: Any) -> Iterator[Cache]:
 
 def _depends_on_nothing(packer: Packer, cached: Any) -> bool:
     function = cached.__wrapped__
-    if not isinstance(function, FunctionType) or support.attributes_of_function(
-        function
-    ):
+    if not isinstance(function, FunctionType) or support.attributes_of_function(function):
         return False
     for snippet, scope, _ in packer.sent:
         if scope.functions == [function]:
-            values = [
-                found.value for found in map(scope.look_up, snippet.names) if found
-            ]
+            values = [found.value for found in map(scope.look_up, snippet.names) if found]
             is_method = "self" in snippet.words
             return not is_method and all(v is cached or _is_library(v) for v in values)
     return False

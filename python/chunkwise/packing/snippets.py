@@ -17,9 +17,7 @@ READS_ANNOTATIONS = frozenset(
 )
 # The annotations that mean something to a dataclass, and so must be evaluated.
 _MEANINGFUL_ANNOTATION = re.compile(r"(\w+\.)?(ClassVar|InitVar|KW_ONLY)\b")
-_READS_OWN_ANNOTATIONS = re.compile(
-    rf"\b(register|fields|{'|'.join(READS_ANNOTATIONS)})\b"
-)
+_READS_OWN_ANNOTATIONS = re.compile(rf"\b(register|fields|{'|'.join(READS_ANNOTATIONS)})\b")
 
 Edit = tuple[ast.expr | ast.stmt, str]  # A node, and the text to put in its place.
 
@@ -31,12 +29,8 @@ class Snippet:
     text: str
     names: tuple[str, ...]  # The globals that it uses.
     rebound: frozenset[str]  # Those that its functions assign to.
-    paths: tuple[
-        tuple[str, ...], ...
-    ]  # Whole chains of attributes: ("os", "path", "join").
-    imports: tuple[
-        tuple[str, str | None, str], ...
-    ]  # Inside it: module, name in that, alias.
+    paths: tuple[tuple[str, ...], ...]  # Whole chains of attributes: ("os", "path", "join").
+    imports: tuple[tuple[str, str | None, str], ...]  # Inside it: module, name in that, alias.
     words: frozenset[str]  # Its names and attributes, and the words in its strings.
     tree: ast.Module
 
@@ -52,9 +46,7 @@ def defaults_of(node: FunctionNode) -> Iterator[tuple[int | str, ast.expr]]:
 def _annotations(node: ast.AST) -> Iterator[ast.expr]:
     if isinstance(node, ast.ClassDef):
         yield from (s.annotation for s in node.body if isinstance(s, ast.AnnAssign))
-    annotation = getattr(
-        node, "annotation" if isinstance(node, ast.arg) else "returns", None
-    )
+    annotation = getattr(node, "annotation" if isinstance(node, ast.arg) else "returns", None)
     if annotation is not None:
         yield annotation
 
@@ -64,13 +56,9 @@ def _quote_annotations(root: FunctionNode) -> Iterator[Edit]:
     inner_are_read = _READS_OWN_ANNOTATIONS.search(ast.unparse(root))
     for node in [root, *ast.walk(root.args)] if inner_are_read else ast.walk(root):
         for annotation in _annotations(node):
-            names = {
-                part.id for part in ast.walk(annotation) if isinstance(part, ast.Name)
-            }
+            names = {part.id for part in ast.walk(annotation) if isinstance(part, ast.Name)}
             text = ast.unparse(annotation)
-            if not names <= vars(builtins).keys() and not _MEANINGFUL_ANNOTATION.match(
-                text
-            ):
+            if not names <= vars(builtins).keys() and not _MEANINGFUL_ANNOTATION.match(text):
                 yield annotation, repr(text)
 
 
@@ -111,9 +99,7 @@ def _hoist_nonlocals(node: ast.AST, outer: frozenset[str]) -> Iterator[Edit]:
                 "global": [name for name in child.names if name in outer],
                 "nonlocal": [name for name in child.names if name not in outer],
             }
-            statements = [
-                f"{word} {', '.join(names)}" for word, names in groups.items() if names
-            ]
+            statements = [f"{word} {', '.join(names)}" for word, names in groups.items() if names]
             yield child, "; ".join(statements)
 
 
@@ -125,9 +111,7 @@ def _apply(lines: dict[int, bytes], edits: list[Edit]) -> None:
     """Columns in a syntax tree count bytes of UTF-8."""
     outermost: list[Edit] = []
     end = 0, 0
-    for node, text in sorted(
-        edits, key=lambda e: (e[0].lineno, e[0].col_offset, _has_width(e[0]))
-    ):
+    for node, text in sorted(edits, key=lambda e: (e[0].lineno, e[0].col_offset, _has_width(e[0]))):
         if (node.lineno, node.col_offset) >= end:
             outermost.append((node, text))
             end = node.end_lineno or 0, node.end_col_offset or 0
@@ -157,9 +141,7 @@ def _imports(tree: ast.AST) -> Iterator[tuple[str, str | None, str]]:
             yield from ((node.module, a.name, a.asname or a.name) for a in node.names)
 
 
-def _global_names(
-    filename: str, tree: ast.Module
-) -> tuple[tuple[str, ...], frozenset[str]]:
+def _global_names(filename: str, tree: ast.Module) -> tuple[tuple[str, ...], frozenset[str]]:
     used: dict[str, None] = {}
     rebound = set()
     for code in code_objects(compile(tree, filename, "exec", dont_inherit=True)):
@@ -168,9 +150,7 @@ def _global_names(
             operation, name = instruction.opname, instruction.argval
             if operation == "STORE_NAME":
                 own.add(name)
-            elif operation == "LOAD_GLOBAL" or (
-                operation == "LOAD_NAME" and name not in own
-            ):
+            elif operation == "LOAD_GLOBAL" or (operation == "LOAD_NAME" and name not in own):
                 used[name] = None
             elif operation in ("STORE_GLOBAL", "DELETE_GLOBAL"):
                 rebound.add(name)
@@ -193,9 +173,7 @@ def _words(tree: ast.AST) -> Iterator[str]:
 
 def _snippet(filename: str, lines: dict[int, bytes]) -> Snippet:
     first = min(lines)
-    text = b"\n".join(
-        lines.get(number, b"") for number in range(first, max(lines) + 1)
-    ).decode()
+    text = b"\n".join(lines.get(number, b"") for number in range(first, max(lines) + 1)).decode()
     tree = ast.parse(text)
     names, rebound = _global_names(filename, tree)
     paths, imports = tuple(dict.fromkeys(_paths(tree))), tuple(_imports(tree))
@@ -208,9 +186,7 @@ def _edited(
 ) -> dict[int, bytes]:
     node, file = definition.node, definition.file
     last = node.end_lineno or node.lineno
-    lines = {
-        number: file.lines[number - 1].encode() for number in range(first, last + 1)
-    }
+    lines = {number: file.lines[number - 1].encode() for number in range(first, last + 1)}
     if isinstance(node, ast.Lambda):
         lines[last] = lines[last][: node.end_col_offset] + b")"
     edits = [

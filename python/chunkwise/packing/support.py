@@ -40,9 +40,7 @@ _BOOKKEEPING = frozenset(
     __readonly_keys__ __mutable_keys__""".split()
 )
 _GENERATORS = {"collections", "dataclasses", "enum", "functools", "reprlib", "typing"}
-_GENERATED = (
-    "__init__ __repr__ __eq__ __lt__ __le__ __gt__ __ge__ __hash__ __setattr__".split()
-)
+_GENERATED = "__init__ __repr__ __eq__ __lt__ __le__ __gt__ __ge__ __hash__ __setattr__".split()
 DATACLASS_OPTIONS = "init", "repr", "eq", "order", "unsafe_hash", "frozen"
 FIELD_OPTIONS = (
     "default",
@@ -57,9 +55,7 @@ FIELD_OPTIONS = (
 
 def is_generated(member: Any) -> bool:
     """Whether dataclass, namedtuple or the like wrote this method."""
-    function = (
-        getattr(member, "__func__", member) if isinstance(member, _HOLDING) else member
-    )
+    function = getattr(member, "__func__", member) if isinstance(member, _HOLDING) else member
     if not isinstance(function, types.FunctionType):
         return False
     module = function.__globals__.get("__name__", "")
@@ -75,27 +71,14 @@ def members_of(kind: Any) -> dict[str, Any]:
     for name, member in vars(kind).items():
         if name in _BOOKKEEPING or (name.startswith("_") and is_generated(member)):
             continue
-        if (
-            isinstance(member, types.MemberDescriptorType)
-            and member.__objclass__ is kind
-        ):
+        if isinstance(member, types.MemberDescriptorType) and member.__objclass__ is kind:
             continue
-        if (
-            name in vars(kind).get("_fields", ())
-            and type(member).__name__ == "_tuplegetter"
-        ):
+        if name in vars(kind).get("_fields", ()) and type(member).__name__ == "_tuplegetter":
             continue
         if isinstance(kind, enum.EnumType):
-            reserved = (
-                name[0] == name[-1] == "_" and name[1:2] != "_" and name != "_missing_"
-            )
+            reserved = name[0] == name[-1] == "_" and name[1:2] != "_" and name != "_missing_"
             for_members = name in ("__new__", "__new_member__", "__init__")
-            if (
-                reserved
-                or for_members
-                or name in kind.__members__
-                or name == "__reduce_ex__"
-            ):
+            if reserved or for_members or name in kind.__members__ or name == "__reduce_ex__":
                 continue
         members[name] = member
     return members
@@ -108,12 +91,8 @@ def attributes_of_member(member: enum.Enum) -> dict[str, Any]:
 
 def attributes_of_function(function: Any) -> dict[str, Any]:
     own = "__module__ __name__ __qualname__ __doc__ __annotations__ __annotate__ __type_params__"
-    own += " cache_parameters register dispatch registry _clear_cache" * is_wrapper(
-        function
-    )
-    return {
-        name: value for name, value in vars(function).items() if name not in own.split()
-    }
+    own += " cache_parameters register dispatch registry _clear_cache" * is_wrapper(function)
+    return {name: value for name, value in vars(function).items() if name not in own.split()}
 
 
 def is_wrapper(function: Any) -> bool:
@@ -129,15 +108,11 @@ def fields_of(kind: type) -> list[Any]:
 
 
 class Description:
-    def __init__(
-        self, definitions: list[Any], plain: Callable[[Any], Any] = lambda x: x
-    ) -> None:
+    def __init__(self, definitions: list[Any], plain: Callable[[Any], Any] = lambda x: x) -> None:
         """`plain` gives what is sent in place of a value."""
         self.facts: dict[str, str] = {}
         self._plain = plain
-        self._definitions = {
-            id(each): number for number, each in enumerate(definitions)
-        }
+        self._definitions = {id(each): number for number, each in enumerate(definitions)}
         self._seen: dict[int, tuple[int, Any]] = {}
 
     def add(self, name: str, value: Any) -> None:
@@ -168,17 +143,13 @@ class Description:
         members = members_of(kind)
         for name, member in members.items():
             self.add(f"{title}.{name}", member)
-        self.add(
-            f"class {title}", (type(kind), kind.__bases__, vars(kind).get("__slots__"))
-        )
+        self.add(f"class {title}", (type(kind), kind.__bases__, vars(kind).get("__slots__")))
         if isinstance(kind, enum.EnumType):
             for name, each in kind.__members__.items():  # type: ignore[var-annotated]
                 parts = each._name_, each._value_, attributes_of_member(each)
                 self.add(f"{title}.{name}", (*parts, self._contents(each, False)))
             return
-        made = [
-            name for name in _GENERATED if name in vars(kind) and name not in members
-        ]
+        made = [name for name in _GENERATED if name in vars(kind) and name not in members]
         self.add(f"the generated methods of {title}", made)
         if "_fields" in vars(kind) and issubclass(kind, tuple):
             self.add(
@@ -186,9 +157,7 @@ class Description:
                 (vars(kind)["_fields"], kind.__new__.__defaults__ or ()),
             )
         if options := vars(kind).get("__dataclass_params__"):
-            self.add(
-                f"dataclass {title}", [getattr(options, n) for n in DATACLASS_OPTIONS]
-            )
+            self.add(f"dataclass {title}", [getattr(options, n) for n in DATACLASS_OPTIONS])
             for field in fields_of(kind):
                 state = [getattr(field, name) for name in (*FIELD_OPTIONS, "metadata")]
                 self.add(f"field {title}.{field.name}", state)
@@ -203,9 +172,7 @@ class Description:
     def _text(self, value: Any, numbered: bool) -> str:
         kind = type(value)
         if kind in _ATOMS:
-            return (
-                hex(value) if kind is int and value.bit_length() > 64 else ascii(value)
-            )
+            return hex(value) if kind is int and value.bit_length() > 64 else ascii(value)
         if id(value) in self._definitions:
             return f"<definition {self._definitions[id(value)]}>"
         if (plain := self._plain(value)) is not value:
@@ -214,26 +181,17 @@ class Description:
             return value.__name__
         if isinstance(value, enum.Enum):
             return f"{self._text(kind, False)}.{value._name_}"
-        if kind is functools.partial and isinstance(
-            value.func, kind
-        ):  # Python may merge the two.
+        if kind is functools.partial and isinstance(value.func, kind):  # Python may merge the two.
             inner = value.func
-            merged = kind(
-                inner.func, *inner.args, *value.args, **inner.keywords | value.keywords
-            )
+            merged = kind(inner.func, *inner.args, *value.args, **inner.keywords | value.keywords)
             return self._text(merged, numbered)
         if isinstance(value, _HOLDING):
             parts = [getattr(value, name, None) for name in _HOLDERS]
             parts = [part for part in parts if part is not None]
             if id(kind) in self._definitions:
-                parts += [
-                    entry for entry in _state_of(value) if not entry[0].startswith("__")
-                ]
+                parts += [entry for entry in _state_of(value) if not entry[0].startswith("__")]
             return f"{kind.__name__}({self._items(parts, False)})"
-        if (
-            isinstance(value, types.MethodType)
-            and id(value.__func__) in self._definitions
-        ):
+        if isinstance(value, types.MethodType) and id(value.__func__) in self._definitions:
             return f"method({self._items([value.__func__, value.__self__], numbered)})"
         is_own = id(kind) in self._definitions
         if not is_own and (callable(value) or kind.__module__ in ("typing", "types")):
@@ -265,9 +223,7 @@ class Description:
                 return self._items(list(base.__iter__(value)), numbered)
         for base in set, frozenset:
             if isinstance(value, base):
-                return ", ".join(
-                    sorted([self._text(each, False) for each in base.__iter__(value)])
-                )
+                return ", ".join(sorted([self._text(each, False) for each in base.__iter__(value)]))
         for base in int, float, decimal.Decimal:
             if isinstance(value, base):
                 return str(base.__repr__(value))
@@ -275,9 +231,7 @@ class Description:
 
     def _items(self, values: list[Any], numbered: bool) -> str:
         kinds = set(map(type, values))
-        if kinds <= _ATOMS and (
-            int not in kinds or kinds == {int} and _are_small(values)
-        ):
+        if kinds <= _ATOMS and (int not in kinds or kinds == {int} and _are_small(values)):
             return ascii(values)[1:-1]
         return ", ".join([self._text(value, numbered) for value in values])
 
@@ -300,10 +254,7 @@ def _state_of(value: Any) -> list[Any]:
 
 def labels_of(value: Any) -> dict[str, Any]:
     """What a definition has that no analysis depends on. It is set after rebuilding."""
-    labels = {
-        n: getattr(value, n)
-        for n in ("__name__", "__qualname__", "__module__", "__doc__")
-    }
+    labels = {n: getattr(value, n) for n in ("__name__", "__qualname__", "__module__", "__doc__")}
     if not isinstance(labels["__doc__"], str | None):
         del labels["__doc__"]
     if isinstance(value, abc.ABCMeta):
@@ -370,9 +321,7 @@ def dispatching_method(function: Any, dispatcher: Any) -> Any:
 
 def take_hooks(*hooks: tuple[type, str]) -> list[tuple[type, str, Any]]:
     """What they did for a new class has been done in the client, and is sent as state."""
-    taken = [
-        (owner, name, vars(owner)[name]) for owner, name in hooks if name in vars(owner)
-    ]
+    taken = [(owner, name, vars(owner)[name]) for owner, name in hooks if name in vars(owner)]
     for owner, name, _ in taken:
         type.__delattr__(owner, name)
     return taken
@@ -402,12 +351,8 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
         _label(definition, labels)
         if labels["__module__"] in expected["modules"]:  # A result can name it there.
             vars(sys.modules[labels["__module__"]])[f"_sent_{number}"] = definition
-    for number in expected[
-        "subclasses"
-    ]:  # This puts it last among the subclasses of its bases.
-        type.__setattr__(
-            definitions[number], "__bases__", definitions[number].__bases__
-        )
+    for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
+        type.__setattr__(definitions[number], "__bases__", definitions[number].__bases__)
     for module, name, *meant in expected["aliases"]:
         if _find(*meant) not in (_find(module, name), dataclasses.MISSING):
             return f"{module}.{name} has been replaced here, which cannot be sent"
@@ -445,6 +390,4 @@ def _label(definition: Any, labels: dict[str, Any]) -> None:
     store: Any = type.__setattr__ if isinstance(definition, type) else setattr
     for name, label in labels.items():
         if getattr(definition, name, None) != label:
-            store(
-                definition, name, frozenset(label) if isinstance(label, list) else label
-            )
+            store(definition, name, frozenset(label) if isinstance(label, list) else label)

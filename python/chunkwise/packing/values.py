@@ -16,13 +16,7 @@ import types
 import typing
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from types import (
-    BuiltinFunctionType,
-    FunctionType,
-    MappingProxyType,
-    MethodType,
-    ModuleType,
-)
+from types import BuiltinFunctionType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, Protocol
 
 from ..errors import InvalidInput, Refused
@@ -47,10 +41,7 @@ class Global:
 _OTHERWISE_NAMED = {
     id(getattr(module, name)): Global(module.__name__, name)
     for module, names in (
-        (
-            types,
-            "FunctionType GeneratorType MappingProxyType MethodType ModuleType NoneType",
-        ),
+        (types, "FunctionType GeneratorType MappingProxyType MethodType ModuleType NoneType"),
         (posixpath, "normpath"),
         (hashlib, "new"),
         (re, "error"),
@@ -119,18 +110,10 @@ def standard_global(value: Any) -> Global | None:
     owner = getattr(value, "__self__", None)
     module = getattr(value, "__module__", None)
     if owner is not None and not isinstance(owner, ModuleType):
-        module = type(
-            owner
-        ).__module__  # Such as random.random, a method of a hidden object.
-    if (
-        not isinstance(name, str)
-        or not isinstance(module, str)
-        or not is_standard(module)
-    ):
+        module = type(owner).__module__  # Such as random.random, a method of a hidden object.
+    if not isinstance(name, str) or not isinstance(module, str) or not is_standard(module):
         return None
-    if isinstance(value, FunctionType) and not is_standard(
-        value.__globals__.get("__name__")
-    ):
+    if isinstance(value, FunctionType) and not is_standard(value.__globals__.get("__name__")):
         return None  # The analyst's wrapper, which has taken the name.
     public = module.removeprefix("_py_").lstrip("_").partition("._")[0]
     for candidate in (public, module):
@@ -145,9 +128,7 @@ class ValueWriter:
         self.repeated: set[int] = set()
         self._linker = linker
         self._shared = shared
-        self._seen: dict[
-            int, Any
-        ] = {}  # Holding the objects keeps their ids from being reused.
+        self._seen: dict[int, Any] = {}  # Holding the objects keeps their ids from being reused.
         self._open: set[int] = set()
 
     def write(self, value: Any, module: str) -> str:
@@ -194,14 +175,8 @@ class ValueWriter:
     def build(self, value: Any, module: str) -> str:
         """An expression for a new object like `value`."""
         if id(value) in self._open:
-            raise InvalidInput(
-                f"a {type(value).__name__} that holds itself cannot be sent"
-            )
-        if (
-            id(value) in self._seen
-            and not isinstance(value, enum.Enum)
-            and value is not _EMPTY
-        ):
+            raise InvalidInput(f"a {type(value).__name__} that holds itself cannot be sent")
+        if id(value) in self._seen and not isinstance(value, enum.Enum) and value is not _EMPTY:
             self.repeated.add(id(value))
             return "None"  # This packing is done again.
         self._seen[id(value)] = value
@@ -217,10 +192,7 @@ class ValueWriter:
         if kind is tuple:
             return f"({self._items(value, module)})"
         if kind is dict:
-            pairs = (
-                f"{self.write(k, module)}: {self.write(v, module)}"
-                for k, v in value.items()
-            )
+            pairs = (f"{self.write(k, module)}: {self.write(v, module)}" for k, v in value.items())
             return f"{{{', '.join(pairs)}}}"
         if kind in (set, frozenset):
             if layout := unusual_layout(value):
@@ -242,9 +214,7 @@ class ValueWriter:
         if isinstance(value, type) and value in (type(None), type(...)):
             return self._call(type, [value()], module)
         if isinstance(value, FunctionType | type):
-            raise InvalidInput(
-                f"{value!r} has no name by which the cluster could find it"
-            )
+            raise InvalidInput(f"{value!r} has no name by which the cluster could find it")
         return self._reduced(value, module)
 
     def _build_behaviour(self, value: Any, module: str) -> str | None:
@@ -252,9 +222,7 @@ class ValueWriter:
         kind = type(value)
         is_property = isinstance(value, property) and kind.__init__ is property.__init__
         if is_property or kind in (enum.property, types.DynamicClassAttribute):
-            return self._call(
-                kind, [value.fget, value.fset, value.fdel, value.__doc__], module
-            )
+            return self._call(kind, [value.fget, value.fset, value.fdel, value.__doc__], module)
         if kind in (classmethod, staticmethod):
             return self._call(kind, [value.__func__], module)
         if kind is functools.cached_property:
@@ -275,9 +243,7 @@ class ValueWriter:
             return self._call(kind, [value.__name__], module)
         if kind is dataclasses.Field:
             given = {name: getattr(value, name) for name in support.FIELD_OPTIONS}
-            given = {
-                name: v for name, v in given.items() if v is not dataclasses.MISSING
-            }
+            given = {name: v for name, v in given.items() if v is not dataclasses.MISSING}
             given["metadata"] = dict(value.metadata) or None
             return f"{self.write(dataclasses.field, module)}(**{self.write(given, module)})"
         if value is dataclasses.MISSING:
@@ -293,36 +259,22 @@ class ValueWriter:
     def _reduced(self, value: Any, module: str) -> str:
         """By the recipe that the object gives to pickle and copy."""
         kind = type(value)
-        if not self._linker.define(
-            kind
-        ):  # First, as it refuses the classes of other packages.
+        if not self._linker.define(kind):  # First, as it refuses the classes of other packages.
             self._linker.use_standard(Global(kind.__module__, kind.__name__))
         reduce = copyreg.dispatch_table.get(kind)
         try:
             recipe = reduce(value) if reduce else value.__reduce_ex__(4)
         except TypeError as error:
-            raise Refused(
-                f"a {kind.__qualname__} cannot be sent to the cluster"
-            ) from error
+            raise Refused(f"a {kind.__qualname__} cannot be sent to the cluster") from error
         if isinstance(recipe, str):
             if not is_standard(kind.__module__):
-                raise Refused(
-                    f"{recipe}, a {kind.__qualname__}, cannot be sent to the cluster"
-                )
+                raise Refused(f"{recipe}, a {kind.__qualname__}, cannot be sent to the cluster")
             home = "builtins" if hasattr(builtins, recipe) else kind.__module__
             return f"{import_expression(home)}.{recipe}"
         function, arguments, state, items, pairs = (*recipe, None, None, None)[:5]
         if state is None and items is None and pairs is None:
             return self._call(function, arguments, module)
-        parts = [
-            None,
-            None,
-            function,
-            arguments,
-            state,
-            list(items or ()),
-            list(pairs or ()),
-        ]
+        parts = [None, None, function, arguments, state, list(items or ()), list(pairs or ())]
         return f"{import_expression('copy')}._reconstruct({self._items(parts, module)})"
 
     @staticmethod
