@@ -42,6 +42,16 @@ struct Cell {
   std::optional<SinkIndex> sink;  // None if nothing reads the container after the loop.
 };
 
+// The group of records that the body has open: see groups/closing.h.
+struct OpenGroup {
+  VariableIndex label = 0;
+  VariableIndex mark = 0;  // A constant. A branch on it has the code that closes the group.
+  IndexSet state;          // Unbound while none is open; the label among them.
+  std::optional<VariableIndex> items;  // Of the state: the list of groupby's items.
+  bool ends_with_key = false;          // The label holds the leading key,
+  bool is_one_key = false;             // or is that key.
+};
+
 struct Loop {
   explicit Loop(const LoweredLoop& lowered);
 
@@ -65,6 +75,7 @@ struct Loop {
   // Cells that are ordinary variables, each with the variable that holds its key.
   std::vector<std::pair<Cell, VariableIndex>> plain_cells;
   IndexSet cell_sinks;
+  std::optional<OpenGroup> group;
   std::vector<SideUse> sides;
   std::vector<bool> logs_loose_sets;  // By sink, once it is settled.
   std::vector<Remark> remarks;

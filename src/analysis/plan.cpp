@@ -7,8 +7,11 @@
 #include "analysis/classify/carry.h"
 #include "analysis/classify/classify.h"
 #include "analysis/classify/resets.h"
+#include "analysis/groups/closing.h"
+#include "analysis/groups/streaming.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/settled.h"
+#include "analysis/normalize/simplify.h"
 #include "analysis/route/prefetch.h"
 #include "analysis/route/routes.h"
 #include "analysis/route/sides.h"
@@ -17,6 +20,7 @@
 #include "analysis/write/assemble.h"
 #include "analysis/write/lengths.h"
 #include "analysis/write/narrow.h"
+#include "base/optimisation.h"
 
 namespace chunkwise {
 namespace analysis {
@@ -112,7 +116,8 @@ void remark_on_carry(Classification& classes) {
         {loop.line, fmt::format("`{}` is kept for one `{}` at a time", loop.name_of(cell.container),
                                 schema.columns[schema.key[0]].name)});
   }
-  for (const VariableIndex variable : classes.carried) {
+  for (const VariableIndex variable :
+       classes.carried - (loop.group ? loop.group->state : IndexSet{})) {
     loop.remarks.push_back(
         {loop.line,
          fmt::format(
@@ -210,6 +215,42 @@ void prefer_copies(Loop& loop, Plan& plan) {
   plan = std::move(other);
 }
 
+Plan plan_checked(Loop loop, const LoweredLoop& lowered) {
+  normalize(loop);
+  if (lowered.is_of_drivers_items && read_settled_entries(loop)) normalize(loop);
+  if (take_lengths(loop)) normalize(loop);
+  if (send_copies(loop)) normalize(loop);
+  Plan plan = plan_normalised(loop, {});
+  const auto send = [&](VariableIndex held) { return send_copy(loop, held, Sending::kIfNeeded); };
+  while (std::ranges::any_of(plan.fill, send)) {
+    normalize(loop);
+    plan = plan_normalised(loop, {});
+  }
+  if (plan.mode == Mode::kSequential || plan.filter) return plan;
+  prefer_copies(loop, plan);
+  mark_reset_carry(plan);
+  if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
+    Plan joined = plan_normalised(loop, {});
+    std::ranges::move(uploads, std::inserter(joined.prefetches, joined.prefetches.begin()));
+    if (joined.mode == plan.mode) plan.with_uploads = std::make_shared<Plan>(std::move(joined));
+  }
+  return plan;
+}
+
+Plan plan_groups(Loop loop, const LoweredLoop& lowered) {
+  const auto plan_closed = [&](Loop closed, std::string remark) {
+    closed.remarks.push_back({closed.line, std::move(remark)});
+    simplify(closed);
+    return add_closing(closed) ? plan_checked(std::move(closed), lowered) : Plan();
+  };
+  normalize(loop);
+  if (Loop streamed = loop; stream_groups(streamed) && CW_OPTIMISE("streamed_groups")) {
+    Plan plan = plan_closed(std::move(streamed), "each group's items are used as they come");
+    if (plan.mode == Mode::kParallel) return plan;
+  }
+  return plan_closed(std::move(loop), "each group's items are gathered in a list");
+}
+
 }  // namespace
 
 Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
@@ -220,6 +261,9 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
     return needs_filled(loop, whole);
   }
   Classification classes = classify(loop, preferences);
+  if (loop.group && !((loop.group->state & inference.written) - classes.carried).empty()) {
+    return sequential(at(loop.line, "its groups depend on one another"));
+  }
   std::vector<Bound> bounds = find_bounds(loop, inference);
   std::erase_if(bounds, [&](const Bound& bound) { return is_of_side(loop, bound.column); });
   Plan plan{.mode = Mode::kParallel};
@@ -229,7 +273,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
       .arguments = plan_pieces(classes, plan), .state = classes.state, .changed = classes.changed};
   const IndexSet stranded = add_logs(classes.split, std::move(basis), plan);
   if (const IndexSet held = held_among(loop, stranded); !held.empty()) {
-    const bool may_prefetch = preferences.may_prefetch && loop.depth == 0;
+    const bool may_prefetch = preferences.may_prefetch && loop.depth == 0 && !loop.group;
     return may_prefetch ? plan_with_prefetch(loop, held) : needs_filled(loop, held);
   }
   if (!classes.split.logged.empty() || !classes.serial.empty()) {
@@ -238,7 +282,8 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   }
   remark_on_logged(classes.split);
   assemble(std::move(classes.split.loop), bounds, plan);
-  if (!logs_stop) return plan;
+  if (!logs_stop || (loop.group && stranded.empty())) return plan;
+  if (loop.group) return sequential(reason);
   // The driver cannot replay an exit. It can run the loop, which is quicker on a few records.
   const bool needs_cluster = loop.depth > 0 || !held_among(loop, inference.written).empty() ||
                              loop.program.job_schema.has_value() || !plan.copies.empty();
@@ -263,25 +308,8 @@ Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
   for (const auto find : {find_aliasing, find_stateful_factory}) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
-  normalize(loop);
-  if (lowered.is_of_drivers_items && read_settled_entries(loop)) normalize(loop);
-  if (take_lengths(loop)) normalize(loop);
-  if (send_copies(loop)) normalize(loop);
-  Plan plan = plan_normalised(loop, {});
-  const auto send = [&](VariableIndex held) { return send_copy(loop, held, Sending::kIfNeeded); };
-  while (std::ranges::any_of(plan.fill, send)) {
-    normalize(loop);
-    plan = plan_normalised(loop, {});
-  }
-  if (plan.mode == Mode::kSequential || plan.filter) return plan;
-  prefer_copies(loop, plan);
-  mark_reset_carry(plan);
-  if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
-    Plan joined = plan_normalised(loop, {});
-    std::ranges::move(uploads, std::inserter(joined.prefetches, joined.prefetches.begin()));
-    if (joined.mode == plan.mode) plan.with_uploads = std::make_shared<Plan>(std::move(joined));
-  }
-  return plan;
+  return loop.group ? plan_groups(std::move(loop), lowered)
+                    : plan_checked(std::move(loop), lowered);
 }
 
 }  // namespace
@@ -291,6 +319,7 @@ Plan plan_loop(const LoweredLoop& lowered) {
   using namespace analysis;
   Loop loop(lowered);
   if (lowered.source) read_source(loop, *lowered.source);
+  if (lowered.grouper && !gather_groups(loop, *lowered.grouper)) return {};
   std::optional<Specialised> specialised = specialise(loop);
   if (!specialised) return plan_as_it_is(std::move(loop), lowered);
   Plan plan = plan_as_it_is(std::move(specialised->loop), lowered);

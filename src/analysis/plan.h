@@ -88,6 +88,14 @@ struct VariableFacts {
   bool operator==(const VariableFacts&) const = default;
 };
 
+// The variables of the model of groupby: the open group's items, and its label.
+struct Grouper {
+  VariableIndex items = 0;
+  VariableIndex label = 0;
+
+  bool operator==(const Grouper&) const = default;
+};
+
 // The analyst's loop, meaning exactly what its source means. It has no sinks, and every role is
 // kDriver.
 struct LoweredLoop {
@@ -103,6 +111,9 @@ struct LoweredLoop {
   bool is_of_drivers_items = false;
   // A dict or set with more entries than this is better not sent to every piece.
   uint64_t most_sent = UINT64_MAX;
+  // If set, the facts hold only for a pass that runs to the end and closes every group, the last
+  // one too. So a plan without a Program::closing is of no use.
+  std::optional<Grouper> grouper;
 };
 
 enum class Mode : uint8_t { kParallel, kPartly, kSequential };

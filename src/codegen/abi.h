@@ -147,6 +147,7 @@ inline constexpr const char* kBodySymbol = "body";
 // It only filters, and reads two more columns: the key's first two, some rows back.
 inline constexpr const char* kScoutSymbol = "scout";
 inline constexpr const char* kFinishSymbol = "finish";
+inline constexpr const char* kCloseSymbol = "close_group";
 
 struct KeyIndexPlan {
   SinkIndex sink = 0;

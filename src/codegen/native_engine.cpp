@@ -21,6 +21,7 @@ struct Entries {
   Kernel body = nullptr;
   Kernel finish = nullptr;
   Kernel scout = nullptr;
+  Kernel close = nullptr;
 };
 
 class NativeEngine : public Engine {
@@ -110,6 +111,8 @@ class NativeEngine : public Engine {
   void skip_to_tick(uint64_t tick) override {
     session_.frame.clock = std::max(session_.frame.clock, tick);
   }
+
+  bool close_group() override { return call(entries_.close, 0, 1) >= 0; }
 
   std::optional<Stretch> take() override {
     if (entries_.finish != nullptr && call(entries_.finish, 0, 1) < 0) return std::nullopt;
@@ -226,7 +229,8 @@ std::unique_ptr<Engine> NativeCode::make_engine(const EngineInputs& inputs,
   const Program& program = loaded_->program;
   const Entries entries{reinterpret_cast<Kernel>(loaded_->object.symbol(kBodySymbol)),
                         reinterpret_cast<Kernel>(loaded_->object.symbol(kFinishSymbol)),
-                        reinterpret_cast<Kernel>(loaded_->object.symbol(kScoutSymbol))};
+                        reinterpret_cast<Kernel>(loaded_->object.symbol(kScoutSymbol)),
+                        reinterpret_cast<Kernel>(loaded_->object.symbol(kCloseSymbol))};
   try {
     auto engine =
         std::make_unique<NativeEngine>(program, loaded_->manifest, entries, inputs, library);

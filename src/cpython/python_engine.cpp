@@ -113,6 +113,10 @@ size_t PythonEngine::run(const ColumnBatch& batch, size_t begin, size_t end) {
   return row;
 }
 
+bool PythonEngine::close_group() {
+  return attempt([&] { interpreter_.call(program_.closing->function); });
+}
+
 std::optional<Stretch> PythonEngine::take() {
   Stretch stretch;
   std::vector<const void*> mutables;

@@ -22,6 +22,7 @@ class PythonEngine : public Engine, public Library {
   bool start(std::span<const Value> carry) override;
   size_t run(const ColumnBatch& batch, size_t begin, size_t end) override;
   size_t least_calls(SinkIndex sink) const override { return collectors_[sink].least_size(); }
+  bool close_group() override;
   std::optional<Stretch> take() override;
 
   std::optional<Value> evaluate(const Instruction& call, std::span<const Value> arguments) override;

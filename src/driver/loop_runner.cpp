@@ -126,9 +126,9 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   if (source_ != nullptr && StandIn::of(source_->owner) == nullptr) {
     return unlowered(nest, "it uses all of what it loops over");
   }
-  auto lowered =
-      lower_nest(nest, context_.source, context_.records,
-                 source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt);
+  auto lowered = lower_nest(
+      nest, context_.source, context_.records,
+      source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt, last_group_);
   if (const auto* failure = std::get_if<NotLowered>(&lowered)) {
     return unlowered(nest, failure->reason);
   }
@@ -138,6 +138,9 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   loop.lowered.most_sent = Holding::threshold;
   const auto planned = plan_for(loop, held.obstacle());
   const Plan& plan = *planned;
+  if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
+    return leave_groups_open();
+  }
   if (loop.lowered.is_of_drivers_items) {
     if (plan.mode != Mode::kParallel) throw LeftToDriver{plan.reason};
     if (logs_containers_to_driver(plan)) throw LeftToDriver{"it merges whole lists, sets or dicts"};
@@ -163,6 +166,8 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   while (setback.next != Caution::kSequential) {
     try {
       return run_plan(plan, setback.next, keys, loop, held);
+    } catch (const GroupLeftOpen&) {
+      return leave_groups_open();
     } catch (const PassFailed& failure) {
       if (held.fill(failure.fill, "a pass (" + failure.reason + ")")) return std::nullopt;
       CW_PROBE("driver.pass_failed");
@@ -171,6 +176,12 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
     }
   }
   return setback.reason;
+}
+
+std::nullopt_t LoopRunner::leave_groups_open() {
+  CW_PROBE("driver.groups_left_open");
+  last_group_ = LastGroup::kLeftOpen;
+  return std::nullopt;
 }
 
 // A partly parallel pass is better where its pieces take the driver's work, but they leave it the

@@ -36,8 +36,9 @@ struct Variable {
   Type type;
   // A dict whose values are read only by subscripts and get(), so each can be decoded when it is.
   bool is_read_by_key = false;
+  bool is_of_group = false;  // Carried, and unbound while no group is open: see Closing.
 
-  CW_FIELDS(name, role, type, is_read_by_key)
+  CW_FIELDS(name, role, type, is_read_by_key, is_of_group)
 };
 
 // A *group* is the calls of one sink whose keys are equal as dict keys. Whatever a fold keeps of a
@@ -116,6 +117,18 @@ struct Box {
   CW_FIELDS(type, classes, orders_sets, is_only_read, gives_length)
 };
 
+// For a loop over groups of records, whose body finishes a group when the next one begins.
+struct Closing {
+  // Finishes the open group, if there is one. It reads no record, and runs before `finish` where
+  // that group cannot go on: at the end of the pass, and perhaps where a leading key ends.
+  FunctionIndex function = 0;
+  VariableIndex label = 0;  // Bound while a group is open.
+  bool at_keys = false;     // No group has two leading keys.
+  bool gathers = false;     // A group's state has a list that only grows, so no guess can be right.
+
+  CW_FIELDS(function, label, at_keys, gathers)
+};
+
 struct Program {
   Schema schema;  // Of the table that it reads.
   // That of the job's table, where the program reads a scratch table or a join.
@@ -134,6 +147,7 @@ struct Program {
   std::optional<FunctionIndex> finish;
   // The kPerKey variable in which the body keeps the leading key of the previous record.
   std::optional<VariableIndex> current_key;
+  std::optional<Closing> closing;
 
   // A set that the program makes, and only adds to, becomes a Value with its members in the order
   // that they came.
@@ -149,7 +163,7 @@ struct Program {
   std::vector<ColumnIndex> columns() const;
 
   CW_FIELDS(schema, job_schema, files, variables, classes, functions, sinks, boxes, record_columns,
-            body, finish, current_key, orders_sets, walks_sets)
+            body, finish, current_key, closing, orders_sets, walks_sets)
 };
 
 // Throws kCorrupt unless every index, arity and label is in order. Engines rely on it.

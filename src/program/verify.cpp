@@ -153,7 +153,8 @@ void verify(const Program& program) {
   verify_schema(program.schema, {});
   verify_schema(program.record_schema(), program.record_columns);
   const auto is_function = [&](FunctionIndex index) { return index < program.functions.size(); };
-  for (const FunctionIndex entry : {program.body, program.finish.value_or(program.body)}) {
+  for (const FunctionIndex entry : {program.body, program.finish.value_or(program.body),
+                                    program.closing ? program.closing->function : program.body}) {
     require(is_function(entry) && program.functions[entry].captures == 0 &&
                 program.functions[entry].parameters == 0,
             "the body or finish is missing, or takes arguments");
@@ -165,6 +166,11 @@ void verify(const Program& program) {
     require(*program.current_key < program.variables.size() &&
                 program.variables[*program.current_key].role == Role::kPerKey,
             "the current key is not a per-key variable");
+  }
+  if (program.closing) {
+    require(program.closing->label < program.variables.size() &&
+                program.variables[program.closing->label].role == Role::kCarried,
+            "the label of its groups is not carried");
   }
   for (const Sink& sink : program.sinks) {
     verify_sink(program, sink);

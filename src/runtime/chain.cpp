@@ -23,6 +23,9 @@ constexpr int kMostLengthenings = 2;
 constexpr uint64_t kFewestLanes = 6;
 // After that one lane goes on alone, through about this many pieces in a round.
 constexpr uint64_t kSerialPieces = 64;
+// One lane gets through this many records of a key in the time of the rounds that forecasts take.
+constexpr uint64_t kShortKey = 2'000'000;
+constexpr int kMostGroupLanes = 2;
 
 bool ends_by(const KeyInterval& interval, const Key& key) {
   return interval.end && *interval.end <= key;
@@ -178,8 +181,37 @@ std::vector<Rerun> Chain::with_windows(std::vector<Rerun> reruns) {
   return startable;
 }
 
+// A lane from each broken seam to the end of its leading key, where all is forgotten. Empty if
+// other repairs should be tried first.
+std::vector<Rerun> Chain::repair_groups(std::span<const size_t> broken) {
+  if (!program_.closing || carries_across_keys(program_) || tries_.group_lanes == kMostGroupLanes) {
+    return {};
+  }
+  std::vector<Rerun> lanes;
+  for (const size_t first : broken) {
+    if (first == 0 || links_[first - 1].end >= LinkEnd::kStop ||
+        (!lanes.empty() && lanes.back().interval.contains(links_[first].interval.begin))) {
+      continue;
+    }
+    size_t end = first;
+    uint64_t records = 0;
+    for (; end < links_.size() && may_straddle(program_.schema, begin_of(links_[end])); ++end) {
+      records += links_[end].records;
+    }
+    KeyInterval keys{*links_[first - 1].interval.end};
+    if (end < links_.size()) keys.end = begin_of(links_[end]);
+    if (!keys_.overlaps(keys)) continue;
+    if (!program_.closing->gathers && records > (tries_.repairs == 0 ? 0 : kShortKey)) return {};
+    lanes.push_back({keys, {.carry = links_[first - 1].carry_out}});
+  }
+  ++tries_.group_lanes;
+  relaying_ = !lanes.empty();
+  return lanes;
+}
+
 std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
   CW_PROBE("a guessed carry was wrong");
+  if (std::vector<Rerun> lanes = repair_groups(broken); !lanes.empty()) return lanes;
   const size_t before = std::exchange(tries_.last_broken, broken.size());
   const bool gets_on = ++tries_.repairs == 1 || 2 * broken.size() <= before;
   const BrokenSeams seams(program_, entry_, links_, broken);

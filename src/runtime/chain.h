@@ -49,6 +49,7 @@ class Chain {
     int repairs = 0;
     int forecasts = 0;
     int lengthenings = 0;
+    int group_lanes = 0;
     size_t last_broken = 0;
     uint64_t least_lane = 0;
     bool explained = true;  // Rules fitted most of the last round's forecasts.
@@ -61,6 +62,7 @@ class Chain {
   std::vector<Rerun> ask_for_windows() const;
   std::vector<size_t> broken_seams();
   std::vector<Rerun> repair(std::span<const size_t> broken);
+  std::vector<Rerun> repair_groups(std::span<const size_t> broken);
   std::vector<Rerun> repair_in_lanes(const BrokenSeams& seams);
   void lengthen_lanes(const BrokenSeams& seams);
   std::vector<CarrySample> samples_of(const Link& link) const;

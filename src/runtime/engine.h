@@ -59,6 +59,9 @@ class Engine {
   // Later calls get no lower ticks.
   virtual void skip_to_tick(uint64_t /*tick*/) {}
 
+  // Runs the program's Closing. False if it could not do so exactly; then only start() may follow.
+  virtual bool close_group() = 0;
+
   // Runs the program's `finish` and hands over the calls made since the last start() or take().
   // run() may follow, and goes on from the same carry. None if it could not do so exactly.
   virtual std::optional<Stretch> take() = 0;

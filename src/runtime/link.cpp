@@ -54,12 +54,26 @@ bool follows(const Program& program, std::span<const Value> carry, const Link& l
   return same_per_key || (on_new_key && link.records > 0);
 }
 
+bool has_open_group(const Program& program, std::span<const Value> carry) {
+  const std::vector<VariableIndex> carried = program.carry();
+  return program.closing &&
+         carry[std::ranges::find(carried, program.closing->label) - carried.begin()].bound();
+}
+
+bool carries_across_keys(const Program& program) {
+  return std::ranges::any_of(program.variables, [&](const Variable& variable) {
+    return variable.role == Role::kCarried &&
+           !(variable.is_of_group && program.closing && program.closing->at_keys);
+  });
+}
+
 bool starts_afresh(const Program& program, const Link& link) {
-  if (!link.first_key.bound() || link.end == LinkEnd::kUnread) return false;
+  if (link.end == LinkEnd::kUnread || carries_across_keys(program)) return false;
+  if (program.closing) return !may_straddle(program.schema, link.interval.begin);
+  if (!link.first_key.bound()) return false;
   const std::vector<VariableIndex> carried = program.carry();
   for (size_t i = 0; i < carried.size(); ++i) {
-    if (program.variables[carried[i]].role == Role::kCarried ||
-        (carried[i] == program.current_key && same_key(link.carry_in[i], link.first_key))) {
+    if (carried[i] == program.current_key && same_key(link.carry_in[i], link.first_key)) {
       return false;
     }
   }

@@ -50,13 +50,15 @@ struct Seed {
   // By sink, for the second round of a float sum: each group's rough sum so far, in the order
   // of the link's first calls.
   std::vector<std::vector<double>> starts;
+  bool only_closes = false;  // The piece reads no record, and closes the carry's open group.
 
-  CW_FIELDS(carry, windows, wants_windows, guessed, targets, lane, starts)
+  CW_FIELDS(carry, windows, wants_windows, guessed, targets, lane, starts, only_closes)
 };
 
 enum class LinkEnd : uint8_t {
   kOpen,
   kCheckpoint,  // Keep the next link apart from this one until its carry is confirmed.
+  kClosed,      // It closes a group, so it counts even if it has no records.
   kStop,        // The driver must run the record at `stop`; nothing after it was read.
   kUnread,      // Nothing is known of these keys.
 };
@@ -76,7 +78,7 @@ struct Link {
   uint64_t condensed = 1;        // How many links it stands for (runtime/rough_links.h).
 
   // An empty link hands on whatever carry it is given.
-  bool empty() const { return records == 0 && end < LinkEnd::kStop; }
+  bool empty() const { return records == 0 && end < LinkEnd::kClosed; }
   // Whether it still waits for the second round of a float sum.
   bool rough() const;
 
@@ -111,6 +113,11 @@ Links load_links(std::string_view bytes, const Program& program);
 
 // Whether `link` did what it would have done had it started from `carry`.
 bool follows(const Program& program, std::span<const Value> carry, const Link& link);
+
+bool has_open_group(const Program& program, std::span<const Value> carry);
+
+// Whether some of the carry outlives a leading key.
+bool carries_across_keys(const Program& program);
 
 // Whether all of the carry is per-key state, and `link` began without any for its first key.
 bool starts_afresh(const Program& program, const Link& link);

@@ -38,6 +38,7 @@ class PieceRunner {
         kept_(arguments.outputs.empty() ? keeping : Keeping(), piece.keys) {}
 
   std::vector<Link> run() {
+    if (seed_.only_closes) return close_last_group();
     if (std::optional<Link> link = kept_.replay(program_, piece_.interval, seed_)) {
       links_.push_back(std::move(*link));
       return finish();
@@ -91,26 +92,49 @@ class PieceRunner {
   }
 
   Seed guess() const {
-    Seed seed{.guessed =
-                  program_.current_key && may_straddle(program_.schema, piece_.interval.begin)};
+    Seed seed{.guessed = (program_.current_key || program_.closing) &&
+                         may_straddle(program_.schema, piece_.interval.begin)};
     for (const VariableIndex index : program_.carry()) {
       seed.carry.push_back(arguments_.inputs.values[index]);
     }
-    seed.guessed = seed.guessed || carries_across_keys();
+    seed.guessed = seed.guessed || carries_across_keys(program_);
     return seed;
   }
 
-  bool carries_across_keys() const {
-    return std::ranges::any_of(program_.variables,
-                               [](const Variable& v) { return v.role == Role::kCarried; });
+  // A piece of a repair may reach past the keys that it reads.
+  bool ends_group(const KeyInterval& stretch) const {
+    const KeySet keys = program_.closing ? piece_.keys.intersect(stretch) : KeySet();
+    if (keys.empty()) return false;
+    const std::optional<Key>& cut = keys.intervals().back().end;
+    return !cut || (program_.closing->at_keys && !may_straddle(program_.schema, *cut));
+  }
+
+  std::vector<Link> close_last_group() {
+    Link& link = links_.emplace_back(idle_link(piece_.interval.end, LinkEnd::kStop));
+    for (Engine* const engine : {engines_.native, &engines_.python}) {
+      const bool closes =
+          program_.closing && engine != nullptr && engine->start(carry_) && engine->close_group();
+      std::optional<Stretch> stretch = closes ? engine->take() : std::nullopt;
+      if (!stretch) continue;
+      link.end = LinkEnd::kClosed;
+      link.calls = std::move(stretch->calls);
+      link.carry_out = std::move(stretch->carry);
+      break;
+    }
+    link.carry_in.assign(carry_.size(), Value());
+    return finish();
   }
 
   void leave_checkpoints() {
     KeyInterval touched = piece_.interval;
     // From the second key on, per-key state owes nothing to the guess.
-    if (program_.current_key && !carries_across_keys()) {
+    if ((program_.current_key || program_.closing) && !carries_across_keys(program_)) {
       const Key first{Bytes(leading_prefix(program_.schema, touched.begin.bytes))};
       touched = touched.intersect(KeyInterval::with_prefix(first));
+      if (program_.closing && program_.closing->gathers) {
+        links_.push_back({touched, LinkEnd::kUnread});
+        position_ = touched.end;
+      }
     }
     for (uint64_t length = kCheckpointGrowth; !stopped_ && position_ != touched.end;
          length *= kCheckpointGrowth) {
@@ -185,9 +209,17 @@ class PieceRunner {
     Link link = idle_link(progress.end, progress.blocked ? LinkEnd::kStop : LinkEnd::kOpen);
     link.first_key = progress.first_key;
     link.records = progress.records;
-    if (link.records == 0) return link;
-    if (progress.blocked &&
-        (!engine.start(carry_) || feed(&engine, link.interval.end, limit).blocked)) {
+    if (link.records == 0) {
+      if (progress.blocked || !has_open_group(program_, carry_) || !ends_group(link.interval))
+        return link;
+      link.end = LinkEnd::kClosed;
+    }
+    // A group that cannot be closed here stays open, for the next record to try.
+    const bool is_spoiled =
+        progress.blocked || (ends_group(link.interval) && !engine.close_group());
+    if (is_spoiled && link.records == 0) return idle_link(progress.end, LinkEnd::kOpen);
+    if (is_spoiled) streams_.clear();
+    if (is_spoiled && (!engine.start(carry_) || feed(&engine, link.interval.end, limit).blocked)) {
       return std::nullopt;
     }
     std::optional<Stretch> stretch = take(engine);
@@ -307,25 +339,26 @@ class PieceRunner {
   void add_last_windows() {
     const auto last = std::ranges::find_if_not(links_.rbegin(), links_.rend(), &Link::empty);
     Link& link = last == links_.rend() ? links_.back() : *last;
-    if (link.windows.empty()) link.windows = sealed_.windows();
+    if (link.windows.empty() && link.end != LinkEnd::kUnread) link.windows = sealed_.windows();
   }
 
   std::vector<Link> finish() {
-    for (Link& link : links_) {
+    const std::span read = std::span(links_).subspan(links_[0].end == LinkEnd::kUnread ? 1 : 0);
+    for (Link& link : read) {
       if (arguments_.outputs.empty()) break;
       std::ranges::move(write_outputs(program_, arguments_.outputs, link.calls, *writer_),
                         std::back_inserter(link.runs));
     }
     for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
-      if (program_.sinks[sink].fold != Fold::kSum) continue;
-      for (Link& link : links_) {
+      if (program_.sinks[sink].fold != Fold::kSum || seed_.only_closes) continue;
+      for (Link& link : read) {
         CallTable& table = link.calls[sink];
         if (!worth_summarising(table, arguments_.min_summarised)) continue;
         if (const auto stream = open_stream(link.interval.begin, sink)) stream->finish(table);
       }
     }
-    for (Link& link : links_) {
-      kept_.keep(link);
+    for (Link& link : read) {
+      if (!seed_.only_closes) kept_.keep(link);
       drop_stragglers(arguments_.inputs.sinks, link.calls);
       check_sizes(arguments_.inputs.sinks, link.calls);
     }

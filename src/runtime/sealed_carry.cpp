@@ -17,6 +17,8 @@ namespace {
 // A kBuilt of this name, which no library object has, holds the name and the length.
 constexpr std::string_view kSealed = "<sealed>";
 constexpr size_t kLongDeque = 200;
+// A shorter list may be one of counts, which are forecast one by one.
+constexpr size_t kLongList = 10'000;
 constexpr size_t kMostBytes = size_t{1} << 30;
 
 bool is_sealed(const Value& value) {
@@ -70,7 +72,10 @@ bool add_windows(std::span<const Value> values, const Windows& known, Windows& n
 
 SealedCarry::SealedCarry(std::vector<Value> carry)
     : values_(rebuilt(std::move(carry), [this](const Value& value) -> std::optional<Value> {
-        if (value.kind() != Kind::kDeque || value.items().size() < kLongDeque) return std::nullopt;
+        const size_t least = value.kind() == Kind::kDeque  ? kLongDeque
+                             : value.kind() == Kind::kList ? kLongList
+                                                           : SIZE_MAX;
+        if (value.items().size() < least) return std::nullopt;
         CW_PROBE("a long deque was sealed");
         Bytes encoding = encode(value);
         const Bytes name = name_of(encoding);

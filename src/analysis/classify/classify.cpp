@@ -32,7 +32,9 @@ Loop slice_for(Loop loop, const IndexSet& variables, const IndexSet& others) {
 class Classifier {
  public:
   Classifier(const Loop& loop, const Preferences& preferences)
-      : loop_(loop), inference_(loop), preferences_(preferences) {}
+      : loop_(loop), inference_(loop), preferences_(preferences) {
+    if (loop.group) carried_ = loop.group->state & inference_.written;
+  }
 
   Classification run() {
     while (true) {

@@ -108,7 +108,8 @@ Arguments describe_arguments(const Loop& loop, const Inference& inference) {
       std::optional<ColumnIndex> column;
       if (source != nullptr && source->op == Op::kField) column = source->index;
       if (source != nullptr && source->op == Op::kLoad &&
-          source->index == loop.program.current_key) {
+          (source->index == loop.program.current_key ||
+           (loop.group && loop.group->is_one_key && source->index == loop.group->label))) {
         column = loop.program.schema.key[0];
       }
       argument.is_leading_key &= column == loop.program.schema.key[0];

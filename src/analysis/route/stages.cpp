@@ -25,6 +25,7 @@ Loop next_loop(const Loop& earlier, const Schema& schema) {
   for (Variable& variable : program.variables) {
     variable = {.name = variable.name};
   }
+  loop.group.reset();
   loop.deferrals.clear();
   loop.plain_cells.clear();
   loop.cell_sinks = {};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "analysis/groups/closing.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
@@ -190,6 +191,8 @@ void assemble(Loop loop, std::vector<Bound> bounds, Plan& plan) {
     plan.shows_set_order.push_back(shows && loop.logs_loose_sets[plan.shows_set_order.size()]);
   }
   measure_boxes(loop);
+  // The totals leave groups open at the cuts, and the pieces start from what they left.
+  if (loop.group && !extract_closing(loop, !plan.totals)) plan.mode = Mode::kSequential;
   plan.sides = std::move(loop.sides);
   plan.remarks = std::move(loop.remarks);
   plan.program = std::move(loop.program);

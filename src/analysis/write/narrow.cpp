@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "analysis/groups/closing.h"
 #include "analysis/prove/evaluator.h"
 #include "analysis/taint.h"
 #include "analysis/write/writer.h"
@@ -23,7 +24,8 @@ class BoundFinder {
   BoundFinder(const Loop& loop, const Inference& inference)
       : inference_(inference),
         terms_(loop, inference),
-        definitions_(sole_definitions(loop.body())) {
+        definitions_(sole_definitions(loop.body())),
+        closing_(find_marked(loop)) {
     visit(loop.body().body, {});
   }
 
@@ -47,6 +49,7 @@ class BoundFinder {
   // Returns the tests that a record has passed if it gets to the block's end.
   std::vector<Test> visit(const Block& block, std::vector<Test> passed) {
     for (const Instruction& instruction : block) {
+      if (&instruction == closing_) continue;
       note(instruction, passed);
       const std::vector<Test> before = passed;
       const bool is_branch = instruction.op == Op::kIf;
@@ -109,6 +112,7 @@ class BoundFinder {
   const Inference& inference_;
   Terms terms_;
   std::vector<const Instruction*> definitions_;
+  const Instruction* closing_;               // No record runs it.
   std::optional<std::vector<Test>> needed_;  // By every effect so far.
   TermList risky_;                           // Invariants that every record evaluates.
 };

@@ -121,12 +121,17 @@ void emit_body(Flow& f, const RewrittenProgram& rewritten) {
   expand_text_reads(f);
 }
 
-void emit_finish(Flow& f, FunctionIndex finish) {
-  load_variables(f);
-  f.site = subsite(kRowLoop, UINT32_MAX);
-  emit_function(f, finish, {});
-  store_addend_counts(f);
-  f.CreateRet(f.word(0));
+// A function that reads no record.
+void emit_ending(Flow& f, FunctionIndex function, bool changes_carry) {
+  try {
+    load_variables(f);
+    f.site = subsite(kRowLoop, changes_carry ? UINT32_MAX - 2 : UINT32_MAX);
+    emit_function(f, function, {});
+    if (changes_carry) store_carry(f);
+    store_addend_counts(f);
+    f.CreateRet(f.word(0));
+  } catch (const DeadEnd&) {  // NOLINT(bugprone-empty-catch): every path gives up.
+  }
 }
 
 std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
@@ -141,10 +146,11 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
   emit_body(body, rewritten);
   if (program.finish) {
     Flow finish(*module, kFinishSymbol, program, knowledge, manifest);
-    try {
-      emit_finish(finish, *program.finish);
-    } catch (const DeadEnd&) {  // NOLINT(bugprone-empty-catch): every path gives up.
-    }
+    emit_ending(finish, *program.finish, false);
+  }
+  if (program.closing) {
+    Flow close(*module, kCloseSymbol, program, knowledge, manifest);
+    emit_ending(close, program.closing->function, true);
   }
   for (const Tags tags : knowledge.addends)
     manifest.addend_tags.push_back(tags.bits());

@@ -44,6 +44,7 @@ bool is_only(const Block& block, Op op, uint32_t index = 0) {
 // All but those that only the driver calls, to which nothing in the program refers.
 std::set<FunctionIndex> functions_of_pieces(const Program& program) {
   std::set<FunctionIndex> found = {program.body, program.finish.value_or(program.body)};
+  if (program.closing) found.insert(program.closing->function);
   const auto note = [&](const Shape& shape) {
     if (shape.kind == Kind::kFunction &&
         static_cast<size_t>(shape.number) < program.functions.size()) {

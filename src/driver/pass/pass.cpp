@@ -28,6 +28,7 @@ class Pass {
         CW_PROBE("a filter picked too many records");
         plan_ = plan_->fallback.get();
       } catch (const NeedsTrace&) {
+        if (plan_->program.closing) throw GroupLeftOpen();
         context_.traces = true;
       } catch (const StopAt& at) {
         stop = at.key;
@@ -136,7 +137,13 @@ PassOutcome run_pass(const Plan& plan, Caution caution, const KeySet& keys, Tabl
   ScratchSpace* const scratch = holding.job == nullptr ? nullptr : holding.job->scratch();
   PassContext context{caution, definitions, holding, receipt, scratch != nullptr};
   const Plan& best = scratch != nullptr && plan.with_uploads ? *plan.with_uploads : plan;
-  auto result = try_pass(Pass(best, table, variables, context), keys);
+  std::variant<PassOutcome, PassFailed> result;
+  try {
+    result = try_pass(Pass(best, table, variables, context), keys);
+  } catch (const GroupLeftOpen&) {
+    if (context.has_regrouped) scratch->drop_runs();
+    throw;
+  }
   if (context.has_regrouped) scratch->drop_runs();
   for (const Prefetch& prefetch : best.prefetches) {
     holding.variables.erase(prefetch.variable);

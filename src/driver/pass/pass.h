@@ -28,6 +28,10 @@ struct PassFailed {
   std::vector<VariableIndex> fill;
 };
 
+// A pass whose pieces close groups has met a record or a group that only the driver can run.
+// Nothing has been changed: plan the loop again without that.
+struct GroupLeftOpen {};
+
 struct PassOutcome {
   // The state is as it was just before this record, which the driver must now run itself.
   std::optional<Key> stop;
@@ -37,8 +41,8 @@ struct PassOutcome {
 
 // Runs `plan` over the records in `keys`. `variables` are the job's objects by index, null where
 // unbound; they are changed in place and rebound. Adds to `receipt`, and sets its mode, engine and
-// reason. For a loop over a held collection, `table` is that collection's. Throws PassFailed, and
-// the link's errors.
+// reason. For a loop over a held collection, `table` is that collection's. Throws PassFailed,
+// GroupLeftOpen, and the link's errors.
 PassOutcome run_pass(const Plan& plan, Caution caution, const KeySet& keys, TableLink& table,
                      Definitions& definitions, std::vector<py::object>& variables, Holding& holding,
                      PassReceipt& receipt);

@@ -109,10 +109,26 @@ Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
     while (true) {
       std::vector<Link> links = run_chain(seeds, true);
       if (links.empty()) return Link{.carry_out = entry_};
+      if (links.back().end != LinkEnd::kStop && has_open_group(program_, links.back().carry_out)) {
+        links.push_back(close_last_group(links.back()));
+      }
       Link link = fuse(program_, arguments_.inputs.sinks, links);
       if (!keep_displaced_where_needed(link)) return link;
     }
   });
+}
+
+// Any piece will do, since it reads nothing.
+Link Rounds::close_last_group(const Link& last) {
+  CW_PROBE("the last group took a round");
+  const Key key = narrowing_.keys.intersect(last.interval).intervals().at(0).begin;
+  RoundRequest request{.keys = KeySet({key, key.successor()}), .keep_cuts = true};
+  add_seed(request, key, {.carry = last.carry_out, .only_closes = true});
+  std::vector<Link> links = run_round(std::move(request));
+  const auto closed = std::ranges::find(links, LinkEnd::kClosed, &Link::end);
+  if (closed == links.end()) throw GroupLeftOpen();
+  closed->interval.end = last.interval.end;
+  return std::move(*closed);
 }
 
 bool Rounds::keep_displaced_where_needed(const Link& link) {

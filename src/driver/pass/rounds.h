@@ -36,6 +36,7 @@ class Rounds {
   std::vector<Link> run_chain(const std::map<Key, Seed>& seeds, bool merge);
   void add_seed(RoundRequest& request, const Key& from, const Seed& seed) const;
   std::vector<Link> run_round(RoundRequest request);
+  Link close_last_group(const Link& last);
   bool keep_displaced_where_needed(const Link& link);
   uint64_t limit_of(const Sink& sink);
   double peek(SinkIndex sink, std::span<const Value> keys);

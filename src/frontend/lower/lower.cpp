@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "analysis/route/sides.h"
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/text.h"
 #include "frontend/classes.h"
@@ -40,6 +42,28 @@ void require_progress(const Function& body, bool falls_through) {
   });
   if (falls_through) return;
   throw Unsupported{reason.empty() ? "the loop ends at its first record" : reason};
+}
+
+bool has_no_group_yet(py::handle frame, const Node& loop) {
+  return Models::get().holds(loop) && loop.enclosing_scope().word("name") == "grouped" &&
+         py::len(Place::in_frame(frame, "group")->get()) == 0;
+}
+
+// The variables that the loop may change through any of their names. All, if that is not known.
+analysis::IndexSet changing_variables(const LoweredLoop& lowered) {
+  analysis::Loop loop(lowered);
+  if (lowered.source) analysis::read_source(loop, *lowered.source);
+  const analysis::Inference inference(loop);
+  const bool is_known = std::ranges::all_of(
+      inference.behaviours, [](const auto& entry) { return entry.second.unsafe.empty(); });
+  analysis::IndexSet changing = inference.written;
+  for (VariableIndex index = 0; index < lowered.facts.size(); ++index) {
+    if (!is_known ||
+        inference.written.intersects(analysis::IndexSet(lowered.facts[index].shares_with))) {
+      changing.insert(index);
+    }
+  }
+  return changing;
 }
 
 // A pass frees what the loop lets go of at another time, if at all.
@@ -94,13 +118,25 @@ Lowerer::Lowerer(const Nest& nest, const JobSource& source, const RecordClass& r
     activation.builtins = frame.attr("f_builtins");
     activation.loop = loop;
     activation.more_may_follow = more_may_follow;
-    more_may_follow = more_may_follow || may_yield_after(*loop);
+    if (assumptions.closes_groups && !grouping_frame_ && !more_may_follow &&
+        has_no_group_yet(frame, *loop) && CW_OPTIMISE("closed_groups")) {
+      grouping_frame_ = frame;
+    } else {
+      more_may_follow = more_may_follow || may_yield_after(*loop);
+    }
   }
 }
 
 std::optional<LiveLoop> Lowerer::run() {
   lower_body();
   if (entries_) use_own_entry();
+  if (grouping_frame_) {
+    const auto named = [&](const char* name) {
+      const auto found = std::ranges::find(result_.places, *Place::in_frame(grouping_frame_, name));
+      return static_cast<VariableIndex>(found - result_.places.begin());
+    };
+    result_.lowered.grouper = {named("group"), named("current")};
+  }
   describe_variables();
   check_assumptions();
   if (!outdated_) check_receivers();
@@ -244,13 +280,18 @@ void Lowerer::check_receivers() {
 
 // The inner loops must keep to themselves what they change, and use nothing that the outer change.
 bool Lowerer::may_be_out_of_step(size_t last_inner) const {
+  std::optional<analysis::IndexSet> changing;
+  const auto changes = [&](VariableIndex index) {
+    if (!changing) changing = changing_variables(result_.lowered);
+    return changing->contains(index);
+  };
   for (VariableIndex index = 0; index < origins_.size(); ++index) {
     const VariableOrigin& origin = origins_[index];
     const VariableFacts& facts = result_.lowered.facts[index];
     if (origin.innermost > last_inner) continue;
     const bool assigned = assumptions_.assigned.contains(result_.places[index]);
     const bool shared = origin.outermost > last_inner || !facts.shares_with.empty();
-    if ((shared && (assigned || !mutables_[index].empty())) ||
+    if ((shared && (assigned || (!mutables_[index].empty() && changes(index)))) ||
         (assigned && !result_.places[index].is_slot()) || !facts.opaque.empty()) {
       return false;
     }
@@ -294,7 +335,7 @@ bool is_dict_without_gaps(py::handle object) {
 std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& source,
                                          const RecordClass& records,
                                          const std::optional<EntrySource>& entries,
-                                         const RestOfLoop* rest) {
+                                         const RestOfLoop* rest, LastGroup last_group) {
   if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
   if (library_is_patched()) {
     return NotLowered{
@@ -311,7 +352,8 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
         "NaN in a container; use == instead, and None or math.isnan for NaNs"};
   }
   current_run().may_hold_copies = true;
-  Assumptions assumptions;
+  Assumptions assumptions{.closes_groups = last_group == LastGroup::kClosed &&
+                                           !(entries && entries->write_back)};
   try {
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
       if (auto loop = Lowerer(nest, source, records, entries, rest, assumptions).run())
@@ -359,13 +401,14 @@ std::string LiveLoop::why_not_refilled(VariableIndex index) const {
 
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records,
-                                              const std::optional<EntrySource>& entries) {
-  return lower(nest, source, records, entries, nullptr);
+                                              const std::optional<EntrySource>& entries,
+                                              LastGroup last_group) {
+  return lower(nest, source, records, entries, nullptr, last_group);
 }
 
 std::variant<LiveLoop, NotLowered> lower_rest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records, const RestOfLoop& rest) {
-  return lower(nest, source, records, std::nullopt, &rest);
+  return lower(nest, source, records, std::nullopt, &rest, LastGroup::kLeftOpen);
 }
 
 }  // namespace chunkwise

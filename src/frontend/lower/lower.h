@@ -70,10 +70,14 @@ bool takes_sort_keys_early(const Nest& nest);
 // The analyst's line for a nest, which may be empty: its outermost loop, or else the running call.
 SourcePosition position_of(const Nest& nest, const JobSource& source);
 
+// What becomes of the group that groupby has open: see LoweredLoop::grouper.
+enum class LastGroup : uint8_t { kLeftOpen, kClosed };
+
 // Runs none of the job's code and changes none of its objects.
 std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records,
-                                              const std::optional<EntrySource>& entries = {});
+                                              const std::optional<EntrySource>& entries = {},
+                                              LastGroup last_group = LastGroup::kLeftOpen);
 
 // The same, with a body that runs all those turns and reads no record.
 std::variant<LiveLoop, NotLowered> lower_rest(const Nest& nest, const JobSource& source,

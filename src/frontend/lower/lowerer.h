@@ -24,6 +24,7 @@ struct Assumptions {
   std::map<CallPath, std::pair<std::vector<py::object>, Receivers>> receivers;
   bool groups_are_iterators = false;  // Some group of groupby is not just looped over once.
   bool iterators_are_real = false;    // Likewise some other iterator of the library's.
+  bool closes_groups = false;         // A pass leaves no group of groupby to the driver.
   Names members;                      // The names in those paths.
 };
 
@@ -276,6 +277,7 @@ class Lowerer {
   const RestOfLoop* rest_;
   Assumptions& assumptions_;
   bool outdated_ = false;
+  py::object grouping_frame_;  // Of the model whose groups pieces are to close.
 
   LiveLoop result_;
   Program& program_ = result_.lowered.program;

@@ -1,0 +1,35 @@
+// A loop over groups of records, in which pieces finish each group themselves.
+//
+// The body *opens* a group at its first item and *closes* it, by running the analyst's code for it,
+// when an item has another label. The same code becomes Program::closing, which a piece runs where
+// no group can go on. So most pieces start and end with none open, and the driver never sees one.
+#pragma once
+
+#include "analysis/edit.h"
+#include "analysis/loop.h"
+
+namespace chunkwise::analysis {
+
+// Gives the loop its `group`, with variables for the label and for the mark of closing code.
+void add_group(Loop& loop);
+VariableIndex add_group_state(Loop& loop, std::string name);
+
+// Writes the code for one item with this label. `close` comes under the mark.
+void write_item(const Loop& loop, Builder& out, Register label, const Builder::Fill& close,
+                const Builder::Fill& open);
+
+// Rewrites the model of groupby, as it was lowered, in that way. False if the model's code is not
+// all there, or is there twice.
+bool gather_groups(Loop& loop, const Grouper& grouper);
+
+// The branch with the closing code. Null unless there is exactly one.
+const Instruction* find_marked(const Loop& loop);
+
+// Moves the mark to a copy of that code at the top of the body, where the analysis plans it with
+// the rest. The loop is simplified. False if the code cannot be copied.
+bool add_closing(Loop& loop);
+
+// Takes that copy out of a finished piece program, as Program::closing. False if it cannot.
+bool extract_closing(Loop& loop, bool at_keys);
+
+}  // namespace chunkwise::analysis
