@@ -19,8 +19,10 @@ class RowsInDriver : public RunWriter {
  public:
   explicit RowsInDriver(RecordBatch& rows) : rows_(rows) {}
 
-  RowRun write(const Schema& schema, RecordBatch rows) override {
-    rows_.append(rows.view(schema), 0, rows.size);
+  RowRun write_run(RunRows run) override {
+    for (const RecordBatch& rows : run.batches) {
+      rows_.append(rows.view(run.schema), 0, rows.size);
+    }
     return {};
   }
 
