@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct Session;
 inline constexpr size_t kMaxSinks = 256;
 inline constexpr size_t kMaxKeyIndexes = 512;
 inline constexpr size_t kMaxEntryTables = 256;
+inline constexpr size_t kMaxMemos = 128;
+inline constexpr size_t kMaxMemoKeys = 6;
 inline constexpr size_t kMaxTallyArrays = 32;
 inline constexpr size_t kMostLinesPerGroup = 4;
 
@@ -102,6 +105,16 @@ struct KeyIndexState {
 
 inline constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
 
+// A direct-mapped table from keys to a result. An entry is the result's cell, and then the keys'.
+struct MemoState {
+  Cell* entries = nullptr;
+  uint64_t shift = 0;  // A hash shifted right by this is its entry.
+  uint64_t hits = 0;
+};
+
+// The hash so far is rotated by this before each key's word is added.
+inline constexpr int kMemoRotation = 29;
+
 // Decimals with coefficients up to this are equal only if their nearest doubles are.
 inline constexpr int64_t kMaxDistinctCoefficient = 999'999'999'999'999;
 // By the low byte of a Decimal's word: the power of ten that divides its coefficient if a double
@@ -135,6 +148,8 @@ struct Frame {
   // Addresses to prefetch, as many as the manifest says.
   const char* const* ahead = nullptr;
   std::array<Cell*, kMaxEntryTables> entry_tables{};  // By code; unbound until first asked for.
+  const int64_t* characters = nullptr;  // The words of the strs of one ASCII character.
+  std::array<MemoState, kMaxMemos> memos;
   std::array<double, 256> decimal_divisors = kDecimalDivisors;
   std::array<SinkState, kMaxSinks> sinks;
   std::array<KeyIndexState, kMaxKeyIndexes> indexes;
@@ -161,9 +176,23 @@ struct KeyIndexPlan {
 struct EntryTablePlan {
   uint32_t operation = 0;
   ColumnIndex column = 0;
-  uint32_t argument = 0;  // Which of them the field is.
+  uint32_t argument = 0;    // Which of them the field is.
+  bool reads_text = false;  // So the field may be loose.
 
-  CW_FIELDS(operation, column, argument)
+  CW_FIELDS(operation, column, argument, reads_text)
+};
+
+// What the code does with the word of a str or a match that an operation gives it.
+enum class TextUse : uint8_t {
+  kNone,  // It looks only at the tag.
+  kRead,  // So the str may be loose.
+  kKept,
+};
+
+struct MemoPlan {
+  std::vector<uint32_t> keys;  // Which of the arguments they are. The others never change.
+
+  CW_FIELDS(keys)
 };
 
 // A call of a sum or a set, whose words the tally loop puts in some of the frame's `tally_words`.
@@ -201,6 +230,8 @@ struct Manifest {
   std::vector<std::vector<Form>> forms;  // Likewise.
   std::vector<KeyIndexPlan> indexes;
   std::vector<EntryTablePlan> entry_tables;
+  std::map<uint32_t, TextUse> text_uses;  // By operation; kKept for the rest.
+  std::vector<MemoPlan> memos;
   std::vector<TallyPlan> tallies;
   // How many lines are prefetched for each group of rows. Without a vector loop, the body does it.
   uint32_t filter_lines = 0;
@@ -210,7 +241,7 @@ struct Manifest {
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
-            entry_tables, tallies, filter_lines, tally_lines, scout, has_filter, computes_decimals)
+            entry_tables, text_uses, memos, tallies, filter_lines, tally_lines, scout, has_filter, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

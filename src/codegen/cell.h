@@ -52,6 +52,7 @@ enum class Tag : uint64_t {
   kIterator,
   kMethod,     // A dict's `get` (number 1) or `__getitem__`, as a key function.
   kHasher,     // One of kHashers, and the bytes that it was made with.
+  kMatch,      // A re.Match: the str that it is in, and more (machine/operations/matches.h).
   kException,  // An exception as a value. The word is its Failure.
   kFailed,     // Not a value: what a helper returns in place of raising. The word is the Failure.
 };
@@ -139,7 +140,7 @@ inline constexpr Tags kIndexables = kTuples | Tag::kList | Tag::kDeque;
 // Held as a Sequence.
 inline constexpr Tags kSequences = kIndexables | Tag::kRecord | Tag::kFunction | Tag::kRange |
                                    Tag::kSlice | Tag::kView | Tag::kIterator | Tag::kMethod |
-                                   Tag::kHasher;
+                                   Tag::kHasher | Tag::kMatch;
 inline constexpr Tags kSets = Tag::kSet | Tag::kFrozenSet;
 inline constexpr Tags kDicts = Tag::kDict | Tag::kCounter | Tag::kOrderedDict | Tag::kDefaultDict;
 // Held as a Table.

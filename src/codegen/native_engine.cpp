@@ -193,6 +193,7 @@ class NativeEngine : public Engine {
   // UBSan would look for a signature in front of the kernel.
   [[clang::no_sanitize("function")]] int64_t call(Kernel kernel, int64_t begin, int64_t end) {
     if (session_.machine.heap().collection_due()) session_.collect_garbage();
+    session_.machine.heap().drop_loose();
     session_.frame.end = end;
     const int64_t reached = kernel(&session_.frame, begin);
     note_progress();

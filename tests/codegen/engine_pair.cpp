@@ -18,7 +18,7 @@ namespace chunkwise {
 namespace {
 
 constexpr const char* kPreamble = R"(
-import bisect, hashlib, heapq, math, operator, re, statistics, zlib
+import bisect, hashlib, heapq, math, operator, re, statistics, unicodedata, zlib
 from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from dataclasses import dataclass, field
 from datetime import date, datetime, timedelta, timezone

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/text_operations.h"
 #include "codegen/emit/texts.h"
 
 namespace chunkwise::codegen {
@@ -52,6 +53,7 @@ Ref apply(Flow& f, const Instruction& operation, const Refs& arguments) {
 }
 
 Ref apply(Flow& f, const Instruction& operation, const Refs& arguments, StaticType result) {
+  if (const Ref tested = emit_text_test(f, operation, arguments)) return tested;
   const Refs boxed = box_all(f, arguments);
   const size_t index = f.manifest.operations.size();
   f.manifest.operations.push_back({.op = operation.op,
@@ -59,8 +61,14 @@ Ref apply(Flow& f, const Instruction& operation, const Refs& arguments, StaticTy
                                    .name = operation.name,
                                    .keywords = operation.keywords,
                                    .line = f.knowledge.line});
-  if (is_per_entry(boxed) && only_computes(operation, boxed))
-    return emit_per_entry(f, index, boxed, result);
+  const bool per_entry = is_per_entry(boxed) && only_computes(operation, boxed);
+  if (reads_text(operation, boxed) && !can_hoist(operation, boxed, result)) {
+    const Ref value = per_entry ? emit_per_entry(f, index, boxed, result, true)
+                                : emit_on_text(f, index, boxed, result);
+    if (result.tags.has(Tag::kStr | Tag::kMatch)) f.text_results[index] = value->payload;
+    return value;
+  }
+  if (per_entry) return emit_per_entry(f, index, boxed, result, false);
   const auto call = [&] {
     const Wire cell =
         f.call("apply", {f.frame(), f.getInt64(index), f.spill(boxed), f.getInt64(boxed.size())});

@@ -168,11 +168,12 @@ Wire emit_truth(Flow& f, Ref value) {
   }
   if (value->is(Tag::kNone | Tag::kFloat))
     return f.both(present, f.CreateFCmpUNE(value->payload, f.number(0)));
-  if (value->is(Tag::kNone | kInstants | Tag::kDate | Tag::kRecord | Tag::kFunction))
+  if (value->is(Tag::kNone | kInstants | Tag::kDate | Tag::kRecord | Tag::kFunction | Tag::kMatch))
     return present;
   if (value->is(kNumbers)) return f.CreateFCmpUNE(f.as_double(value), f.number(0));
   if (const Ref truth = emit_decimal_unary(f, operation(Op::kUnary, "bool"), value))
     return truth->payload;
+  if (value->is(Tag::kStr) && as_text_read(value->payload)) return emit_field_truth(f, value);
   if (value->is(kSized) && (!value->spread || value->is_spread(kSized)))
     return f.CreateIsNotNull(f.size_of(value));
   if (value->tags().has(Tag::kNone) && value->tags().count() <= kMostTagsToSplit) {

@@ -5,6 +5,7 @@
 
 #include <llvm/ADT/BitVector.h>
 #include <llvm/ADT/STLFunctionalExtras.h>
+#include <llvm/IR/ValueHandle.h>
 
 #include <map>
 #include <set>
@@ -106,6 +107,8 @@ class Flow : public Operands {
   Refs slots;
   RowReads reads;
   std::vector<TallySite> tally_sites;
+  // The word of each result that could be a loose str, by its operation.
+  std::map<uint32_t, llvm::WeakVH> text_results;
   std::vector<FunctionIndex> inlining;
   std::vector<const Block*> blocks;  // Those being emitted, in all of them.
 

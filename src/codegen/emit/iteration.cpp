@@ -1,6 +1,7 @@
-// `for` loops. Ranges and sequences are walked inline, and all else by one of the machine's
+// `for` loops. Ranges, sequences and strs are walked inline, and all else by one of the machine's
 // iterators.
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/text_uses.h"
 #include "codegen/machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -54,6 +55,37 @@ void walk_sequence(Flow& f, Ref sequence, Wanted at_head, Join& done, Turn turn)
   });
 }
 
+void walk_text(Flow& f, Ref text, Wanted at_head, Join& done, Turn turn) {
+  const Wire extent = [&] {
+    const OnlyReading reading(f);
+    return f.call("extent_of", {text->payload});
+  }();
+  const Wire end = f.CreateExtractValue(extent, 1);
+  const Wire characters =
+      f.hoist([&] { return f.load_pointer(f.frame(), offsetof(Frame, characters)); });
+  count_from(f, f.CreateExtractValue(extent, 0), at_head, [&](Ref& counter, Join& again) {
+    const Wire place = counter->payload;
+    leave_unless(f, f.CreateICmpULT(place, end), done);
+    const Wire byte = f.CreateLoad(f.getInt8Ty(), f.at(place, 0));
+    const auto step = [&](Wire bytes, Wire word) {
+      return f.aggregate({}, {f.integer(f.CreateAdd(place, bytes)), f.make({Tag::kStr}, word)});
+    };
+    const auto ascii = [&] {
+      const Wire code = f.CreateZExt(byte, f.getInt64Ty());
+      return step(f.word(1), f.load_word(f.element(characters, code, sizeof(int64_t))));
+    };
+    const auto other = [&] {
+      const Wire ones =
+          f.CreateBinaryIntrinsic(llvm::Intrinsic::ctlz, f.CreateNot(byte), f.getFalse());
+      const Wire bytes = f.CreateZExt(ones, f.getInt64Ty());
+      return step(bytes, f.call_checked("intern_bytes", {f.frame(), place, bytes}));
+    };
+    const Ref next = f.choose(f.CreateIsNotNeg(byte), ascii, other, Odds::kLikely);
+    f.slots.back() = next->items[0];
+    turn(next->items[1], again);
+  });
+}
+
 void walk_iterator(Flow& f, Ref iterable, Wanted at_head, Join& done, Turn turn) {
   const Ref iterator =
       apply(f, operation(Op::kCallLibrary, "builtins.iter"), {iterable}, {Tag::kIterator});
@@ -71,6 +103,7 @@ void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done, Turn turn)
   f.require(f.CreateNot(f.has_tag(iterable, Tag::kNone)), Failure::kTypeError);
   iterable = f.narrow(iterable, kAnyValue - Tag::kNone);
   if (iterable->is_spread(Tag::kRange)) return walk_range(f, iterable->items, at_head, done, turn);
+  if (iterable->is(Tag::kStr)) return walk_text(f, iterable, at_head, done, turn);
   iterable = f.boxed(iterable);
   if (iterable->is(kIndexables - Tag::kDeque) || iterable->is(Tag::kDeque)) {
     return walk_sequence(f, iterable, at_head, done, turn);

@@ -115,6 +115,7 @@ class Inference {
   Result get_item() {
     const Ref key = arguments_[1];
     if (arguments_[0]->is(Tag::kStr)) return type(0);
+    if (arguments_[0]->is(Tag::kMatch)) return StaticType{Tag::kStr | Tag::kNone};
     if (arguments_[0]->is(Tag::kBytes))
       return StaticType{key->is(Tag::kSlice) ? Tag::kBytes : Tag::kInt};
     if (arguments_[0]->is(kIndexables) && key->is(Tag::kSlice)) {
@@ -158,7 +159,7 @@ class Inference {
     if (arguments_[0]->is(Tag::kStr)) return text_method();
     if (arguments_[0]->is(kIndexables | kSets)) return collection_method();
     if (arguments_[0]->is(kDicts)) return dict_method();
-    if (arguments_[0]->is(Tag::kBuilt)) return pattern_method(name_);
+    if (arguments_[0]->is(Tag::kBuilt | Tag::kMatch)) return pattern_method(name_);
     if (among(name_, {"strftime", "isoformat", "hex", "decode", "hexdigest"}))
       return StaticType{Tag::kStr};
     if (name_ == "digest") return StaticType{Tag::kBytes};
@@ -176,7 +177,10 @@ class Inference {
 
   // Of a regular expression or a match, or a function of `re`.
   Result pattern_method(std::string_view name) {
-    if (among(name, {"search", "match", "fullmatch"})) return StaticType{Tag::kBuilt | Tag::kNone};
+    if (among(name, {"search", "match", "fullmatch"})) return StaticType{Tag::kMatch | Tag::kNone};
+    if (name == "finditer") return container(Tag::kIterator, {Tag::kMatch});
+    if (name == "start" || name == "end") return StaticType{Tag::kInt};
+    if (name == "span") return container(Tag::kTuple, {Tag::kInt});
     if (name == "group" && positional_ <= 2) return StaticType{Tag::kStr | Tag::kNone};
     if (name == "groups") return container(Tag::kTuple, {Tag::kStr | Tag::kNone});
     if (name == "split") return container(Tag::kList, {Tag::kStr | Tag::kNone});
@@ -184,6 +188,8 @@ class Inference {
       return container(Tag::kList,
                        types_.container(Tag::kStr | Tag::kTuple, subsite(site_, 0), {Tag::kStr}));
     }
+    if (name == "sub" && positional_ > 2 && arguments_[2]->is(Tag::kStr | Tag::kNone))
+      return StaticType{Tag::kStr};
     return name == "sub" || name == "strftime" ? Result({Tag::kStr | Tag::kBytes}) : Result();
   }
 
@@ -260,25 +266,45 @@ class Inference {
 
   Result scalar_function() const {
     static const std::map<std::string_view, Tags> kResults = {
-        {"builtins.int", Tag::kInt},        {"builtins.len", Tag::kInt},
-        {"builtins.ord", Tag::kInt},        {"builtins.hash", Tag::kInt},
-        {"builtins.pow", Tag::kInt},        {"builtins.float", Tag::kFloat},
-        {"builtins.str", Tag::kStr},        {"builtins.repr", Tag::kStr},
-        {"builtins.chr", Tag::kStr},        {"builtins.format", Tag::kStr},
-        {"builtins.bool", Tag::kBool},      {"builtins.any", Tag::kBool},
-        {"builtins.all", Tag::kBool},       {"builtins.isinstance", Tag::kBool},
-        {"math.isclose", Tag::kBool},       {"math.isnan", Tag::kBool},
-        {"math.isinf", Tag::kBool},         {"math.isfinite", Tag::kBool},
-        {"math.floor", Tag::kInt},          {"math.ceil", Tag::kInt},
-        {"math.trunc", Tag::kInt},          {"math.gcd", Tag::kInt},
-        {"math.isqrt", Tag::kInt},          {"math.comb", Tag::kInt},
-        {"math.factorial", Tag::kInt},      {"math.prod", Tag::kInt | Tag::kFloat},
-        {"zlib.crc32", Tag::kInt},          {"binascii.crc32", Tag::kInt},
-        {"decimal.Decimal", Tag::kDecimal}, {"datetime.timedelta", Tag::kTimedelta},
-        {"datetime.date", Tag::kDate},      {"datetime.datetime.utcfromtimestamp", Tag::kDatetime},
-        {"statistics.fmean", Tag::kFloat},  {"statistics.stdev", Tag::kFloat},
+        {"builtins.int", Tag::kInt},
+        {"builtins.len", Tag::kInt},
+        {"builtins.ord", Tag::kInt},
+        {"builtins.hash", Tag::kInt},
+        {"builtins.pow", Tag::kInt},
+        {"builtins.float", Tag::kFloat},
+        {"builtins.str", Tag::kStr},
+        {"builtins.repr", Tag::kStr},
+        {"builtins.chr", Tag::kStr},
+        {"builtins.format", Tag::kStr},
+        {"builtins.bool", Tag::kBool},
+        {"builtins.any", Tag::kBool},
+        {"builtins.all", Tag::kBool},
+        {"builtins.isinstance", Tag::kBool},
+        {"math.isclose", Tag::kBool},
+        {"math.isnan", Tag::kBool},
+        {"math.isinf", Tag::kBool},
+        {"math.isfinite", Tag::kBool},
+        {"math.floor", Tag::kInt},
+        {"math.ceil", Tag::kInt},
+        {"math.trunc", Tag::kInt},
+        {"math.gcd", Tag::kInt},
+        {"math.isqrt", Tag::kInt},
+        {"math.comb", Tag::kInt},
+        {"math.factorial", Tag::kInt},
+        {"math.prod", Tag::kInt | Tag::kFloat},
+        {"zlib.crc32", Tag::kInt},
+        {"binascii.crc32", Tag::kInt},
+        {"decimal.Decimal", Tag::kDecimal},
+        {"datetime.timedelta", Tag::kTimedelta},
+        {"datetime.date", Tag::kDate},
+        {"datetime.datetime.utcfromtimestamp", Tag::kDatetime},
+        {"statistics.fmean", Tag::kFloat},
+        {"statistics.stdev", Tag::kFloat},
         {"statistics.pstdev", Tag::kFloat},
 
+        {"unicodedata.combining", Tag::kInt},
+        {"unicodedata.normalize", Tag::kStr},
+        {"unicodedata.category", Tag::kStr},
         {"json.dumps", Tag::kStr}};
     if (name_ == "builtins.int.from_bytes" || (name_ == "builtins.int" && arguments_.size() == 2)) {
       return StaticType{Tag::kInt | Tag::kBigInt};

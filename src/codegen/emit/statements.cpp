@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/text_operations.h"
 #include "codegen/emit/unsupported.h"
 
 namespace chunkwise::codegen {
@@ -89,6 +90,9 @@ class FunctionEmitter {
         write(instruction.result, arguments[0]);
       } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
         write(instruction.result, emit_mapped(f_, arguments[0], arguments[1]));
+      } else if (const Ref piece = emit_only_piece(f_, std::span(block).subspan(i, doomed - i),
+                                                   liveness_, arguments)) {
+        write(instruction.result, piece);
       } else {
         emit(instruction, arguments);
       }

@@ -5,12 +5,14 @@
 
 #include <algorithm>
 
+#include "codegen/emit/text_uses.h"
 #include "codegen/emit/unsupported.h"
 
 namespace chunkwise::codegen {
 namespace {
 
 constexpr const char* kPlaceholder = "text";
+constexpr const char* kTruthMark = "text_truth";
 
 bool is_field(Ref value) {
   return value->is(kAtoms) && as_text_read(value->payload);
@@ -29,7 +31,7 @@ void delay(llvm::CallInst& placeholder, const llvm::DominatorTree& dominators) {
   if (latest != nullptr) placeholder.moveBefore(latest);
 }
 
-void expand(Flow& f, llvm::CallInst& placeholder) {
+void expand(Flow& f, llvm::CallInst& placeholder, const char* helper) {
   const TextRead read = *as_text_read(&placeholder);
   const Wire atoms = f.hoist([&] {
     return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, texts)),
@@ -43,12 +45,29 @@ void expand(Flow& f, llvm::CallInst& placeholder) {
   const Wire known = f.load_word(f.element(atoms, read.code, sizeof(int64_t)));
   f.branch(f.CreateIsNull(known), intern, after, Odds::kUnlikely);
   f.SetInsertPoint(intern);
-  const Wire interned = f.call_checked("read_text", {f.frame(), read.column, read.code});
+  const Wire interned = f.call_checked(helper, {f.frame(), read.column, read.code});
   f.CreateBr(after);
   auto* atom = llvm::PHINode::Create(f.getInt64Ty(), 2, "", after->begin());
   atom->addIncoming(known, before);
   atom->addIncoming(interned, f.GetInsertBlock());
   placeholder.replaceAllUsesWith(atom);
+}
+
+void test_truth_by_length(Flow& f, llvm::CallInst& placeholder) {
+  const TextRead read = *as_text_read(&placeholder);
+  for (llvm::User* user : llvm::to_vector(placeholder.users())) {
+    auto* const test = llvm::cast<llvm::Instruction>(user);
+    if (!test->hasMetadata(kTruthMark)) continue;
+    const Wire offsets = f.hoist([&] {
+      return f.load_pointer(f.load_pointer(f.frame(), offsetof(Frame, columns)),
+                            column_of(read) * sizeof(ColumnView) + offsetof(ColumnView, offsets));
+    });
+    f.SetInsertPoint(test);
+    const Wire start = f.element(offsets, read.code, sizeof(uint32_t));
+    test->setOperand(0, f.CreateZExt(f.CreateLoad(f.getInt32Ty(), start), f.getInt64Ty()));
+    test->setOperand(1, f.CreateZExt(f.CreateLoad(f.getInt32Ty(), f.at(start, sizeof(uint32_t))),
+                                     f.getInt64Ty()));
+  }
 }
 
 }  // namespace
@@ -73,15 +92,38 @@ size_t column_of(const TextRead& read) {
   return llvm::cast<llvm::ConstantInt>(read.column)->getZExtValue();
 }
 
+Wire emit_field_truth(Flow& f, Ref field) {
+  const Ref empty = f.literal(Value::str(""));
+  f.reads.texts[empty->payload] = empty->tag;
+  auto* const test = llvm::cast<llvm::Instruction>(f.CreateICmpNE(field->payload, empty->payload));
+  test->setMetadata(kTruthMark, llvm::MDNode::get(f.getContext(), {}));
+  return test;
+}
+
 void expand_text_reads(Flow& f) {
+  for (const auto& [operation, word] : f.text_results) {
+    if (word != nullptr && !llvm::isa<llvm::Constant>(word))
+      f.manifest.text_uses[operation] = use_of(word);
+  }
   llvm::Function* placeholder = f.function().getParent()->getFunction(kPlaceholder);
   if (placeholder == nullptr) return;
+  // Each read, and the helper that it calls if the entry has no atom yet.
+  std::vector<std::pair<llvm::CallInst*, const char*>> reads;
+  for (llvm::User* user : llvm::to_vector(placeholder->users())) {
+    auto* const kept = llvm::cast<llvm::CallInst>(user);
+    test_truth_by_length(f, *kept);
+    auto* const viewed = llvm::cast<llvm::CallInst>(kept->clone());
+    viewed->insertBefore(kept);
+    kept->replaceUsesWithIf(f.word(0),
+                            [](llvm::Use& use) { return use_of(use) == TextUse::kNone; });
+    kept->replaceUsesWithIf(viewed, [](llvm::Use& use) { return use_of(use) != TextUse::kKept; });
+    reads.insert(reads.end(), {{kept, "read_text"}, {viewed, "view_text"}});
+  }
   const llvm::DominatorTree dominators(f.function());
-  for (llvm::User* user : placeholder->users())
-    delay(*llvm::cast<llvm::CallInst>(user), dominators);
-  for (llvm::User* user : llvm::make_early_inc_range(placeholder->users())) {
-    auto* call = llvm::cast<llvm::CallInst>(user);
-    if (!call->use_empty()) expand(f, *call);
+  for (const auto& [call, helper] : reads)
+    delay(*call, dominators);
+  for (const auto& [call, helper] : reads) {
+    if (!call->use_empty()) expand(f, *call, helper);
     call->eraseFromParent();
   }
   placeholder->eraseFromParent();
@@ -92,14 +134,15 @@ bool is_per_entry(const Refs& arguments) {
          std::ranges::count_if(arguments, &Operand::invariant) + 1 == std::ssize(arguments);
 }
 
-Ref emit_per_entry(Flow& f, size_t operation, const Refs& arguments, StaticType result) {
+Ref emit_per_entry(Flow& f, size_t operation, const Refs& arguments, StaticType result,
+                   bool reads_text) {
   const auto field =
       static_cast<uint32_t>(std::ranges::find_if(arguments, is_field) - arguments.begin());
   const TextRead read = *as_text_read(arguments[field]->payload);
   const size_t index = f.manifest.entry_tables.size();
   if (index == kMaxEntryTables) throw Unsupported("the loop has too many operations on text");
-  f.manifest.entry_tables.push_back(
-      {static_cast<uint32_t>(operation), static_cast<ColumnIndex>(column_of(read)), field});
+  f.manifest.entry_tables.push_back({static_cast<uint32_t>(operation),
+                                     static_cast<ColumnIndex>(column_of(read)), field, reads_text});
 
   const Wire table = f.hoist([&] {
     return f.load_pointer(f.frame(), offsetof(Frame, entry_tables) + index * sizeof(Cell*));

@@ -5,14 +5,14 @@
 #include "base/text.h"
 
 namespace chunkwise::codegen {
-namespace {}  // namespace
+namespace {
 
-std::vector<Builtin> builtins_for(const Instruction& operation) {
+using Family = std::span<const BuiltinEntry> (*)();
+
+std::vector<Builtin> builtins_among(std::initializer_list<Family> families,
+                                    const Instruction& operation) {
   std::vector<Builtin> found;
-  for (const auto family :
-       {number_builtins, decimal_builtins, statistics_builtins, digest_builtins, item_builtins,
-        itertools_builtins, sequence_builtins, ordering_builtins, dict_builtins, set_builtins,
-        text_builtins, format_builtins, pattern_builtins, time_builtins}) {
+  for (const Family family : families) {
     for (const BuiltinEntry& entry : family()) {
       if (entry.op == operation.op && (entry.name.empty() || entry.name == operation.name)) {
         found.push_back(entry.builtin);
@@ -20,6 +20,27 @@ std::vector<Builtin> builtins_for(const Instruction& operation) {
     }
   }
   return found;
+}
+
+}  // namespace
+
+std::vector<Builtin> builtins_for(const Instruction& operation) {
+  return builtins_among({number_builtins, decimal_builtins, statistics_builtins, digest_builtins,
+                         item_builtins, itertools_builtins, sequence_builtins, ordering_builtins,
+                         dict_builtins, set_builtins, text_builtins, letter_builtins,
+                         format_builtins, pattern_builtins, match_builtins, time_builtins},
+                        operation);
+}
+
+std::vector<Builtin> text_builtins_for(const Instruction& operation) {
+  const bool only_parses =
+      operation.op == Op::kCallLibrary
+          ? among(operation.name, {"builtins.int", "builtins.float", "builtins.len"})
+          : operation.op == Op::kCallMethod && operation.name == "encode";
+  if (only_parses) return builtins_for(operation);
+  return builtins_among(
+      {text_builtins, letter_builtins, format_builtins, pattern_builtins, match_builtins},
+      operation);
 }
 
 bool library_can_evaluate(const Instruction& operation) {

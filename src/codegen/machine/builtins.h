@@ -29,6 +29,7 @@ std::span<const BuiltinEntry> decimal_builtins();
 std::span<const BuiltinEntry> statistics_builtins();
 std::span<const BuiltinEntry> digest_builtins();
 std::span<const BuiltinEntry> pattern_builtins();
+std::span<const BuiltinEntry> match_builtins();
 std::span<const BuiltinEntry> item_builtins();
 std::span<const BuiltinEntry> itertools_builtins();
 std::span<const BuiltinEntry> sequence_builtins();
@@ -36,11 +37,14 @@ std::span<const BuiltinEntry> ordering_builtins();
 std::span<const BuiltinEntry> dict_builtins();
 std::span<const BuiltinEntry> set_builtins();
 std::span<const BuiltinEntry> text_builtins();
+std::span<const BuiltinEntry> letter_builtins();
 std::span<const BuiltinEntry> format_builtins();
 std::span<const BuiltinEntry> time_builtins();
 
 // Those to try in turn.
 std::vector<Builtin> builtins_for(const Instruction& operation);
+// Those of them that take loose strs: they change nothing, and neither keep nor compare an address.
+std::vector<Builtin> text_builtins_for(const Instruction& operation);
 
 bool library_can_evaluate(const Instruction& operation);
 // Whether it leaves the containers that it is given unchanged.

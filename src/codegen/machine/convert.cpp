@@ -6,6 +6,7 @@
 
 #include "codegen/machine/decimals.h"
 #include "codegen/machine/machine.h"
+#include "codegen/machine/operations/matches.h"
 #include "codegen/machine/table.h"
 
 namespace chunkwise::codegen {
@@ -102,9 +103,12 @@ Value Machine::to_value(Cell cell, int depth) const {
     return Value::of_text(Kind::kDecimal, to_string(*small_decimal(cell)));
   if (is(cell, kAtoms)) {
     Atom& atom = atom_of(cell);
-    if (!atom.value.bound()) atom.value = Value::of_text(static_cast<Kind>(cell.tag), atom.bytes);
-    return atom.value;
+    if (atom.value != nullptr) return *atom.value;
+    Value value = Value::of_text(static_cast<Kind>(cell.tag), std::string(atom.text));
+    if (!atom.is_loose) atom.value = std::make_unique<Value>(value);
+    return value;
   }
+  if (cell.tag == Tag::kMatch) return call_of_match(*this, cell);
   if (!is(cell, kCompounds - Tag::kView - Tag::kIterator - Tag::kMethod - Tag::kHasher) ||
       depth > kMaxNesting)
     give_up();

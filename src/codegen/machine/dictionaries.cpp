@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/decimal_word.h"
+#include "base/vector_clones.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -10,14 +11,11 @@ namespace {
 // Text in a dictionary larger than this seldom repeats, so interning it is wasted.
 constexpr uint32_t kLargeDictionary = 512;
 
-// Whether its builtins only read the text, and neither keep its address nor compare it.
-bool reads_only_bytes(const Instruction& operation, std::span<const Cell> arguments, size_t field) {
-  if (operation.op == Op::kCompare) return operation.name == "in" && field == 1;
-  if (operation.op == Op::kCallLibrary) return operation.name == "builtins.len";
-  const bool matches = operation.name == "search" || operation.name.ends_with("match");
-  return (operation.op == Op::kCallMethod || operation.op == Op::kGetItem) && field == 0 &&
-         !matches &&
-         std::ranges::none_of(arguments, [](Cell cell) { return is(cell, Tag::kFailed); });
+CW_VECTOR_CLONES bool has_empty_entry(const uint32_t* offsets, size_t entries) {
+  uint32_t least = 1;
+  for (size_t code = 0; code < entries; ++code)
+    least = std::min(least, offsets[code + 1] - offsets[code]);
+  return least == 0;
 }
 
 }  // namespace
@@ -31,14 +29,26 @@ Dictionaries::Dictionaries(Machine& machine, const Manifest& manifest, Frame& fr
       decimal_arrays_(dictionaries_.size()),
       tables_(manifest.entry_tables.size()) {
   for (const ColumnIndex column : machine.program().columns()) {
-    if (is_text(machine.program().schema.columns[column].type)) text_columns_.push_back(column);
+    const ColumnType type = machine.program().schema.columns[column].type;
+    if (is_text(type)) text_columns_.push_back(column);
+    dictionaries_[column].tag = tag_of(type);
   }
+  frame.characters = machine.heap().characters();
   frame.texts = word_arrays_.data();
   frame.decimals = decimal_arrays_.data();
 }
 
 Tag Dictionaries::tag_of_column(ColumnIndex column) const {
-  return tag_of(machine_.program().schema.columns[column].type);
+  return dictionaries_[column].tag;
+}
+
+bool Dictionaries::is_large(ColumnIndex column) const {
+  return frame_.columns[column].dictionary_size > kLargeDictionary;
+}
+
+std::string_view Dictionaries::entry(ColumnIndex column, uint32_t code) const {
+  const ColumnView& view = frame_.columns[column];
+  return view.dictionary_size > 0 ? view.entry(code) : "";
 }
 
 void Dictionaries::reset(ColumnIndex column, size_t entries) {
@@ -100,16 +110,22 @@ void Dictionaries::prepare_sweep() {
 Cell Dictionaries::read(ColumnIndex column, uint32_t code) {
   const Tag tag = tag_of_column(column);
   int64_t& word = dictionaries_[column].words[code];
-  if (word == 0) {
-    const ColumnView& view = frame_.columns[column];
-    word = machine_.heap().text(tag, view.dictionary_size > 0 ? view.entry(code) : "").word;
-  }
+  if (word == 0) word = machine_.heap().text(tag, entry(column, code)).word;
   return {tag, word};
 }
 
+Cell Dictionaries::view(ColumnIndex column, uint32_t code) {
+  if (!is_large(column) || tag_of_column(column) != Tag::kStr) return read(column, code);
+  Heap& heap = machine_.heap();
+  Viewed& last = dictionaries_[column].viewed;
+  if (last.code != code || last.drops != heap.drops())
+    last = {code, heap.drops(), heap.loose_str(entry(column, code))};
+  return last.cell;
+}
+
 void Dictionaries::intern_if_few(ColumnIndex column) {
-  const size_t entries = dictionaries_[column].words.size();
-  for (uint32_t code = 0; code < entries && entries <= kLargeDictionary; ++code)
+  if (is_large(column)) return;
+  for (uint32_t code = 0; code < dictionaries_[column].words.size(); ++code)
     read(column, code);
 }
 
@@ -121,45 +137,36 @@ Codes Dictionaries::codes_of(ColumnIndex column, Cell text) {
     if (sought == text) return found;
   }
   const ColumnView& view = frame_.columns[column];
+  const std::string_view wanted = text_of(text);
+  if (wanted.empty() && !has_empty_entry(view.offsets, view.dictionary_size))
+    return searches.emplace_back(text, codes).second;
   for (uint32_t code = 0; code < view.dictionary_size; ++code) {
-    if (view.entry(code) != atom_of(text).text) continue;
+    if (view.offsets[code + 1] - view.offsets[code] != wanted.size()) continue;
+    // Ids tend to differ at their ends.
+    const std::string_view other = entry(column, code);
+    if ((!wanted.empty() && other.back() != wanted.back()) || other != wanted) continue;
     codes = codes.first == Codes::kNoCode ? Codes{code}
                                           : Codes{codes.first, std::min(codes.second, code), code};
   }
   return searches.emplace_back(text, codes).second;
 }
 
-Cell Dictionaries::apply_in_place(const EntryTablePlan& plan, std::string_view text,
-                                  std::span<Cell> arguments) {
-  const Instruction& operation = manifest_.operations[plan.operation];
-  if (!reads_only_bytes(operation, arguments, plan.argument)) return kDeclined;
-  Atom view;
-  view.text = text;
-  // Counting characters takes a pass over the text, which these do not need.
-  const bool by_bytes = operation.op == Op::kCompare || operation.name.ends_with("with") ||
-                        (operation.name == "split" && arguments.size() > 1);
-  view.size = by_bytes ? -1 : count_code_points(text);
-  arguments[plan.argument] = cell_of(Tag::kStr, view);
-  return machine_.apply_builtin(plan.operation, arguments);
-}
-
 Cell Dictionaries::apply(size_t table, uint32_t code, std::span<Cell> arguments) {
   const EntryTablePlan& plan = manifest_.entry_tables[table];
-  const ColumnView& view = frame_.columns[plan.column];
-  Cell result = kDeclined;
-  if (view.dictionary_size > kLargeDictionary && tag_of_column(plan.column) == Tag::kStr) {
-    result = apply_in_place(plan, view.entry(code), arguments);
-  }
-  if (!result.bound()) {
-    arguments[plan.argument] = read(plan.column, code);
-    result = machine_.apply(plan.operation, arguments);
+  arguments[plan.argument] = plan.reads_text ? view(plan.column, code) : read(plan.column, code);
+  Cell result = plan.reads_text ? machine_.apply_to_text(plan.operation, arguments)
+                                : machine_.apply(plan.operation, arguments);
+  if (is_loose(result)) {
+    if (is_large(plan.column)) return result;
+    result = machine_.heap().kept(result);
   }
   // A container that is made for one record must not be seen by another. One that is looked up is
   // a constant.
-  const Instruction& operation = manifest_.operations[plan.operation];
-  const bool looked_up =
-      is(arguments[0], kDicts) && (operation.op == Op::kGetItem || operation.name == "get");
-  if (looked_up || !is(result, kCompounds)) tables_[table][code] = result;
+  const auto is_looked_up = [&] {
+    const Instruction& operation = manifest_.operations[plan.operation];
+    return is(arguments[0], kDicts) && (operation.op == Op::kGetItem || operation.name == "get");
+  };
+  if (!is(result, kCompounds - Tag::kMatch) || is_looked_up()) tables_[table][code] = result;
   return result;
 }
 

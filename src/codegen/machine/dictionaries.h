@@ -31,6 +31,8 @@ class Dictionaries {
   uint64_t changes(ColumnIndex column) const { return dictionaries_[column].changes; }
 
   Cell read(ColumnIndex column, uint32_t code);
+  // The same, but loose if the entries are too many to be likely to repeat.
+  Cell view(ColumnIndex column, uint32_t code);
   // Reads every entry, unless that would cost much beside a batch.
   void intern_if_few(ColumnIndex column);
   Codes codes_of(ColumnIndex column, Cell text);
@@ -38,7 +40,14 @@ class Dictionaries {
   Cell apply(size_t table, uint32_t code, std::span<Cell> arguments);
 
  private:
+  struct Viewed {
+    uint32_t code = Codes::kNoCode;
+    uint64_t drops = 0;
+    Cell cell;
+  };
   struct Dictionary {
+    Tag tag = Tag::kUnbound;
+    Viewed viewed;  // The last.
     uint64_t id = 0;
     uint64_t changes = 0;
     std::vector<int64_t> words;
@@ -49,7 +58,8 @@ class Dictionaries {
   void reset(ColumnIndex column, size_t entries);
   void read_decimals(ColumnIndex column, size_t begin, size_t end);
   Tag tag_of_column(ColumnIndex column) const;
-  Cell apply_in_place(const EntryTablePlan& plan, std::string_view text, std::span<Cell> arguments);
+  bool is_large(ColumnIndex column) const;
+  std::string_view entry(ColumnIndex column, uint32_t code) const;
 
   Machine& machine_;
   const Manifest& manifest_;

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "codegen/machine/decimals.h"
+#include "codegen/machine/text/bytes.h"
 #include "program/set_order.h"
 
 namespace chunkwise::codegen {
@@ -22,22 +23,19 @@ size_t footprint(const Table& table) {
 }
 
 // As a number that is lower only if the text is.
-int64_t first_bytes(std::string_view text) {
+int64_t first_bytes(const Atom& atom) {
   uint64_t bytes = 0;
-  for (size_t i = 0; i < std::min<size_t>(text.size(), 7); ++i) {
-    bytes |= uint64_t{static_cast<uint8_t>(text[i])} << (48 - 8 * i);
-  }
-  return static_cast<int64_t>(bytes);
+  std::memcpy(&bytes, atom.text.data(), sizeof bytes);
+  bytes &= (uint64_t{1} << 8 * std::min<size_t>(atom.text.size(), 7)) - 1;
+  return static_cast<int64_t>(__builtin_bswap64(bytes) >> 8);
 }
 
 }  // namespace
 
-int64_t count_code_points(std::string_view text) {
-  char all_bits = 0;
-  for (const char byte : text)
-    all_bits = static_cast<char>(all_bits | byte);
-  if ((all_bits & 0x80) == 0) return std::ssize(text);
-  return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+Heap::Heap(int64_t& alarm) : alarm_(alarm) {
+  for (size_t code = 0; code < characters_.size(); ++code)
+    characters_[code] = intern(Tag::kStr, std::string(1, static_cast<char>(code))).word;
+  atoms_.keep_for_good();
 }
 
 template <class T>
@@ -73,7 +71,7 @@ void Heap::Pool<T>::keep_for_good() {
 void Heap::keep_for_good() {
   sequences_.keep_for_good();
   tables_.keep_for_good();
-  permanent_atoms_ = atoms_.live();
+  atoms_.keep_for_good();
   allocated_ = 0;
   allowance_ = kLeastAllowance;
 }
@@ -88,11 +86,15 @@ void Heap::charge(size_t bytes) {
 Cell Heap::text(Tag tag, std::string_view text) {
   if (const Cell packed = tag == Tag::kDecimal ? pack_decimal(text) : Cell(); packed.bound())
     return packed;
+  return intern(tag, text);
+}
+
+Cell Heap::intern(Tag tag, std::string_view text) {
   const auto [atom, added] = atoms_.intern(tag, text);
   if (added) {
-    atom.size = tag == Tag::kStr ? count_code_points(text) : std::ssize(text);
-    atom.number = first_bytes(text);
-    charge(2 * sizeof(Atom) + text.size());
+    atom.size = tag == Tag::kStr ? count_characters(atom.text) : std::ssize(text);
+    atom.number = first_bytes(atom);
+    charge(sizeof(Atom) + text.size() + kTextPadding);
   }
   return cell_of(tag, atom);
 }
@@ -102,8 +104,37 @@ Cell Heap::atom(const Value& value) {
   if (tag != Tag::kBuilt) return text(tag, value.text());
   const Cell cell = text(tag, encode(value));
   Atom& atom = atom_of(cell);
-  if (!atom.value.bound()) atom.value = value;
-  atom.text = atom.value.text();
+  if (atom.value == nullptr) atom.value = std::make_unique<Value>(value);
+  atom.text = atom.value->text();
+  return cell;
+}
+
+char* Heap::take_from_new_chunk(size_t bytes) {
+  if (arena_.bytes() > 0) alarm_ = 0;
+  if (allocated_ + arena_.bytes() + bytes > allowance_ + kMostBetweenCollections) give_up();
+  arena_.add_chunk(bytes);
+  return arena_.take(bytes);
+}
+
+Cell Heap::loose_str(std::string_view text) {
+  char* copy = nullptr;
+  const Cell cell = blank_str(text.size(), 0, copy);
+  std::ranges::copy(text, copy);
+  atom_of(cell).size = count_characters(text_of(cell));
+  return cell;
+}
+
+Cell Heap::part_of(const Atom& whole, std::string_view part) {
+  if (part.size() == whole.text.size()) return cell_of(Tag::kStr, whole);
+  if (part.size() == 1) return str(part);
+  const int64_t size = whole.is_ascii() ? std::ssize(part) : count_characters(part);
+  return loose_at(take_loose(sizeof(Atom)), part, size);
+}
+
+Cell Heap::intern_loose(Cell cell) {
+  if (cell.tag == Tag::kStr) return str(text_of(cell));
+  Cell& subject = sequence_of(cell).items[0];
+  subject = kept(subject);
   return cell;
 }
 
@@ -200,9 +231,6 @@ void Heap::mark(std::span<const Cell> roots) {
 }
 
 void Heap::sweep() {
-  for (Atom* atom : permanent_atoms_) {
-    atom->marked = true;
-  }
   size_t live = std::exchange(root_bytes_, 0) + atoms_.sweep();
   live += sequences_.sweep([](std::unique_ptr<Sequence>& spare) {
     if (spare->capacity() > 2 * int64_t{kLargestSpareBuffer}) spare = std::make_unique<Sequence>();

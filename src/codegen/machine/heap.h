@@ -2,6 +2,7 @@
 // swept and kept for reuse, so memory stays bounded over any number of records. One thread.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <span>
 #include <string>
@@ -11,22 +12,42 @@
 
 namespace chunkwise::codegen {
 
-int64_t count_code_points(std::string_view text);
-
 class Heap {
  public:
   // `alarm` is set to zero when a collection is due.
-  explicit Heap(int64_t& alarm) : alarm_(alarm) {}
+  explicit Heap(int64_t& alarm);
 
   // These give up once one record has allocated more than it may.
   Cell text(Tag tag, std::string_view text);
-  Cell str(std::string_view text) { return this->text(Tag::kStr, text); }
+  Cell str(std::string_view text) {
+    const bool is_character = text.size() == 1 && (text[0] & 0x80) == 0;
+    return is_character ? Cell{Tag::kStr, characters_[text[0]]} : intern(Tag::kStr, text);
+  }
   Cell atom(const Value& value);
   Cell sequence(Tag tag, std::span<const Cell> items = {}, int64_t number = 0);
   // Its items must be set before anything reads it.
   Cell blank_sequence(Tag tag, int64_t size, int64_t number);
   Cell table(Tag tag, int64_t number = 0);
   void charge(size_t bytes);
+
+  // Loose strs (see Atom). A blank one's text and size are for the caller to write.
+  Cell loose_str(std::string_view text);
+  Cell blank_str(size_t bytes, int64_t size, char*& text) {
+    char* const place = take_loose(sizeof(Atom) + bytes);
+    text = place + sizeof(Atom);
+    return loose_at(place, {text, bytes}, size);
+  }
+  // It shares the text of the atom that it lies in.
+  Cell part_of(const Atom& whole, std::string_view part);
+  // The same value, with no loose str in it.
+  Cell kept(Cell cell) { return is_loose(cell) ? intern_loose(cell) : cell; }
+  // Only between kernels.
+  void drop_loose() {
+    arena_.clear();
+    ++drops_;
+  }
+  uint64_t drops() const { return drops_; }
+  const int64_t* characters() const { return characters_.data(); }
 
   // Makes room for `extra` more items at one end.
   void reserve_back(Sequence& sequence, int64_t extra);
@@ -61,6 +82,20 @@ class Heap {
     size_t sweep(Recycle recycle);
   };
 
+  char* take_loose(size_t bytes) {
+    char* const place = arena_.take(bytes);
+    return place != nullptr ? place : take_from_new_chunk(bytes);
+  }
+  char* take_from_new_chunk(size_t bytes);
+  static Cell loose_at(char* place, std::string_view text, int64_t size) {
+    Atom& atom = *new (place) Atom;
+    atom.size = size;
+    atom.is_loose = true;
+    atom.text = text;
+    return cell_of(Tag::kStr, atom);
+  }
+  Cell intern_loose(Cell cell);
+  Cell intern(Tag tag, std::string_view text);
   void move_items(Sequence& sequence, int64_t capacity, int64_t offset);
 
   // Objects are reused while they are still in the second-level cache.
@@ -73,7 +108,9 @@ class Heap {
   Pool<Sequence> sequences_;
   Pool<Table> tables_;
   AtomSet atoms_;
-  std::vector<Atom*> permanent_atoms_;
+  Arena arena_;
+  uint64_t drops_ = 0;
+  std::array<int64_t, 128> characters_{};
 };
 
 }  // namespace chunkwise::codegen

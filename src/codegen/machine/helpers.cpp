@@ -10,6 +10,7 @@
 #include "codegen/machine/order.h"
 #include "codegen/machine/session.h"
 #include "codegen/machine/table.h"
+#include "codegen/machine/text/bytes.h"
 #include "program/forest.h"
 
 namespace chunkwise::codegen {
@@ -45,6 +46,55 @@ int64_t guarded_word(Frame* frame, Action action) noexcept {
 
 Cell apply(Frame* frame, uint64_t operation, const Cell* cells, size_t count) {
   return guarded(frame, [&](Session& s) { return s.machine.apply(operation, {cells, count}); });
+}
+
+Cell apply_to_text(Frame* frame, uint64_t operation, Cell* cells, size_t count) {
+  return guarded(frame,
+                 [&](Session& s) { return s.machine.apply_to_text(operation, {cells, count}); });
+}
+
+// For arguments that the operation's memo lacks.
+Cell apply_and_remember(Frame* frame, uint64_t operation, Cell* cells, size_t count,
+                        uint64_t memo) {
+  return guarded(frame, [&](Session& s) {
+    std::array<Cell, kMaxMemoKeys> keys;
+    size_t known = 0;
+    for (const uint32_t argument : s.manifest.memos[memo].keys) {
+      if (is_loose(cells[argument])) return s.machine.apply_to_text(operation, {cells, count});
+      keys[known++] = cells[argument];
+    }
+    Cell result = s.machine.apply_to_text(operation, {cells, count});
+    if (!is(result, (kCompounds - Tag::kMatch) | Tag::kFailed) && s.memos[memo].wants_more()) {
+      result = s.machine.heap().kept(result);
+      s.memos[memo].store({keys.data(), known}, result);
+    }
+    return result;
+  });
+}
+
+int64_t has_part(const Atom* text, const Atom* part) {
+  return find_part(text->text, part->text) != kNowhere ? 1 : 0;
+}
+
+int64_t has_prefix(const Atom* text, const Atom* part) {
+  return starts_with(text->text, part->text) ? 1 : 0;
+}
+
+int64_t has_suffix(const Atom* text, const Atom* part) {
+  return ends_with(text->text, part->text) ? 1 : 0;
+}
+
+struct Extent {
+  const char* begin;
+  const char* end;
+};
+
+Extent extent_of(const Atom* text) {
+  return {text->text.begin(), text->text.end()};
+}
+
+int64_t intern_bytes(Frame* frame, const char* bytes, size_t count) {
+  return guarded_word(frame, [&](Session& s) { return s.machine.heap().str({bytes, count}).word; });
 }
 
 // Compiled code fills in the items.
@@ -92,6 +142,10 @@ Cell snapshot(Frame* frame, Tag tag, int64_t word) {
 
 int64_t read_text(Frame* frame, uint64_t column, uint64_t code) {
   return guarded_word(frame, [&](Session& s) { return s.dictionaries.read(column, code).word; });
+}
+
+int64_t view_text(Frame* frame, uint64_t column, uint64_t code) {
+  return guarded_word(frame, [&](Session& s) { return s.dictionaries.view(column, code).word; });
 }
 
 Codes codes_of(Frame* frame, uint64_t column, Tag tag, int64_t word) {
@@ -156,7 +210,7 @@ double decide(const Atom* table, double start, const double* features, size_t co
 
 template <class T>
 constexpr char letter() {
-  if constexpr (std::is_same_v<T, Cell> || std::is_same_v<T, Codes>) {
+  if constexpr (std::is_same_v<T, Cell> || std::is_same_v<T, Codes> || std::is_same_v<T, Extent>) {
     return 'c';
   } else {
     static_assert(sizeof(T) == 8);
@@ -184,6 +238,14 @@ Helper binary(std::string_view name, double (*function)(double, double)) {
 std::vector<Helper> all_helpers() {
   return {
       helper("apply", apply),
+      helper("apply_to_text", apply_to_text),
+      helper("apply_and_remember", apply_and_remember),
+      helper("has_part", has_part, Effects::kReads),
+      helper("has_prefix", has_prefix, Effects::kReads),
+      helper("has_suffix", has_suffix, Effects::kReads),
+      helper("extent_of", extent_of, Effects::kReads),
+      helper("intern_bytes", intern_bytes),
+      helper("view_text", view_text),
       helper("new_sequence", new_sequence),
       helper("reserve", reserve),
       helper("lookup", lookup, Effects::kReads),

@@ -12,13 +12,10 @@ namespace {
 
 constexpr int kMemoBits = 13;
 constexpr int64_t kMostRememberedBytes = 256;
-// A builtin whose memo misses most of a trial goes without it for a while.
-constexpr uint32_t kTrialCalls = 1024;
-constexpr uint32_t kCallsWithoutMemo = 32 * kTrialCalls;
 
 bool is_small(Cell cell) {
   if (!is_object(cell)) return true;
-  if (is(cell, kAtoms)) return std::ssize(atom_of(cell).bytes) <= kMostRememberedBytes;
+  if (is(cell, kAtoms)) return atom_of(cell).length <= kMostRememberedBytes;
   return is(cell, kSequences) && sequence_of(cell).size <= kMostRememberedBytes / 16 &&
          std::ranges::all_of(sequence_of(cell).cells(), is_small);
 }
@@ -78,47 +75,16 @@ Machine::Machine(const Program& program, const Manifest& manifest, Library& libr
   for (const Instruction& instruction : manifest.operations) {
     operations_.push_back(resolve(instruction));
   }
+  for (const auto& [index, use] : manifest.text_uses)
+    operations_.at(index).use = use;
 }
 
 Machine::Operation Machine::resolve(const Instruction& instruction) {
-  const Op op = instruction.op;
-  return {&instruction, builtins_for(instruction),
-          op == Op::kCallMethod || op == Op::kGetItem || op == Op::kBinary ||
-              op == Op::kConcatenate || op == Op::kFormat || instruction.name == kSpreadFormat ||
-              instruction.name.starts_with("re.")};
-}
-
-template <class Compute>
-Cell Machine::memoised(const Call& call, Compute compute) {
-  if (call.arguments.size() > Memo::kMaxArguments) return compute();
-  std::array<Cell, Memo::kMaxArguments> arguments{};
-  auto hash = reinterpret_cast<uint64_t>(&call.operation) * kHashMultiplier;
-  for (size_t i = 0; i < call.arguments.size(); ++i) {
-    const Cell argument = call.arguments[i];
-    if (is(argument, kCompounds)) return compute();
-    arguments[i] = argument.tag == Tag::kNone ? Cell::none() : argument;
-    hash = (std::rotl(hash, 29) + static_cast<uint64_t>(arguments[i].word)) * kHashMultiplier;
-  }
-  if (memos_.empty()) memos_.resize(size_t{1} << kMemoBits);
-  Memo& memo = memos_[hash >> (64 - kMemoBits)];
-  if (memo.operation != &call.operation || memo.arguments != arguments) {
-    const uint64_t calls_before = library_calls_made_;
-    const Cell result = compute();
-    if (mutable_depth(result) > (result.tag == Tag::kList ? 1 : 0)) return result;
-    if (result.tag == Tag::kIterator) return result;
-    if (memo.operation == nullptr) filled_memos_.push_back(&memo);
-    memo = {&call.operation, arguments, result, library_calls_made_ != calls_before};
-  } else {
-    memo.used = true;
-  }
-  // The caller may change a list, such as split() returns.
-  if (memo.result.tag != Tag::kList) return memo.result;
-  return heap_.sequence(Tag::kList, sequence_of(memo.result).cells());
+  return {&instruction, builtins_for(instruction), text_builtins_for(instruction)};
 }
 
 Cell Machine::ask_library(const Call& call) {
   CW_PROBE("codegen.library_call");
-  ++library_calls_made_;
   int depth = 0;
   std::vector<Value> values;
   for (const Cell argument : call.arguments) {
@@ -139,46 +105,44 @@ Cell Machine::ask_library(const Call& call) {
 }
 
 Cell Machine::evaluate(const Call& call) {
-  return memoised(call, [&] { return ask_library(call); });
+  if (call.arguments.size() > Memo::kMaxArguments) return ask_library(call);
+  std::array<Cell, Memo::kMaxArguments> arguments{};
+  auto hash = reinterpret_cast<uint64_t>(&call.operation) * kHashMultiplier;
+  for (size_t i = 0; i < call.arguments.size(); ++i) {
+    const Cell argument = call.arguments[i];
+    if (is(argument, kCompounds)) return ask_library(call);
+    arguments[i] = argument.tag == Tag::kNone ? Cell::none() : heap_.kept(argument);
+    hash = (std::rotl(hash, 29) + static_cast<uint64_t>(arguments[i].word)) * kHashMultiplier;
+  }
+  if (memos_.empty()) memos_.resize(size_t{1} << kMemoBits);
+  Memo& memo = memos_[hash >> (64 - kMemoBits)];
+  if (memo.operation != &call.operation || memo.arguments != arguments) {
+    const Cell result = ask_library(call);
+    if (mutable_depth(result) > (result.tag == Tag::kList ? 1 : 0)) return result;
+    if (result.tag == Tag::kIterator) return result;
+    if (memo.operation == nullptr) filled_memos_.push_back(&memo);
+    memo = {&call.operation, arguments, result};
+  }
+  // The caller may change a list, such as split() returns.
+  if (memo.result.tag != Tag::kList) return memo.result;
+  return heap_.sequence(Tag::kList, sequence_of(memo.result).cells());
 }
 
 Cell Machine::run(const Operation& operation, std::span<const Cell> arguments) {
   const Call call{*this, *operation.instruction, arguments};
-  if (const Cell result = try_builtins(operation.builtins, call); result.bound()) return result;
+  if (const Cell result = try_builtins(operation.builtins, call); result.bound())
+    return heap_.kept(result);
   if (!library_can_evaluate(call.operation)) give_up();
   return evaluate(call);
 }
 
-Cell Machine::run_on_text(Operation& operation, std::span<const Cell> arguments) {
-  if (operation.calls_without_memo > 0) {
-    --operation.calls_without_memo;
-    return run(operation, arguments);
-  }
-  if (++operation.calls == kTrialCalls) {
-    if (operation.misses > kTrialCalls * 2 / 3) operation.calls_without_memo = kCallsWithoutMemo;
-    operation.calls = operation.misses = 0;
-  }
-  return memoised({*this, *operation.instruction, arguments}, [&] {
-    ++operation.misses;
-    return run(operation, arguments);
-  });
-}
-
 Cell Machine::apply(uint32_t operation_index, std::span<const Cell> arguments) {
-  Operation& operation = operations_[operation_index];
+  const Operation& operation = operations_[operation_index];
   // In the prologue, one hoisted operation may be given the failure of another.
   for (const Cell argument : arguments) {
     if (is(argument, Tag::kFailed | Tag::kUnbound)) return Cell::failed(Failure::kGiveUp);
   }
-  if (operation.on_text && !arguments.empty() && is(arguments[0], Tag::kStr | Tag::kBuilt)) {
-    return run_on_text(operation, arguments);
-  }
   return run(operation, arguments);
-}
-
-Cell Machine::apply_builtin(uint32_t operation_index, std::span<const Cell> arguments) {
-  const Operation& operation = operations_[operation_index];
-  return try_builtins(operation.builtins, {*this, *operation.instruction, arguments});
 }
 
 Cell Machine::call_library(Cell function, std::span<const Cell> arguments) {
@@ -220,8 +184,7 @@ Cell Machine::snapshot(Cell cell, bool must_be_tree) {
 
 void Machine::prepare_sweep() {
   std::erase_if(filled_memos_, [&](Memo* memo) {
-    const bool earns_room = std::exchange(memo->used, false) || memo->dear;
-    if (!earns_room || !std::ranges::all_of(memo->arguments, is_small) || !is_small(memo->result)) {
+    if (!std::ranges::all_of(memo->arguments, is_small) || !is_small(memo->result)) {
       *memo = Memo();
       return true;
     }
@@ -234,6 +197,7 @@ void Machine::prepare_sweep() {
   }
   for (const auto& [name, member] : enum_members_)
     heap_.mark({&member, 1});
+  patterns.mark();
 }
 
 }  // namespace chunkwise::codegen

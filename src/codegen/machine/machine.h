@@ -9,7 +9,8 @@
 
 #include "codegen/abi.h"
 #include "codegen/machine/heap.h"
-#include "codegen/machine/operations/patterns.h"
+#include "codegen/machine/text/characters.h"
+#include "codegen/machine/text/patterns.h"
 #include "runtime/engine.h"
 
 namespace chunkwise::codegen {
@@ -24,6 +25,7 @@ struct Call {
   Machine& machine;
   const Instruction& operation;
   std::span<const Cell> arguments;
+  TextUse use = TextUse::kKept;  // Of the result.
 
   // The positional arguments.
   size_t size() const { return arguments.size() - operation.keywords.size(); }
@@ -38,7 +40,8 @@ struct Call {
   bool only_keywords(std::initializer_list<std::string_view> names) const;
 };
 
-// Returns kDeclined, having changed nothing, for arguments that it does not handle.
+// Returns kDeclined, having changed nothing, for arguments that it does not handle. Its result may
+// be a loose str.
 using Builtin = Cell (*)(const Call& call);
 inline constexpr Cell kDeclined;
 
@@ -55,8 +58,19 @@ class Machine {
 
   // Runs one of the manifest's operations. May return a kFailed cell in place of raising.
   Cell apply(uint32_t operation, std::span<const Cell> arguments);
-  // The same by builtins alone, with no memo. kDeclined if there is none for it.
-  Cell apply_builtin(uint32_t operation, std::span<const Cell> arguments);
+  // The same for one that reads_text(). Its arguments may be loose, and so may its result, unless
+  // the code keeps that.
+  Cell apply_to_text(uint32_t index, std::span<Cell> arguments) {
+    const Operation& operation = operations_[index];
+    const Call call{*this, *operation.instruction, arguments, operation.use};
+    for (const Builtin builtin : operation.text_builtins) {
+      const Cell result = builtin(call);
+      if (result.bound()) return operation.use == TextUse::kKept ? heap_.kept(result) : result;
+    }
+    for (Cell& argument : arguments)
+      argument = heap_.kept(argument);
+    return apply(index, arguments);
+  }
   // Calls a function of the standard library with positional arguments.
   Cell call_library(Cell function, std::span<const Cell> arguments);
   // Asks CPython, unless it has been asked before.
@@ -74,8 +88,7 @@ class Machine {
   // A cell that later changes to `cell` leave as it is.
   Cell snapshot(Cell cell, bool must_be_tree = false);
 
-  // Marks what the machine itself holds and remembers, but forgets what is large or not worth its
-  // room.
+  // Marks what the machine itself holds and remembers, but forgets what is large.
   void prepare_sweep();
 
   // What CPython has answered about the job's decimal context.
@@ -84,32 +97,26 @@ class Machine {
     std::optional<bool> is_usual;
   };
   DecimalContext decimal_context;
-  Patterns patterns;
+  Characters characters{*this};
+  Patterns patterns{*this};
 
  private:
   struct Operation {
     const Instruction* instruction = nullptr;
     std::vector<Builtin> builtins;
-    bool on_text = false;  // Worth remembering even when a builtin does it, if arguments repeat.
-    uint32_t calls = 0;    // Since its memo was last judged.
-    uint32_t misses = 0;
-    uint32_t calls_without_memo = 0;  // Still to come.
+    std::vector<Builtin> text_builtins;
+    TextUse use = TextUse::kKept;
   };
   struct Memo {
     static constexpr size_t kMaxArguments = 4;
     const Instruction* operation = nullptr;
     std::array<Cell, kMaxArguments> arguments;
     Cell result;
-    bool dear = false;  // CPython was asked.
-    bool used = false;  // Again, since the last sweep.
   };
 
   static Operation resolve(const Instruction& instruction);
   Cell run(const Operation& operation, std::span<const Cell> arguments);
-  Cell run_on_text(Operation& operation, std::span<const Cell> arguments);
   Cell ask_library(const Call& call);
-  template <class Compute>
-  Cell memoised(const Call& call, Compute compute);
   Cell object_to_cell(const Value& value);
 
   const Program& program_;
@@ -120,7 +127,6 @@ class Machine {
   std::vector<Memo> memos_;  // Direct-mapped.
   std::vector<Memo*> filled_memos_;
   std::vector<std::pair<Cell, Cell>> opened_;  // By box: the last bytes, and their value.
-  uint64_t library_calls_made_ = 0;
   std::map<std::pair<int64_t, std::string>, Cell> enum_members_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -25,17 +26,25 @@ struct Raised {
 struct Object {
   int64_t size = 0;     // What len() gives.
   int64_t number = 0;   // A class, function, maxlen, kind of view or iterator, or first bytes.
-  int64_t version = 0;  // Counts the changes that CPython forbids during iteration.
+  int64_t version = 0;  // Counts the changes that CPython forbids during iteration; or a hash.
   bool marked = false;
 };
 
-// An immutable value that is not a number. Atoms are interned: equal strs have one address.
-struct Atom : Object {
-  std::string_view text;
-  std::string bytes;  // What identifies it: the text, or a kBuilt's encoding.
-  uint64_t hash = 0;
-  Value value;  // Unbound until one is needed, except for a kBuilt.
+// This many bytes after an atom's text may be read, so that vectors need not stop short of its end.
+inline constexpr size_t kTextPadding = 16;
 
+// An immutable value that is not a number. Atoms are interned, so that equal strs have one address.
+// The exception is a *loose* str, which lasts only until the kernel returns. It is made only for
+// code that will read its text and do nothing else with it.
+struct Atom : Object {
+  bool is_loose = false;
+  uint32_t length = 0;           // Of bytes().
+  std::unique_ptr<Value> value;  // Null until one is needed, except for a kBuilt.
+  std::string_view text;
+
+  // What identifies an interned one: the text, or a kBuilt's encoding.
+  std::string_view bytes() const { return {reinterpret_cast<const char*>(this + 1), length}; }
+  uint64_t hash() const { return version; }
   bool is_ascii() const { return size == std::ssize(text); }
 };
 
@@ -113,6 +122,15 @@ inline bool is(Cell cell, Tags tags) {
 // Whether its word is an address. A Decimal's may not be, and a lead's is not.
 inline bool is_object(Cell cell) {
   return cell.tag < Tag::kFailed && is(cell, kAtoms | kCompounds) && cell.word % 2 == 0;
+}
+
+inline std::string_view text_of(Cell cell) {
+  return atom_of(cell).text;
+}
+
+inline bool is_loose(Cell cell) {
+  if (cell.tag == Tag::kStr) return atom_of(cell).is_loose;
+  return cell.tag == Tag::kMatch && is_object(cell) && is_loose(sequence_of(cell).items[0]);
 }
 
 }  // namespace chunkwise::codegen

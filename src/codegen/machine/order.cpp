@@ -12,7 +12,8 @@ namespace {
 // What compares by rules that are not written here.
 constexpr Tags kForeign = Tag::kBigInt | Tag::kDecimal | Tag::kBuilt | Tag::kRecord |
                           Tag::kFunction | Tag::kRange | Tag::kSlice | Tag::kView | Tag::kIterator |
-                          Tag::kMethod | Tag::kHasher | Tag::kException | Tag::kUnbound;
+                          Tag::kMethod | Tag::kHasher | Tag::kMatch | Tag::kException |
+                          Tag::kUnbound;
 
 bool is_nan(Cell cell) {
   return cell.tag == Tag::kFloat && std::isnan(cell.as_float());

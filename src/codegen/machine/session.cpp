@@ -39,6 +39,8 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
   for (size_t i = 0; i < manifest.indexes.size(); ++i) {
     indexes.emplace_back(frame.indexes[i], manifest.indexes[i].words);
   }
+  for (size_t i = 0; i < manifest.memos.size(); ++i)
+    memos.emplace_back(frame.memos.at(i), manifest.memos[i].keys.size());
   tallies.emplace(*this);
   frame.session = this;
   frame.variables = variables.data();
@@ -77,6 +79,8 @@ void Session::collect_garbage() {
     heap.mark(dict.opened());
   for (NativeSink& sink : sinks)
     sink.prepare_sweep();
+  for (const MemoTable& memo : memos)
+    memo.mark(heap);
   dictionaries.prepare_sweep();
   machine.prepare_sweep();
   heap.sweep();

@@ -9,6 +9,7 @@
 #include "codegen/machine/dictionaries.h"
 #include "codegen/machine/lookahead.h"
 #include "codegen/machine/machine.h"
+#include "codegen/machine/memos.h"
 #include "codegen/machine/selection.h"
 #include "codegen/machine/sinks/key_index.h"
 #include "codegen/machine/sinks/sink.h"
@@ -38,6 +39,7 @@ struct Session {
   std::vector<Cell> constants;
   std::deque<NativeSink> sinks;
   std::deque<KeyIndex> indexes;
+  std::deque<MemoTable> memos;
   std::optional<Tallies> tallies;
   std::exception_ptr fold_failure;  // Why the code stopped, if a sink threw FoldFailed.
 };

@@ -1,11 +1,8 @@
-// Values written as text: str(), f-strings and `%`.
-#include <absl/strings/ascii.h>
+// Values written as text: str(), f-strings, format() and `%`.
 #include <fmt/format.h>
 
-#include <cmath>
-
 #include "codegen/machine/builtins.h"
-#include "codegen/machine/decimals.h"
+#include "codegen/machine/text/format_spec.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -13,31 +10,7 @@ namespace {
 using Buffer = fmt::memory_buffer;
 
 Cell str_of(const Call& call, const Buffer& text) {
-  return call.machine.heap().str({text.data(), text.size()});
-}
-
-// As str() writes it. False, with nothing written, for a value that is left to CPython.
-bool append_plain(Buffer& out, Cell value) {
-  if (value.tag == Tag::kStr) {
-    out.append(atom_of(value).text);
-  } else if (value.tag == Tag::kInt) {
-    const fmt::format_int digits(value.word);
-    out.append(std::string_view(digits.data(), digits.size()));
-  } else if (value.tag == Tag::kFloat) {
-    // In this range neither fmt nor Python uses an exponent.
-    const double number = value.as_float();
-    if (!(std::fabs(number) >= 1e-4 && std::fabs(number) < 1e15)) return false;
-    fmt::format_to(std::back_inserter(out), "{}{}", number,
-                   number == std::trunc(number) ? ".0" : "");
-  } else if (value.tag == Tag::kDecimal && !is_object(value)) {
-    // Outside these it may have an exponent, and the context says whether that is a capital.
-    if (exponent_of(value.word) > 0 || exponent_of(value.word) < -6) return false;
-    std::array<char, kMaxPlainDecimalBytes> text{};
-    out.append(text.data(), write_plain_decimal(value.word, text.data()));
-  } else {
-    return false;
-  }
-  return true;
+  return call.machine.heap().loose_str({text.data(), text.size()});
 }
 
 Cell plain_text(const Call& call) {
@@ -51,17 +24,42 @@ Cell make_str(const Call& call) {
   return call.takes(1) ? plain_text(call) : kDeclined;
 }
 
+bool append_by_spec(Buffer& out, Cell value, std::string_view text) {
+  if (text.empty()) return append_plain(out, value);
+  const std::optional<FormatSpec> spec = parse_format_spec(text);
+  return spec && append_formatted(out, value, *spec);
+}
+
 Cell format(const Call& call) {
-  const std::string& conversion = call.operation.name;
-  if (call.size() == 2 && call[1].tag != Tag::kStr) return kDeclined;
-  const std::string_view spec = call.size() == 2 ? atom_of(call[1]).text : "";
+  if (!call.takes(1, 2) || (call.size() == 2 && call[1].tag != Tag::kStr)) return kDeclined;
+  const std::string_view conversion =
+      call.operation.op == Op::kFormat ? std::string_view(call.operation.name) : "";
+  const std::string_view spec = call.size() == 2 ? text_of(call[1]) : "";
   if (spec.empty() && (conversion.empty() || conversion == "s")) return plain_text(call);
-  // ".2f" and the like.
-  if (!conversion.empty() || call[0].tag != Tag::kFloat || !std::isfinite(call[0].as_float()) ||
-      spec.size() != 3 || spec[0] != '.' || !absl::ascii_isdigit(spec[1]) || spec[2] != 'f') {
-    return kDeclined;
+  Buffer text;
+  return conversion.empty() && append_by_spec(text, call[0], spec) ? str_of(call, text) : kDeclined;
+}
+
+// Only {} and {:spec}.
+Cell format_method(const Call& call) {
+  if (call[0].tag != Tag::kStr || !call.operation.keywords.empty()) return kDeclined;
+  Buffer text;
+  std::string_view rest = text_of(call[0]);
+  for (size_t next = 1, open = 0; (open = rest.find_first_of("{}")) != std::string_view::npos;
+       ++next) {
+    const size_t close = rest.find_first_of("{}", open + 1);
+    if (rest[open] != '{' || close == std::string_view::npos || rest[close] != '}')
+      return kDeclined;
+    text.append(rest.substr(0, open));
+    const std::string_view field = rest.substr(open + 1, close - open - 1);
+    if (next >= call.size() || !(field.empty() || field[0] == ':') ||
+        !append_by_spec(text, call[next], field.substr(field.empty() ? 0 : 1))) {
+      return kDeclined;
+    }
+    rest.remove_prefix(close + 1);
   }
-  return call.machine.heap().str(fmt::format("{:.{}f}", call[0].as_float(), spec[1] - '0'));
+  text.append(rest);
+  return str_of(call, text);
 }
 
 // A part that is not a str stands for its format with an empty specification.
@@ -78,20 +76,29 @@ Cell concatenate(const Call& call) {
   return str_of(call, text);
 }
 
-// Only %s, and %d of an int.
+// Only %s, and %d and %f with a width, zeros or a precision.
 bool append_interpolated(Buffer& out, std::string_view pattern, std::span<const Cell> values) {
   for (size_t mark = 0; (mark = pattern.find('%')) != std::string_view::npos;) {
     out.append(pattern.substr(0, mark));
-    const std::string_view code = pattern.substr(mark + 1, 1);
-    if (values.empty() || !(code == "s" || (code == "d" && values[0].tag == Tag::kInt)) ||
-        !append_plain(out, values[0])) {
+    const size_t end = pattern.find_first_not_of(".0123456789", mark + 1);
+    if (values.empty() || end == std::string_view::npos) return false;
+    const std::string_view spec = pattern.substr(mark + 1, end - mark);
+    const bool is_number =
+        is(values[0], Tag::kInt | Tag::kFloat) && (spec.back() == 'd' || spec.back() == 'f');
+    if (!(spec == "s" || is_number) || !append_by_spec(out, values[0], is_number ? spec : ""))
       return false;
-    }
     values = values.subspan(1);
-    pattern.remove_prefix(mark + 2);
+    pattern.remove_prefix(end + 1);
   }
   out.append(pattern);
   return values.empty();
+}
+
+Cell interpolate_one(const Call& call) {
+  Buffer text;
+  const bool is_written = call[0].tag == Tag::kStr &&
+                          append_interpolated(text, text_of(call[0]), call.arguments.subspan(1));
+  return is_written ? str_of(call, text) : kDeclined;
 }
 
 Cell interpolate(const Call& call) {
@@ -106,6 +113,9 @@ Cell interpolate(const Call& call) {
 constexpr BuiltinEntry kBuiltins[] = {
     {Op::kConcatenate, "", concatenate},
     {Op::kFormat, "", format},
+    {Op::kCallLibrary, "builtins.format", format},
+    {Op::kCallMethod, "format", format_method},
+    {Op::kBinary, "%", interpolate_one},
     {Op::kCallLibrary, "builtins.str", make_str},
     {Op::kCallLibrary, kSpreadFormat, interpolate},
 };

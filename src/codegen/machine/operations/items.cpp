@@ -1,14 +1,12 @@
 // Subscripts, attributes, comparisons and iteration on cells of any type.
-#include <emmintrin.h>
-
 #include <algorithm>
-#include <cstring>
 
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/decimals.h"
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/order.h"
 #include "codegen/machine/table.h"
+#include "codegen/machine/text/bytes.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -244,28 +242,6 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallLibrary, "builtins.all", any_or_all},
 };
 
-// Tries sixteen places at a time by the part's first and last bytes. It is several times quicker
-// than memmem on the short parts that jobs look for.
-bool has_substring(std::string_view text, std::string_view part) {
-  constexpr size_t kAtOnce = sizeof(__m128i);
-  const auto equal_at = [&](size_t place, char byte) {
-    return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&text[place])),
-                          _mm_set1_epi8(byte));
-  };
-  if (part.empty()) return true;
-  // memmem is linear, which this is not if nearly every place looks right.
-  for (int misses = 0; text.size() >= part.size() + kAtOnce && misses < 64;
-       text.remove_prefix(kAtOnce)) {
-    unsigned places = _mm_movemask_epi8(
-        _mm_and_si128(equal_at(0, part.front()), equal_at(part.size() - 1, part.back())));
-    for (; places != 0; places &= places - 1, ++misses) {
-      if (text.substr(std::countr_zero(places)).starts_with(part)) return true;
-    }
-  }
-  if (text.size() < part.size() + kAtOnce) return text.find(part) != std::string_view::npos;
-  return memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
-}
-
 }  // namespace
 
 std::span<const BuiltinEntry> item_builtins() {
@@ -281,7 +257,7 @@ bool contains(Machine& machine, Cell container, Cell item) {
   if (container.tag == Tag::kStr) {
     if (item.tag != Tag::kStr)
       raise(is(item, kImmediates) ? Failure::kTypeError : Failure::kGiveUp);
-    return has_substring(atom_of(container).text, atom_of(item).text);
+    return find_part(text_of(container), text_of(item)) != kNowhere;
   }
   if (container.tag == Tag::kIterator) give_up();
   return std::ranges::any_of(items_of(machine, container),

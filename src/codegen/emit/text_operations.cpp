@@ -1,0 +1,151 @@
+#include "codegen/emit/text_operations.h"
+
+#include <algorithm>
+
+#include "base/optimisation.h"
+#include "codegen/emit/emitters.h"
+#include "codegen/emit/text_uses.h"
+#include "codegen/emit/texts.h"
+#include "codegen/machine/builtins.h"
+
+namespace chunkwise::codegen {
+namespace {
+
+constexpr int64_t kMostPieces = 8;
+
+// The arguments that a memo would be keyed by. Empty if there should be none.
+std::vector<uint32_t> memo_keys(Flow& f, const Refs& arguments, StaticType result) {
+  std::vector<uint32_t> keys;
+  for (uint32_t i = 0; i < arguments.size(); ++i) {
+    if (arguments[i]->invariant) continue;
+    if (arguments[i]->tags().has(kCompounds)) return {};
+    keys.push_back(i);
+  }
+  const bool fits = keys.size() <= kMaxMemoKeys && f.manifest.memos.size() < kMaxMemos &&
+                    !result.tags.within(kCompounds - Tag::kMatch);
+  return fits && CW_OPTIMISE("remembered_text") ? keys : std::vector<uint32_t>();
+}
+
+Ref call_machine(Flow& f, size_t operation, const Refs& arguments, StaticType result,
+                 std::optional<size_t> memo) {
+  const Wire cells = [&] {
+    const OnlyReading reading(f);
+    return f.spill(arguments);
+  }();
+  const Wire index = f.getInt64(operation);
+  const Wire count = f.getInt64(arguments.size());
+  const Wire cell =
+      memo ? f.call("apply_and_remember", {f.frame(), index, cells, count, f.getInt64(*memo)})
+           : f.call("apply_to_text", {f.frame(), index, cells, count});
+  return f.from_helper(f.CreateExtractValue(cell, 0), f.CreateExtractValue(cell, 1), result);
+}
+
+// No entry holds a loose str, so one never seems to have been seen before.
+Ref recall(Flow& f, size_t memo, const Refs& keys, StaticType result, Flow::Path compute) {
+  const Wire state = f.at(f.frame(), offsetof(Frame, memos) + memo * sizeof(MemoState));
+  std::optional<OnlyReading> reading(std::in_place, f);
+  Wire hash = f.word(0);
+  for (const Ref key : keys) {
+    const Wire rotated = hash == f.word(0)
+                             ? hash
+                             : f.CreateIntrinsic(llvm::Intrinsic::fshl, f.getInt64Ty(),
+                                                 {hash, hash, f.word(kMemoRotation)});
+    hash = f.CreateMul(f.CreateAdd(rotated, f.as_word(key)), f.getInt64(kHashMultiplier));
+  }
+  const Wire entry = f.element(f.load_pointer(state, offsetof(MemoState, entries)),
+                               f.CreateLShr(hash, f.load_word(state, offsetof(MemoState, shift))),
+                               (1 + keys.size()) * sizeof(Cell));
+  const Wire tag = f.load_word(entry);
+  Wire found = f.has_tag(tag, kAnyValue | Tag::kUnbound, result.tags);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const size_t offset = (1 + i) * sizeof(Cell);
+    const Wire word = f.load_word(entry, offset + offsetof(Cell, word));
+    found = f.both(found, f.CreateICmpEQ(word, f.as_word(keys[i])));
+    if (keys[i]->tags().count() > 1)
+      found = f.both(found, f.CreateICmpEQ(f.load_word(entry, offset), keys[i]->tag));
+  }
+  reading.reset();
+  const auto load = [&] {
+    const Wire hits = f.at(state, offsetof(MemoState, hits));
+    f.store(f.CreateAdd(f.load_word(hits), f.word(1)), hits);
+    return f.make(result, tag, f.load_word(entry, offsetof(Cell, word)));
+  };
+  return f.choose(found, load, compute);
+}
+
+}  // namespace
+
+bool reads_text(const Instruction& operation, const Refs& arguments) {
+  const auto is_text = [](Ref value) { return value->is(Tag::kStr | Tag::kMatch | Tag::kNone); };
+  if (arguments.empty()) return false;
+  switch (operation.op) {
+    case Op::kFormat:
+    case Op::kConcatenate:
+      return true;
+    case Op::kGetItem:
+      return is_text(arguments[0]);
+    case Op::kCompare:
+      return operation.name == "in" && is_text(arguments[1]);
+    case Op::kBinary:
+      return std::ranges::any_of(arguments, is_text);
+    case Op::kCallMethod:
+      return is_text(arguments[0]) || among(operation.name, {"strftime", "isoformat"}) ||
+             (arguments[0]->is(Tag::kBuilt) && !text_builtins_for(operation).empty());
+    case Op::kCallLibrary:
+      return operation.name == "builtins.str" || operation.name.starts_with("unicodedata.") ||
+             (std::ranges::any_of(arguments, is_text) && !text_builtins_for(operation).empty());
+    default:
+      return false;
+  }
+}
+
+Ref emit_on_text(Flow& f, size_t operation, const Refs& arguments, StaticType result) {
+  const std::vector<uint32_t> places = memo_keys(f, arguments, result);
+  if (places.empty()) return call_machine(f, operation, arguments, result, std::nullopt);
+  const size_t memo = f.manifest.memos.size();
+  f.manifest.memos.push_back({places});
+  Refs keys;
+  for (const uint32_t place : places)
+    keys.push_back(arguments[place]);
+  return recall(f, memo, keys, result,
+                [&] { return call_machine(f, operation, arguments, result, memo); });
+}
+
+Ref emit_text_test(Flow& f, const Instruction& operation, const Refs& arguments) {
+  const bool is_in = operation.op == Op::kCompare && operation.name == "in";
+  const bool is_affix =
+      operation.op == Op::kCallMethod && among(operation.name, {"startswith", "endswith"});
+  if (!(is_in || is_affix) || arguments.size() != 2 || !operation.keywords.empty() ||
+      !arguments[0]->is(Tag::kStr) || !arguments[1]->is(Tag::kStr) || is_per_entry(arguments)) {
+    return nullptr;
+  }
+  const OnlyReading reading(f);
+  const char* const helper = is_in                            ? "has_part"
+                             : operation.name == "startswith" ? "has_prefix"
+                                                              : "has_suffix";
+  return f.boolean(
+      f.call(helper, {arguments[is_in ? 1 : 0]->payload, arguments[is_in ? 0 : 1]->payload}));
+}
+
+Ref emit_only_piece(Flow& f, std::span<const Instruction> run, const Liveness& liveness,
+                    const Refs& arguments) {
+  const Instruction& call = run[0];
+  if (call.op != Op::kCallMethod || run.size() < 3 || !call.keywords.empty() ||
+      !among(call.name, {"split", "rsplit", "partition", "rpartition"}) ||
+      !arguments[0]->is(Tag::kStr | Tag::kNone) || run[1].op != Op::kConstant ||
+      run[1].constant.kind() != Kind::kInt || run[2].op != Op::kGetItem ||
+      run[1].result == call.result || run[2].arguments != std::vector{call.result, run[1].result} ||
+      !liveness.is_read_once(call.result)) {
+    return nullptr;
+  }
+  const int64_t index = run[1].constant.number();
+  if (index < -kMostPieces || index >= kMostPieces || !CW_OPTIMISE("only_piece")) return nullptr;
+  f.require(f.has_tag(arguments[0], Tag::kStr), Failure::kAttributeError);
+  Refs all = arguments;
+  all[0] = f.narrow(all[0], Tag::kStr);
+  Instruction piece = operation(Op::kCallMethod, "piece of " + call.name);
+  piece.index = static_cast<uint32_t>(index);
+  return f.aggregate({}, Refs(index < 0 ? -index : index + 1, apply(f, piece, all, {Tag::kStr})));
+}
+
+}  // namespace chunkwise::codegen

@@ -1,0 +1,40 @@
+// The storage behind a MemoState: what one place in the code has given for the keys that it has
+// seen. It is direct-mapped. Compiled code probes it, and the machine fills it.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "codegen/abi.h"
+#include "codegen/machine/heap.h"
+
+namespace chunkwise::codegen {
+
+class MemoTable {
+ public:
+  MemoTable(MemoState& state, size_t keys);
+
+  // Asked on each miss. No, for a while, once keys have shown that they seldom repeat.
+  bool wants_more() {
+    if (misses_to_skip_ == 0) return true;
+    --misses_to_skip_;
+    return false;
+  }
+  // None of them may be loose.
+  void store(std::span<const Cell> keys, Cell result);
+  void mark(Heap& heap) const { heap.mark(cells_); }
+
+ private:
+  void allocate(int bits);
+  void place(std::span<const Cell> keys, Cell result);
+  void judge();
+
+  MemoState& state_;
+  size_t stride_;
+  int bits_ = 0;
+  size_t stores_ = 0;  // Since it was last judged.
+  size_t misses_to_skip_ = 0;
+  std::vector<Cell> cells_;
+};
+
+}  // namespace chunkwise::codegen
