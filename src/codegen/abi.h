@@ -241,7 +241,8 @@ struct Manifest {
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
-            entry_tables, text_uses, memos, tallies, filter_lines, tally_lines, scout, has_filter, computes_decimals)
+            entry_tables, text_uses, memos, tallies, filter_lines, tally_lines, scout, has_filter,
+            computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

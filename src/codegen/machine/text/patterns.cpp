@@ -129,8 +129,7 @@ bool Patterns::agree_on_case(std::string_view character) {
   const std::string upper = recased(Casing::kUpper, character);
   return count_code_points(lower) == 1 && count_code_points(upper) == 1 &&
          (character == lower || character == upper) && recased(Casing::kLower, upper) == lower &&
-         recased(Casing::kUpper, lower) == upper &&
-         matches(twice, lower + upper);
+         recased(Casing::kUpper, lower) == upper && matches(twice, lower + upper);
 }
 
 bool Patterns::agree_on_all(const Pattern& pattern, std::string_view text) {
