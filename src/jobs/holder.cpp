@@ -130,7 +130,6 @@ struct HolderRole::Work {
   const bool& recalled;
   PieceQueue::Demand demand;
   std::shared_ptr<const RoundCode> code;
-  Time job_began;
   JobOrder::Claim claim;
   ResultMemory::Charge charge;
   double cost_left = 0;
@@ -282,20 +281,16 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
 Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
                               const bool& recalled, Answer& answer) {
   const Round& round = *order.round;
-  const PieceQueue::Demand demand{
-      .round = round.number,
-      .arrival = context_.env.now() - Duration(order.waited_nanoseconds),
-      .seniority = Duration(round.seniority_nanoseconds)};
+  const Time arrival = context_.env.now() - Duration(order.waited_nanoseconds);
+  const Time job_began = arrival - Duration(round.seniority_nanoseconds);
   const exchange::SpaceId& space = round.source.inventory.space;
-  const Time job_began = demand.arrival - demand.seniority;
   std::shared_ptr<const RoundCode> code = co_await load_code(round);
   Work work{order,
             round,
             answer,
             recalled,
-            demand,
+            {job_began, arrival},
             std::move(code),
-            job_began,
             {context_.job_order, JobOrder::Part::kShare, space, round.user, job_began},
             {context_.results, space}};
   work.trace = context_.traces.begin(order, parts);
@@ -311,7 +306,6 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
   for (const PlannedPiece& planned : work.pieces) {
     work.unanswered.emplace(planned.piece.interval.begin, planned.piece.interval);
     work.demand.records = work.trace->cost += planned.cost;
-    work.demand.total += context_.programs.predict(round, planned.cost);
     work.cost_left += planned.cost;
   }
   update_claim(work);
@@ -353,18 +347,19 @@ size_t HolderRole::piece_count(const Round& round, double cost) const {
   if (round.keep_cuts || !settings.cut_ranges || cost <= 0) return 1;
   const double seconds = cost * context_.programs.seconds_per_record(round);
   const auto slots = static_cast<double>(context_.executor.slots());
-  const double longest = to_seconds(settings.longest_piece_time);
+  // Fewer would hold up other jobs.
+  const double least = cost * context_.programs.cautious_seconds_per_record(round) / to_seconds(settings.longest_piece_time);
   const double most = std::min(kMostPieces, seconds / to_seconds(settings.least_piece_time));
   const double repeated = std::max(context_.programs.repeated_seconds(round), 1e-9);
   // While other rounds keep every worker busy, more pieces would only add their fixed costs.
   if (queue_.waiting_beside(round.user) > 0)
-    return static_cast<size_t>(std::min(most, std::ceil(seconds / longest)));
+    return static_cast<size_t>(std::min(most, std::ceil(least)));
   // Pieces share the work, but what they repeat is merged in one place.
   const double width = std::min(slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
   const double wanted = std::max(kEvenPieceSeconds, kWorkPerRepeat * repeated);
   const double even =
       width > 1 ? std::min(kMostEvenWaves, std::floor(seconds / width / wanted)) : 1;
-  const double waves = std::max(std::ceil(seconds / width / longest), even);
+  const double waves = std::max(std::ceil(least / width), even);
   return static_cast<size_t>(std::min(most, waves * std::ceil(width)));
 }
 
@@ -404,7 +399,7 @@ Error HolderRole::cut_smaller_if_it_helps(const Work& work, const PlannedPiece& 
 JobMemory HolderRole::memory_of(const Work& work) const {
   const exchange::SpaceId& space = work.round.source.inventory.space;
   return {space, [this, &space] { return context_.bytes_in_node(space); },
-          work.round.is_paged ? Thrift::kPages : Thrift::kNone, work.job_began};
+          work.round.is_paged ? Thrift::kPages : Thrift::kNone, work.demand.job_began};
 }
 
 void HolderRole::update_claim(Work& work) const {
@@ -412,6 +407,18 @@ void HolderRole::update_claim(Work& work) const {
   work.claim.want(std::min(work.unanswered.size(), context_.executor.slots()),
                   context_.programs.predict(work.round, work.cost_left) +
                       from_seconds(bytes * kLaterSecondsPerByte));
+}
+
+// The prediction changes as pieces end, and for a new program by much.
+void HolderRole::update_demand(Work& work, Duration next_piece) const {
+  PieceQueue::Demand& demand = work.demand;
+  demand.total = context_.programs.predict(work.round, demand.records);
+  const Duration left = context_.programs.predict(work.round, work.cost_left);
+  // The node forgets light jobs between their rounds, of which they may have any number.
+  const Duration guess = demand.total * std::max<uint64_t>(work.round.number, 1) - left;
+  const Duration had = std::max(work.claim.work(), guess);
+  demand.job_work = had + next_piece;
+  demand.job_size = had + left;
 }
 
 // Cancels the pieces that are past a stop.
@@ -497,9 +504,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
     if (work.recalled) throw Error(ErrorCode::kOverloaded, "other holders have less to do");
     co_await work.claim.wait();
   }
-  work.demand.was_held = work.claim.was_held();
   const Duration predicted = context_.programs.predict(work.round, planned.cost);
-  work.demand.started += predicted;
+  update_demand(work, predicted);
   auto sides = co_await open_sides(context_, work.round, planned.piece.keys);
   auto turn = co_await queue_.enter({work.round.user, work.demand, predicted, &work.recalled,
                                      work.round.annex ? work.round.annex->bytes : 0});

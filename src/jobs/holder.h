@@ -29,6 +29,7 @@ class HolderRole {
   Error cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned, Error error);
   JobMemory memory_of(const Work& work) const;
   void update_claim(Work& work) const;
+  void update_demand(Work& work, Duration next_piece) const;
   Task<> run_lanes(Work& work);
   Task<> run_lane(Work& work);
   Task<> merge_so_far(Work& work);

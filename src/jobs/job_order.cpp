@@ -57,8 +57,8 @@ bool JobOrder::Claim::is_held() const {
   return job_.is_held;
 }
 
-bool JobOrder::Claim::was_held() const {
-  return job_.was_held;
+Duration JobOrder::Claim::work() const {
+  return job_.work;
 }
 
 Task<> JobOrder::Claim::wait() {
@@ -117,7 +117,7 @@ void JobOrder::reconsider() {
       cores_ahead += is_rival ? older.cores : 0;
     }
     if (cores_ahead >= kWantsPerCore * cores_) {
-      job.is_held = job.was_held = true;
+      job.is_held = true;
     } else {
       release(job);
       if (next.cores > 0) running.push_back(next);

@@ -34,7 +34,7 @@ class JobOrder {
 
     bool is_heavy() const;
     bool is_held() const;
-    bool was_held() const;
+    Duration work() const;
     // Until it is released, or `stir` is called.
     Task<> wait();
 
@@ -65,7 +65,6 @@ class JobOrder {
     Duration work{};
     std::list<Claim*> claims;
     bool is_held = false;
-    bool was_held = false;
     WaitList released;
 
     Duration weight() const;

@@ -7,21 +7,24 @@
 namespace chunkwise::jobs {
 namespace {
 
-// A long round keeps about one part in this many of a node that short rounds could fill.
-constexpr int kYieldFactor = 8;
+// A job keeps about one part in this many of a node that younger jobs could fill. It is never due
+// much later than now, or one that has had an idle node to itself would then starve.
+constexpr int kYieldFactor = 4;
+constexpr Duration kMostYield = 1s;
 // A round of next to no work passes scans that have waited for up to this long. The lead shrinks
 // to nothing at either size. Records count too, or a cheap scan would pass one a little dearer.
 constexpr Duration kLeadOfLookups = 1s;
 constexpr Duration kScanTime = 8ms;
 constexpr double kScanRecords = 200'000;
-// A job keeps its place for a few rounds, or two passes would mean two full waits. Its later rounds
-// are long, unless they are this small a part of a scan, and so is any that needs this much time.
-constexpr uint64_t kSeniorRounds = 4;
-constexpr Duration kMostSeniority = 3s;
-constexpr double kPartOfLookup = 0.05;
-constexpr Duration kLongTime = 500ms;
-// While both lines wait, the short one gets this many times the other's time. The long one can save
-// up enough for each slot to start one round at once.
+// A lookup is a round of up to this part of that size.
+constexpr double kLookupSize = 0.25;
+constexpr size_t kSlotsPerExtra = 4;
+// A job is long if it takes more than this of each slot: a few simple scans.
+constexpr Duration kLongTime = 25ms;
+// Older long jobs pass a short one until it is this far overdue.
+constexpr Duration kPatienceOfShort = 300ms;
+// After that, the short line gets this many times the long one's time. The long one can save up
+// enough for each slot to start one round at once.
 constexpr int kShortPerLong = 2;
 constexpr Duration kMostCredit = 10ms;
 constexpr int kOverrunFactor = 4;
@@ -38,19 +41,39 @@ double size_of(const PieceQueue::Demand& demand) {
                                 to_seconds(demand.total) / to_seconds(kScanTime)));
 }
 
+bool is_lookup(const PieceQueue::Demand& demand) {
+  return size_of(demand) <= kLookupSize;
+}
+
 }  // namespace
 
-PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Duration patience)
-    : queue_(queue), user_(std::move(user)) {
-  ++queue_.running_;
-  ++queue_.users_[user_].running;
+PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Duration patience, bool is_extra)
+    : queue_(queue), user_(std::move(user)), is_extra_(is_extra) {
+  if (is_extra_) {
+    ++queue_.running_extra_;
+  } else {
+    ++queue_.running_;
+    ++queue_.users_[user_].running;
+  }
   timer_.spawn(step_aside(patience));
 }
 
 PieceQueue::Turn::~Turn() {
-  --(aside_ ? queue_.aside_ : queue_.running_);
-  if (!aside_) --queue_.users_.at(user_).running;
-  if (aside_) queue_.stepped_back_.wake_all();
+  if (aside_) {
+    --queue_.aside_;
+    queue_.stepped_back_.wake_all();
+  } else {
+    free_slot();
+  }
+}
+
+void PieceQueue::Turn::free_slot() {
+  if (is_extra_) {
+    --queue_.running_extra_;
+  } else {
+    --queue_.running_;
+    --queue_.users_.at(user_).running;
+  }
   queue_.wake_next();
 }
 
@@ -62,27 +85,26 @@ Task<> PieceQueue::Turn::step_aside(Duration patience) {
   CW_PROBE("jobs.piece_overran");
   aside_ = true;
   ++queue_.aside_;
-  --queue_.running_;
-  --queue_.users_.at(user_).running;
-  queue_.wake_next();
+  free_slot();
 }
 
 bool PieceQueue::is_long(const Demand& demand) const {
-  return demand.was_held || (demand.round > kSeniorRounds && size_of(demand) > kPartOfLookup) ||
-         demand.total / slots_ > kLongTime;
+  return demand.job_size / slots_ > kLongTime && !is_lookup(demand);
 }
 
 Time PieceQueue::due(const Demand& demand) const {
-  // Among long jobs the oldest goes first, so that they do not all finish late together.
-  const bool is_senior = demand.round <= kSeniorRounds || is_long(demand);
-  return demand.arrival - (is_senior ? std::min(demand.seniority, kMostSeniority) : 0s) +
-         from_seconds(size_of(demand) * to_seconds(kLeadOfLookups)) +
-         kYieldFactor * demand.started / slots_;
+  const Time by_age = demand.job_began + kYieldFactor * demand.job_work / slots_;
+  return std::min(by_age, is_lookup(demand) ? demand.arrival : env_.now() + kMostYield) -
+         from_seconds((1 - size_of(demand)) * to_seconds(kLeadOfLookups));
 }
 
-WaitList* PieceQueue::User::first() const {
-  const bool takes_long = short_line.empty() || (!long_line.empty() && long_credit >= 0s);
-  return (takes_long ? long_line : short_line).begin()->second;
+WaitList* PieceQueue::User::first(Time now) const {
+  if (short_line.empty() || long_line.empty()) {
+    return (short_line.empty() ? long_line : short_line).begin()->second;
+  }
+  const Time short_due = short_line.begin()->first.first;
+  const bool passes = long_line.begin()->first.first < short_due && now - short_due < kPatienceOfShort;
+  return (passes || long_credit >= 0s ? long_line : short_line).begin()->second;
 }
 
 void PieceQueue::charge(User& user, const Line& line, Duration time) const {
@@ -91,7 +113,8 @@ void PieceQueue::charge(User& user, const Line& line, Duration time) const {
     user.long_credit =
         std::min<Duration>(user.long_credit + time / kShortPerLong, kMostCredit * slots_);
   } else if (!user.short_line.empty()) {
-    user.long_credit -= time;
+    // What it takes by being older is no debt.
+    user.long_credit = std::max(user.long_credit - time, std::min(user.long_credit, -time));
   }
 }
 
@@ -108,9 +131,11 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
   WaitList called;
   Line& line = is_long(ticket.demand) ? user.long_line : user.short_line;
   const auto place = line.emplace(Place(due(ticket.demand), ++arrivals_), &called).first;
+  if (is_lookup(ticket.demand)) user.lookups.insert(*place);
   ++waiting_;
   backlog_ += ticket.predicted;
   const absl::Cleanup leave = [&] {
+    user.lookups.erase(place->first);
     line.erase(place);
     --waiting_;
     backlog_ -= ticket.predicted;
@@ -124,12 +149,14 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
     wake_next();
     co_await called.wait();
   }
-  clock_ = user.served;
+  const bool is_extra = next_for_usual_slot() != &called;
+  if (!is_extra) clock_ = user.served;
   charge(user, line, ticket.predicted);
   co_return std::make_unique<Turn>(
       *this, ticket.user,
       std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience) +
-          std::min<Duration>(ticket.argument_bytes * kPatiencePerArgumentByte, kMostLoadingTime));
+          std::min<Duration>(ticket.argument_bytes * kPatiencePerArgumentByte, kMostLoadingTime),
+      is_extra);
 }
 
 void PieceQueue::stir() const {
@@ -153,6 +180,17 @@ size_t PieceQueue::waiting_beside(const std::string& user) const {
 }
 
 WaitList* PieceQueue::next() const {
+  if (WaitList* usual = next_for_usual_slot()) return usual;
+  if (running_extra_ * kSlotsPerExtra >= slots_) return nullptr;
+  const User* poorest = nullptr;
+  for (const auto& [name, user] : users_) {
+    if (&user == background() || user.lookups.empty()) continue;
+    if (poorest == nullptr || user.served < poorest->served) poorest = &user;
+  }
+  return poorest == nullptr ? nullptr : poorest->lookups.begin()->second;
+}
+
+WaitList* PieceQueue::next_for_usual_slot() const {
   const User* apart = background();
   const size_t running_apart = apart == nullptr ? 0 : apart->running;
   const User* poorest = nullptr;
@@ -162,7 +200,7 @@ WaitList* PieceQueue::next() const {
       poorest = &user;
     }
   }
-  return poorest == nullptr ? nullptr : poorest->first();
+  return poorest == nullptr ? nullptr : poorest->first(env_.now());
 }
 
 void PieceQueue::wake_next() const {

@@ -1,8 +1,8 @@
-// Decides whose piece a node's workers run next. Users get equal shares. Within a user's share,
-// rounds of long jobs together get a third while others wait, and the rest is for short ones. In
-// each of those two lines, the piece that is due first runs first. A piece is due later the larger
-// its round is and the more of it has run: short rounds pass long ones, and nothing starves. The
-// pieces of a background user (crowding.h) have slots of their own. For the node's thread only.
+// Decides whose piece a node's workers run next. Users get equal shares. Within a user's share, the
+// piece that is due first runs first: that of the oldest job, but later for a job that has had more
+// work. Long jobs together get at least a third, and no more once a short one has
+// waited a while. Lookups also have slots of their own, as have the pieces of a background user
+// (crowding.h). For the node's thread only.
 #pragma once
 
 #include <map>
@@ -17,13 +17,12 @@ class PieceQueue {
  public:
   // One round's share of this node.
   struct Demand {
-    uint64_t round = 1;    // Among its job's, from 1.
-    Time arrival;          // Here, or wherever it has waited before.
-    Duration seniority{};  // How much earlier its job began.
+    Time job_began;
+    Time arrival;  // Here, or wherever it has waited before.
     double records = 0;
     Duration total{};
-    Duration started{};     // Up to and including the piece that waits.
-    bool was_held = false;  // Behind older heavy jobs (job_order.h). It is then a long one.
+    Duration job_work{};  // That it has had here, up to and including the piece that waits.
+    Duration job_size{};  // That it will have had after this round.
   };
 
   struct Ticket {
@@ -38,15 +37,17 @@ class PieceQueue {
   // runs on beside the others, so that an endless loop does not hold up other jobs.
   class Turn {
    public:
-    Turn(PieceQueue& queue, std::string user, Duration patience);
+    Turn(PieceQueue& queue, std::string user, Duration patience, bool is_extra);
     Turn(const Turn&) = delete;
     ~Turn();
 
    private:
     Task<> step_aside(Duration patience);
+    void free_slot();
 
     PieceQueue& queue_;
     std::string user_;
+    bool is_extra_;
     bool aside_ = false;
     TaskGroup timer_;
   };
@@ -72,10 +73,11 @@ class PieceQueue {
     size_t running = 0;
     Line short_line;
     Line long_line;
+    Line lookups;  // Those of the short line.
     Duration long_credit{};  // The long line has the next turn unless this is negative.
 
     size_t waiting() const { return short_line.size() + long_line.size(); }
-    WaitList* first() const;
+    WaitList* first(Time now) const;
   };
 
   bool is_long(const Demand& demand) const;
@@ -84,6 +86,7 @@ class PieceQueue {
 
   // Null if nobody waits, or no slot is free.
   WaitList* next() const;
+  WaitList* next_for_usual_slot() const;
   void wake_next() const;
 
   const User* background() const;
@@ -93,6 +96,7 @@ class PieceQueue {
   size_t slots_;
   size_t capacity_;
   size_t running_ = 0;
+  size_t running_extra_ = 0;  // Lookups, beyond the slots.
   size_t aside_ = 0;
   size_t waiting_ = 0;
   uint64_t arrivals_ = 0;

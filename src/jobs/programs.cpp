@@ -13,6 +13,7 @@ constexpr size_t kLargestProgram = size_t{8} << 20;
 
 // Until a program has run, it is taken to be typical of its engine.
 constexpr double kNativeSecondsPerRecord = 10e-9;
+constexpr double kSlowNativeSecondsPerRecord = 150e-9;
 constexpr double kPythonSecondsPerRecord = 500e-9;
 // How far one piece moves the estimate towards what it showed, on a logarithmic scale.
 constexpr double kWeightOfPiece = 0.5;
@@ -82,6 +83,11 @@ double Programs::seconds_per_record(const Round& round) const {
   return pace_of(round).seconds_per_record;
 }
 
+double Programs::cautious_seconds_per_record(const Round& round) const {
+  const Pace pace = pace_of(round);
+  return std::max(pace.seconds_per_record, pace.has_run ? 0 : kSlowNativeSecondsPerRecord);
+}
+
 double Programs::repeated_seconds(const Round& round) const {
   return pace_of(round).repeated_bytes * kSecondsPerRepeatedByte;
 }
@@ -91,7 +97,8 @@ void Programs::observe(const Round& round, double cost, Duration time) {
   Pace pace = pace_of(round);
   const double ratio = to_seconds(time) / cost / pace.seconds_per_record;
   const double trust = ratio < 1 ? 1 : std::min(1.0, to_seconds(time) / to_seconds(kTellingTime));
-  pace.seconds_per_record *= std::pow(ratio, kWeightOfPiece * trust);
+  pace.seconds_per_record *= std::pow(ratio, (pace.has_run ? kWeightOfPiece : 1) * trust);
+  pace.has_run = true;
   remember(round, pace);
 }
 
@@ -107,7 +114,7 @@ void Programs::observe_size(const Round& round, double cost, uint64_t bytes) {
   constexpr uint64_t kTellingBytes = 1 << 20;
   if (cost <= 0 || (cost < kTellingCost && bytes < kTellingBytes)) return;
   Pace pace = pace_of(round);
-  pace.bytes_per_record = std::max(pace.bytes_per_record / 2, static_cast<double>(bytes) / cost);
+  pace.bytes_per_record = std::max(pace.has_seen_size ? pace.bytes_per_record / 2 : 0, static_cast<double>(bytes) / cost);
   pace.has_seen_size = true;
   remember(round, pace);
 }

@@ -21,6 +21,8 @@ class Programs {
 
   // The predicted time of one unit of a chunk's cost.
   double seconds_per_record(const Round& round) const;
+  // The same, but higher for a program that has not run here.
+  double cautious_seconds_per_record(const Round& round) const;
   Duration predict(const Round& round, double cost) const {
     return from_seconds(cost * seconds_per_record(round));
   }
@@ -50,6 +52,7 @@ class Programs {
     double seconds_per_record = 0;
     double repeated_bytes = 0;
     double bytes_per_record = 48;  // Until it has run: a narrow row for each.
+    bool has_run = false;
     bool has_seen_size = false;
   };
 
