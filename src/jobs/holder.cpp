@@ -348,7 +348,8 @@ size_t HolderRole::piece_count(const Round& round, double cost) const {
   const double seconds = cost * context_.programs.seconds_per_record(round);
   const auto slots = static_cast<double>(context_.executor.slots());
   // Fewer would hold up other jobs.
-  const double least = cost * context_.programs.cautious_seconds_per_record(round) / to_seconds(settings.longest_piece_time);
+  const double least = cost * context_.programs.cautious_seconds_per_record(round) /
+                       to_seconds(settings.longest_piece_time);
   const double most = std::min(kMostPieces, seconds / to_seconds(settings.least_piece_time));
   const double repeated = std::max(context_.programs.repeated_seconds(round), 1e-9);
   // While other rounds keep every worker busy, more pieces would only add their fixed costs.

@@ -103,7 +103,8 @@ WaitList* PieceQueue::User::first(Time now) const {
     return (short_line.empty() ? long_line : short_line).begin()->second;
   }
   const Time short_due = short_line.begin()->first.first;
-  const bool passes = long_line.begin()->first.first < short_due && now - short_due < kPatienceOfShort;
+  const bool passes =
+      long_line.begin()->first.first < short_due && now - short_due < kPatienceOfShort;
   return (passes || long_credit >= 0s ? long_line : short_line).begin()->second;
 }
 

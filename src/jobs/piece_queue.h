@@ -73,7 +73,7 @@ class PieceQueue {
     size_t running = 0;
     Line short_line;
     Line long_line;
-    Line lookups;  // Those of the short line.
+    Line lookups;            // Those of the short line.
     Duration long_credit{};  // The long line has the next turn unless this is negative.
 
     size_t waiting() const { return short_line.size() + long_line.size(); }

@@ -114,7 +114,8 @@ void Programs::observe_size(const Round& round, double cost, uint64_t bytes) {
   constexpr uint64_t kTellingBytes = 1 << 20;
   if (cost <= 0 || (cost < kTellingCost && bytes < kTellingBytes)) return;
   Pace pace = pace_of(round);
-  pace.bytes_per_record = std::max(pace.has_seen_size ? pace.bytes_per_record / 2 : 0, static_cast<double>(bytes) / cost);
+  pace.bytes_per_record = std::max(pace.has_seen_size ? pace.bytes_per_record / 2 : 0,
+                                   static_cast<double>(bytes) / cost);
   pace.has_seen_size = true;
   remember(round, pace);
 }
