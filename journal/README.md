@@ -72,6 +72,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Reading files as people save them](messy-files.md)
 - [Timing each way in and out](interfaces.md)
 - [Trained models as plain Python](trained-models.md)
+- [A second table in a job](second-tables.md)
 - [Fuzzing the decoders](fuzzing.md)
 
 ## Checking and measuring

@@ -17,6 +17,7 @@ from .packing import Source, pack_job
 from .packing.versions import as_here
 from .progress import ProgressBar, is_watched
 from .results import Definitions, load_exception, load_value
+from .second_tables import split_tables
 from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeout
 
 JOB_TIMEOUT = 600.0
@@ -85,16 +86,17 @@ class Job:
         **members: Any,
     ) -> "Job":
         """`members` are added to the HTTP request's."""
+        params, tables, classes = split_tables(params)
         packed = pack_job(function, params)
-        body = {"result_format": "pickle", "python_minor": sys.version_info.minor}
-        body |= packed.members | members
+        body: dict[str, Any] = {"result_format": "pickle", "python_minor": sys.version_info.minor}
+        body |= packed.members | members | {"tables": tables}
         text = json.dumps(body).encode()
         if len(text) > MAX_JOB_BYTES:
             raise _too_large(function, params, len(text))
         request = Request("POST", f"{table_path}/jobs", text)
         if snapshot is not None:
             request.query["snapshot"] = snapshot
-        return cls(transport, request, timeout, packed.definitions)
+        return cls(transport, request, timeout, packed.definitions | classes)
 
     @classmethod
     def pick_up(cls, transport: Transport, job_id: str, function: Function | None) -> "Job":

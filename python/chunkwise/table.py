@@ -17,6 +17,7 @@ from .columns import convert
 from .errors import InvalidInput
 from .job import JOB_TIMEOUT, Function, Job
 from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, count_in, unpack_lazily
+from .second_tables import TableParameter
 from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .writers import Ack, Writers
 
@@ -31,9 +32,10 @@ def table_path(name: str) -> str:
     return f"/v1/tables/{urllib.parse.quote(name, safe='')}"
 
 
-class Table:
+class Table(TableParameter):
     def __init__(self, transport: Transport, writers: Writers, described: Mapping[str, Any]):
         self.name: str = described["name"]
+        self.id: str = described["id"]
         self.columns: dict[str, str] = described["columns"]
         self.key: tuple[str, ...] = tuple(described["key"])
         self._transport = transport

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/fields.h"
+#include "base/ids.h"
 #include "base/result_part.h"
 #include "base/round.h"
 
@@ -30,6 +31,19 @@ enum class ParameterFormat : uint8_t {
 
 enum class ResultFormat : uint8_t { kPickle, kJson, kRepr };
 
+// A table that the job gets as a parameter. The node fills in what the client has left out.
+struct SecondTable {
+  std::string parameter;
+  std::string name;
+  TableId id;
+  Schema schema;
+
+  CW_FIELDS(parameter, name, id, schema)
+};
+
+// The filename of the code that makes such a table's records.
+inline constexpr const char* kSecondTablesFile = "<tables>";
+
 struct JobRequest {
   std::vector<SourceUnit> sources;
   std::string function;  // A name in the last unit's module.
@@ -45,9 +59,10 @@ struct JobRequest {
   // Python source that checks the rebuilt job, and what it is to find. See driver/support.h.
   std::string support;
   std::string expected;
+  std::vector<SecondTable> tables;
 
   CW_FIELDS(sources, function, parameters, parameter_format, result_format, explain, python_minor,
-            save_as, support, expected)
+            save_as, support, expected, tables)
 };
 
 struct PassReceipt {

@@ -114,9 +114,10 @@ struct Source {
   ScratchId table;
   std::vector<Side> sides;
   ColumnPlaces places;  // If not empty, a round reads `table` as if it were the job's own.
+  TableId second;       // If set, this table of the job's parameters is meant by the job's own.
 
   bool operator==(const Source&) const = default;
-  CW_FIELDS(table, sides, places)
+  CW_FIELDS(table, sides, places, second)
 };
 
 // `source` with the columns that a side adds. Throws kInvalidInput if the keys do not fit.

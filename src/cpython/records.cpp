@@ -293,7 +293,7 @@ py::object make_type(State& state) {
                          {Py_tp_getset, state.getters.data()},
                          {}};
   PyType_Spec spec{
-      .name = "chunkwise.Record",
+      .name = kRecordClassName.data(),
       .basicsize = static_cast<int>(sizeof(RecordObject) + state.eager.size() * sizeof(PyObject*)),
       .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION | Py_TPFLAGS_IMMUTABLETYPE,
       .slots = slots};

@@ -16,6 +16,8 @@ namespace chunkwise {
 
 namespace py = pybind11;
 
+inline constexpr std::string_view kRecordClassName = "chunkwise.Record";
+
 py::object field_to_python(ColumnType type, const ColumnView& column, size_t row);
 
 Key key_of_record(const Schema& schema, const Value& record);

@@ -64,6 +64,7 @@ class ValueReader {
     if (definitions_.records != nullptr && type.is(definitions_.records->type())) {
       return definitions_.records->to_value(object);
     }
+    if (Py_TYPE(raw)->tp_name == kRecordClassName) throw NotPlainData("another table's record");
     if (Value container = read_container(object); container.bound()) {
       note_mutable(object);
       return container;

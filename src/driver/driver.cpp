@@ -14,6 +14,7 @@
 #include "driver/result/results.h"
 #include "driver/result/send_result.h"
 #include "driver/result/versions.h"
+#include "driver/second_tables.h"
 #include "driver/table_stream.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
@@ -126,16 +127,20 @@ class Job {
   void run_in(JobWorld& world) {
     std::optional<RecordClass> records;
     std::optional<StreamContext> context;
+    SecondTables second_tables;
     const JobTable table([&] { return open_stream(*context); }, table_.schema(), source_,
                          banned_models_);
     current_run().notes = notes_;
     try {
       const auto [function, parameters] = world.rebuild(source_);
-      check_parameters(function, parameters, source_);
       records.emplace(make_record_class(table_, eager_columns(parameters)));
       context.emplace(table_, source_, *records, setbacks_, outcome_.passes,
                       request_.explain ? &explanation_ : nullptr);
       current_run().spreader = make_spreader(*context);
+      for (const SecondTable& second : request_.tables) {
+        parameters[second.parameter.c_str()] = second_tables.open(second, *context);
+      }
+      check_parameters(function, parameters, source_);
       outcome_.value = send_value(function(table.object(), **parameters), table);
     } catch (const py::error_already_set& error) {
       if (job_interrupted()) return;
@@ -231,7 +236,9 @@ JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send) {
   try {
     prepare_driver();
     release_plans();
-    Job(request, table, send, outcome).run();
+    std::optional<JobRequest> extended;
+    if (!request.tables.empty()) extended = with_second_tables(request);
+    Job(extended ? *extended : request, table, send, outcome).run();
     if (!outcome.exception) outcome.value.insert(0, kept);
   } catch (const Error& error) {
     fail(error);

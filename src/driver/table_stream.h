@@ -27,6 +27,7 @@ struct StreamContext {
   Setbacks& setbacks;
   std::vector<PassReceipt>& receipts;
   Explanation* explanation = nullptr;
+  const StreamContext* home = nullptr;      // For a second table, that of the job's own.
   mutable std::map<Bytes, Misfit> lessons;  // For Holding, as is this:
   mutable Sieves sieves;
 };

@@ -21,11 +21,8 @@ std::vector<ScratchId> tables_of(const Source& source) {
 
 }  // namespace
 
-Space::Space(Depot& depot, Schema schema)
-    : depot_(depot),
-      view_(depot.view_),
-      schema_(std::move(schema)),
-      inventory_{{view_.self(), depot.env_.random().next()}} {
+Space::Space(Depot& depot)
+    : depot_(depot), view_(depot.view_), inventory_{{view_.self(), depot.env_.random().next()}} {
   depot_.driven_[inventory_.space] = &inventory_;
 }
 
@@ -86,22 +83,22 @@ const Placement& Space::placement_of(ScratchId table) const {
   return found->second.placement;
 }
 
-PlacedSource Space::place(const Source& source) const {
+PlacedSource Space::place(const Source& source, const Schema& stored) const {
   if (source.sides.size() > kMostSides) {
     throw Error(ErrorCode::kLimitExceeded, "a loop joins over {} collections", kMostSides);
   }
   PlacedSource placed{inventory_};
   if (source.table) placed.table = placement_of(source.table);
   if (source.table) placed.places = source.places;
-  placed.own_columns = schema_of(placed).columns.size();
+  placed.own_columns = schema_of(placed, stored).columns.size();
   for (const Side& side : source.sides) {
     placed.sides.push_back({placement_of(side.table), side.columns});
   }
   return placed;
 }
 
-Schema Space::schema_of(const PlacedSource& source) const {
-  Schema schema = source.table ? source.table->schema : schema_;
+Schema Space::schema_of(const PlacedSource& source, const Schema& stored) {
+  Schema schema = source.table ? source.table->schema : stored;
   if (!source.places.empty()) schema = rows::rename(schema, source.places);
   for (const PlacedSide& side : source.sides) {
     schema = joined_schema(std::move(schema), side.placement.schema, side.columns);

@@ -11,8 +11,7 @@ namespace chunkwise::exchange {
 
 class Space {
  public:
-  // `schema` is that of the job's own table.
-  Space(Depot& depot, Schema schema);
+  explicit Space(Depot& depot);
   Space(const Space&) = delete;
   ~Space();
 
@@ -32,8 +31,9 @@ class Space {
   // These nodes have run pieces of `source`.
   void note_readers(const Source& source, std::span<const uint32_t> nodes);
 
-  PlacedSource place(const Source& source) const;
-  Schema schema_of(const PlacedSource& source) const;
+  // `stored` is the schema of the table that a source means, unless it names a scratch table.
+  PlacedSource place(const Source& source, const Schema& stored) const;
+  static Schema schema_of(const PlacedSource& source, const Schema& stored);
 
   // Never returns, but throws kScratchLost once a node with some of `source` is lost.
   Task<> watch(const PlacedSource& source);
@@ -50,7 +50,6 @@ class Space {
 
   Depot& depot_;
   const ClusterView& view_;
-  Schema schema_;
   Inventory inventory_;
   ScratchId last_table_;
   std::map<ScratchId, Table> tables_;

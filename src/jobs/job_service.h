@@ -25,6 +25,7 @@ struct ReadOptions {
 // A table at a snapshot, which stays readable while this lives.
 struct ReadPoint {
   TableInfo table;
+  std::vector<TableInfo> second_tables;  // Those that a job may read too.
   Snapshot snapshot;
   Time started;
   Time deadline;

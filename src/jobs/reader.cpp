@@ -92,10 +92,18 @@ bool Reader::should_pause(Duration computed) {
   return is_paused_ = is_busy && claim_->is_held();
 }
 
+const TableInfo& Reader::table_of(TableId id) const {
+  if (!id || id == point_.table.id) return point_.table;
+  const auto found = std::ranges::find(point_.second_tables, id, &TableInfo::id);
+  if (found != point_.second_tables.end()) return *found;
+  throw Error(ErrorCode::kDenied, "a job reads only the tables that it was given");
+}
+
 Task<RoundResult> Reader::run_round(RoundRequest request) {
+  const TableInfo& table = table_of(request.source.second);
   co_await space_->prepare(request.source, /*for_round=*/true);
-  exchange::PlacedSource source = space_->place(request.source);
-  const Schema joined = space_->schema_of(source);
+  exchange::PlacedSource source = space_->place(request.source, table.schema);
+  const Schema joined = exchange::Space::schema_of(source, table.schema);
   check_columns(joined, request.code.columns);
   for (const ColumnBounds& bounds : request.bounds) {
     check_columns(joined, {&bounds.column, 1});
@@ -112,7 +120,8 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
 
   point_.progress->rounds = ++rounds_;
   point_.progress->paged_records = 0;
-  Order order = order_for({.code = std::move(request.code),
+  Order order = order_for({.table = table.id,
+                           .code = std::move(request.code),
                            .annex = annex,
                            .machine_code = std::move(machine_code),
                            .libraries = context_.executor.libraries(),
@@ -126,7 +135,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
   RoundResult result = result_of(co_await gather_all(order, route_to_heads(order)));
   space_->note_readers(request.source, result.statistics.nodes);
-  result.table_records = head_.estimate_records(point_.table.id);
+  result.table_records = head_.estimate_records(table.id);
   result.statistics.compile_seconds = compile_seconds;
   result.statistics.not_native = order.round->machine_code.reason;
   plan_seconds_ += result.statistics.plan_seconds;
@@ -154,25 +163,28 @@ Route Reader::route_to_heads(const Order& order) {
           }};
 }
 
-KeyInterval Reader::first_holding(const exchange::PlacedSource& source, const KeySet& keys) const {
+KeyInterval Reader::first_holding(TableId table, const exchange::PlacedSource& source,
+                                  const KeySet& keys) const {
   const Key& first = keys.intervals().front().begin;
   if (source.table) return source.table->interval(source.table->index_at(first));
-  return layout_with_table().range_at(point_.table.id, first).keys;
+  return layout_with(table).range_at(table, first).keys;
 }
 
 Task<Page> Reader::read_page(PageRequest request) {
+  const TableInfo& table = table_of(request.source.second);
   request.source.places.clear();
   co_await space_->prepare(request.source, /*for_round=*/false);
-  exchange::PlacedSource source = space_->place(request.source);
-  const Schema joined = space_->schema_of(source);
+  exchange::PlacedSource source = space_->place(request.source, table.schema);
+  const Schema joined = exchange::Space::schema_of(source, table.schema);
   check_columns(joined, request.columns);
   if (request.keys.empty()) co_return Page{RecordBatch::with_columns(joined, request.columns)};
   const KeySet keys = request.scattered
                           ? request.keys
-                          : request.keys.intersect(first_holding(source, request.keys));
+                          : request.keys.intersect(first_holding(table.id, source, request.keys));
   const uint64_t max_records = std::max<uint64_t>(request.max_records, 1);
   const Order order = order_for(
-      {.code = {.columns = std::move(request.columns)},
+      {.table = table.id,
+       .code = {.columns = std::move(request.columns)},
        .bounds = std::move(request.bounds),
        .keep_cuts = true,
        .page_records = max_records,
@@ -180,8 +192,9 @@ Task<Page> Reader::read_page(PageRequest request) {
        .source = std::move(source)},
       keys);
   Route route = request.scattered ? route_to_heads(order) : head_.route_to_holders(order);
-  route.plan = [this, plan = std::move(route.plan)](const auto& runs, const auto& unwanted) {
-    layout_with_table();
+  route.plan = [this, &table, plan = std::move(route.plan)](const auto& runs,
+                                                            const auto& unwanted) {
+    layout_with(table.id);
     return plan(runs, unwanted);
   };
   std::vector<catalog::Tile> tiles = (co_await gather_all(order, route)).tiles;
@@ -202,13 +215,13 @@ Task<Page> Reader::read_page(PageRequest request) {
 std::optional<Error> Reader::obstacle() const {
   const ClusterView& view = context_.view;
   for (const Range* range : view.ranges_without_majority()) {
-    if (range->table == point_.table.id && reading_.overlaps(range->keys)) {
+    if (range->table == reading_table_ && reading_.overlaps(range->keys)) {
       return view.no_majority_error(*range);
     }
   }
   const bool recent = obstacle_ && context_.env.now() - obstacle_->seen < kObstacleLifetime;
-  if (!recent || view.layout().table(point_.table.id) == nullptr) return std::nullopt;
-  const Range& range = view.layout().range_at(point_.table.id, obstacle_->refusal.keys.begin);
+  if (!recent || view.layout().table(reading_table_) == nullptr) return std::nullopt;
+  const Range& range = view.layout().range_at(reading_table_, obstacle_->refusal.keys.begin);
   return Error(ErrorCode::kUnavailable,
                "{} could not be read before the timeout ({}); check its nodes and try again",
                view.layout().describe(range), obstacle_->refusal.cause);
@@ -217,19 +230,19 @@ std::optional<Error> Reader::obstacle() const {
 void Reader::check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const {
   const size_t count = schema.columns.size();
   if (columns.size() > count || std::ranges::any_of(columns, [&](auto i) { return i >= count; })) {
-    throw Error(ErrorCode::kInvalidInput, "table {} has only {} columns", point_.table.name, count);
+    throw Error(ErrorCode::kInvalidInput, "what the job reads has only {} columns", count);
   }
 }
 
-const Layout& Reader::layout_with_table() const {
+const Layout& Reader::layout_with(TableId table) const {
   if (!context_.view.self()) {
     CW_PROBE("jobs.node_removed");
     throw Error(ErrorCode::kUnavailable, "{} has left the cluster; try another node",
                 context_.env.address());
   }
-  if (context_.view.layout().table(point_.table.id) == nullptr) {
+  if (context_.view.layout().table(table) == nullptr) {
     throw Error(ErrorCode::kInvalidInput, "table {} was dropped while it was being read",
-                point_.table.name);
+                table_of(table).name);
   }
   return context_.view.layout();
 }
@@ -239,7 +252,6 @@ Order Reader::order_for(Round round, const KeySet& keys) const {
   round.job = point_.progress->job;
   round.number = rounds_;
   round.is_paged = thrift_ == Thrift::kPages;
-  round.table = point_.table.id;
   round.snapshot = point_.snapshot.epoch;
   return {std::make_shared<const Round>(std::move(round)),
           {.runs = {KeyInterval{}}, .keys = keys},
@@ -263,6 +275,7 @@ Task<Answer> Reader::gather_all(const Order& order, Route route) {
                         (!answer.ok() && answer.error().code() == ErrorCode::kOutOfMemory);
     co_return answer.take();
   }
+  reading_table_ = order.round->table;
   reading_ = order.share.keys;
   route.obstacle = &obstacle_;
   Answer answer = co_await gather(context_, order, std::move(route));
@@ -278,20 +291,20 @@ Assignments Reader::plan(const Order& order, const std::vector<KeyInterval>& gap
     return assign(*table, gaps, keys, [&](NodeId holder) {
       // Its head has come back without its keys, so it is worth asking whether it is there.
       if (!avoid.empty()) context_.peers.check(holder, Time{});
-      const NodeInfo* info = layout_with_table().node(holder);
+      const NodeInfo* info = layout_with(order.round->table).node(holder);
       return info == nullptr ? NodeId{} : choose_head(info->cell, avoid);
     });
   }
   // Otherwise such a range would be offered to one head after another.
   std::vector<KeyInterval> unavailable;
   for (const Range* range : context_.view.ranges_without_majority()) {
-    if (range->table == point_.table.id) unavailable.push_back(range->keys);
+    if (range->table == order.round->table) unavailable.push_back(range->keys);
   }
   const std::vector<KeyInterval> runs =
       catalog::cut_along(gaps, catalog::between(KeySet(std::move(unavailable))), keys);
   const KeySet wanted = keys.intersect(KeySet(runs));
   const catalog::Cover cover =
-      plan_cover(spans_.of(layout_with_table(), point_.table.id), wanted, {});
+      plan_cover(spans_.of(layout_with(order.round->table), order.round->table), wanted, {});
   Assignments assignments = assign(
       cover, runs, wanted, [&](catalog::Holder cell) { return choose_head(CellId{cell}, avoid); });
   assignments.erase(NodeId{});

@@ -53,7 +53,7 @@ class Reader final : public JobLink {
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() {
     claim_.reset();
-    space_.emplace(context_.depot, schema());
+    space_.emplace(context_.depot);
   }
 
   // If a call was lately waiting for a range, the kUnavailable that names it.
@@ -64,10 +64,12 @@ class Reader final : public JobLink {
 
  private:
   void check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const;
-  KeyInterval first_holding(const exchange::PlacedSource& source, const KeySet& keys) const;
+  KeyInterval first_holding(TableId table, const exchange::PlacedSource& source,
+                            const KeySet& keys) const;
   Task<std::optional<exchange::Annex>> annex_if_large(Bytes& arguments);
   Route route_to_heads(const Order& order);
-  const Layout& layout_with_table() const;
+  const Layout& layout_with(TableId table) const;
+  const TableInfo& table_of(TableId id) const;  // Without an id, the job's own.
   Order order_for(Round round, const KeySet& keys) const;
   Task<Answer> gather_all(const Order& order, Route route);
   Assignments plan(const Order& order, const std::vector<KeyInterval>& gaps,
@@ -86,6 +88,7 @@ class Reader final : public JobLink {
   bool is_paused_ = false;
   Thrift thrift_ = Thrift::kNone;
   bool has_uncut_state_ = false;  // Some piece of a scratch table must fit in one process.
+  TableId reading_table_;
   KeySet reading_;
   std::optional<Obstacle> obstacle_;
   double plan_seconds_ = 0;

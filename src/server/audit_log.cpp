@@ -138,6 +138,9 @@ class AuditLog::Files {
     event.update({{"action", request.explain ? "explain" : "job"},
                   {"source", digest},
                   {"parameters", request.parameters.substr(0, kMostParameterBytes)}});
+    for (const SecondTable& table : request.tables) {
+      event["tables"][table.parameter] = table.name;
+    }
     append(event);
   }
 

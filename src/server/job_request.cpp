@@ -1,5 +1,7 @@
 #include "server/job_request.h"
 
+#include <absl/strings/numbers.h>
+
 #include "server/api/json_records.h"
 #include "server/api_call.h"
 
@@ -10,6 +12,7 @@ using Type = Json::value_t;
 using Names = std::vector<std::string>;
 
 constexpr size_t kMaxSources = 10'000;
+constexpr size_t kMaxTables = 32;
 
 std::vector<SourceUnit> read_sources(const JsonObject& body) {
   const Json* units = body.find("sources", Type::array);
@@ -40,6 +43,24 @@ void read_parameters(const JsonObject& body, std::string_view text, JobRequest& 
     request.parameters = is_python ? body.text(name) : raw_json_member(text, name);
     request.parameter_format = format;
   }
+}
+
+std::vector<SecondTable> read_tables(const JsonObject& body) {
+  const Json* given = body.find("tables", Type::object);
+  if (given == nullptr) return {};
+  if (given->size() > kMaxTables) {
+    throw Error(ErrorCode::kInvalidInput, "a job has up to {} tables as parameters", kMaxTables);
+  }
+  std::vector<SecondTable> tables;
+  for (const auto& [parameter, json] : given->items()) {
+    const JsonObject table(json, {"name", "id"});
+    tables.push_back({.parameter = parameter, .name = table.text("name")});
+    validate_table_name(tables.back().name);
+    if (!absl::SimpleHexAtoi(table.text("id", "0"), &tables.back().id.value)) {
+      throw Error(ErrorCode::kInvalidInput, "the 'id' of a table is up to 16 hexadecimal digits");
+    }
+  }
+  return tables;
 }
 
 ResultFormat parse_result_format(const std::string& name) {
@@ -78,7 +99,7 @@ JobRequest read_job_request(std::string_view text) {
       parse_long_json(text,
                       {"source", "filename", "sources", "function", "parameters",
                        "python_parameters", "word_parameters", "result_format", "explain",
-                       "python_minor", "support", "expected", "save_as"},
+                       "python_minor", "support", "expected", "save_as", "tables"},
                       {"parameters", "word_parameters"});
   JobRequest request{.sources = read_sources(body),
                      .function = body.text("function"),
@@ -98,6 +119,7 @@ JobRequest read_job_request(std::string_view text) {
       throw Error(ErrorCode::kInvalidInput, "'save_as' has over {} columns", kMaxColumns);
     }
   }
+  request.tables = read_tables(body);
   read_parameters(body, text, request);
   return request;
 }

@@ -198,7 +198,7 @@ class Regrouping {
       records = co_await gather(link, records_schema(), std::move(said));
     }
     link.space().drop_runs();  // Not those that are yet to be sorted.
-    placement = *link.space().place({records}).table;
+    placement = *link.space().place({records}, link.schema()).table;
     co_await reach("gathered");
     const RecordBatch read = co_await read_all(link, records_schema(), records, attempts % 2 == 0);
     const auto* numbers = static_cast<const int64_t*>(read.columns[1].view().values);

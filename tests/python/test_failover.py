@@ -10,7 +10,7 @@ import chunkwise
 import pytest
 from chunkwise.transport import Transport
 
-TABLE = {"name": "t", "columns": {"id": "int"}, "key": ["id"]}
+TABLE = {"name": "t", "columns": {"id": "int"}, "key": ["id"], "id": "01"}
 HANG_UP = "hang up"
 
 

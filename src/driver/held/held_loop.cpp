@@ -28,6 +28,11 @@ bool holds_mutable_inside(const Value& value) {
   });
 }
 
+bool holds_records(const HeldRemote& remote) {
+  const auto is_record = [](const Shape& shape) { return shape.kind == Kind::kRecord; };
+  return has_shape(remote.key_type(), is_record) || has_shape(remote.value_type(), is_record);
+}
+
 // None if it is not plain data.
 std::optional<std::vector<const void*>> mutables_in(py::handle object, Definitions& definitions) {
   std::vector<const void*> mutables;
@@ -59,7 +64,9 @@ bool HeldLoop::prepare() {
   std::vector<VariableIndex> unusable;
   std::vector<VariableIndex> tiny;
   for (const auto& [index, stand_in] : loop_.stand_ins) {
-    if (loop_.lowered.facts[index].held) {
+    // A pass over a second table would take the job's records for that table's.
+    if (loop_.lowered.facts[index].held &&
+        (context_.home == nullptr || !holds_records(*HeldRemote::of(stand_in)))) {
       origins_.push_back({stand_in, HeldRemote::of(stand_in), index});
       loop_.lowered.facts[index].held->sending = origins_.back().remote->sending(source_weight());
       if (source_ == nullptr && origins_.back().remote->is_tiny()) tiny.push_back(index);

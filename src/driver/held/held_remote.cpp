@@ -66,7 +66,7 @@ HeldRemote::HeldRemote(const StreamContext& context, HeldCollection::Ptr held)
 
 HeldRemote::Ptr HeldRemote::make(const StreamContext& context, HeldCollection::Ptr held,
                                  const std::string& name, const Kinship& kin) {
-  Ptr remote(new HeldRemote(context, std::move(held)));
+  Ptr remote(new HeldRemote(context.home != nullptr ? *context.home : context, std::move(held)));
   if (holds_mutables(remote->value_type())) remote->kin_ = Kinship(name, context.records);
   remote->kin_.add(kin);
   return remote;

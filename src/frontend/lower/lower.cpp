@@ -309,13 +309,15 @@ bool takes_sort_keys_early(const Nest& nest) {
 SourcePosition position_of(const Nest& nest, const JobSource& source) {
   for (auto level = nest.rbegin(); level != nest.rend(); ++level) {
     const Node& loop = *level->loop;
-    if (!Models::get().holds(loop)) return {loop.filename(), loop.line};
+    if (!Models::get().holds(loop) && loop.filename() != kSecondTablesFile)
+      return {loop.filename(), loop.line};
   }
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
     auto filename = frame.attr("f_code").attr("co_filename").cast<std::string>();
     const int line = PyFrame_GetLineNumber(reinterpret_cast<PyFrameObject*>(frame.ptr()));
-    if (source.owns_file(filename)) return {std::move(filename), static_cast<uint32_t>(line)};
+    if (source.owns_file(filename) && filename != kSecondTablesFile)
+      return {std::move(filename), static_cast<uint32_t>(line)};
   }
   return {};
 }

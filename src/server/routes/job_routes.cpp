@@ -97,6 +97,22 @@ void cancel_replaced_job(const ApiCall& call) {
   }
 }
 
+Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& point) {
+  for (SecondTable& wanted : request.tables) {
+    TableInfo table = co_await call.context.store.client().find_table(wanted.name, call.deadline());
+    co_await call.check_right(table);
+    if (wanted.id && wanted.id != table.id) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the table {} in parameter '{}' is of another cluster, or has been made anew; "
+                  "open it again",
+                  wanted.name, wanted.parameter);
+    }
+    wanted.id = table.id;
+    wanted.schema = table.schema;
+    point.second_tables.push_back(std::move(table));
+  }
+}
+
 Inquiry listing(const ApiCall& call, Topic topic) {
   return {.topic = topic,
           .limit = std::min(call.number("limit").value_or(kDefaultListed), kMostListed),
@@ -114,6 +130,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   Heartbeat heartbeat(call);
   cancel_replaced_job(call);
   ReadPoint point = co_await call.open_table();
+  co_await open_second_tables(call, request, point);
   HttpResponse response = response_for(point, kJsonType);
   if (call.flag("stream") && !keep && call.connection.takes_parts()) {
     // Such a job is cancelled when this call ends.

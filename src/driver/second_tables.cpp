@@ -1,0 +1,108 @@
+#include "driver/second_tables.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "cpython/convert.h"
+#include "frontend/hooks/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+// The Python client knows this name too, and those of the classes.
+constexpr const char* kModule = "_tables";
+
+std::string generator_name(const SecondTable& table) {
+  return fmt::format("_records_{}", table.id);
+}
+
+std::string class_name(const SecondTable& table) {
+  return fmt::format("Record_{:016x}", table.id);
+}
+
+class SecondLink final : public TableLink {
+ public:
+  SecondLink(TableLink& job, const SecondTable& table) : job_(job), table_(table) {}
+
+  const Schema& schema() const override { return table_.schema; }
+  RoundResult run_round(const RoundRequest& request) override {
+    return job_.run_round(aimed(request));
+  }
+  Page read_page(const PageRequest& request) override { return job_.read_page(aimed(request)); }
+  Bytes machine_code(const Bytes& program) override { return job_.machine_code(program); }
+  ScratchSpace* scratch() override { return job_.scratch(); }
+
+ private:
+  template <class Request>
+  Request aimed(Request request) const {
+    request.source.second = table_.id;
+    return request;
+  }
+
+  TableLink& job_;
+  const SecondTable& table_;
+};
+
+}  // namespace
+
+struct SecondTables::Opened {
+  Opened(const SecondTable& table, const StreamContext& home)
+      : link(home.table, table),
+        records(make_record_class(link, table.schema.all_columns())),
+        context{.table = link,
+                .source = home.source,
+                .records = records,
+                .setbacks = home.setbacks,
+                .receipts = home.receipts,
+                .explanation = home.explanation,
+                .home = &home} {}
+
+  SecondLink link;
+  RecordClass records;
+  StreamContext context;
+};
+
+JobRequest with_second_tables(JobRequest request) {
+  std::map<TableId, std::string> definitions;
+  for (const SecondTable& table : request.tables) {
+    std::vector<std::string> names;
+    for (const Column& column : table.schema.columns) {
+      if (column.name.starts_with('_')) {
+        throw Error(ErrorCode::kRefused,
+                    "the table {} cannot be a parameter, because the name of its column '{}' "
+                    "starts with an underscore",
+                    table.name, column.name);
+      }
+      names.push_back(column.name);
+    }
+    definitions[table.id] = fmt::format(
+        "{0} = namedtuple('{0}', '{1}')\n"
+        "def {2}(records):\n"
+        "    for record in records:\n"
+        "        yield {0}(record.{3})\n",
+        class_name(table), fmt::join(names, " "), generator_name(table),
+        fmt::join(names, ", record."));
+  }
+  const std::string text = fmt::format("from collections import namedtuple\n{}",
+                                       fmt::join(std::views::values(definitions), ""));
+  request.sources.insert(request.sources.begin(), {kModule, kSecondTablesFile, text});
+  return request;
+}
+
+py::object SecondTables::open(const SecondTable& table, const StreamContext& home) {
+  const std::shared_ptr<Opened> opened =
+      opened_.emplace_back(std::make_shared<Opened>(table, home));
+  const py::object generator = py::module_::import(kModule).attr(generator_name(table).c_str());
+  const auto iterate = [generator, opened = std::weak_ptr(opened)] {
+    if (opened.expired())
+      throw Error(ErrorCode::kRefused, "the table was used after its job ended");
+    return generator(iterator_over(open_stream(opened.lock()->context)));
+  };
+  py::object object = NativeType<Table>::make({.iterate = iterate});
+  // Each loop makes its own tuples, which such a job could tell apart.
+  const std::optional<RareFeature>& feature = current_run().rare_feature;
+  return feature && feature->sees_identity ? Table::as_list(object) : object;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,24 @@
+// The tables that a job takes as parameters. A program knows the records of one table, so a second
+// table's never leave the generator that turns each into a named tuple, which any loop can use.
+#pragma once
+
+#include "base/job.h"
+#include "driver/table_stream.h"
+
+namespace chunkwise {
+
+// Puts a unit with the class and the generator of each second table before the job's own.
+JobRequest with_second_tables(JobRequest request);
+
+// For one run of a job, after its sources have run. It must outlive that run's JobTable.
+class SecondTables {
+ public:
+  // The object that the job gets for `table`.
+  py::object open(const SecondTable& table, const StreamContext& home);
+
+ private:
+  struct Opened;
+  std::vector<std::shared_ptr<Opened>> opened_;
+};
+
+}  // namespace chunkwise

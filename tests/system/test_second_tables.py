@@ -1,0 +1,119 @@
+"""A Table as a parameter is a second table in the job."""
+
+from collections import Counter, defaultdict
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+
+import pytest
+
+import chunkwise
+
+START = datetime(2026, 1, 1, tzinfo=UTC)
+ACCOUNTS = {"account": "int", "home": "str", "limit": "decimal?", "opened": "timestamp"}
+TXNS = {"account": "int", "id": "int", "usd": "float", "country": "str", "payee": "int"}
+
+
+def abroad(txns, accounts, labels):
+    by_id = {a.account: a for a in accounts}
+    return Counter(t.country for t in txns if t.country != by_id[t.account].home)
+
+
+def payees_homes(txns, accounts, labels):
+    by_id = {a.account: a for a in accounts}
+    sent = defaultdict(float)
+    for t in txns:
+        payee = by_id.get(t.payee)
+        if payee is not None and payee.limit is not None and payee.opened.day < 20:
+            sent[payee.home] += t.usd
+    return sent
+
+
+def labelled(txns, accounts, labels):
+    reasons = {c.id: c.reason for c in labels}
+    home = {a.account: a.home for a in accounts if a.limit}
+    return Counter((reasons[t.id], home.get(t.account)) for t in txns if t.id in reasons)
+
+
+def records_in_the_other_loop(txns, accounts, labels):
+    by_id = {t.id: t for t in txns}
+    largest = max(txns, key=lambda t: t.usd)
+    total = sum(by_id[c.id].usd for c in labels)
+    return total, [a.home for a in accounts if a.account == largest.account]
+
+
+def like_a_list(txns, accounts, labels):
+    first = next(a for a in accounts if a.limit)
+    same = sum(a is b for a, b in zip(labels, labels))
+    return len(accounts), accounts[3].home, labels[-1].id, first.limit, same
+
+
+JOINS = abroad, payees_homes, labelled
+
+
+@pytest.fixture(params=[{}, {"hold_above": 50}], ids=["sent", "held"])
+def tables(start_cluster, request):
+    db = start_cluster(3, range_bytes=64 << 10, **request.param).connect()
+    txns = db.create_table("txns", TXNS, ("account", "id"))
+    txns.load(
+        [
+            dict(
+                account=i // 5,
+                id=i,
+                usd=i * 37 % 1009 / 7,
+                country="abc"[i % 3],
+                payee=i * 7 % 5000,
+            )
+            for i in range(20_000)
+        ]
+    )
+    accounts = db.create_table("accounts", ACCOUNTS, "account")
+    limits = [None, Decimal("10.50"), Decimal(0)]
+    accounts.load(
+        [
+            dict(account=i, home="abcd"[i % 4], limit=limits[i % 3], opened=START + timedelta(i))
+            for i in range(4000)
+        ]
+    )
+    labels = db.create_table("labels", {"id": "int", "reason": "str"}, "id")
+    labels.load([{"id": i, "reason": f"r{i % 4}"} for i in range(0, 20_000, 23)])
+    return txns, {"accounts": accounts, "labels": labels}
+
+
+def test_jobs_get_cpythons_answers_on_lists(tables):
+    txns, others = tables
+    lists = {name: list(table.scan()) for name, table in others.items()}
+    for function in *JOINS, records_in_the_other_loop, like_a_list:
+        job = txns.submit(function, others)
+        assert repr(job.result()) == repr(function(list(txns.scan()), **lists)), function
+        if function in JOINS:
+            ways = {(each["mode"], each["engine"]) for each in job.receipt["passes"]}
+            assert ways == {("parallel", "native")}, (function, job.receipt)
+            assert min(each["line"] for each in job.receipt["passes"]) > 15, job.receipt
+
+
+def test_both_tables_are_at_one_snapshot(table, numbers):
+    other = table({"k": "int", "v": "str"}, "k")
+    before = other.write({"k": 1, "v": "old"}).snapshot
+    other.write({"k": 1, "v": "new"})
+    numbers.write({"n": 3})
+
+    def both(numbers, other):
+        return len(numbers), list(other)
+
+    count, (record,) = numbers.submit(both, {"other": other}, snapshot=before).result()
+    assert (count, record.k, record.v) == (2, 1, "old")
+    assert numbers.run(both, other=other) == (3, [(1, "new")])
+    assert numbers.run(both, other=numbers) == (3, [(1,), (2,), (3,)])
+
+
+def test_it_needs_the_right_to_read_and_the_same_table(db, shared_cluster, table, numbers):
+    other = table({"k": "int"}, "k", [{"k": 1}])
+    token = db.users.add(f"reader_of_{numbers.name}")
+    db.users.grant(f"reader_of_{numbers.name}", "read", numbers.name)
+    with chunkwise.connect(shared_cluster.folder, token=token) as limited:
+        with pytest.raises(chunkwise.Denied, match=other.name):
+            limited.table(numbers.name).run(lambda numbers, other: len(other), other=other)
+    db.drop_table(other.name)
+    db.create_table(other.name, {"k": "int"}, "k")
+    with pytest.raises(chunkwise.InvalidInput, match="made anew"):
+        numbers.run(lambda numbers, other: len(other), other=other)
