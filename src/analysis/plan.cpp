@@ -163,17 +163,6 @@ Arguments plan_pieces(Classification& classes, Plan& plan) {
   return arguments;
 }
 
-Plan plan_filter(const Loop& loop, std::vector<Bound> bounds, std::string reason) {
-  std::optional<Loop> filter = make_filter(loop);
-  if (!filter) return sequential(std::move(reason));
-  Plan plan{.mode = Mode::kPartly, .reason = std::move(reason), .filter = true};
-  filter->remarks.push_back(
-      {loop.line, "pieces pick the records that matter, and the driver runs the loop on them"});
-  settle(*filter, {}, {});
-  assemble(std::move(*filter), std::move(bounds), plan);
-  return plan;
-}
-
 Plan needs_filled(const Loop& loop, const IndexSet& variables) {
   Plan plan = sequential(
       at(loop.line, fmt::format("it needs all of {} in one place", loop.names_of(variables))));
@@ -226,7 +215,7 @@ Plan plan_checked(Loop loop, const LoweredLoop& lowered) {
     normalize(loop);
     plan = plan_normalised(loop, {});
   }
-  if (plan.mode == Mode::kSequential || plan.filter) return plan;
+  if (plan.mode == Mode::kSequential) return plan;
   prefer_copies(loop, plan);
   mark_reset_carry(plan);
   if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
@@ -282,18 +271,14 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   }
   remark_on_logged(classes.split);
   assemble(std::move(classes.split.loop), bounds, plan);
-  if (!logs_stop || (loop.group && stranded.empty())) return plan;
-  if (loop.group) return sequential(reason);
-  // The driver cannot replay an exit. It can run the loop, which is quicker on a few records.
-  const bool needs_cluster = loop.depth > 0 || !held_among(loop, inference.written).empty() ||
+  if (!logs_stop) return plan;
+  // The driver cannot replay an exit. It can run the loop on picked records, which is quicker than
+  // one piece that takes them all.
+  const bool needs_cluster = loop.group || loop.depth > 0 ||
+                             !held_among(loop, inference.written).empty() ||
                              loop.program.job_schema.has_value() || !plan.copies.empty();
-  if (needs_cluster) return stranded.empty() ? plan : sequential(reason);
-  Plan filter = plan_filter(loop, std::move(bounds), reason);
-  if (!stranded.empty()) return filter;
-  if (filter.mode == Mode::kSequential) return plan.mode == Mode::kParallel ? plan : filter;
-  filter.limited = {0};
-  filter.fallback = std::make_shared<Plan>(std::move(plan));
-  return filter;
+  const bool is_of_use = stranded.empty() && (needs_cluster || plan.mode == Mode::kParallel);
+  return is_of_use ? plan : sequential(reason);
 }
 
 namespace {

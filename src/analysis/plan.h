@@ -194,9 +194,7 @@ struct Plan {
   // it has as kDriver and `program` as kCarried. It runs first, to give each piece its true carry.
   std::optional<Program> totals;
 
-  // The pieces only pick records: sink 0 logs each as its one operand, and has no real handler.
-  // The driver then runs the analyst's own loop on them.
-  bool filter = false;
+  bool picks = false;  // It is a PickingPlan's (analysis/write/picking.h).
   // If these sinks, which have no Log, get too many calls for the driver, `fallback` takes over.
   std::vector<SinkIndex> limited;
   std::shared_ptr<const Plan> fallback;

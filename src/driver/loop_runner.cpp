@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "driver/held/held_loop.h"
 #include "driver/held/solo.h"
+#include "driver/picker.h"
 #include "driver/plan_cache.h"
 #include "driver/view.h"
 #include "frontend/hooks/deferred.h"
@@ -56,6 +57,12 @@ std::shared_ptr<const Plan> plan_for(const LiveLoop& loop, std::string obstacle)
                           : std::make_shared<const Plan>(Plan{.reason = std::move(obstacle)});
 }
 
+// Whether all that it does is to leave records to the driver, which one picking pass does for all.
+bool only_stops(const Plan& plan) {
+  return plan.program.sinks.empty() && plan.program.carry().empty() &&
+         !why_it_stops(plan.program).empty();
+}
+
 std::string what_it_keeps(const Program& program, uint32_t line) {
   constexpr size_t kMostNames = 5;
   std::set<std::string> names;
@@ -78,7 +85,7 @@ bool LoopRunner::take_asker(const Asker& asker) {
 
 // If the loop loses its model, the next run sees no nest, and should still say why.
 void LoopRunner::explain_next_run(std::string reason) {
-  context_.setbacks[{nullptr, receipt().line}] = {.next = Caution::kSequential,
+  context_.setbacks[{nullptr, receipt().line}] = {.caution = Caution::kSequential,
                                                   .reason = std::move(reason)};
 }
 
@@ -105,30 +112,36 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
   receipt().filename = position.filename;
   receipt().line = position.line;
   if (source_ != nullptr) receipt().source = StandIn::of(source_->owner)->name();
-  PassFailed& setback =
-      context_.setbacks
-          .try_emplace({nest.empty() ? nullptr : nest.front().loop, position.line},
-                       PassFailed{.next = Caution::kNone})
-          .first->second;
+  Strategy::Lasting& lasting =
+      context_.setbacks[{nest.empty() ? nullptr : nest.front().loop, position.line}];
   if (++passes_ > kMaxPasses) return unlowered(nest, too_many_stops_);
   const Clock::time_point start = Clock::now();
+  Strategy strategy{.lasting = lasting, .closes_groups = closes_groups_};
   std::optional<Result> result;
   while (!result) {
-    result = attempt(nest, keys, setback);
+    try {
+      result = attempt(nest, keys, strategy);
+    } catch (const PassFailed& failure) {
+      strategy.learn(failure);
+      lasting = strategy.lasting;
+      closes_groups_ = strategy.closes_groups;
+      if (failure.spoiled) throw StartOver{};
+    }
   }
   receipt().seconds += std::chrono::duration<double>(Clock::now() - start).count();
   return *result;
 }
 
 std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const KeySet& keys,
-                                                      PassFailed& setback) {
-  if (setback.next == Caution::kSequential) return unlowered(nest, setback.reason);
+                                                      const Strategy& strategy) {
+  if (strategy.is_sequential()) return unlowered(nest, strategy.lasting.reason);
   if (source_ != nullptr && StandIn::of(source_->owner) == nullptr) {
     return unlowered(nest, "it uses all of what it loops over");
   }
-  auto lowered = lower_nest(
-      nest, context_.source, context_.records,
-      source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt, last_group_);
+  auto lowered =
+      lower_nest(nest, context_.source, context_.records,
+                 source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt,
+                 strategy.closes_groups ? LastGroup::kClosed : LastGroup::kLeftOpen);
   if (const auto* failure = std::get_if<NotLowered>(&lowered)) {
     return unlowered(nest, failure->reason);
   }
@@ -139,7 +152,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   const auto planned = plan_for(loop, held.obstacle());
   const Plan& plan = *planned;
   if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
-    return leave_groups_open();
+    throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
   }
   if (loop.lowered.is_of_drivers_items) {
     if (plan.mode != Mode::kParallel) throw LeftToDriver{plan.reason};
@@ -155,7 +168,10 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   }
   if (review_nest(nest, &loop, &plan)) return std::nullopt;
   if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
-  if (plan.mode == Mode::kSequential || (plan.filter && source_ != nullptr)) return plan.reason;
+  if (plan.mode == Mode::kSequential) return plan.reason;
+  if (source_ == nullptr && loop.stand_ins.empty() && only_stops(plan) && Picker::pays(context_)) {
+    return why_it_stops(plan.program);
+  }
   if (source_ == nullptr && loop.stand_ins.empty() &&
       make_views(context_, nest, loop, plan, keys, *receipt_)) {
     return PassOutcome();
@@ -163,25 +179,13 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   if (std::string reason = why_it_stops(plan.program); !reason.empty()) {
     too_many_stops_ = std::move(reason);
   }
-  while (setback.next != Caution::kSequential) {
-    try {
-      return run_plan(plan, setback.next, keys, loop, held);
-    } catch (const GroupLeftOpen&) {
-      return leave_groups_open();
-    } catch (const PassFailed& failure) {
-      if (held.fill(failure.fill, "a pass (" + failure.reason + ")")) return std::nullopt;
-      CW_PROBE("driver.pass_failed");
-      setback = failure;
-      if (failure.spoiled) throw StartOver{};
-    }
+  try {
+    return run_plan(plan, strategy, keys, loop, held);
+  } catch (const PassFailed& failure) {
+    const bool has_filled = held.fill(failure.fill, "a pass (" + failure.reason + ")");
+    if (failure.remedy != PassFailed::Remedy::kFill || has_filled) throw;
+    throw PassFailed{.reason = failure.reason};
   }
-  return setback.reason;
-}
-
-std::nullopt_t LoopRunner::leave_groups_open() {
-  CW_PROBE("driver.groups_left_open");
-  last_group_ = LastGroup::kLeftOpen;
-  return std::nullopt;
 }
 
 // A partly parallel pass is better where its pieces take the driver's work, but they leave it the
@@ -198,7 +202,7 @@ bool LoopRunner::runs_alone(const Nest& nest, const Plan& plan) {
          run_solo(context_, nest, {source_->owner, source_->part}, UINT64_MAX);
 }
 
-PassOutcome LoopRunner::run_plan(const Plan& plan, Caution caution, const KeySet& keys,
+PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, const KeySet& keys,
                                  LiveLoop& loop, HeldLoop& held) {
   std::vector<py::object> variables;
   for (const Place& place : loop.places) {
@@ -208,7 +212,7 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, Caution caution, const KeySet
   const MemoryUse use(what_it_keeps(plan.program, updated.line));
   Holding holding = held.holding();
   const Scoped threshold(Holding::threshold, current_run().holds_any_size ? 0 : Holding::threshold);
-  PassOutcome outcome = run_pass(plan, caution, keys,
+  PassOutcome outcome = run_pass(plan, strategy, keys,
                                  source_ != nullptr ? *source_->rows.held->table : context_.table,
                                  loop.definitions, variables, holding, updated);
   // A few records taken by hand beforehand do not make it sequential.
@@ -221,7 +225,7 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, Caution caution, const KeySet
     if (!loop.places[i].is_fixed()) loop.places[i].set(variables[i]);
   }
   held.commit(holding, outcome.stop.has_value());
-  if (loop.printed) py::handle(PySys_GetObject("stdout")).attr("writelines")(loop.printed);
+  loop.writes.make();
   for (const auto& [list, pairs] : loop.shortlists) {
     // Items that come later might not be ordered with those that were dropped.
     if (outcome.stop) throw ModelUnfaithful{kShortlists};

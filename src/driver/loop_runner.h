@@ -43,12 +43,11 @@ class LoopRunner {
 
   void explain_next_run(std::string reason);
   std::string unlowered(const Nest& nest, const std::string& reason);
-  // None if the nest must be lowered again.
-  std::optional<Result> attempt(const Nest& nest, const KeySet& keys, PassFailed& setback);
-  std::nullopt_t leave_groups_open();
+  // None if the nest must be lowered again. Throws PassFailed.
+  std::optional<Result> attempt(const Nest& nest, const KeySet& keys, const Strategy& strategy);
   bool runs_alone(const Nest& nest, const Plan& plan);
-  PassOutcome run_plan(const Plan& plan, Caution caution, const KeySet& keys, LiveLoop& loop,
-                       HeldLoop& held);
+  PassOutcome run_plan(const Plan& plan, const Strategy& strategy, const KeySet& keys,
+                       LiveLoop& loop, HeldLoop& held);
 
   const StreamContext& context_;
   HeldSource* source_;
@@ -56,7 +55,7 @@ class LoopRunner {
   std::string out_of_step_;  // A model that may have read ahead, so that no other loop can follow.
   std::optional<size_t> receipt_;
   int passes_ = 0;
-  LastGroup last_group_ = LastGroup::kClosed;
+  bool closes_groups_ = true;
   uint64_t read_in_order_ = 0;
   std::string too_many_stops_ = "the loop is left and entered again too often";
 };

@@ -25,12 +25,11 @@ bool Picker::pays(const StreamContext& context) {
   return context.table.rough_size() > Holding::threshold;
 }
 
-std::optional<Picks> Picker::pick(const Nest& nest, const KeySet& keys,
-                                  std::optional<uint64_t> most, PassReceipt& receipt) {
+std::optional<Picks> Picker::pick(const Nest& nest, const KeySet& keys, PassReceipt& receipt) {
   if (passes_left_ == 0 || current_run().banned.contains(kPicks)) return std::nullopt;
   --passes_left_;
   const Clock::time_point start = Clock::now();
-  auto lowered = lower_nest(nest, context_.source, context_.records);
+  auto lowered = lower_guards(nest, context_.source, context_.records);
   auto* const loop = std::get_if<LiveLoop>(&lowered);
   if (loop == nullptr) return std::nullopt;
   analysis::IndexSet changing;
@@ -44,7 +43,7 @@ std::optional<Picks> Picker::pick(const Nest& nest, const KeySet& keys,
   if (!picking || !CW_OPTIMISE("picked_records")) return std::nullopt;
 
   std::optional<Picks> picks = run_picking(picking->plan, columns, keys, context_.table,
-                                           loop->definitions, std::move(variables), most, receipt);
+                                           loop->definitions, std::move(variables), receipt);
   receipt.seconds += std::chrono::duration<double>(Clock::now() - start).count();
   if (!picks) return std::nullopt;
   watch_.emplace(*loop, picking->read);

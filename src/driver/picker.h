@@ -18,9 +18,8 @@ class Picker {
   // Whether the table is large enough to be worth a program.
   static bool pays(const StreamContext& context);
 
-  // None if the loop must see all the records in `keys`, or more than `most`.
-  std::optional<Picks> pick(const Nest& nest, const KeySet& keys, std::optional<uint64_t> most,
-                            PassReceipt& receipt);
+  // None if the loop must see all the records in `keys`.
+  std::optional<Picks> pick(const Nest& nest, const KeySet& keys, PassReceipt& receipt);
 
   // To be asked before each record of the last picks is given out, and before their end.
   bool are_current();

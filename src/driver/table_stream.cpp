@@ -1,7 +1,6 @@
 #include "driver/table_stream.h"
 
 #include <chrono>
-#include <deque>
 
 #include "base/probe.h"
 #include "driver/loop_runner.h"
@@ -24,7 +23,7 @@ class TableStream : public RecordStream {
     if (runner_.take_asker(asker)) change_asker();
     if (state_ == State::kPicked && !picker_.are_current()) {
       leave_picks();
-      read_in_order(asker, runner_.receipt().reason);
+      read_in_order(asker, why_picked_);
     }
     if (state_ == State::kUndecided) decide(asker);
     if (state_ == State::kReading) return read();
@@ -34,40 +33,21 @@ class TableStream : public RecordStream {
       keys_ = stop_ ? keys_.intersect(KeyInterval{*stop_}) : KeySet();
       state_ = State::kPassed;
     }
-    if (!picked_.empty()) {
-      last_picked_ = std::move(picked_.front());
-      picked_.pop_front();
-      return last_picked_;
-    }
-    last_picked_ = {};
     return keys_.empty() ? py::object() : stop_record();
   }
 
  private:
   enum class State : uint8_t {
     kUndecided,  // `keys_` remain.
-    kPassed,     // A pass has left `picked_`, and then `keys_`, the first of which stopped it.
+    kPassed,     // A pass has left `keys_`, the first of which stopped it.
     kReading,    // `reader_` has what remains.
     kPicked,     // It has those that matter to the asker, before any `stop_`.
   };
 
   void change_asker() {
     if (state_ == State::kReading && !runner_.may_try_again()) return;
-    // What a filter skipped was of no use to the last loop, but may be to this one.
-    if (last_picked_) keys_ = KeySet(KeyInterval{key_of(last_picked_).successor()});
-    last_picked_ = {};
-    picked_.clear();
     state_ == State::kPicked ? leave_picks() : close_reader();
     state_ = State::kUndecided;
-  }
-
-  Key key_of(py::handle record) const {
-    const Value value = context_.records.to_value(record);
-    std::vector<Field> fields;
-    for (const ColumnIndex column : context_.table.schema().key) {
-      fields.push_back(value.items()[column].as_field());
-    }
-    return make_key(context_.table.schema(), fields);
   }
 
   void decide(const Asker& asker) {
@@ -76,7 +56,6 @@ class TableStream : public RecordStream {
     const auto result = runner_.run(asker, keys_);
     const auto* outcome = std::get_if<PassOutcome>(&result);
     if (outcome == nullptr) return read_in_order(asker, std::get<std::string>(result));
-    picked_.assign(outcome->picked.begin(), outcome->picked.end());
     keys_ = outcome->stop ? keys_.intersect(KeyInterval{*outcome->stop}) : KeySet();
   }
 
@@ -96,13 +75,15 @@ class TableStream : public RecordStream {
     PassReceipt& receipt = runner_.receipt();
     std::optional<Picks> picks;
     if (Picker::pays(context_)) {
-      picks = picker_.pick(asker.nest(context_.source), keys_, std::nullopt, receipt);
+      picks = picker_.pick(asker.nest(context_.source), keys_, receipt);
     }
     if (picks) {
       stop_ = picks->stop;
       receipt.records += picks->read;
-      receipt.mode = "partly";
-      receipt.reason = std::move(reason);
+      const bool is_first = receipt.mode.empty() || receipt.mode == "parallel";
+      receipt.mode = picks->size() == 0 && is_first ? "parallel" : "partly";
+      receipt.reason = receipt.mode == "parallel" ? "" : reason;
+      why_picked_ = std::move(reason);
     } else {
       runner_.report_sequential(reason);
     }
@@ -140,11 +121,10 @@ class TableStream : public RecordStream {
   const StreamContext& context_;
   LoopRunner runner_;
   Picker picker_;
+  std::string why_picked_;
   std::optional<Key> stop_;
   State state_ = State::kUndecided;
   KeySet keys_ = KeySet::all();
-  std::deque<py::object> picked_;
-  py::object last_picked_;
   std::unique_ptr<TableReader> reader_;
   Clock::time_point reading_since_;
 };

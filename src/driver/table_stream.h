@@ -17,7 +17,7 @@ struct StartOver {};
 
 // What failed passes have taught, by each one's innermost loop and the analyst's line. It outlasts
 // a run of the job.
-using Setbacks = std::map<std::pair<const Node*, uint32_t>, PassFailed>;
+using Setbacks = std::map<std::pair<const Node*, uint32_t>, Strategy::Lasting>;
 
 // What the streams of one run of a job share.
 struct StreamContext {

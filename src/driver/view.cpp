@@ -91,11 +91,11 @@ class PutOffLoop {
     if (code_ && !code_->unchanged()) give_up();
     const Clock::time_point start = Clock::now();
     PassReceipt receipt = context_.receipts[receipt_];
-    for (Caution caution = Caution::kNone; caution != Caution::kSequential;) {
+    for (Strategy strategy; !strategy.is_sequential();) {
       std::vector<py::object> variables = fresh_variables();
       Holding nothing;
       try {
-        if (run_pass(plan_, caution, keys_.intersect(keys), table_, definitions_, variables,
+        if (run_pass(plan_, strategy, keys_.intersect(keys), table_, definitions_, variables,
                      nothing, receipt)
                 .stop) {
           break;
@@ -104,7 +104,7 @@ class PutOffLoop {
         context_.receipts[receipt_] = std::move(receipt);
         return variables;
       } catch (const PassFailed& failure) {
-        caution = failure.next;
+        strategy.learn(failure);
       }
     }
     give_up();
@@ -207,7 +207,7 @@ bool make_views(const StreamContext& context, const Nest& nest, LiveLoop& loop, 
            !is_read_by_another_pass(nest, spot->second.name());
   };
   const auto is_candidate = [&](const auto& spot) { return may_be_view(spot.first); };
-  if (plan.mode != Mode::kParallel || plan.filter || loop.printed || !loop.shortlists.empty() ||
+  if (plan.mode != Mode::kParallel || loop.writes.log || !loop.shortlists.empty() ||
       std::ranges::none_of(loop.spots, is_candidate) ||
       current_run().banned.contains(ban_of(loop))) {
     return false;

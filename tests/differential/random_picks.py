@@ -21,6 +21,8 @@ class Rule:
     level = 2
     def __init__(self): self.floor, self.tags = 0, ["a"]
     def passes(self, t): return t.small >= self.floor
+class Tee:
+    def __init__(self, file): self.write = file.write
 def unseen(action):
     return next(iter(random.Random(1).sample([action], 1)))()
 """
@@ -79,7 +81,7 @@ def replace_test():
     is_small = is_odd
 def job(txns):
     out, rng, kept, records = io.StringIO(), random.Random(7), [], iter(txns)
-    writer = csv.writer(out)
+    writer = csv.writer({file})
     floor, last, test, rule = 1, 0, is_small, Rule()
     alias = chosen = {{1, 2}}
     weights, nested = {{'a': 1, 'c': 2}}, {{'in': [[1], [2]]}}
@@ -106,7 +108,9 @@ def write(seed):
         body=textwrap.indent(body, " " * 4),
         deeper=textwrap.indent(body, " " * 8),
     )
-    return PRELUDE + JOB.format(loop=textwrap.indent(loop, " " * 4))
+    return PRELUDE + JOB.format(
+        loop=textwrap.indent(loop, " " * 4), file=r.choice(["Tee(out)", "Tee(out)", "out"])
+    )
 
 
 def check(source, seed):

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "analysis/edit.h"
 #include "analysis/groups/closing.h"
 #include "analysis/prove/evaluator.h"
-#include "analysis/taint.h"
 #include "analysis/write/writer.h"
 
 namespace chunkwise::analysis {
@@ -18,6 +18,11 @@ struct Test {
 
   bool operator==(const Test&) const = default;
 };
+
+bool implies(const std::string& relation, const std::string& weaker) {
+  return (weaker == "<=" && (relation == "<" || relation == "==")) ||
+         (weaker == ">=" && (relation == ">" || relation == "=="));
+}
 
 class BoundFinder {
  public:
@@ -32,6 +37,11 @@ class BoundFinder {
   std::vector<Bound> bounds() {
     std::vector<Bound> result;
     for (const Test& test : needed_.value_or(std::vector<Test>{})) {
+      const auto is_stronger = [&](const Test& other) {
+        return other.column == test.column && other.value == test.value &&
+               implies(other.relation, test.relation);
+      };
+      if (std::ranges::any_of(*needed_, is_stronger)) continue;
       // If such a term raises, so does the bound's own function, and nothing is narrowed.
       if (!std::ranges::all_of(risky_,
                                [&](const Term* term) { return test.value->contains(term); }))
@@ -106,6 +116,10 @@ class BoundFinder {
         (inference_.heap.object_kinds(types[1].objects) & ~(kSequences | kSets | kDicts)) == 0;
     if (relation == "in" ? is_collection : kMirrored.contains(relation) && relation != "!=") {
       passed.push_back({field->code.index, relation, value});
+      // Effects on different paths may have only a weaker test in common.
+      for (const char* weaker : {"<=", ">="}) {
+        if (implies(relation, weaker)) passed.push_back({field->code.index, weaker, value});
+      }
     }
   }
 
@@ -117,53 +131,10 @@ class BoundFinder {
   TermList risky_;                           // Invariants that every record evaluates.
 };
 
-void pick_in(const Block& block, const Inference& inference, const Taint& taint, Builder& out) {
-  for (const Instruction& statement : block) {
-    out.line = statement.line;
-    if (taint.has(statement)) {
-      const Behaviour& behaviour = inference.of(statement);
-      if (statement.blocks.empty() && !is_jump(statement) && !behaviour.may_raise &&
-          !behaviour.has_effect())
-        continue;
-      out.emit(0, {out.value({.op = Op::kRecord})});
-      return out.effect({.op = Op::kReturn});
-    }
-    Instruction copy = statement;
-    for (size_t i = 0; i < statement.blocks.size(); ++i) {
-      copy.blocks[i].clear();
-      out.fill(copy.blocks[i], [&] { pick_in(statement.blocks[i], inference, taint, out); });
-    }
-    out.keep(std::move(copy));
-  }
-}
-
 }  // namespace
 
 std::vector<Bound> find_bounds(const Loop& loop, const Inference& inference) {
   return BoundFinder(loop, inference).bounds();
-}
-
-std::optional<Loop> make_filter(const Loop& loop) {
-  bool is_analysed = true;
-  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
-    is_analysed &= instruction.op != Op::kStop || instruction.name.empty();
-  });
-  if (!is_analysed) return std::nullopt;
-
-  const Inference inference(loop);
-  Loop filter = loop;
-  filter.program.sinks.push_back(
-      {.name = "the records",
-       .operands = 1,
-       .handler = filter.add_function({.name = "unused", .parameters = 1, .registers = 1})});
-  filter.body().body.clear();
-  Builder out(filter.body(), filter.body().body);
-  pick_in(loop.body().body, inference, Taint(loop, inference, inference.written), out);
-  for (const Instruction& statement : filter.body().body) {
-    if (statement.op == Op::kEmit) return std::nullopt;
-    if (!exits_of(statement).empty()) break;
-  }
-  return filter;
 }
 
 }  // namespace chunkwise::analysis

@@ -16,8 +16,4 @@ struct Bound {
 // anything, nor raise, nor end the loop.
 std::vector<Bound> find_bounds(const Loop& loop, const Inference& inference);
 
-// Rewrites the loop to log each record that gets as far as its changing state, as Plan::filter
-// says. None if that is every record, or if code that was not analysed may run.
-std::optional<Loop> make_filter(const Loop& loop);
-
 }  // namespace chunkwise::analysis

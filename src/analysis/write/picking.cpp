@@ -64,7 +64,7 @@ std::optional<PickingPlan> plan_picking(const LoweredLoop& lowered, analysis::In
   cut(loop.body().body, whole, changing | whole.written);
 
   // Normalising may build a variable's value into the program.
-  PickingPlan picking{.plan = {.mode = Mode::kPartly}};
+  PickingPlan picking{.plan = {.mode = Mode::kPartly, .picks = true}};
   const Inference guards(loop);
   for_each_instruction(loop.body().body,
                        [&](const Instruction& step) { picking.read.merge(guards.of(step).loads); });

@@ -169,7 +169,7 @@ class Solo {
         refill(real_object(place.get(), ""), carry[i], loop_.definitions);
       }
     }
-    if (loop_.printed) py::handle(PySys_GetObject("stdout")).attr("writelines")(loop_.printed);
+    loop_.writes.make();
   }
 
   const StreamContext& context_;

@@ -142,7 +142,7 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sif
   arguments.portion =
       std::clamp<uint64_t>(Holding::threshold / kPortionsInLimit, 1, arguments.portion);
   for (const SinkIndex sink : plan_.limited) {
-    if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = !plan_.filter});
+    if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = true});
   }
   for (const Outlet& outlet : outlets_) {
     for (const SinkIndex sink : outlet.log->sinks) {

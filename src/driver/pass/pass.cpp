@@ -9,34 +9,24 @@ namespace {
 class Pass {
  public:
   Pass(const Plan& plan, TableLink& table, std::vector<py::object>& variables, PassContext& context)
-      : plan_(&plan), table_(table), variables_(variables), context_(context) {}
+      : plan_(plan), table_(table), variables_(variables), context_(context) {}
 
-  // A stop in a later stage is found only after all the records have gone through the earlier ones.
-  // They then go through again, up to that record.
-  PassOutcome run(KeySet keys) {
-    for (const Prefetch& prefetch : plan_->prefetches) {
+  PassOutcome run(const Strategy& strategy, KeySet keys) {
+    for (const Prefetch& prefetch : plan_.prefetches) {
       fetch(prefetch, keys);
     }
-    std::optional<Key> stop;
-    while (true) {
-      PassStage stage(*plan_, table_, nullptr, variables_, context_);
-      try {
-        stage.prepare(keys);
-        if (stage.link().end == LinkEnd::kStop) stop = stage.link().stop;
-        return {stop, finish(stage)};
-      } catch (const Misfit&) {
-        CW_PROBE("a filter picked too many records");
-        plan_ = plan_->fallback.get();
-      } catch (const NeedsTrace&) {
-        if (plan_->program.closing) throw GroupLeftOpen();
-        context_.traces = true;
-      } catch (const StopAt& at) {
-        stop = at.key;
-        keys = keys.intersect(KeyInterval{{}, at.key});
-        context_.traces = false;
-        context_.stopping = true;
-      }
-    }
+    if (strategy.stop) keys = keys.intersect(KeyInterval{{}, *strategy.stop});
+    context_.traces = strategy.traces;
+    context_.stopping = strategy.stop.has_value();
+    PassStage stage(plan_, table_, nullptr, variables_, context_);
+    stage.prepare(keys);
+    const Link& link = stage.link();
+    const PassOutcome outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
+    report(stage.records(), stage.verdict());
+    spoiled_ = true;
+    stage.commit();
+    variables_ = stage.variables();
+    return outcome;
   }
 
   bool spoiled() const { return spoiled_; }
@@ -64,28 +54,11 @@ class Pass {
     if (!held) held = upload(prefetch.entries, prefetch.format, *context_.holding.job);
   }
 
-  // Returns the records that a filter picked.
-  std::vector<py::object> finish(PassStage& stage) {
-    const Link& link = stage.link();
-    report(stage.records(), stage.verdict());
-    std::vector<py::object> picked;
-    if (plan_->filter) {
-      for (size_t row = 0; link.records > 0 && row < link.calls[0].size(); ++row) {
-        picked.push_back(to_python(link.calls[0].operands[0].at(row), context_.definitions));
-      }
-      return picked;
-    }
-    spoiled_ = true;
-    stage.commit();
-    variables_ = stage.variables();
-    return picked;
-  }
-
   void report(uint64_t records, const Verdict& verdict) {
     PassReceipt& receipt = context_.receipt;
     receipt.records += records;
-    receipt.reason = plan_->mode == Mode::kParallel ? verdict.why_partly : plan_->reason;
-    receipt.mode = plan_->mode == Mode::kParallel && receipt.reason.empty() ? "parallel" : "partly";
+    receipt.reason = plan_.mode == Mode::kParallel ? verdict.why_partly : plan_.reason;
+    receipt.mode = plan_.mode == Mode::kParallel && receipt.reason.empty() ? "parallel" : "partly";
     const std::string& not_native = receipt.statistics.not_native;
     const bool native = not_native.empty() && verdict.is_native && finders_are_native_;
     receipt.engine = native ? "native" : "python";
@@ -94,7 +67,7 @@ class Pass {
     }
   }
 
-  const Plan* plan_;
+  const Plan& plan_;
   TableLink& table_;
   std::vector<py::object>& variables_;
   PassContext& context_;
@@ -102,69 +75,74 @@ class Pass {
   bool finders_are_native_ = true;
 };
 
-std::variant<PassOutcome, PassFailed> try_pass(Pass pass, const KeySet& keys) {
-  PassFailed failure;
+// Call it while an exception from a pass is being handled. It passes on those that end the job.
+PassFailed current_failure(const Plan& plan) {
+  using enum PassFailed::Remedy;
   try {
-    return pass.run(keys);
-  } catch (const CannotRegroup& why) {
-    failure.reason = why.reason;
-  } catch (const FoldFailed& why) {
-    failure.reason = why.what();
+    throw;
   } catch (const PassFailed& failed) {
-    failure = failed;
+    return failed;
+  } catch (const NeedsTrace&) {
+    return {.remedy = plan.program.closing ? kLeaveGroupsOpen : kTrace};
+  } catch (const StopAt& at) {
+    return {.remedy = kStopAt, .stop = at.key};
+  } catch (const CannotRegroup& why) {
+    return {.reason = why.reason};
+  } catch (const FoldFailed& why) {
+    return {.reason = why.what()};
   } catch (const py::error_already_set& error) {
     if (error.matches(PyExc_MemoryError)) throw;
-    failure.reason = "merging it raised " + error.type().attr("__name__").cast<std::string>();
+    return {.reason = "merging it raised " + error.type().attr("__name__").cast<std::string>()};
   } catch (const Error& error) {
     // Pieces may run records that CPython never would, so their failure proves nothing.
     if (!is_over_a_limit(error.code())) throw;
-    failure.reason = error.what();
+    return {.reason = error.what()};
   } catch (const StopRequested&) {
-    failure.reason = "whether it leaves the loop depends on merged state";
+    return {.reason = "whether it leaves the loop depends on merged state"};
   } catch (const NotPlainData& what) {
-    failure.reason = std::string("its state holds ") + what.what();
+    return {.reason = std::string("its state holds ") + what.what()};
   }
-  failure.spoiled = pass.spoiled();
-  return failure;
+}
+
+// What is kept in the cluster is given up before any fold is.
+void try_cheaper_remedy(PassFailed& failure, const PassContext& context) {
+  if (failure.spoiled || failure.remedy != PassFailed::Remedy::kMoreCaution) return;
+  for (const auto& [variable, held] : context.holding.variables) {
+    failure.fill.push_back(variable);
+  }
+  if (!failure.fill.empty()) {
+    failure.remedy = PassFailed::Remedy::kFill;
+  } else if (context.has_regrouped) {
+    failure.remedy = PassFailed::Remedy::kNoRegrouping;
+  }
 }
 
 }  // namespace
 
-PassOutcome run_pass(const Plan& plan, Caution caution, const KeySet& keys, TableLink& table,
-                     Definitions& definitions, std::vector<py::object>& variables, Holding& holding,
-                     PassReceipt& receipt) {
-  if (!plan.fill.empty()) throw PassFailed{.next = caution, .fill = plan.fill};
-  ScratchSpace* const scratch = holding.job == nullptr ? nullptr : holding.job->scratch();
-  PassContext context{caution, definitions, holding, receipt, scratch != nullptr};
+PassOutcome run_pass(const Plan& plan, const Strategy& strategy, const KeySet& keys,
+                     TableLink& table, Definitions& definitions, std::vector<py::object>& variables,
+                     Holding& holding, PassReceipt& receipt) {
+  if (!plan.fill.empty()) throw PassFailed{.remedy = PassFailed::Remedy::kFill, .fill = plan.fill};
+  ScratchSpace* const scratch =
+      holding.job != nullptr && strategy.regroups ? holding.job->scratch() : nullptr;
+  PassContext context{strategy.lasting.caution, definitions, holding, receipt, scratch != nullptr};
   const Plan& best = scratch != nullptr && plan.with_uploads ? *plan.with_uploads : plan;
-  std::variant<PassOutcome, PassFailed> result;
+  Pass pass(best, table, variables, context);
+  PassOutcome outcome;
+  std::optional<PassFailed> failure;
   try {
-    result = try_pass(Pass(best, table, variables, context), keys);
-  } catch (const GroupLeftOpen&) {
-    if (context.has_regrouped) scratch->drop_runs();
-    throw;
+    outcome = pass.run(strategy, keys);
+  } catch (...) {
+    failure = current_failure(best);
+    failure->spoiled = pass.spoiled();
   }
   if (context.has_regrouped) scratch->drop_runs();
   for (const Prefetch& prefetch : best.prefetches) {
     holding.variables.erase(prefetch.variable);
   }
-  const PassFailed* failed = std::get_if<PassFailed>(&result);
-  if (failed != nullptr && !failed->spoiled && !holding.variables.empty()) {
-    PassFailed refill{.next = caution, .reason = failed->reason};
-    for (const auto& [variable, held] : holding.variables) {
-      refill.fill.push_back(variable);
-    }
-    throw refill;
-  }
-  if (failed != nullptr && !failed->spoiled && context.has_regrouped) {
-    CW_PROBE("a pass could not be regrouped");
-    PassContext plain{caution, definitions, holding, receipt};
-    result = try_pass(Pass(plan, table, variables, plain), keys);
-  }
-  if (auto* outcome = std::get_if<PassOutcome>(&result)) return std::move(*outcome);
-  PassFailed failure = std::get<PassFailed>(result);
-  if (failure.next <= caution) failure.next = Caution::kSequential;
-  throw failure;
+  if (!failure) return outcome;
+  try_cheaper_remedy(*failure, context);
+  throw std::move(*failure);
 }
 
 }  // namespace chunkwise

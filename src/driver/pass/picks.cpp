@@ -76,13 +76,12 @@ Picks collect(const Program& program, const Output& output, Link& link, TableLin
 
 std::optional<Picks> run_picking(const Plan& plan, std::span<const ColumnIndex> columns,
                                  const KeySet& keys, TableLink& table, Definitions& definitions,
-                                 std::vector<py::object> variables, std::optional<uint64_t> most,
-                                 PassReceipt& receipt) {
+                                 std::vector<py::object> variables, PassReceipt& receipt) {
   Output output = output_for(table.schema(), columns);
   for (const ColumnIndex column : table.schema().key) {
     output.schema.key.push_back(std::ranges::find(columns, column) - columns.begin());
   }
-  const bool writes_rows = !most && table.scratch() != nullptr;
+  const bool writes_rows = table.scratch() != nullptr;
   std::optional<Picks> picks;
   try {
     refuse_given_nans(plan);
@@ -93,7 +92,6 @@ std::optional<Picks> run_picking(const Plan& plan, std::span<const ColumnIndex> 
     const Narrowing narrowing = narrow(plan, keys, interpreter);
     Rounds rounds(plan.program, plan.values, Caution::kNone, narrowing, table, interpreter,
                   definitions, receipt);
-    if (most) rounds.arguments().inputs.sinks[0].most_rows = *most;
     if (writes_rows) {
       rounds.arguments().outputs = {output};
       rounds.arguments().outputs[0].least_rows = Holding::threshold / kExpectedPieces;

@@ -17,11 +17,10 @@ struct Picks {
 };
 
 // `columns` are the plan's, and have the key's among them. `variables` are the job's objects, and
-// are only read. None if the pass fails, or picks more than `most`. Throws the link's errors.
+// are only read. None if the pass fails. Throws the link's errors.
 std::optional<Picks> run_picking(const Plan& plan, std::span<const ColumnIndex> columns,
                                  const KeySet& keys, TableLink& table, Definitions& definitions,
-                                 std::vector<py::object> variables, std::optional<uint64_t> most,
-                                 PassReceipt& receipt);
+                                 std::vector<py::object> variables, PassReceipt& receipt);
 
 // These columns of exactly the records at `keys`, which are sorted and distinct.
 RecordBatch fetch_records(TableLink& table, std::span<const Key> keys,

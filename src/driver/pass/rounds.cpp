@@ -126,7 +126,7 @@ Link Rounds::close_last_group(const Link& last) {
   add_seed(request, key, {.carry = last.carry_out, .only_closes = true});
   std::vector<Link> links = run_round(std::move(request));
   const auto closed = std::ranges::find(links, LinkEnd::kClosed, &Link::end);
-  if (closed == links.end()) throw GroupLeftOpen();
+  if (closed == links.end()) throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
   closed->interval.end = last.interval.end;
   return std::move(*closed);
 }

@@ -115,7 +115,8 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     outlets.configure(rounds.arguments(), reads_rest ? table.rough_size() : 0, sifted && joined_);
     try {
       link_ = rounds.run_fused(seeds);
-      if (link_.end == LinkEnd::kStop && plan_.program.closing) throw GroupLeftOpen();
+      if (link_.end == LinkEnd::kStop && plan_.program.closing)
+        throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
       if (!outlets.keep_leaders(link_)) continue;
       std::vector<GatheredLog> logs = outlets.gather(link_);

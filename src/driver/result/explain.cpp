@@ -36,7 +36,7 @@ void Explanation::add(const LoweredLoop& loop, const Plan& plan) {
   }
   if (plan.mode == Mode::kSequential) return;
   line_at(loop.line).per_chunk = true;
-  for (const Function& function : (plan.filter ? plan.program : loop.program).functions) {
+  for (const Function& function : (plan.picks ? plan.program : loop.program).functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
       if (instruction.op != Op::kStop) line_at(instruction.line).per_chunk = true;
     });

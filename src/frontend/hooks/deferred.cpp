@@ -71,7 +71,7 @@ bool gathers_mutables(const Nest& nest, const LiveLoop& loop, const std::string&
 
 // Whether the nest changes nothing but what its last loop gathers.
 bool only_gathers(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
-  if (plan.mode != Mode::kParallel || loop.printed || !loop.stand_ins.empty()) return false;
+  if (plan.mode != Mode::kParallel || loop.writes.log || !loop.stand_ins.empty()) return false;
   bool repeatable = true;
   for (const Function& function : loop.lowered.program.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {

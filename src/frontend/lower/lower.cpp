@@ -143,6 +143,7 @@ std::optional<LiveLoop> Lowerer::run() {
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
   refuse_finalisers(nest_, result_);
+  check_outputs();
 
   if (rest_ == nullptr) read_settings_directly();
   for (size_t i = 0; rest_ != nullptr && i < mutables_.size(); ++i) {
@@ -337,13 +338,14 @@ bool is_dict_without_gaps(py::handle object) {
 std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& source,
                                          const RecordClass& records,
                                          const std::optional<EntrySource>& entries,
-                                         const RestOfLoop* rest, LastGroup last_group) {
+                                         const RestOfLoop* rest, LastGroup last_group,
+                                         bool may_yield = false) {
   if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
   if (library_is_patched()) {
     return NotLowered{
         "the job has changed a class of the standard library; make a subclass instead"};
   }
-  if (nest.empty() || yields_in(*nest.back().loop)) {
+  if (nest.empty() || (!may_yield && yields_in(*nest.back().loop))) {
     return NotLowered{
         "the records are taken one at a time, by next() or by a library function that cannot be "
         "split; use a for loop or a comprehension"};
@@ -406,6 +408,11 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
                                               const std::optional<EntrySource>& entries,
                                               LastGroup last_group) {
   return lower(nest, source, records, entries, nullptr, last_group);
+}
+
+std::variant<LiveLoop, NotLowered> lower_guards(const Nest& nest, const JobSource& source,
+                                                const RecordClass& records) {
+  return lower(nest, source, records, std::nullopt, nullptr, LastGroup::kLeftOpen, true);
 }
 
 std::variant<LiveLoop, NotLowered> lower_rest(const Nest& nest, const JobSource& source,

@@ -10,6 +10,7 @@
 #include "analysis/plan.h"
 #include "cpython/convert.h"
 #include "frontend/hooks/hooks.h"
+#include "frontend/lower/outputs.h"
 #include "frontend/place.h"
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/spot.h"
@@ -26,7 +27,7 @@ struct LiveLoop {
   std::vector<Place> places;          // By variable.
   std::vector<const void*> mutables;  // For a RestOfLoop: the objects that they reach.
   std::vector<Place> settled;  // Others, whose functions and classes are built into the program.
-  py::object printed;          // If the loop prints: the list to which it appends the text instead.
+  Writes writes;
   // For a list of which only the best items matter, the list that gets (key, item) pairs instead.
   std::map<Place, py::object> shortlists;
   std::map<Place, Place> shortlist_lengths;  // Where the length of such a list is counted.
@@ -79,7 +80,11 @@ std::variant<LiveLoop, NotLowered> lower_nest(const Nest& nest, const JobSource&
                                               const std::optional<EntrySource>& entries = {},
                                               LastGroup last_group = LastGroup::kLeftOpen);
 
-// The same, with a body that runs all those turns and reads no record.
+// The same, for a picking pass. The last loop may yield to anything, and stops where it does.
+std::variant<LiveLoop, NotLowered> lower_guards(const Nest& nest, const JobSource& source,
+                                                const RecordClass& records);
+
+// The same as lower_nest, with a body that runs all those turns and reads no record.
 std::variant<LiveLoop, NotLowered> lower_rest(const Nest& nest, const JobSource& source,
                                               const RecordClass& records, const RestOfLoop& rest);
 

@@ -112,6 +112,7 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   }
   const py::object self = py::getattr(callee, "__self__", py::none());
   if (self.is_none()) return call_adapter(callee, std::move(arguments));
+  if (is_output(self)) return call_output(self, callee, arguments);
   const Operand receiver = read_object(self, "self");
   if (PyMethod_Check(callee.ptr())) {
     const Operand function = Operand::live(callee.attr("__func__"));

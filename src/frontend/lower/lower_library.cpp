@@ -312,32 +312,30 @@ Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
 
 // The text is appended to a list, which the driver writes out after the pass.
 Operand Lowerer::print(const Arguments& arguments) {
-  if (library_name(py::type::handle_of(PySys_GetObject("stdout"))) != "io.StringIO") {
-    throw Unsupported{"print, now that sys.stdout is another object"};
-  }
-  // It might run in the middle of another print, whose text is appended whole.
-  if (function_ != program_.body) throw Unsupported{"print in a function that is used as a value"};
+  auto file = py::reinterpret_borrow<py::object>(PySys_GetObject("stdout"));
   std::map<std::string, Operand> options = {{"sep", Operand::constant(py::str(" "))},
                                             {"end", Operand::constant(py::str("\n"))}};
   for (size_t i = 0; i < arguments.names.size(); ++i) {
     const Operand& value = arguments.values[i];
     if (arguments.names[i] == "flush") continue;
+    if (arguments.names[i] == "file" && value.form == Form::kLive) {
+      file = value.object;
+      continue;
+    }
     if (!options.contains(arguments.names[i]) || value.form != Form::kConstant ||
         !PyUnicode_Check(value.object.ptr())) {
       throw Unsupported{"print with this " + arguments.names[i]};
     }
     options[arguments.names[i]] = value;
   }
+  if (!is_output(file) || !py::hasattr(file, "write")) throw Unsupported{"print to this object"};
   std::vector<Operand> parts;
   for (const Operand& value : arguments.positional) {
     if (!parts.empty()) parts.push_back(options["sep"]);
     parts.push_back(emit(Op::kFormat, {value, Operand::constant(py::str())}, "s"));
   }
   parts.push_back(options["end"]);
-  first_printing_level_ = std::min(first_printing_level_, level_);
-  if (!result_.printed) result_.printed = py::list();
-  emit(Op::kCallMethod,
-       {read_object(result_.printed, "what is printed"), emit(Op::kConcatenate, parts)}, "append");
+  write_to(file.attr("write"), emit(Op::kConcatenate, parts));
   return Operand::none();
 }
 

@@ -199,9 +199,10 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
     const bool is_option = frame != nullptr && Models::get().holds(*frame->function) &&
                            (object.is_none() || PyBool_Check(object.ptr()));
     const bool is_instance = is_job_class(py::type::handle_of(object)) || is_namespace(object);
-    if (is_option || is_instance || is_code(object)) settled_.insert(place);
+    const bool is_live = is_code(object) || is_output(object);
+    if (is_option || is_instance || is_live) settled_.insert(place);
     if (is_option) return Operand::constant(object);
-    if (is_code(object)) return Operand::live(object);
+    if (is_live) return Operand::live(object);
     if (is_table_of_code(object) && !assumptions_.whole.contains(object.ptr())) {
       settled_.insert(place);
       exploded_.insert(object.ptr());

@@ -81,6 +81,10 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
 }
 
 Operand Lowerer::live_attribute(const py::object& object, const std::string& name) {
+  if (is_output(object) && name.starts_with("write")) {
+    py::object method = py::getattr(object, name.c_str(), py::none());
+    if (py::getattr(method, "__self__", py::none()).is(object)) return Operand::live(method);
+  }
   if (PyFunction_Check(object.ptr()) || PyType_Check(object.ptr())) {
     if (name == "__name__" || name == "__qualname__" || name == "__doc__") {
       if (py::object text = object.attr(name.c_str()); is_literal(text))

@@ -141,6 +141,12 @@ class Lowerer {
   // lower_shortlist.cpp
   std::optional<Operand> append_to_shortlist(const Node& call);
 
+  // outputs.cpp
+  void write_to(const py::object& method, const Operand& argument);
+  Operand call_output(const py::object& output, const py::object& method,
+                      const Arguments& arguments);
+  void check_outputs();
+
   // lower_settings.cpp
   void read_settings_directly();
 

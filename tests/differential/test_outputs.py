@@ -1,0 +1,63 @@
+"""Loops that write text to memory."""
+
+import textwrap
+
+import harness
+import pytest
+import tables
+
+JOB = """\
+import csv, io, sys
+class Shown:
+    def __str__(self): return str(SHOWN[0])
+SHOWN = [0]
+def job(txns):
+    out, count, fields = io.StringIO(), 0, ["seq", "tag"]
+    writer, named = csv.writer(out), csv.DictWriter(out, fields, restval="-")
+    quoting, console = csv.writer(out, quoting=csv.QUOTE_NONNUMERIC), csv.writer(sys.stdout)
+    write, row = out.write, []
+    for t in txns:
+        count += 1
+        if t.small > 4:
+{body}
+    return count, out.getvalue()
+"""
+
+
+def check(body):
+    source = JOB.format(body=textwrap.indent(body, " " * 12))
+    return harness.check(source, tables.awkward(), cuts=[30])
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "writer.writerow([t.seq, t.tag, t.note, t.x, t.at, t.price, t.flag, t.blob])",
+        "quoting.writerow((t.seq, t.tag))\nwrite(t.tag)\nprint(t.k, count, file=out)",
+        "writer.writerow(c.upper() for c in t.tag)\nwriter.writerow(t.tag)",
+        "named.writerow({'seq': t.seq} if t.flag else {'tag': t.tag, 'seq': 1})",
+        "print(t.seq)\nconsole.writerow([t.tag])\nsys.stdout.write('.')",
+        "row = [t.seq]\nwriter.writerow(row)\nrow.append(1)\nwriter.writerow(row)",
+        "out.write(t.tag)\nif t.seq > 200: break",
+    ],
+)
+def test_writes_are_made_in_order_after_a_parallel_pass(body):
+    assert check(body).modes == {"parallel"}
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "count += out.write(t.tag)",
+        "out.write(t.tag)\nif out.tell() > 50: out.truncate(out.seek(9))",
+        "out.write(t.note)",
+        "try:\n    out.write(t.note)\nexcept TypeError:\n    count = 0",
+        "writer.writerow(t.maybe if t.seq > 150 else [t.seq])",
+        "named.writerow({t.tag or 'tag': 1})",
+        "fields.reverse()\nnamed.writerow({'seq': t.seq})",
+        "SHOWN[0] += 1\nwriter.writerow([Shown()])",
+        "out.write(t.tag)\nif t.seq > 200: out.close()",
+    ],
+)
+def test_a_loop_that_could_tell_gets_cpythons_answer(body):
+    check(body)
