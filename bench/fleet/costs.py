@@ -10,7 +10,7 @@ from rig.report import print_table
 from .logbook import Entries, Entry
 from .report import phases_of
 
-ROLES = ("leader", "relay", "gate", "other")
+ROLES = ("leader", "relay", "other")
 
 
 @dataclass(frozen=True)

@@ -18,7 +18,7 @@ from chunkwise.transport import Transport
 from .logbook import Entry, Logbook
 from .plan import Phase, Plan, sleep_until
 
-LASTING_ROLES = ("leader", "relay", "gate")
+LASTING_ROLES = ("leader", "relay")
 ROLE_PATIENCE = 10.0  # How long a chosen node waits to be caught in a passing role.
 WORKER_NICENESS = 6  # A busy loop at the workers' priority takes half of their time.
 
@@ -34,8 +34,7 @@ def roles_of(counters: Entry) -> set[str]:
     has = {
         "leader": counters["leads_log"],
         "relay": counters["is_relay"],
-        "gate": counters["is_gate"],
-        "intake": count("ingest.store_chunk", "calling") + count("ingest.forward_write", "calling"),
+        "intake": count("ingest.store_chunk", "calling"),
         "head": heading,
         "driver": count("jobs.run_in_cell", "calling") or for_itself,
     }
@@ -136,7 +135,7 @@ class Tender:
         counters = self._counters()
         if counters is None or role not in roles_of(counters):
             return False
-        return role == "leader" or bool(counters["cell"] == 1)
+        return role == "leader" or bool(counters["cell"] == 1 and counters["relays"][0] == counters["id"])
 
     def _roles(self) -> set[str]:
         counters = self._counters()

@@ -9,11 +9,27 @@ void Census::restart(Time now) {
   entries_.clear();
 }
 
-void Census::record(NodeReport report, Time heard) {
+uint64_t Census::record(NodeReport report, Time heard) {
   Entry& entry = entries_.try_emplace(report.node, Entry{started_}).first->second;
-  if (entry.report && heard < entry.heard) return;
-  if (!entry.report) last_arrival_ = std::max(last_arrival_, heard);
-  entry = {std::max(heard, entry.heard), std::move(report)};
+  const NodeReport* last = entry.report.get();
+  const uint64_t known =
+      last != nullptr && last->incarnation == report.incarnation ? last->version : 0;
+  if (last != nullptr && (heard < entry.heard || report.version < known)) return known;
+  entry.heard = std::max(heard, entry.heard);
+  if (report.since > known) return known;
+  if (last == nullptr) last_arrival_ = std::max(last_arrival_, heard);
+  if (report.since > 0) {
+    std::vector<ReplicaReport> all;
+    all.reserve(last->replicas.size() + report.replicas.size());
+    std::ranges::set_union(report.replicas, last->replicas, std::back_inserter(all), {},
+                           &ReplicaReport::range, &ReplicaReport::range);
+    std::erase_if(all, [&](const ReplicaReport& each) {
+      return std::ranges::binary_search(report.gone, each.range);
+    });
+    report.replicas = std::move(all);
+  }
+  entry.report = std::make_shared<const NodeReport>(std::move(report));
+  return entry.report->version;
 }
 
 void Census::follow(const Layout& layout, Time now) {

@@ -3,6 +3,7 @@
 // only.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "cluster/layout.h"
@@ -40,19 +41,25 @@ struct NodeReport {
   std::map<RangeId, Epoch> behind;
   Vouched chunks;
   bool has_all = false;  // Every range that the view gives it is in `replicas`.
+  // On its way to the leader, `replicas` may have only what has changed since version `since`.
+  uint64_t version = 0;
+  uint64_t since = 0;
+  std::vector<RangeId> gone;
 
-  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind, chunks, has_all)
+  CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind, chunks, has_all,
+            version, since, gone)
 };
 
 class Census {
  public:
   // Forgets everything. Every node counts as heard from now.
   void restart(Time now);
-  void record(NodeReport report, Time heard);
+  // Gives the version of the node's replicas that it then has, or 0.
+  uint64_t record(NodeReport report, Time heard);
   // Starts the clock for nodes that joined and have not reported, and forgets removed ones.
   void follow(const Layout& layout, Time now);
 
-  // Since any monitor last heard from the node.
+  // Since any relay last heard from the node.
   Duration silence(NodeId node, Time now) const;
   // The same, to judge whether it is gone. For a node that has yet to report, it starts again
   // whenever another first does, as they do for a long while after a large cluster's power cut.
@@ -72,7 +79,7 @@ class Census {
  private:
   struct Entry {
     Time heard;
-    std::optional<NodeReport> report;
+    std::shared_ptr<const NodeReport> report;  // So a census is cheap to copy.
   };
 
   Time started_;

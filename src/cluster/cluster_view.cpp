@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/probe.h"
 
 namespace chunkwise {
@@ -28,20 +30,35 @@ const Address& ClusterView::address_of(NodeId node) const {
   return info->address;
 }
 
-NodeId ClusterView::monitor_of(CellId cell, const std::map<NodeId, Time>& shunned) const {
+absl::InlinedVector<NodeId, 2> ClusterView::relays_of(CellId cell) const {
+  absl::InlinedVector<NodeId, 2> relays;
+  const auto nodes = layout_.cells().find(cell);
+  if (!has_relays() || nodes == layout_.cells().end()) return relays;
+  NodeId alike;
   // From the newest node, because the oldest ones tend to be the log's members.
-  const std::vector<NodeId>& nodes = layout_.cells().at(cell);
-  auto usable = std::find_if(nodes.rbegin(), nodes.rend(), [&](NodeId node) {
-    return !shunned.contains(node) && !relieved_.contains(node) && !is_suspect(node) &&
-           !layout_.node(node)->dedicated;
-  });
-  return usable == nodes.rend() ? NodeId{} : *usable;
+  for (const NodeId id : nodes->second | std::views::reverse) {
+    const NodeInfo& node = *layout_.node(id);
+    if (is_suspect(id) || node.dedicated) continue;
+    if (relays.empty() || node.domain != layout_.node(relays.front())->domain) {
+      relays.push_back(id);
+      if (relays.size() == 2) return relays;
+    } else if (!alike) {
+      alike = id;
+    }
+  }
+  if (alike) relays.push_back(alike);
+  return relays;
+}
+
+bool ClusterView::is_relay(NodeId node) const {
+  const NodeInfo* info = layout_.node(node);
+  return info != nullptr && std::ranges::count(relays_of(info->cell), node) > 0;
 }
 
 bool ClusterView::is_spared(const NodeInfo& node) const {
   constexpr size_t kLargeCell = 16;
   return node.dedicated ||
-         (layout_.cells().at(node.cell).size() >= kLargeCell && monitor_of(node.cell) == node.id);
+         (layout_.cells().at(node.cell).size() >= kLargeCell && is_relay(node.id));
 }
 
 Task<> ClusterView::require_majority(TableId table, KeySet keys, Time deadline) {
@@ -104,15 +121,9 @@ void ClusterView::advance(const std::vector<LayoutChange>& changes, const Horizo
   finish(horizon);
 }
 
-std::optional<CellId> ClusterView::late_cell() const {
-  constexpr Duration kBelievedFor = 3s;
-  return env_.now() - health_heard_ < kBelievedFor ? late_cell_ : std::nullopt;
-}
-
 void ClusterView::set_health(Health health) {
-  late_cell_ = health.late_cell;
-  relieved_ = std::move(health.relieved);
-  health_heard_ = env_.now();
+  // So a node that has no reader also notices when its relay falls behind.
+  want(health.epoch);
   if (health.suspects == suspects_) return;
   suspects_ = std::move(health.suspects);
   without_majority_.reset();

@@ -2,24 +2,26 @@
 // down. It is all a hint for routing. For the node's thread only.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <functional>
 #include <memory>
 
 #include "cluster/feed.h"
+#include "cluster/settings.h"
 #include "io/env.h"
 
 namespace chunkwise {
 
-// Its relay has little to do, and can afford to answer every node after every round.
+// Its relays have little to do, and can afford to answer every node after every round.
 inline constexpr size_t kSmallCell = 8;
 
-// The leader's word on the cluster, which monitors pass on.
+// The leader's word on the cluster, which relays pass on.
 struct Health {
   std::set<NodeId> suspects;
-  std::optional<CellId> late_cell;  // One whose delivery is falling behind the log.
-  std::set<NodeId> relieved;        // They were slow or silent as relays.
+  Epoch epoch;  // That the log had reached.
 
-  CW_FIELDS(suspects, late_cell, relieved)
+  CW_FIELDS(suspects, epoch)
 };
 
 class ClusterView {
@@ -27,7 +29,8 @@ class ClusterView {
   // Called after each change; with null when the whole layout was replaced.
   using Listener = std::function<void(const LayoutChange*)>;
 
-  explicit ClusterView(Env& env) : env_(env), incarnation_{env.random().nonzero()} {}
+  ClusterView(Env& env, const ClusterSettings& settings)
+      : env_(env), settings_(settings), incarnation_{env.random().nonzero()} {}
 
   // None until the node has joined, and once it has been removed.
   NodeId self() const { return self_; }
@@ -54,14 +57,14 @@ class ClusterView {
   // Nodes that have missed their heartbeats for a few seconds, in any cell.
   const std::set<NodeId>& suspects() const { return suspects_; }
   bool is_suspect(NodeId node) const { return suspects_.contains(node); }
-  const std::set<NodeId>& relieved() const { return relieved_; }
-  // The first choice as a cell's monitor and relay, among those not `shunned`. May be none.
-  NodeId monitor_of(CellId cell, const std::map<NodeId, Time>& shunned = {}) const;
-  // A node that is kept for the log, or is the relay of a large cell, has enough to do. Others are
+  // False in a cluster so small that each node deals with the log and the holders itself.
+  bool has_relays() const { return layout_.nodes().size() > settings_.direct_nodes; }
+  // The cell's two relays, in different failure domains if it has them. There may be fewer.
+  absl::InlinedVector<NodeId, 2> relays_of(CellId cell) const;
+  bool is_relay(NodeId node) const;
+  // A node that is kept for the log, or is a relay of a large cell, has enough to do. Others are
   // preferred for whatever any node can do.
   bool is_spared(const NodeInfo& node) const;
-  // None once the leader's word is a few seconds old.
-  std::optional<CellId> late_cell() const;
 
   // Returns once every range of `keys` has a majority of holders that seem to be up. The cost
   // follows the number of suspects. At `deadline` it throws kUnavailable, naming the range.
@@ -80,6 +83,7 @@ class ClusterView {
   void announce(const LayoutChange* change);
 
   Env& env_;
+  const ClusterSettings& settings_;
   Incarnation incarnation_;
   NodeId self_;
   CellId cell_;
@@ -90,9 +94,6 @@ class ClusterView {
   Epoch retention_;
   Horizon horizon_;
   std::set<NodeId> suspects_;
-  std::set<NodeId> relieved_;
-  std::optional<CellId> late_cell_;
-  Time health_heard_;
   mutable std::optional<std::vector<const Range*>> without_majority_;
   std::vector<std::weak_ptr<Listener>> listeners_;
 };

@@ -11,7 +11,7 @@ Task<> Membership::join() {
     const Result<> joined = co_await attempt([&]() -> Task<> {
       // A node that has had a layout may be somebody's sponsor already.
       const bool knows_its_way = node_.view.epoch() || !node_.member.voters().empty();
-      const Address sponsor = knows_its_way ? Address() : co_await usher_.find_sponsor();
+      const Address sponsor = knows_its_way ? Address() : co_await sponsors_.find_sponsor();
       if (!sponsor.empty()) co_return co_await join_by(sponsor);
       co_await reload_layout(co_await try_join());
     });
@@ -21,10 +21,10 @@ Task<> Membership::join() {
 }
 
 Task<> Membership::join_by(Address sponsor) {
-  node_.gate.set_sponsor(sponsor);
+  node_.route.set_sponsor(sponsor);
   Result<Epoch> joined = co_await attempt(try_join());
-  node_.gate.set_sponsor({});
-  const WholeLayout whole = co_await usher_.read_layout(sponsor, joined.take());
+  node_.route.set_sponsor({});
+  const WholeLayout whole = co_await sponsors_.read_layout(sponsor, joined.take());
   node_.view.reset(whole.layout, whole.horizon);
 }
 

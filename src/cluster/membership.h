@@ -3,8 +3,8 @@
 #pragma once
 
 #include "cluster/cluster_client.h"
-#include "cluster/gate.h"
-#include "cluster/usher.h"
+#include "cluster/log_route.h"
+#include "cluster/sponsors.h"
 
 namespace chunkwise {
 
@@ -14,7 +14,7 @@ class Membership {
     LogClient& log;
     const LogMember& member;
     MemberLink& members;
-    Gate& gate;
+    LogRoute& route;
     PeerHealth& health;
     ClusterClient& client;
     ClusterView& view;
@@ -38,7 +38,7 @@ class Membership {
   Env& env_;
   Neighbours node_;
   const ClusterSettings& settings_;
-  Usher usher_{env_, node_.view, node_.log, node_.health, settings_};
+  Sponsors sponsors_{env_, node_.view, node_.log, node_.health, settings_};
 };
 
 }  // namespace chunkwise

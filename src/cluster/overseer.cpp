@@ -16,19 +16,18 @@ size_t count_items(const LayoutChange& change) {
 
 }  // namespace
 
-Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, const ClusterView& view,
-                   ClusterClient& client, const ClusterSettings& settings)
+Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client, const ClusterSettings& settings)
     : env_(env),
       member_(member),
       state_(state),
       client_(client),
       settings_(settings),
-      relays_(view, settings),
       service_(env.rpc()),
       reports_(env.rpc(), Priority::kUrgent) {
   service_.serve<ReadFeed>([this](ReadFeed request) { return on_read_feed(request); });
   service_.serve<ReadLayout>([this](ReadLayout request) { return on_read_layout(request); });
   reports_.serve<ReportCell>([this](ReportCell request) { return on_report(std::move(request)); });
+  service_.serve<AskCredit>([this](AskCredit ask) { return on_ask_credit(ask); });
   tasks_.spawn(watch_forever());
   tasks_.spawn(clean_up_forever());
 }
@@ -69,31 +68,47 @@ Task<> Overseer::wait_to_send(size_t items) {
   next_large_reply_ = env_.now() + static_cast<int64_t>(items) * kPausePerItem;
 }
 
-Health Overseer::on_report(ReportCell request) {
-  if (!follow_leadership()) {
-    throw Error(ErrorCode::kUnreachable, "{} does not lead the log", env_.address());
-  }
+void Overseer::require_leadership() {
+  if (follow_leadership()) return;
+  throw Error(ErrorCode::kUnreachable, "{} does not lead the log", env_.address());
+}
+
+ReportCell::Reply Overseer::on_report(ReportCell request) {
+  require_leadership();
+  std::vector<uint64_t> versions;
   for (AgedReport& aged : request.reports) {
     suspects_.erase(aged.report.node);
-    const Time heard = env_.now() - aged.age_ms * 1ms;
-    relays_.record(aged.report, heard);
-    census_.record(std::move(aged.report), heard);
+    credit_->note_progress(aged.report.node, aged.report.epoch);
+    versions.push_back(census_.record(std::move(aged.report), env_.now() - aged.age_ms * 1ms));
   }
-  return {suspects_, relays_.late_cell(), relays_.relieved()};
+  for (const auto& [node, epoch] : request.progress) {
+    credit_->note_progress(node, epoch);
+  }
+  credit_->settle(suspects_, env_.now());
+  reported_.wake_all();
+  return {{suspects_, state_.horizon().epoch}, std::move(versions)};
+}
+
+Task<uint64_t> Overseer::on_ask_credit(AskCredit ask) {
+  for (const Time end = env_.now() + AskCredit::kHold; true;) {
+    require_leadership();
+    credit_->settle(suspects_, env_.now());
+    const uint64_t bytes = credit_->grant(ask, env_.now());
+    if (bytes > 0 || env_.now() >= end) co_return bytes;
+    co_await until(end, [this]() -> Task<> { co_await reported_.wait(); });
+  }
 }
 
 Task<> Overseer::watch_forever() {
   while (true) {
     co_await env_.sleep(settings_.heartbeat_interval / 2);
     sample_epoch();
-    relays_.sample(state_.horizon().epoch, env_.now());
     if (!follow_leadership()) continue;
     census_.follow(state_.layout(), env_.now());
     suspects_.clear();
     for (const auto& [id, node] : state_.layout().nodes()) {
       if (census_.silence(id, env_.now()) > settings_.suspect_after()) suspects_.insert(id);
     }
-    relays_.judge(state_.layout(), census_, suspects_, env_.now());
   }
 }
 
@@ -106,7 +121,7 @@ bool Overseer::follow_leadership() {
   if (!last_led_ || env_.now() - *last_led_ > 2 * settings_.heartbeat_interval) {
     census_.restart(env_.now());
     suspects_.clear();
-    relays_.restart(env_.now());
+    credit_.emplace(state_, settings_);
   }
   last_led_ = env_.now();
   return true;

@@ -1,11 +1,11 @@
 // What a member of the log does besides voting. Any member serves the feed and the layout. The
-// leader also takes the census, advances the retention epoch, and abandons idle loads.
+// leader also takes the census, gives out credit, advances the retention epoch, and abandons idle loads.
 // For the node's thread only.
 #pragma once
 
 #include "cluster/cluster_client.h"
-#include "cluster/pulse.h"
-#include "cluster/relay_watch.h"
+#include "cluster/credit_bank.h"
+#include "cluster/heartbeats.h"
 #include "cluster/state.h"
 #include "log/member.h"
 
@@ -13,8 +13,7 @@ namespace chunkwise {
 
 class Overseer {
  public:
-  Overseer(Env& env, LogMember& member, const ClusterState& state, const ClusterView& view,
-           ClusterClient& client, const ClusterSettings& settings);
+  Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client, const ClusterSettings& settings);
 
   const Census& census() const { return census_; }
 
@@ -27,7 +26,9 @@ class Overseer {
   Task<Feed> on_read_feed(ReadFeed request);
   Task<WholeLayout> on_read_layout(ReadLayout request);
   Task<> wait_to_send(size_t items);
-  Health on_report(ReportCell request);
+  void require_leadership();
+  ReportCell::Reply on_report(ReportCell request);
+  Task<uint64_t> on_ask_credit(AskCredit ask);
 
   Task<> watch_forever();
   bool follow_leadership();
@@ -45,7 +46,8 @@ class Overseer {
   std::optional<Time> last_led_;
   Census census_;
   std::set<NodeId> suspects_;
-  RelayWatch relays_;
+  std::optional<CreditBank> credit_;
+  WaitList reported_;
   std::deque<Sample> samples_;
 
   Semaphore large_replies_{1};

@@ -1,5 +1,7 @@
 #include "cluster/peer_health.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 
 namespace chunkwise {
@@ -41,6 +43,40 @@ bool PeerHealth::is_silent(NodeId node) const {
   const NodeInfo* info = view_.layout().node(node);
   const auto found = info == nullptr ? peers_.end() : peers_.find(info->address);
   return found != peers_.end() && found->second.silent;
+}
+
+void PeerHealth::rank(std::vector<Address>& peers) const {
+  const std::vector<Address> given = peers;
+  std::ranges::sort(peers, {}, [&](const Address& peer) {
+    const PeerState now = state(peer);
+    return std::tuple(now, now == PeerState::kShunned ? peers_.at(peer).shunned_until : Time{},
+                      std::ranges::find(given, peer));
+  });
+}
+
+std::vector<Address> PeerHealth::relays() const {
+  const auto ids = view_.relays_of(view_.cell());
+  if (!view_.self() || ids.empty() || std::ranges::count(ids, view_.self()) > 0) {
+    return {env_.address()};
+  }
+  // Each is the first choice of half of the cell.
+  const std::vector<NodeId>& cell = view_.layout().cells().at(view_.cell());
+  const size_t seat = std::ranges::lower_bound(cell, view_.self()) - cell.begin();
+  std::vector<Address> relays;
+  for (size_t turn = 0; turn < ids.size(); ++turn) {
+    relays.push_back(view_.address_of(ids[(seat + turn) % ids.size()]));
+  }
+  rank(relays);
+  const PeerState best = state(relays.front());
+  if (best == PeerState::kGood) return relays;
+  for (const NodeId node : cell | std::views::reverse) {
+    if (std::ranges::count(ids, node) > 0) continue;
+    if (node != view_.self() && state(node) >= PeerState::kSilent) continue;
+    relays.insert(best == PeerState::kShunned ? relays.end() : relays.begin(),
+                  view_.address_of(node));
+    break;
+  }
+  return relays;
 }
 
 std::vector<NodeId> PeerHealth::silent() const {

@@ -35,8 +35,14 @@ class PeerHealth {
   PeerState state(const Address& peer) const;
   PeerState state(NodeId node) const;
   bool is_silent(NodeId node) const;
+  // Puts the best first, and otherwise keeps their order.
+  void rank(std::vector<Address>& peers) const;
   // Those that are silent and not yet suspects.
   std::vector<NodeId> silent() const;
+
+  // Whom this node should ask as its relay, best first. It is only this node itself if it is a
+  // relay, or if there are none. When both are in doubt, the next in line is added.
+  std::vector<Address> relays() const;
 
   void heard(const Address& peer);
   void shun(const Address& peer);

@@ -167,7 +167,7 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
   std::vector<NodeId> peers = range.nodes();
   std::erase(peers, view_.self());
   env_.random().shuffle(peers);
-  // They are tried from the back. A relay that is slowed holds up its whole cell.
+  // They are tried from the back.
   std::ranges::sort(peers, std::greater(), [&](NodeId peer) {
     const NodeInfo* node = view_.layout().node(peer);
     return std::pair(view_.is_suspect(peer), node != nullptr && view_.is_spared(*node));

@@ -13,7 +13,7 @@ class Settings;
 struct ClusterSettings {
   std::string failure_domain;
   uint32_t cell_size = 32;
-  uint32_t funnel_nodes = 64;
+  uint32_t direct_nodes = 9;
   Duration heartbeat_interval = 500ms;
   Duration flush_interval = 20s;
   uint64_t max_untrimmed_bytes = uint64_t{8} << 30;

@@ -87,7 +87,7 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
     std::ranges::copy_if(nearby_nodes(view_), std::back_inserter(candidates),
                          [&](NodeId node) { return range.holder(node) == nullptr; });
   }
-  ChunkSpreader spreader(env_, view_, health_, std::move(candidates), std::move(part));
+  ChunkSpreader spreader(env_, view_, health_, std::move(candidates), std::move(part), {});
   StoredChunk stored = co_await spreader.reach_majority(deadline);
   co_await spreader.finish();
   co_return stored;

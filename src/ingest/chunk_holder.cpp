@@ -19,7 +19,7 @@ Task<Bytes> copy_of(Env& env, std::shared_ptr<const Bytes> bytes) {
 }  // namespace
 
 ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files,
-                         ReplicaStore& store, Signal& damage_found, const IngestSettings& settings)
+                         ReplicaStore& store, Offers& offers, Signal& damage_found, const IngestSettings& settings)
     : env_(env),
       view_(view),
       log_(log),
@@ -35,7 +35,8 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
   for (const ChunkId id : files_.parked()) {
     parts_[id] = recovered;
   }
-  service_.serve<StoreChunk>([this](StoreChunk request) -> Task<Incarnation> {
+  service_.serve<StoreChunk>([this, &offers](StoreChunk request) -> Task<Incarnation> {
+    offers.make(request.info, request.bytes);
     co_await this->store(std::move(request.info), std::move(request.bytes));
     co_return view_.incarnation();
   });

@@ -7,7 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "ingest/chunk_calls.h"
 #include "ingest/chunk_files.h"
-#include "ingest/settings.h"
+#include "ingest/offers.h"
 #include "log/client.h"
 #include "storage/replica_store.h"
 
@@ -17,7 +17,7 @@ class ChunkHolder {
  public:
   // `files` and `store` must be open, and the node must have joined.
   ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files, ReplicaStore& store,
-              Signal& damage_found, const IngestSettings& settings);
+              Offers& offers, Signal& damage_found, const IngestSettings& settings);
 
   void note_commit(const ChunkRef& chunk);
   // `chunks` are all those that name this node, of the epochs (after, through].

@@ -10,7 +10,7 @@ constexpr Duration kLongestPatience = 1s;
 }  // namespace
 
 ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health,
-                             std::vector<NodeId> candidates, StoreChunk chunk, Duration usual_wait)
+                             std::vector<NodeId> candidates, StoreChunk chunk, Options options)
     : env_(env),
       view_(view),
       health_(health),
@@ -18,7 +18,8 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& heal
       info_(chunk.info),
       chunk_(std::make_shared<const StoreChunk>(std::move(chunk))),
       wanted_(view.layout().copies()),
-      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * usual_wait)) {}
+      to_relay_(options.to_relay),
+      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * options.usual_wait)) {}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
   while (count(Progress::kSynced) < majority_of(wanted_)) {
@@ -59,15 +60,21 @@ Task<> ChunkSpreader::finish() {
 bool ChunkSpreader::send_to_another() {
   const Layout& layout = view_.layout();
   std::erase_if(candidates_, [&](NodeId node) { return layout.node(node) == nullptr; });
+  const bool wants_relay =
+      to_relay_ && !copies_.empty() && std::ranges::none_of(copies_, [&](const Copy& copy) {
+        return copy.progress <= Progress::kSent && view_.is_relay(copy.node);
+      });
+  const Address home = wants_relay ? health_.relays().front() : Address();
   auto cost = [&](NodeId node) {
     const NodeInfo& info = *layout.node(node);
     const bool shares_domain = std::ranges::any_of(copies_, [&](const Copy& copy) {
       const NodeInfo* other = layout.node(copy.node);
       return copy.progress <= Progress::kSent && other != nullptr && other->domain == info.domain;
     });
-    const bool is_busy_relay =
-        layout.cells().at(info.cell).size() > kSmallCell && view_.monitor_of(info.cell) == node;
-    return std::tuple(shares_domain, health_.state(node), !info.takes_data(), is_busy_relay);
+    const bool is_unwanted =
+        wants_relay ? !view_.is_relay(node) : view_.is_spared(info) && node != view_.self();
+    return std::tuple(shares_domain, health_.state(node), !info.takes_data(), is_unwanted,
+                      wants_relay && info.address != home);
   };
   // A second copy in one domain is better than waiting for a domain that seems to be down.
   const bool is_extra = copies_.size() >= wanted_;

@@ -16,10 +16,16 @@ struct StoredChunk {
 
 class ChunkSpreader {
  public:
-  // `candidates` are in order of preference. When holders usually take long, the cause is here or
-  // everywhere, and sending to more of them would only add to it.
+  struct Options {
+    // When holders usually take long, the cause is here or everywhere, and sending to more of them
+    // would only add to it.
+    Duration usual_wait{};
+    bool to_relay = false;  // One holder should be a relay, which then offers it to the others.
+  };
+
+  // `candidates` are in order of preference.
   ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& health,
-                std::vector<NodeId> candidates, StoreChunk chunk, Duration usual_wait = {});
+                std::vector<NodeId> candidates, StoreChunk chunk, Options options);
 
   // Throws kUnavailable.
   Task<StoredChunk> reach_majority(Time deadline);
@@ -47,6 +53,7 @@ class ChunkSpreader {
   ChunkInfo info_;
   std::shared_ptr<const StoreChunk> chunk_;  // Until no more copies will be sent.
   size_t wanted_;
+  bool to_relay_;
   Duration patience_;
   std::vector<Copy> copies_;  // By the index of their call.
   Witnesses witnesses_;

@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "ingest/chunk_holder.h"
-#include "ingest/commit_pool.h"
 #include "ingest/offload.h"
 
 namespace chunkwise {
@@ -96,14 +95,13 @@ class Fetcher::Gathering {
     calls_.add(fetcher_.read_slices(*address_of(holder), std::move(request), 1s + 8 * patience_));
   }
 
-  // The last holder may not have the chunk yet. Cells take turns among the others, but spare the
-  // first if it is a gate.
+  // The last holder may not have the chunk yet. Cells take turns among the others.
   NodeId take_holder(std::vector<NodeId>& holders) const {
     std::erase_if(holders, [&](NodeId holder) { return address_of(holder) == nullptr; });
     if (holders.empty()) return {};
     const ClusterView& view = fetcher_.view_;
     const size_t sure = std::max<size_t>(holders.size() - 1, 1);
-    const NodeId turn = holders[fetcher_.gate_.is_crowded() ? sure - 1 : view.cell().value % sure];
+    const NodeId turn = holders[view.cell().value % sure];
     auto best = std::ranges::min_element(holders, {}, [&](NodeId holder) {
       return std::tuple(fetcher_.health_.state(holder), holder != view.self(), holder != turn);
     });
@@ -213,7 +211,7 @@ Task<Feed> Fetcher::call_for_feed(ReadFeed request, bool as_relay) {
   // One epoch can be very large, as that of a bulk load is.
   const Duration timeout = request.wait_ms * 1ms + 300ms * (1 << std::min(feeds_timed_out_, 4));
   auto feed = co_await attempt(as_relay ? members_.call(std::move(request), timeout)
-                                        : gate_.read_feed(std::move(request), timeout));
+                                        : route_.read_feed(std::move(request), timeout));
   if (feed) feeds_timed_out_ = 0;
   if (!feed && feed.error().code() == ErrorCode::kTimeout) ++feeds_timed_out_;
   co_return feed.take();
@@ -221,25 +219,29 @@ Task<Feed> Fetcher::call_for_feed(ReadFeed request, bool as_relay) {
 
 Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
   constexpr Duration kWait = 100ms;
-  constexpr Duration kShunnedFor = 3s;
-  if (env_.now() < follower_shunned_until_) co_return std::nullopt;
   std::vector<Address> followers = members_.followers();
-  const NodeId pool =
-      followers.size() > 2 ? choose_pool(view_, members_.leader(), health_) : NodeId{};
+  // One of them has the relays' calls to pass on.
+  const std::vector<Address> passing = route_.followers();
+  if (!passing.empty() && followers.size() > 2) std::erase(followers, passing.front());
   std::erase_if(followers, [&](const Address& address) {
-    const NodeInfo* node = view_.layout().node_at(address);
-    return node == nullptr || node->id == pool || view_.is_suspect(node->id);
+    return view_.layout().node_at(address) == nullptr || health_.state(address) != PeerState::kGood;
   });
   if (followers.empty()) co_return std::nullopt;
-  const ReadFeed request = feed_request(after, kLastEpoch, kWait);
+  // A cell's two relays read from different ones.
+  const auto relays = view_.relays_of(view_.cell());
+  const size_t seat = 2 * view_.cell().value + (!relays.empty() && relays.front() == view_.self());
+  const Address follower = followers[seat % followers.size()];
   auto feed = co_await attempt(
-      env_.rpc().call(followers[view_.cell().value % followers.size()], request, 2 * kWait));
+      env_.rpc().call(follower, feed_request(after, kLastEpoch, kWait), 2 * kWait));
   if (feed && feed->horizon.epoch > after) {
     CW_PROBE("ingest.feed_from_follower");
     co_return feed.take();
   }
-  follower_shunned_until_ = env_.now() + kShunnedFor;
-  members_.doubt_leader();
+  // It is behind or gone, unless the log has merely fallen idle.
+  if (view_.wanted() > after || (!feed && feed.error().code() == ErrorCode::kTimeout)) {
+    health_.shun(follower);
+    members_.doubt_leader();
+  }
   co_return std::nullopt;
 }
 

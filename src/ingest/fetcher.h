@@ -3,7 +3,7 @@
 // node's thread only.
 #pragma once
 
-#include "cluster/gate.h"
+#include "cluster/log_route.h"
 #include "cluster/peer_health.h"
 #include "ingest/delivery.h"
 #include "ingest/settings.h"
@@ -14,12 +14,12 @@ class ChunkHolder;
 
 class Fetcher {
  public:
-  Fetcher(Env& env, const ClusterView& view, MemberLink& members, Gate& gate, PeerHealth& health,
+  Fetcher(Env& env, const ClusterView& view, MemberLink& members, LogRoute& route, PeerHealth& health,
           const IngestSettings& settings)
       : env_(env),
         view_(view),
         members_(members),
-        gate_(gate),
+        route_(route),
         health_(health),
         settings_(settings) {}
 
@@ -29,10 +29,10 @@ class Fetcher {
   // The next epochs after `after`, up to `through`; none if the log has stayed idle for `wait`.
   // Throws kStale if `after` has been trimmed.
   Task<Feed> read_feed(Epoch after, Epoch through, Duration wait, TableKeys only = {});
-  // The same for a whole cell, so that it does not wait its turn at the gate.
+  // The same for a whole cell, straight from a member.
   Task<Feed> read_feed_as_relay(Epoch after, Duration wait);
   // The same from one of the log's followers, which spares its leader. None if that one has no new
-  // epoch at once, and then for a while.
+  // epoch at once.
   Task<std::optional<Feed>> read_feed_from_follower(Epoch after);
   // Replaces the named chunks, up to `largest` bytes each, by their slices. A load's parts stay
   // named, and so does a chunk that no holder could supply, which then delays only its own keys.
@@ -52,12 +52,11 @@ class Fetcher {
   Env& env_;
   const ClusterView& view_;
   MemberLink& members_;
-  Gate& gate_;
+  LogRoute& route_;
   PeerHealth& health_;
   const IngestSettings& settings_;
   ChunkHolder* own_holder_ = nullptr;
   int feeds_timed_out_ = 0;  // In a row.
-  Time follower_shunned_until_;
 };
 
 }  // namespace chunkwise

@@ -1,13 +1,14 @@
 #include "ingest/intake.h"
 
 #include "base/probe.h"
+#include "ingest/offers.h"
 #include "ingest/offload.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxChunksInFlight = 64;
-constexpr int kGatesTried = 3;
+constexpr size_t kMaxChunksWaitingForCredit = 4;
 constexpr size_t kMaxWaitingWrites = 10'000;
 constexpr size_t kMaxBatchesInChunk = 4096;
 constexpr uint64_t kBytesChargedPerWrite = 1024;
@@ -23,70 +24,24 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
       view_(node.view),
       log_(node.log),
       health_(node.health),
-      offers_(node.offers),
+      client_(node.client),
       cluster_settings_(cluster_settings),
       settings_(settings),
       memory_(settings.intake_bytes),
       chunk_slots_(kMaxChunksInFlight),
-      funnel_(
-          env, node.view, node.log, node.gate,
-          [this](BatchId id, TableBatch batch, Time deadline) {
-            return write_here(id, std::move(batch), deadline, false);
-          },
-          settings),
-      pool_(env, node.view, node.log, node.client, node.health) {
+      credit_turns_(kMaxChunksWaitingForCredit),
+      credits_(env, node.members, node.health) {
   tasks_.spawn(seal_forever());
 }
 
 Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
-  co_await throttle_.pass(batch.batch->byte_size(), deadline);
   if (!id.first_tried_after) id.first_tried_after = known_epoch();
-  bool forwarded = false;
-  for (int tries = 0; tries < kGatesTried; ++tries) {
-    auto epoch = co_await attempt(forward(id, batch, deadline, forwarded));
-    if (epoch && *epoch) co_return **epoch;
-    if (epoch) break;
-    if (env_.now() < deadline) continue;
-    // Even a refusal does not rule out a commit, as the message may arrive again.
-    throw Error(forwarded ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable, "{}",
-                epoch.error().what());
-  }
-  co_return co_await write_here(id, std::move(batch), deadline, forwarded);
-}
-
-// None if this node should pack the batch.
-Task<std::optional<Epoch>> Intake::forward(BatchId id, const TableBatch& batch, Time deadline,
-                                           bool& sent) {
-  const uint64_t bytes = batch.batch->byte_size();
-  if (funnel_.choose(bytes).empty()) co_return std::nullopt;
-  co_await wait_until_writable(batch, deadline);
-  const std::shared_ptr<void> room = co_await funnel_.wait_for_room(bytes, deadline);
-  const Address gate = funnel_.choose(bytes);
-  if (gate.empty()) co_return std::nullopt;
-  sent = true;
-  auto epoch = co_await attempt(funnel_.forward(gate, id, batch, deadline));
-  // A gate fails when the log does, and that is no reason for every node to pack for itself.
-  if (!epoch) log_in_doubt_ = true;
-  co_return epoch.take();
-}
-
-Task<Epoch> Intake::write_here(BatchId id, TableBatch batch, Time deadline,
-                               bool may_have_committed) {
   // Measuring reads only the codes of text fields.
   const uint64_t bytes =
       co_await offload_if_large(env_, batch.batch->byte_size() / 16,
                                 [whole = batch.batch] { return whole->expanded_size(); });
-  while (true) {
-    auto outcome = co_await attempt([&]() -> Task<BatchOutcome> {
-      // In this order, so that writes to a range that is down leave the room to others.
-      co_await wait_until_writable(batch, deadline);
-      const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
-      Future<BatchOutcome> decided =
-          queue_.emplace_back(id, batch, bytes, deadline).outcome.future();
-      queued_bytes_ += bytes;
-      arrived_.notify();
-      co_return co_await decided;
-    });
+  for (bool may_have_committed = false; true;) {
+    auto outcome = co_await attempt(write_once(id, batch, bytes, deadline));
     if (outcome && outcome->fate == BatchFate::kCommitted) co_return outcome->epoch;
     if (outcome && outcome->fate == BatchFate::kNoTable) throw table_dropped_error();
     if (outcome && outcome->fate == BatchFate::kForgotten) {
@@ -102,6 +57,22 @@ Task<Epoch> Intake::write_here(BatchId id, TableBatch batch, Time deadline,
     if (!may_have_committed) throw Error(failure);
     throw Error(ErrorCode::kOutcomeUnknown, "{}", failure.what());
   }
+}
+
+Task<BatchOutcome> Intake::write_once(BatchId id, TableBatch batch, uint64_t bytes, Time deadline) {
+  // In this order, so that writes to a range that is down leave the room to others.
+  co_await wait_until_writable(batch, deadline);
+  const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
+  Future<BatchOutcome> decided = queue_.emplace_back(id, batch, bytes, deadline).outcome.future();
+  queued_bytes_ += bytes;
+  arrived_.notify();
+  if (auto outcome = co_await until(deadline + settings_.seal_interval, decided)) co_return *outcome;
+  const auto queued = std::ranges::find(queue_, batch.batch,
+                                        [](const Queued& each) { return each.batch.batch; });
+  if (queued == queue_.end() || credit_turns_.available() > 0) co_return co_await decided;
+  queued_bytes_ -= bytes;
+  queue_.erase(queued);
+  throw Credits::refusal();
 }
 
 Task<Semaphore::Permit> Intake::admit(uint64_t bytes, Time deadline) {
@@ -163,6 +134,8 @@ Task<> Intake::seal_forever() {
       co_await until(next_seal, arrived_.wait());
     }
     Semaphore::Permit slot = co_await chunk_slots_.acquire();
+    Semaphore::Permit turn = co_await credit_turns_.acquire();
+    if (queue_.empty()) continue;
     std::vector<Queued> writes;
     uint64_t bytes = 0;
     while (!queue_.empty() && writes.size() < kMaxBatchesInChunk) {
@@ -178,26 +151,37 @@ Task<> Intake::seal_forever() {
     const bool alone = chunk_slots_.available() + 1 == kMaxChunksInFlight && writes.size() == 1;
     next_seal = env_.now() +
                 (std::exchange(was_alone, alone) && alone ? Duration{} : settings_.seal_interval);
-    tasks_.spawn(save(std::move(writes), std::move(slot)));
+    tasks_.spawn(save(std::move(writes), std::move(slot), std::move(turn)));
   }
 }
 
-Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot) {
+Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphore::Permit turn) {
   const Time deadline = std::max(std::ranges::min_element(writes, {}, &Queued::deadline)->deadline,
                                  env_.now() + kLeastTimeForChunk);
   ChunkBatches batches;
+  uint64_t bytes = 0;
   for (const Queued& write : writes) {
     batches.push_back(write.batch);
+    bytes += write.bytes;
   }
-  StoreChunk chunk = co_await pack(batches);
-  // It runs once the holders have been sent their copies.
-  tasks_.spawn(offers_.send(chunk.info, std::move(batches)));
-  ChunkSpreader spreader(env_, view_, health_, nearby_nodes(view_), std::move(chunk), usual_wait_);
+  std::optional<ChunkSpreader> spreader;
   auto result = co_await attempt([&]() -> Task<CommandResult> {
+    Completions<> credit;
+    credit.add(credits_.take(bytes, deadline));
+    co_await env_.yield();  // The call is then under way while the chunk is packed.
+    StoreChunk chunk = co_await pack(std::move(batches));
+    (co_await credit.next()).result.take();
+    turn = {};
+    chunk.info.expiry = expiry();
+    const bool offered = is_offered(chunk.info, view_, settings_);
+    spreader.emplace(env_, view_, health_, nearby_nodes(view_), std::move(chunk),
+                     ChunkSpreader::Options{usual_wait_, offered});
     const Time began = env_.now();
-    StoredChunk stored = co_await spreader.reach_majority(deadline);
+    StoredChunk stored =
+        co_await spreader->reach_majority(std::max(deadline, began + kLeastTimeForChunk));
     usual_wait_ += (std::min(env_.now() - began, kLongestUsualWait) - usual_wait_) / 8;
-    co_return co_await commit(std::move(stored), writes, deadline);
+    co_return co_await commit(std::move(stored), writes,
+                              std::max(deadline, began + kLeastTimeForChunk));
   });
   for (size_t index = 0; index < writes.size(); ++index) {
     if (result) {
@@ -208,11 +192,12 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot) {
   }
   writes.clear();
   slot = {};
-  co_await spreader.finish();
+  turn = {};
+  if (spreader) co_await spreader->finish();
 }
 
 Task<StoreChunk> Intake::pack(ChunkBatches batches) {
-  ChunkInfo info{.id = ChunkId{env_.random().nonzero()}, .expiry = expiry()};
+  const ChunkInfo info{.id = ChunkId{env_.random().nonzero()}};
   uint64_t bytes = 0;
   for (const TableBatch& each : batches) {
     bytes += each.batch->byte_size();
@@ -227,7 +212,7 @@ Task<CommandResult> Intake::commit(StoredChunk chunk, const std::vector<Queued>&
   for (const Queued& write : writes) {
     command.batches.push_back({write.batch.table, write.id});
   }
-  auto result = co_await attempt(pool_.submit(std::move(command), deadline));
+  auto result = co_await attempt(client_.submit(std::move(command), deadline));
   log_in_doubt_ = !result;
   if (result) note_epoch(result->epoch);
   co_return result.take();

@@ -8,10 +8,8 @@
 #include "cluster/cluster_client.h"
 #include "cluster/settings.h"
 #include "ingest/chunk_spreader.h"
-#include "ingest/commit_pool.h"
-#include "ingest/funnel.h"
-#include "ingest/offers.h"
-#include "ingest/throttle.h"
+#include "ingest/credits.h"
+#include "ingest/settings.h"
 
 namespace chunkwise {
 
@@ -21,9 +19,8 @@ class Intake {
     ClusterView& view;
     LogClient& log;
     ClusterClient& client;
-    Gate& gate;
+    MemberLink& members;
     PeerHealth& health;
-    Offers& offers;
   };
 
   Intake(Env& env, Neighbours node, const ClusterSettings& cluster_settings,
@@ -46,14 +43,12 @@ class Intake {
     Promise<BatchOutcome> outcome;
   };
 
-  Task<std::optional<Epoch>> forward(BatchId id, const TableBatch& batch, Time deadline,
-                                     bool& sent);
-  Task<Epoch> write_here(BatchId id, TableBatch batch, Time deadline, bool may_have_committed);
+  Task<BatchOutcome> write_once(BatchId id, TableBatch batch, uint64_t bytes, Time deadline);
   Epoch known_epoch() const { return std::max(newest_epoch_, view_.epoch()); }
   Task<> wait_until_writable(const TableBatch& batch, Time deadline);
   std::optional<Error> obstacle(const TableBatch& batch) const;
   Task<> seal_forever();
-  Task<> save(std::vector<Queued> writes, Semaphore::Permit slot);
+  Task<> save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphore::Permit turn);
   Task<StoreChunk> pack(ChunkBatches batches);
   Task<CommandResult> commit(StoredChunk chunk, const std::vector<Queued>& writes, Time deadline);
 
@@ -61,12 +56,13 @@ class Intake {
   ClusterView& view_;
   LogClient& log_;
   PeerHealth& health_;
-  Offers& offers_;
+  ClusterClient& client_;
   const ClusterSettings& cluster_settings_;
   const IngestSettings& settings_;
 
   Semaphore memory_;
   Semaphore chunk_slots_;
+  Semaphore credit_turns_;
   std::deque<Queued> queue_;
   uint64_t queued_bytes_ = 0;
   Signal arrived_;
@@ -74,10 +70,7 @@ class Intake {
   Duration usual_wait_{};      // For holders to store a chunk.
   bool log_in_doubt_ = false;  // The last commit failed.
 
-  Funnel funnel_;
-  CommitPool pool_;
-  Throttle throttle_{env_, view_};
-
+  Credits credits_;
   TaskGroup tasks_;
 };
 

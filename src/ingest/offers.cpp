@@ -2,16 +2,20 @@
 
 #include "base/probe.h"
 #include "ingest/offload.h"
+#include "io/pacer.h"
 
 namespace chunkwise {
 namespace {
 
 constexpr Duration kKeptFor = 5s;
+constexpr Duration kLatest = 30ms;  // An offer that comes later than its commit.
+constexpr Duration kPausePerMessage = 800us;
+constexpr size_t kMostBeingCut = 64;
 constexpr size_t kMostKept = 1 << 16;
 
 using IndexedSlices = std::vector<std::pair<uint32_t, TableBatch>>;
 
-OfferSlices cut_offer(ChunkId chunk, const ChunkBatches& batches, const CellKeys::Held& cell) {
+Offer cut_offer(ChunkId chunk, const ChunkBatches& batches, const CellKeys::Held& cell) {
   IndexedSlices slices;
   for (uint32_t index = 0; index < batches.size(); ++index) {
     if (auto slice = batches[index].slice(cell.keys)) slices.emplace_back(index, std::move(*slice));
@@ -21,37 +25,85 @@ OfferSlices cut_offer(ChunkId chunk, const ChunkBatches& batches, const CellKeys
 
 }  // namespace
 
-Task<> Offers::send(ChunkInfo chunk, ChunkBatches batches) {
-  const Layout& layout = view_.layout();
-  // A relay that is behind would have let go of them by the time that it got there.
-  if ((takes_whole_chunks(layout) && layout.cells().size() == 1) || view_.late_cell() ||
-      chunk.bytes > largest_relayed(layout, settings_)) {
-    co_return;
-  }
-  std::vector<Address> relays;
-  std::vector<std::shared_ptr<const CellKeys::Held>> keys;
-  for (const auto& [cell, nodes] : layout.cells()) {
-    auto held = cells_.of(cell);
-    const NodeId relay = view_.monitor_of(cell);
-    if (!relay || !held->keys.overlaps(chunk.bounds)) continue;
-    relays.push_back(view_.address_of(relay));
-    keys.push_back(std::move(held));
-  }
-  const std::vector<OfferSlices> offers = co_await offload_if_large(
-      env_, chunk.bytes, [id = chunk.id, batches = std::move(batches), keys = std::move(keys)] {
-        std::vector<OfferSlices> cut;
-        cut.reserve(keys.size());
-        for (const auto& cell : keys) {
-          cut.push_back(cut_offer(id, batches, *cell));
-        }
-        return cut;
-      });
-  for (size_t index = 0; index < offers.size(); ++index) {
-    env_.rpc().notify(relays[index], offers[index]);
+struct Offers::SendOffers {
+  static constexpr std::string_view kMethod = "ingest.send_offers";
+  using Reply = Empty;
+
+  std::vector<Offer> offers;
+
+  CW_FIELDS(offers)
+};
+
+Offers::Offers(Env& env, ClusterView& view, const IngestSettings& settings)
+    : env_(env), view_(view), settings_(settings), cells_(view), service_(env.rpc()) {
+  service_.serve<SendOffers>([this](SendOffers sent) {
+    for (Offer& offer : sent.offers) {
+      keep(std::move(offer));
+    }
+    arrived_.notify();
+    return Empty{};
+  });
+  tasks_.spawn(send_forever());
+}
+
+void Offers::make(const ChunkInfo& chunk, const Bytes& stored) {
+  if (is_offered(chunk, view_, settings_) && view_.is_relay(view_.self()) &&
+      tasks_.size() < kMostBeingCut) {
+    tasks_.spawn(cut(chunk, stored));
   }
 }
 
-void Offers::keep(OfferSlices offer) {
+Task<> Offers::cut(ChunkInfo chunk, Bytes stored) {
+  std::map<CellId, std::shared_ptr<const CellKeys::Held>> keys;
+  for (const auto& [cell, nodes] : view_.layout().cells()) {
+    if (auto held = cells_.of(cell); held->keys.overlaps(chunk.bounds)) keys[cell] = std::move(held);
+  }
+  auto offers = co_await attempt(offload_if_large(
+      env_, chunk.bytes, [id = chunk.id, stored = std::move(stored), keys = std::move(keys)] {
+        const ChunkBatches batches = unpack_chunk(stored);
+        std::map<CellId, Offer> cut;
+        for (const auto& [cell, held] : keys) {
+          cut[cell] = cut_offer(id, batches, *held);
+        }
+        return cut;
+      }));
+  if (!offers) co_return;
+  for (auto& [cell, offer] : *offers) {
+    unsent_[cell].push_back(std::move(offer));
+  }
+  made_.notify();
+}
+
+// However many chunks there are, a relay sends each other one a message only so often.
+Duration Offers::gap() const {
+  return 2 * std::ssize(view_.layout().cells()) * kPausePerMessage;
+}
+
+Task<> Offers::send_forever() {
+  for (Pacer pacer; true; pacer.count(env_.now(), gap())) {
+    co_await made_.wait();
+    co_await env_.sleep_until(pacer.ready());
+    for (auto& [cell, offers] : std::exchange(unsent_, {})) {
+      const SendOffers message{std::move(offers)};
+      for (const NodeId relay : view_.relays_of(cell)) {
+        capture([&] { env_.rpc().notify(view_.address_of(relay), message); });
+      }
+    }
+  }
+}
+
+Task<> Offers::wait_for(std::vector<const ChunkInfo*> chunks) {
+  if (!view_.is_relay(view_.self())) co_return;
+  const auto is_coming = [&](const ChunkInfo* chunk) {
+    return !kept_.contains(chunk->id) && is_offered(*chunk, view_, settings_) &&
+           std::ranges::any_of(chunk->holders, [&](NodeId node) { return view_.is_relay(node); });
+  };
+  const Time end = env_.now() + kLatest + gap();
+  while (std::ranges::any_of(chunks, is_coming) && co_await until(end, arrived_.wait())) {
+  }
+}
+
+void Offers::keep(Offer offer) {
   for (; !arrivals_.empty() && env_.now() - arrivals_.front().first > kKeptFor;
        arrivals_.pop_front()) {
     drop(arrivals_.front().second);
@@ -83,12 +135,6 @@ std::optional<ChunkBatches> Offers::take(const CommittedChunk& chunk, const Cell
 
 void Offers::drop(ChunkId chunk) {
   if (auto kept = kept_.extract(chunk)) kept_bytes_ -= kept.mapped().slices.size();
-}
-
-void Offers::clear() {
-  kept_.clear();
-  arrivals_.clear();
-  kept_bytes_ = 0;
 }
 
 }  // namespace chunkwise

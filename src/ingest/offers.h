@@ -1,7 +1,7 @@
-// While a chunk is being stored, its intake node offers each cell's relay that cell's slices. A
-// relay that has them when the chunk commits need not fetch them, so it sends no message and waits
-// for no holder. An offer is only a cache: it may be lost, and counts for nothing until the log
-// names its chunk. For the node's thread only.
+// A relay that is asked to hold a chunk offers every cell's relays that cell's slices, while the
+// chunk commits. They then need not fetch them, so they send no message and wait for no holder. An
+// offer is only a cache: it may be lost, and counts for nothing until the log names its chunk. For
+// the node's thread only.
 #pragma once
 
 #include "ingest/cell_keys.h"
@@ -10,10 +10,7 @@
 
 namespace chunkwise {
 
-struct OfferSlices {
-  static constexpr std::string_view kMethod = "ingest.offer_slices";
-  using Reply = Empty;
-
+struct Offer {
   ChunkId chunk;
   uint64_t digest = 0;  // Of the keys for which they were cut.
   Bytes slices;         // Squeezed, with the index of each one's batch.
@@ -27,23 +24,33 @@ inline uint64_t largest_relayed(const Layout& layout, const IngestSettings& sett
   return std::min(settings.relayed_bytes * layout.nodes().size(), kLargeChunkBytes);
 }
 
+inline bool is_offered(const ChunkInfo& chunk, const ClusterView& view,
+                       const IngestSettings& settings) {
+  return view.has_relays() && chunk.kind == ChunkKind::kBatches &&
+         chunk.bytes <= largest_relayed(view.layout(), settings);
+}
+
 class Offers {
  public:
-  Offers(Env& env, ClusterView& view, const IngestSettings& settings)
-      : env_(env), view_(view), settings_(settings), cells_(view) {}
+  Offers(Env& env, ClusterView& view, const IngestSettings& settings);
 
   CellKeys& cells() { return cells_; }
 
-  // As an intake node.
-  Task<> send(ChunkInfo chunk, ChunkBatches batches);
+  // For any chunk that this node is sent to hold.
+  void make(const ChunkInfo& chunk, const Bytes& stored);
 
-  // As a relay.
-  void keep(OfferSlices offer);
+  // Waits a moment for the offers of these chunks that should be on their way.
+  Task<> wait_for(std::vector<const ChunkInfo*> chunks);
   // The slices of the batches that are not skipped, if they were offered for just these keys.
   std::optional<ChunkBatches> take(const CommittedChunk& chunk, const CellKeys::Held& keys);
-  void clear();
 
  private:
+  struct SendOffers;
+
+  Task<> cut(ChunkInfo chunk, Bytes stored);
+  Task<> send_forever();
+  Duration gap() const;
+  void keep(Offer offer);
   void drop(ChunkId chunk);
 
   Env& env_;
@@ -51,9 +58,16 @@ class Offers {
   const IngestSettings& settings_;
   CellKeys cells_;
 
-  std::map<ChunkId, OfferSlices> kept_;
+  std::map<CellId, std::vector<Offer>> unsent_;
+  Signal made_;
+
+  std::map<ChunkId, Offer> kept_;
   std::deque<std::pair<Time, ChunkId>> arrivals_;
   uint64_t kept_bytes_ = 0;
+  Signal arrived_;
+
+  Service service_;
+  TaskGroup tasks_;
 };
 
 }  // namespace chunkwise

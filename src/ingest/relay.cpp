@@ -19,31 +19,29 @@ constexpr Duration kWaitForWanted = 50ms;
 // whole core on a busy log, and costs a small cell almost no delay.
 constexpr Duration kPausePerMessage = 250us;
 // The leader has other work, and so answers less often than its followers do.
-constexpr Duration kLeaderPausePerCell = 1ms;
+constexpr Duration kLeaderPausePerRelay = 1ms;
 
 }  // namespace
 
-Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, Offers& offers,
+Relay::Relay(Env& env, ClusterView& view, Fetcher& fetcher, Offers& offers, Heartbeats& heartbeats,
              const IngestSettings& settings)
     : env_(env),
       view_(view),
       fetcher_(fetcher),
       offers_(offers),
+      heartbeats_(heartbeats),
       settings_(settings),
-      service_(env.rpc()),
-      pings_(env.rpc(), Priority::kUrgent) {
-  pings_.serve<PingRelay>([](PingRelay) { return Empty{}; });
+      service_(env.rpc()) {
   service_.serve<Pull>([this](Pull pull) { return on_pull(std::move(pull)); });
-  service_.serve<OfferSlices>([this](OfferSlices offer) {
-    if (position_) offers_.keep(std::move(offer));
-    return Empty{};
-  });
   tasks_.spawn(follow_forever());
 }
 
 Task<Pull::Reply> Relay::on_pull(Pull pull) {
   if (!position_) take_over();
   furthest_puller_ = std::max(furthest_puller_, pull.after);
+  if (std::exchange(pullers_[pull.node], pull.after) != pull.after) {
+    heartbeats_.note_progress(pull.node, pull.after);
+  }
   ++open_pulls_;
   const absl::Cleanup close = [this] {
     --open_pulls_;
@@ -100,7 +98,7 @@ Task<> Relay::follow_forever() {
   for (bool busy = false; true;) {
     if ((open_pulls_ == 0 && env_.now() - last_pull_ > kLinger) || !position_) {
       restart();
-      offers_.clear();
+      pullers_.clear();
       position_ = {};
       failing_ = false;
       co_await wanted_.wait();
@@ -139,6 +137,12 @@ Task<> Relay::fetch_round(Feed feed, bool from_leader) {
   const Time started = env_.now();
   Round round{position_, offers_.cells().of(view_.cell())};
   Delivery delivery = Delivery::outline(std::move(feed), round.cell->keys);
+  std::vector<const ChunkInfo*> chunks;
+  chunks.reserve(delivery.writes.size());
+  for (const DeliveredWrite& write : delivery.writes) {
+    chunks.push_back(&std::get<CommittedChunk>(write.content).info);
+  }
+  co_await offers_.wait_for(std::move(chunks));
   const size_t sources = take_offers(delivery, *round.cell);
   delivery = co_await fetcher_.fetch(std::move(delivery), round.cell->keys,
                                      largest_relayed(view_.layout(), settings_));
@@ -160,9 +164,9 @@ Task<> Relay::fetch_round(Feed feed, bool from_leader) {
   progressed_.wake_all();
 
   const size_t nodes = std::min(view_.cell_size(), kSmallCell);
-  const size_t other_cells = std::max<size_t>(view_.layout().cells().size(), 1) - 1;
+  const size_t other_relays = 2 * (std::max<size_t>(view_.layout().cells().size(), 1) - 1);
   co_await env_.sleep_until(started + (nodes + sources) * kPausePerMessage +
-                            other_cells * (from_leader ? kLeaderPausePerCell : kPausePerMessage));
+                            other_relays * (from_leader ? kLeaderPausePerRelay : kPausePerMessage));
 }
 
 size_t Relay::take_offers(Delivery& delivery, const CellKeys::Held& cell) {

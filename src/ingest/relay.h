@@ -1,8 +1,10 @@
-// A cell's cache of recent deliveries. While nodes pull from it, it follows the log, fetches the
-// cell's slices of each chunk unless it was offered them, and hands each node its part. It holds
-// nothing that cannot be fetched again, so any node can take over. For the node's thread only.
+// A cell's cache of recent deliveries. It follows the log, fetches the cell's slices of each chunk
+// unless it was offered them, and hands each node its part. A cell has two, each of which has
+// everything. They hold nothing that cannot be fetched again, so any node that is pulled from
+// becomes one. For the node's thread only.
 #pragma once
 
+#include "cluster/heartbeats.h"
 #include "ingest/fetcher.h"
 #include "ingest/offers.h"
 
@@ -24,17 +26,11 @@ struct Pull {
   CW_FIELDS(node, keys, after, wanted)
 };
 
-// Tells a relay that is merely waiting for the log from one that is gone.
-struct PingRelay : Empty {
-  static constexpr std::string_view kMethod = "ingest.ping_relay";
-  using Reply = Empty;
-};
-
 inline constexpr Duration kPullWait = 5s;
 
 class Relay {
  public:
-  Relay(Env& env, ClusterView& view, Fetcher& fetcher, Offers& offers,
+  Relay(Env& env, ClusterView& view, Fetcher& fetcher, Offers& offers, Heartbeats& heartbeats,
         const IngestSettings& settings);
 
  private:
@@ -65,6 +61,7 @@ class Relay {
   ClusterView& view_;
   Fetcher& fetcher_;
   Offers& offers_;
+  Heartbeats& heartbeats_;
   const IngestSettings& settings_;
 
   std::deque<Round> rounds_;
@@ -74,12 +71,12 @@ class Relay {
   bool failing_ = false;
   WaitList progressed_;
 
+  std::map<NodeId, Epoch> pullers_;
   size_t open_pulls_ = 0;
   Time last_pull_;
   Signal wanted_;
 
   Service service_;
-  Service pings_;
   TaskGroup tasks_;
 };
 

@@ -7,9 +7,6 @@ namespace chunkwise {
 void IngestSettings::declare(Settings& settings) {
   settings.add("seal_interval", seal_interval,
                "The least time between two of a node's intake chunks, unless they are full.");
-  settings.add("funnel_above", funnel_above,
-               "Above this many batches a second in the cluster, small ones are packed by one node "
-               "in each cell.");
   settings.add("chunk_bytes", chunk_bytes, "An intake chunk is full at this size.", 1);
   settings.add("intake_bytes", intake_bytes,
                "The most that a node takes in writes and load pages at once; others wait.", 1);

@@ -11,7 +11,6 @@ class Settings;
 
 struct IngestSettings {
   Duration seal_interval = 10ms;
-  uint32_t funnel_above = 2000;
   uint64_t chunk_bytes = uint64_t{1} << 20;
   uint64_t intake_bytes = uint64_t{256} << 20;
   uint64_t chunk_file_bytes = uint64_t{64} << 20;

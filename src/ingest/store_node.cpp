@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/beacon.h"
+#include "cluster/log_announcer.h"
 #include "cluster/overseer.h"
 #include "cluster/replica_copier.h"
 #include "ingest/bulk_loader.h"
@@ -25,19 +25,19 @@ struct StoreNode::Parts {
   struct Joined {
     explicit Joined(Parts& node)
         : host(node.env, node.view, *node.store, node.settings.cluster),
-          holder(node.env, node.view, node.log, *node.files, *node.store, host.damage_found(),
+          holder(node.env, node.view, node.log, *node.files, *node.store, node.offers, host.damage_found(),
                  node.settings.ingest),
           copier(node.env, node.view, *node.store, host, node.settings.cluster),
-          pulse(node.env, node.view, node.members, node.settings.cluster,
+          heartbeats(node.env, node.view, node.members, node.health, node.settings.cluster,
                 [this, &node] {
                   NodeReport report = host.report();
                   report.disk_failing = report.disk_failing || node.files->failing();
                   report.chunks = holder.vouched();
                   return report;
                 }),
-          relay(node.env, node.view, node.fetcher, node.offers, node.settings.ingest),
+          relay(node.env, node.view, node.fetcher, node.offers, heartbeats, node.settings.ingest),
           subscriber(node.env,
-                     {node.view, node.log, node.membership, pulse, node.fetcher, holder,
+                     {node.view, node.log, node.membership, heartbeats, node.health, node.fetcher, holder,
                       *node.store, host},
                      node.settings.storage, node.settings.ingest),
           trimmer(node.env,
@@ -48,7 +48,7 @@ struct StoreNode::Parts {
     ReplicaHost host;
     ChunkHolder holder;
     ReplicaCopier copier;
-    Pulse pulse;
+    Heartbeats heartbeats;
     Relay relay;
     Subscriber subscriber;
     Trimmer trimmer;
@@ -59,7 +59,7 @@ struct StoreNode::Parts {
         settings(std::move(given)),
         log(env, seeds, settings.log),
         member(env, state, seeds, settings.log),
-        beacon(env, member, log, state, overseer.census(), seeds, settings.cluster) {}
+        announcer(env, member, log, state, overseer.census(), seeds, settings.cluster) {}
 
   Task<> start(bool found);
   Task<> open_disk();
@@ -70,19 +70,19 @@ struct StoreNode::Parts {
   ClusterState state;
   LogClient log;
   LogMember member;
-  ClusterView view{env};
+  ClusterView view{env, settings.cluster};
   MemberLink members{env, log};
   PeerHealth health{env, view};
-  Gate gate{env, view, log, member, members, health, settings.cluster};
+  LogRoute route{env, view, log, member, members, health, settings.cluster};
   ClusterClient client{env, log, view};
   Snapshots snapshots{env, log, client, view, settings.cluster};
-  Membership membership{env, {log, member, members, gate, health, client, view}, settings.cluster};
-  Overseer overseer{env, member, state, view, client, settings.cluster};
-  Beacon beacon;
+  Membership membership{env, {log, member, members, route, health, client, view}, settings.cluster};
+  Overseer overseer{env, member, state, client, settings.cluster};
+  LogAnnouncer announcer;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
-  Fetcher fetcher{env, view, members, gate, health, settings.ingest};
+  Fetcher fetcher{env, view, members, route, health, settings.ingest};
   Offers offers{env, view, settings.ingest};
-  Intake intake{env, {view, log, client, gate, health, offers}, settings.cluster, settings.ingest};
+  Intake intake{env, {view, log, client, members, health}, settings.cluster, settings.ingest};
   BulkLoader loader{env, view, log, client, intake, health, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
@@ -200,10 +200,6 @@ LogMember& StoreNode::member() {
 
 const ReplicaStore& StoreNode::replicas() const {
   return *parts_->store;
-}
-
-bool StoreNode::is_gate() const {
-  return parts_->view.self() && parts_->gate.is_crowded() && parts_->gate.choose().empty();
 }
 
 const Layout& StoreNode::leader_layout() const {

@@ -72,8 +72,6 @@ class StoreNode {
   LogClient& log();
   LogMember& member();
   const ReplicaStore& replicas() const;
-  // Whether the writes of its cell pass through this node, as far as it knows.
-  bool is_gate() const;
 
   // For the balancer. These are current only while member().is_leader().
   const Layout& leader_layout() const;

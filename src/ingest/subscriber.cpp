@@ -5,15 +5,16 @@
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "ingest/offload.h"
+#include "io/backoff.h"
 
 namespace chunkwise {
 namespace {
 
-constexpr Duration kReaderPatience = 50ms;
-constexpr Duration kPingTimeout = 150ms;
-constexpr Duration kNewRelayFor = 1s;
 constexpr Duration kRetryDelay = 100ms;
-constexpr int kRelayFailuresTolerated = 5;
+constexpr Duration kFeedWait = 500ms;
+constexpr Duration kLongestUsualWait = 300ms;
+// Without relays, each pull costs the log's leader two messages.
+constexpr Duration kDirectGapPerNode = 400us;
 
 ColumnSet columns_needed(const View& view) {
   if (!view.only) return ColumnSet().set();
@@ -38,6 +39,7 @@ Subscriber::Subscriber(Env& env, Neighbours neighbours, const StorageSettings& s
                        const IngestSettings& settings)
     : env_(env), node_(neighbours), storage_(storage), settings_(settings) {
   tasks_.spawn(follow_forever());
+  tasks_.spawn(watch_readers_forever());
   tasks_.spawn(catch_up_forever());
 }
 
@@ -58,11 +60,16 @@ Task<> Subscriber::follow_forever() {
   }
 }
 
-// The nodes of a large cell pull seldom, but at once for a reader unless readers keep coming.
+Duration Subscriber::pull_gap() const {
+  const auto nodes = static_cast<int64_t>(node_.view.cell_size());
+  if (!node_.view.has_relays()) return (nodes - 1) * kDirectGapPerNode;
+  return std::max<int64_t>(nodes - int64_t{kSmallCell}, 0) * settings_.pull_spacing;
+}
+
+// Nodes pull seldom, but at once for a reader unless readers keep coming.
 Task<> Subscriber::wait_for_turn() {
-  const size_t nodes = node_.view.cell_size();
-  if (nodes <= kSmallCell) co_return;
-  const Duration gap = static_cast<int64_t>(nodes - kSmallCell) * settings_.pull_spacing;
+  const Duration gap = pull_gap();
+  if (gap <= Duration{}) co_return;
   if (!co_await within(2 * gap, node_.view.until_wanting())) co_return;
   co_await env_.sleep_until(pulls_.ready());
   pulls_.count(env_.now(), gap);
@@ -79,11 +86,15 @@ Task<> Subscriber::follow_once() {
     }
   }
   const Position position = node_.host.current();
-  Completions<Arrival> sources;
-  sources.add(from_relay(position));
-  sources.add(hedge(position));
-  sources.add(until_relay_changes());
-  const Arrival arrival = (co_await sources.next()).result.take();
+  Arrival arrival;
+  if (node_.view.has_relays()) {
+    arrival = co_await from_relays(position);
+    if (arrival.delivery && !arrival.direct) {
+      arrival.delivery = co_await node_.fetcher.fetch(std::move(*arrival.delivery), position.keys);
+    }
+  } else {
+    arrival.delivery = co_await from_sources(position, kFeedWait);
+  }
   if (!arrival.delivery) co_return;
   if (arrival.direct) ++direct_deliveries_;
   const Delivery& delivery = *arrival.delivery;
@@ -92,93 +103,100 @@ Task<> Subscriber::follow_once() {
     node_.holder.note_epochs(position.complete, delivery.horizon.epoch,
                              delivery.held_by(node_.view.self()));
     node_.log.note_progress();
+    if (!node_.view.has_relays()) {
+      node_.heartbeats.note_progress(node_.view.self(), delivery.horizon.epoch);
+    }
   }
   node_.view.advance(delivery.changes, delivery.horizon);
   node_.host.follow_view();
 }
 
-Task<Subscriber::Arrival> Subscriber::from_relay(const Position& position) {
+Task<Subscriber::Arrival> Subscriber::from_relays(const Position& position) {
   const Pull pull{node_.view.self(), position.keys, position.complete, node_.view.wanted()};
-  while (true) {
-    auto reply = co_await attempt(env_.rpc().call(node_.pulse.monitor(), pull, kPullWait + 2s));
+  std::vector<Address> relays = node_.health.relays();
+  relays.resize(std::min<size_t>(relays.size(), 2));
+  relay_ = relays.front();
+  Signal first_failed;
+  Completions<Pull::Reply> pulls;
+  pulls.add(env_.rpc().call(relay_, pull, kPullWait + 2s));
+  pulls.add([&]() -> Task<Pull::Reply> {
+    Completions<> reasons;
+    reasons.add([&]() -> Task<> { co_await overdue_.wait(); });
+    reasons.add(first_failed.wait());
+    co_await reasons.next();
+    if (relays.size() == 1) throw Error(ErrorCode::kStale, "there is no other relay");
+    CW_PROBE("ingest.second_relay_pulled");
+    co_return co_await env_.rpc().call(relays.back(), pull, kPullWait + 2s);
+  });
+  // Otherwise it would go on waiting for relays that the cell has left.
+  pulls.add([&]() -> Task<Pull::Reply> {
+    do {
+      co_await overdue_.wait();
+    } while (std::ranges::count(relays, node_.health.relays().front()) > 0);
+    co_return std::nullopt;
+  });
+  Pull::Reply packed;
+  for (int failures = 0; true;) {
+    auto [index, reply] = co_await pulls.next();
     if (reply) {
-      relay_failures_ = 0;
-      if (!*reply) co_return Arrival{};
-      const uint64_t bytes = unpacked_size(**reply);
-      Delivery delivery = co_await offload_if_large(env_, bytes, [packed = std::move(**reply)] {
-        return decode<Delivery>(unsqueeze(packed));
-      });
-      co_return Arrival{co_await node_.fetcher.fetch(std::move(delivery), position.keys)};
+      packed = reply.take();
+      break;
     }
-    if (reply.error().code() == ErrorCode::kUnreachable && leaves_silent_relay()) {
-      node_.pulse.leave_monitor();
-      co_return Arrival{};
+    if (index < relays.size() && reply.error().code() != ErrorCode::kStale) {
+      node_.health.shun(relays[index]);
+      if (is_silence(reply.error())) node_.health.lose(relays[index]);
     }
-    if (reply.error().code() == ErrorCode::kStale || reply.error().code() == ErrorCode::kTimeout ||
-        ++relay_failures_ > kRelayFailuresTolerated) {
-      co_return co_await from_sources(position, 1s);
-    }
-    co_await env_.sleep(kRetryDelay);
+    first_failed.notify();
+    if (++failures < 2) continue;
+    CW_PROBE("ingest.relay_bypassed");
+    co_return Arrival{co_await from_sources(position, PeerHealth::kTick), /*direct=*/true};
   }
+  if (!packed) co_return Arrival{};
+  const uint64_t bytes = unpacked_size(*packed);
+  Delivery delivery = co_await offload_if_large(
+      env_, bytes, [packed = std::move(*packed)] { return decode<Delivery>(unsqueeze(packed)); });
+  co_return Arrival{std::move(delivery)};
 }
 
-Task<Subscriber::Arrival> Subscriber::from_sources(const Position& position, Duration wait) {
+Task<Delivery> Subscriber::from_sources(const Position& position, Duration wait) {
   Feed feed = co_await node_.fetcher.read_feed(position.complete, kLastEpoch, wait);
-  co_return Arrival{co_await node_.fetcher.gather(std::move(feed), position.keys), true};
+  Delivery delivery = co_await node_.fetcher.gather(std::move(feed), position.keys);
+  // Only small slices are merged.
+  co_return co_await offload_if_large(env_, delivery.writes.size() << 10,
+                                      [whole = std::move(delivery)]() mutable {
+                                        whole.merge_slices();
+                                        return std::move(whole);
+                                      });
 }
 
-Task<Subscriber::Arrival> Subscriber::hedge(const Position& position) {
-  co_await node_.view.until_wanting();
-  while (true) {
-    co_await env_.sleep(kReaderPatience);
-    const Address relay = node_.pulse.monitor();
-    if (leaves_silent_relay()) {
-      // A new relay is busy making its connections.
-      const bool is_new = env_.now() - node_.pulse.monitor_since() < kNewRelayFor;
-      const Duration timeout = (is_new ? 6 : 2) * kPingTimeout;
-      if (!co_await attempt(env_.rpc().call(relay, PingRelay{}, timeout))) {
-        CW_PROBE("ingest.relay_left");
-        node_.pulse.leave_monitor();
-        co_return Arrival{};
-      }
-      co_await env_.sleep(kReaderPatience);
-      continue;
+// A relay may be slow, or far behind, and yet answer every pull and ping.
+Task<> Subscriber::watch_readers_forever() {
+  for (Duration usual{}; true;) {
+    co_await node_.view.until_wanting();
+    const Epoch wanted = node_.view.wanted();
+    if (wanted <= node_.view.epoch()) continue;
+    const Time began = env_.now();
+    const Duration patience = std::max(pull_gap() + PeerHealth::kTick, 3 * usual);
+    while (!co_await within(patience, node_.view.reach(wanted))) {
+      if (!node_.view.has_relays() || relay_.empty() || relay_ == env_.address()) continue;
+      node_.health.shun(relay_);
+      node_.health.check(relay_, began);
+      overdue_.wake_all();
     }
-    if (relay_failures_ == 0 &&
-        co_await attempt(env_.rpc().call(relay, PingRelay{}, kPingTimeout))) {
-      co_await env_.sleep(kPingTimeout);
-      continue;
-    }
-    auto arrival = co_await attempt(from_sources(position, kReaderPatience));
-    if (arrival || arrival.error().code() == ErrorCode::kStale) {
-      CW_PROBE("ingest.relay_bypassed");
-      co_return arrival.take();
-    }
+    usual += (std::min(env_.now() - began, kLongestUsualWait) - usual) / 16;
   }
-}
-
-// If all nodes of a large cell went to the sources, they would cost more than a new relay does.
-bool Subscriber::leaves_silent_relay() const {
-  return node_.view.self() && node_.view.cell_size() > kSmallCell &&
-         node_.pulse.monitor() != env_.address();
-}
-
-Task<Subscriber::Arrival> Subscriber::until_relay_changes() {
-  co_await node_.pulse.monitor_changed().wait();
-  relay_failures_ = 0;
-  co_return Arrival{};
 }
 
 Task<> Subscriber::catch_up_forever() {
   TableKeys set_aside;
   Time retry_at;
-  Duration delay = kRetryDelay;
+  std::optional<Backoff> backoff;
   while (true) {
     co_await wait_for_memory();
     const Position position =
         node_.host.lagging([&](const Replica& replica) { return !is_in(set_aside, replica); });
     if (position.keys.empty() && set_aside.empty()) {
-      delay = kRetryDelay;
+      backoff.reset();
       co_await node_.host.changed().wait();
       continue;
     }
@@ -186,9 +204,6 @@ Task<> Subscriber::catch_up_forever() {
       co_await env_.sleep_until(std::min(retry_at, env_.now() + kRetryDelay));
       if (env_.now() < retry_at) continue;
       set_aside = {};
-      // An attempt costs a call to every cell. After a power cut, all fail until the last is up.
-      const auto cells = std::max<int64_t>(std::ssize(node_.view.layout().cells()), 1);
-      delay = std::min(4 * delay, cells * kRetryDelay);
       continue;
     }
     const Epoch target = node_.view.epoch();
@@ -201,7 +216,10 @@ Task<> Subscriber::catch_up_forever() {
       return is_in(position.keys, replica) && (!reached || replica.complete() < *reached);
     });
     if (stopped.keys.empty()) continue;
-    if (set_aside.empty()) retry_at = env_.now() + delay;
+    // An attempt costs a call to every cell. After a power cut, all fail until the last is up.
+    const int64_t cells = std::ssize(node_.view.layout().cells());
+    if (!backoff) backoff.emplace(2 * kRetryDelay, (1 + cells) * kRetryDelay);
+    if (set_aside.empty()) retry_at = env_.now() + backoff->next(env_.random());
     set_aside = set_aside.unite(stopped.keys);
   }
 }

@@ -1,15 +1,15 @@
 // Keeps this node's view and replicas following the log, and serves reads from them.
 //
-// The stream pulls from the cell's relay, one delivery at a time, so a slow node slows nobody else.
-// It goes to the sources itself when the relay cannot help, or in a small cell is silent while a
-// reader waits.
+// The stream pulls from one of the cell's relays, one delivery at a time, so a slow node slows nobody
+// else. When a reader has waited a tick too long, it pulls from the other as well. It goes to the
+// sources itself when neither can help, or when the cluster has no relays.
 // Replicas that are behind the view (new, restarted, or short of a chunk or a load's part) catch up
 // from the sources on the side, and then join the stream. One that cannot is set aside for a while,
 // so it delays no other. For the node's thread only.
 #pragma once
 
 #include "cluster/membership.h"
-#include "cluster/pulse.h"
+#include "cluster/heartbeats.h"
 #include "cluster/replica_host.h"
 #include "ingest/chunk_holder.h"
 #include "ingest/local_read.h"
@@ -24,7 +24,8 @@ class Subscriber {
     ClusterView& view;
     LogClient& log;
     Membership& membership;
-    Pulse& pulse;
+    Heartbeats& heartbeats;
+    PeerHealth& health;
     Fetcher& fetcher;
     ChunkHolder& holder;
     ReplicaStore& store;
@@ -46,13 +47,12 @@ class Subscriber {
   };
 
   Task<> follow_forever();
+  Duration pull_gap() const;
   Task<> wait_for_turn();
   Task<> follow_once();
-  Task<Arrival> from_relay(const Position& position);
-  Task<Arrival> from_sources(const Position& position, Duration wait);
-  Task<Arrival> hedge(const Position& position);
-  bool leaves_silent_relay() const;
-  Task<Arrival> until_relay_changes();
+  Task<Arrival> from_relays(const Position& position);
+  Task<Delivery> from_sources(const Position& position, Duration wait);
+  Task<> watch_readers_forever();
 
   Task<> catch_up_forever();
   Task<Epoch> catch_up(Position position, Epoch through, bool fetch_parts);
@@ -73,7 +73,8 @@ class Subscriber {
   std::optional<Position> joining_;  // They have caught up, but for the stream's last few epochs.
   uint64_t reads_ = 0;
   uint64_t direct_deliveries_ = 0;
-  int relay_failures_ = 0;
+  Address relay_;     // The last that was the first choice.
+  WaitList overdue_;  // Wakes while a reader waits for longer than usual.
   Pacer pulls_;  // Those that a reader waits for.
 
   TaskGroup tasks_;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "log/detour.h"
 #include "log/entry.h"
+#include "log/joined_calls.h"
 #include "log/landmark.h"
 #include "log/leader_finder.h"
 
@@ -110,7 +111,7 @@ class LogClient::Impl {
 
   Task<raft::PassedAnswer> pass_on(raft::Call call, bool may_detour, Time deadline) {
     const auto* read = std::get_if<raft::Read>(&call.request);
-    if (read != nullptr && !read->question && (may_detour || !has_next_hop())) {
+    if (read != nullptr && !read->question && may_detour) {
       auto shared = co_await attempt(read_index(deadline));
       if (!shared) throw failure_to_pass();
       const Stamp stamp = *shared;
@@ -120,12 +121,13 @@ class LogClient::Impl {
         co_return passed({{stamp}, finder_.members()});
       }
     }
-    auto answer = co_await until(deadline, std::visit(
-                                               [&](auto& request) {
-                                                 return may_detour ? ask(std::move(request))
-                                                                   : ask_leader(std::move(request));
-                                               },
-                                               call.request));
+    const auto ask_alone = [&](auto& request) {
+      return may_detour ? ask(std::move(request)) : ask_leader(std::move(request));
+    };
+    auto* propose = std::get_if<raft::Propose>(&call.request);
+    auto answer = propose != nullptr && may_detour
+                      ? co_await joined_.ask(std::move(*propose), deadline)
+                      : co_await until(deadline, std::visit(ask_alone, call.request));
     if (!answer) throw failure_to_pass();
     co_return passed(std::move(*answer));
   }
@@ -182,7 +184,7 @@ class LogClient::Impl {
   }
 
   bool is_crowded() const { return detour_ != nullptr && detour_->is_crowded(); }
-  bool has_next_hop() const { return detour_ != nullptr && !detour_->next_hop().empty(); }
+  bool has_next_hop() const { return detour_ != nullptr && detour_->has_next_hop(); }
 
   Error failure_to_pass() const {
     const bool is_slow = env_.now() - last_answer_ < settings_.election_timeout;
@@ -235,7 +237,7 @@ class LogClient::Impl {
       if (sent != nullptr) *sent = true;
       const Time asked = env_.now();
       auto reply = co_await attempt(
-          detour_->send(detour_->next_hop(), {request}, hold * settings_.election_timeout));
+          detour_->send({request}, hold * settings_.election_timeout));
       if (reply) {
         finder_.learn({{.leader = reply->leader, .term = reply->term}});
         co_return std::move(reply->answer);
@@ -321,6 +323,7 @@ class LogClient::Impl {
   Time read_deadline_;
   uint64_t reads_begun_ = 0;
   Watch<uint64_t> reads_done_;
+  raft::JoinedCalls joined_{env_, [this](raft::Propose call) { return ask(std::move(call)); }};
   TaskGroup tasks_;
 };
 

@@ -56,7 +56,8 @@ class LogClient {
   void steer_by(raft::Landmark& landmark);
   // From now on the calls above go where `detour` says. It must live for as long as any is made.
   void take_detour(raft::Detour& detour);
-  // Makes another client's call. Only with `may_detour` can it pass through a further node. At the
+  // Makes another client's call. Only with `may_detour` can it be joined with others, and pass
+  // through a further node. At the
   // deadline, whatever has become of the call, it throws kOverloaded if the log is answering
   // others, and otherwise kUnavailable.
   Task<raft::PassedAnswer> pass_on(raft::Call call, bool may_detour, Time deadline);

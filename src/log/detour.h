@@ -25,10 +25,10 @@ class Detour {
  public:
   // Whether so many nodes call the log that each should have only a few calls under way.
   virtual bool is_crowded() const = 0;
-  // Empty if this node calls the leader itself.
-  virtual Address next_hop() = 0;
-  // Has that node call LogClient::pass_on, for at most `hold`.
-  virtual Task<PassedAnswer> send(Address hop, Call call, Duration hold) = 0;
+  // False if this node calls the leader itself.
+  virtual bool has_next_hop() const = 0;
+  // Has the next node call LogClient::pass_on, for at most `hold`.
+  virtual Task<PassedAnswer> send(Call call, Duration hold) = 0;
 
  protected:
   ~Detour() = default;

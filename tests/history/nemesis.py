@@ -22,6 +22,7 @@ RETENTION_SECONDS = 15
 SETTINGS = (
     "range_bytes=16K",
     "block_records=64",
+    "direct_nodes=3",
     "merge_after=2s",
     "flush_interval=2s",
     "replace_after=3s",
@@ -34,12 +35,11 @@ PROCESS_FAULTS = (
     "kill",
     "kill_leader",
     "kill_relay",
-    "kill_gate",
     "kill_two",
     "kill_all",
     "pause",
     "pause_leader",
-    "pause_gate",
+    "pause_relay",
     "pause_two",
     "slow_relay",
     "reboot",
@@ -140,8 +140,8 @@ class Nemesis:
         if fault.endswith("_leader"):
             leader = self._cluster.status().get("log", {}).get("leader")
             nodes = [node for node in nodes if node["address"] == leader] or nodes
-        if (role := fault.rpartition("_")[2]) in ("relay", "gate"):
-            nodes = [node for node in nodes if self._cluster.has_role(node, role)] or nodes
+        if fault.endswith("_relay"):
+            nodes = [node for node in nodes if self._cluster.has_role(node, "relay")] or nodes
         return self._rng.sample(nodes, 2 if fault.endswith("_two") else 1)
 
     def _inflict(self, fault):

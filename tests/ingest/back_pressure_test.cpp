@@ -76,8 +76,8 @@ TEST_F(BackPressure, ABurstSlowsWritersAndLeavesNoLongWaitForReaders) {
   }
   ASSERT_TRUE(simulator.run_until([&] { return read_waits.size() == 20; }, 5min));
   // What was acknowledged before the lag could be seen and reported still has to be delivered.
-  EXPECT_LT(std::ranges::max(read_waits) / 1ms, 6000);
-  ASSERT_FALSE(refusals.empty());
+  EXPECT_LT(std::ranges::max(read_waits) / 1ms, 2000);
+  EXPECT_GT(slowest_write / 1ms, 200);
   for (const Error& refusal : refusals) {
     ASSERT_EQ(refusal.code(), ErrorCode::kUnavailable);
     ASSERT_THAT(refusal.what(), HasSubstr("fell behind in applying writes"));
@@ -88,6 +88,23 @@ TEST_F(BackPressure, ABurstSlowsWritersAndLeavesNoLongWaitForReaders) {
   slowest_write = {};
   offer(20, 5s, {0, 1, 2, 3, 4});
   expect_writes_unhindered();
+}
+
+TEST_F(BackPressure, WritesThatGetNoCreditAreRefusedAndLeaveNothing) {
+  settings.ingest.chunk_bytes = 1;
+  start_with_slow_delivery(5);
+  offer(300, 10s, {0, 1, 2, 3, 4});
+  simulator.run_for(4s);
+  ASSERT_GT(refusals.size(), 100);
+  for (const Error& refusal : refusals) {
+    ASSERT_EQ(refusal.code(), ErrorCode::kUnavailable);
+    ASSERT_THAT(refusal.what(), HasSubstr("fell behind in applying writes"));
+  }
+  wait_for_trim(newest);
+  simulator.run_for(2s);
+  for (size_t index = 0; index < 5; ++index) {
+    EXPECT_EQ(files_in(index, "intake"), 0);
+  }
 }
 
 TEST_F(BackPressure, APausedReplicaSlowsNoWriteEvenWhileItCatchesUp) {
@@ -101,41 +118,56 @@ TEST_F(BackPressure, APausedReplicaSlowsNoWriteEvenWhileItCatchesUp) {
   expect_writes_unhindered();
 }
 
-TEST_F(BackPressure, ASlowRelayOfALargeCellIsRelieved) {
+TEST_F(BackPressure, ASlowRelayCostsAReaderLittleAndSlowsNoWrite) {
   settings.ingest.delivery_bytes = 1;
   keys_written = 5;
   start(10);
   create_table();
   const std::vector<size_t> writers{1, 2, 3};
-  offer(20, 6s, writers);
-  EXPECT_TRUE(node(1).view().relieved().empty());
+  offer(20, 3s, writers);
   // It answers every heartbeat and ping in time, but makes only 12 rounds a second.
-  const auto relieved = [&] { return node(1).view().relieved().contains(id_of(9)); };
-  for (int turn = 0; turn < 100 && !relieved(); ++turn) {
+  for (int turn = 0; turn < 100; ++turn) {
     machine(9).pause();
     offer(25, 80ms, writers);
+    for (const NodeId holder : layout().range_at(table, key(0)).nodes()) {
+      if (holder == id_of(9)) continue;
+      simulator.spawn_on(machine(index_of(holder)), read_newest(index_of(holder), {}));
+    }
     machine(9).resume();
     simulator.run_for(10us);
   }
-  ASSERT_TRUE(relieved());
-  machine(9).pause();
-  offer(20, 3s, writers);
-  EXPECT_EQ(node(1).view().monitor_of(node(1).view().cell()), id_of(8));
-  EXPECT_GT(node(1).view().epoch().value + 5, newest.value);
   expect_writes_unhindered();
+  EXPECT_LT(std::ranges::max(read_waits) / 1ms, 300);
+  for (size_t index = 0; index < 9; ++index) {
+    EXPECT_GE(node(index).view().epoch(), newest);
+  }
 }
 
-TEST_F(BackPressure, ALargeCellKeepsTheRelayThatTookOver) {
-  start(10);
-  machine(9).pause();
-  simulator.run_for(5s);
-  machine(9).resume();
-  simulator.run_for(10s);
-  EXPECT_TRUE(node(1).view().suspects().empty());
-  EXPECT_EQ(node(1).view().monitor_of(node(1).view().cell()), id_of(8));
+TEST_F(BackPressure, EitherRelayMayStopAtTheCostOfAFewTicks) {
+  keys_written = 5;
+  start(12);
+  create_table();
+  for (const size_t relay : {10, 11}) {
+    ASSERT_TRUE(node(1).view().is_relay(id_of(relay)));
+    offer(20, 2s, {1, 2, 3, 4});
+    machine(relay).pause();
+    for (int turn = 0; turn < 100; ++turn) {
+      offer(20, 50ms, {1, 2, 3, 4});
+      for (const NodeId holder : layout().range_at(table, key(0)).nodes()) {
+        if (holder == id_of(relay)) continue;
+        simulator.spawn_on(machine(index_of(holder)), read_newest(index_of(holder), {}));
+      }
+    }
+    machine(relay).resume();
+    simulator.run_for(5s);
+  }
+  EXPECT_EQ(refusals.size(), 0);
+  EXPECT_LT(slowest_write / 1ms, 200);
+  EXPECT_LT(std::ranges::max(read_waits) / 1ms, 200);
 }
 
 TEST_F(BackPressure, ARelayThatComesBackFarBehindKeepsNoReaderWaiting) {
+  settings.cluster.direct_nodes = 0;
   keys_written = 5;
   start_with_slow_delivery(5);
   const Range range = layout().as_change().ranges.front();
@@ -152,6 +184,7 @@ TEST_F(BackPressure, ARelayThatComesBackFarBehindKeepsNoReaderWaiting) {
 }
 
 TEST_F(BackPressure, ADeadRelaySlowsNoWrite) {
+  settings.cluster.direct_nodes = 0;
   start_with_slow_delivery(5);
   offer(20, 2s, {0, 1, 2, 3});
   machine(4).crash();

@@ -15,6 +15,7 @@ class LostChunk : public TestCluster {
   // and then die before any replica has it.
   void lose_a_chunk() {
     settings.cluster.rehome_after = 1s;
+    settings.cluster.direct_nodes = 11;  // A relay would have passed the chunk on.
     start(7);
     create_table({100});
     write(0, {{1, 1}, {101, 1}});

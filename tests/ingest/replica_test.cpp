@@ -105,11 +105,14 @@ TEST_F(Replicas, AllNodesComeBackFromACrash) {
 }
 
 TEST_F(Replicas, ALaggingOneIsCompletedFromIntakeChunks) {
+  settings.cluster.flush_interval = 1h;
   start(3);
   create_table();
   EXPECT_FALSE(read_view(1, {}, write(0, {{1, 1}})).completed_from_intake);
-  machine(2).pause();  // The relay.
+  machine(1).kill();
   const Epoch epoch = write(0, {{2, 2}});
+  machine(1).start();
+  simulator.run_on(machine(1), node(1).ready());
   const Time started = simulator.now();
   EXPECT_TRUE(read_view(1, {}, epoch).completed_from_intake);
   EXPECT_LT(simulator.now() - started, 500ms);

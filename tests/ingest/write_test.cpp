@@ -161,12 +161,12 @@ TEST_F(Writes, ARangeThatIsWhollyDownIsParkedAndLosesNothing) {
   EXPECT_EQ(files_in(0, "intake") + files_in(1, "intake") + files_in(2, "intake"), 0);
 }
 
-TEST_F(Writes, ManySmallOnesShareChunksWhicheverNodesTakeThem) {
-  settings.ingest.funnel_above = 100;
-  start(10);
+TEST_F(Writes, ManySmallOnesShareEpochsWhicheverNodesTakeThem) {
+  settings.cluster.direct_nodes = 0;
+  start(30);
   create_table();
   uint64_t acknowledged = 0;
-  for (size_t index = 0; index < 10; ++index) {
+  for (size_t index = 1; index < 28; ++index) {
     simulator.spawn_on(machine(index), [&, index]() -> Task<> {
       Env& env = machine(index).env();
       for (uint64_t next = 1;; ++next, ++acknowledged) {
@@ -180,8 +180,8 @@ TEST_F(Writes, ManySmallOnesShareChunksWhicheverNodesTakeThem) {
   const Epoch epoch = node(0).view().epoch();
   const uint64_t before = acknowledged;
   simulator.run_for(1s);
-  EXPECT_GT(acknowledged - before, 500);
-  EXPECT_LE(node(0).view().epoch().value - epoch.value, 110);
+  EXPECT_GT(acknowledged - before, 1500);
+  EXPECT_LE(node(0).view().epoch().value - epoch.value, 260);
 }
 
 TEST_F(Writes, OneDeadNodeOfManyDoesNotStopThem) {

@@ -70,13 +70,15 @@ TEST(Retries, APausedNodesLateResultIsDroppedAndCounted) {
   EXPECT_GE(cluster.check(cluster.wait(job)).statistics.dropped, 1);
 }
 
-TEST(Retries, IntakeChunksCompleteReplicasWhoseRelayHasStopped) {
-  for (size_t driver = 0; driver < 4; ++driver) {
-    JobCluster cluster({.seed = driver + 1});
-    EXPECT_FALSE(cluster.scan(driver).statistics.chunks.contains("intake"));
-    cluster.machine(4).pause();  // The newest node is the relay.
+TEST(Retries, AJobDoesNotWaitLongForARelayThatHasStopped) {
+  for (size_t driver = 1; driver < 5; ++driver) {
+    JobCluster cluster({.seed = driver + 1, .nodes = 12});
+    warm(cluster);
+    cluster.machine(11).pause();  // The two newest nodes are the relays.
     cluster.write(0, 200, 1);
-    EXPECT_TRUE(cluster.scan(driver).statistics.chunks.contains("intake")) << driver;
+    const auto job = cluster.wait(cluster.start(driver, {JobCluster::round()}));
+    cluster.check(job);
+    EXPECT_LT(job.time, 1s) << driver;
   }
 }
 

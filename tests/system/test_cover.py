@@ -81,29 +81,19 @@ def test_a_job_about_one_account_is_one_piece(start_cluster):
     assert (receipt["pieces"], receipt["records"]) == (1, 20)
 
 
-def test_intake_chunks_complete_replicas_whose_relay_has_stopped(start_cluster):
-    """Whether a receipt counts the chunks depends on timing, so retries_test.cpp checks that."""
-    cluster = start_cluster(5, **FIXED_RANGES)
+def test_jobs_and_writes_go_on_when_a_relay_has_stopped(start_cluster):
+    cluster = start_cluster(5, direct_nodes=0, **FIXED_RANGES)
     ledger = Ledger(cluster.connect(), accounts=1_000, ranges=10)
     ledger.fill(range(1_000), 5)
     newest = max(cluster.status()["nodes"], key=lambda node: node["id"])["address"]
     relay = [node["address"] for node in cluster.nodes].index(newest)
     others = [node for node in range(5) if node != relay]
-
-    # At each heartbeat a node takes the newest node that answers as its relay. With one heartbeat,
-    # sent while that node is up, none can take over.
-    cluster.settings["heartbeat_interval"] = "1h"
-    cluster.command("down")
-    cluster.up()
-    cluster.kill(*others)
-    cluster.up()
     ledger.run()
 
-    bypassed = probe(cluster, "ingest.relay_bypassed", others)
+    before = probe(cluster, "ingest.second_relay_pulled", others)
     cluster.pause(relay)
     for node in others:
         ledger.table = connect_through(cluster, node).table("ledger")
         ledger.fill(range(0, 1_000, 50), 6)
         ledger.run()
-    assert probe(cluster, "ingest.relay_bypassed", others) > bypassed
-    assert probe(cluster, "cluster.monitor_failed_over", others) == 0
+    assert probe(cluster, "ingest.second_relay_pulled", others) > before

@@ -128,15 +128,18 @@ Task<HttpResponse> node_counters(ApiCall& call) {
   RealEnv& env = call.context.env;
   const RpcStatistics& rpc = env.rpc().statistics();
   const ClusterView& view = call.context.store.view();
+  Json relays = Json::array();
+  for (const NodeId relay : view.relays_of(view.cell())) {
+    relays.push_back(relay.value);
+  }
   co_return json_response({{"address", env.address()},
                            {"id", view.self().value},
                            {"protocol", kProtocol},
                            {"epoch", view.epoch().value},
                            {"cell", view.cell().value},
                            {"leads_log", call.context.store.member().is_leader()},
-                           {"is_relay", view.layout().cells().contains(view.cell()) &&
-                                            view.monitor_of(view.cell()) == view.self()},
-                           {"is_gate", call.context.store.is_gate()},
+                           {"is_relay", view.is_relay(view.self())},
+                           {"relays", relays},
                            {"peer_connections", env.peer_connections()},
                            {"messages_sent", rpc.messages_sent},
                            {"messages_received", rpc.messages_received},

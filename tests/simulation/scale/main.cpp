@@ -16,7 +16,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.seed);
   app.add_option("--seeds", options.seeds, "How many nodes the others are told of");
   app.add_option("--domains", options.domains)->check(CLI::Range(3, 1000));
-  app.add_option("--funnel-nodes", options.store.cluster.funnel_nodes, "As the setting");
+  app.add_option("--direct-nodes", options.store.cluster.direct_nodes, "As the setting");
   app.add_option("--starts", options.starts, "Nodes that start each second")
       ->check(CLI::Range(1, 1'000'000));
   app.add_option("--slowness", options.slowness,

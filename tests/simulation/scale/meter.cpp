@@ -87,9 +87,8 @@ std::string Meter::role_of(const Machine& machine) const {
   StoreNode& store = machine.server().store;
   if (store.member().is_leader()) return "leader";
   if (std::ranges::count(store.member().voters(), machine.node.address()) > 0) return "voter";
-  if (store.is_gate()) return "gate";
   const ClusterView& view = store.view();
-  return view.self() && view.monitor_of(view.cell()) == view.self() ? "relay" : "other";
+  return view.is_relay(view.self()) ? "relay" : "other";
 }
 
 }  // namespace chunkwise::simulation

@@ -41,7 +41,7 @@ const std::map<std::string, Trial::Phase>& Trial::phases() {
                                                     {"kill-leader", &Trial::kill_leader},
                                                     {"kill-relay", &Trial::kill_relay},
                                                     {"pause-relay", &Trial::pause_relay},
-                                                    {"pause-gate", &Trial::pause_gate},
+                                                    {"slow-relay", &Trial::slow_relay},
                                                     {"lose-node", &Trial::lose_data_node},
                                                     {"kill-domain", &Trial::kill_domain},
                                                     {"restart", &Trial::restart_all},
@@ -150,12 +150,11 @@ void Trial::pause_relay() {
   measure_fault("a relay is paused", {some_cell().back()}, true, 5s, 3s);
 }
 
-void Trial::pause_gate() {
-  std::vector<Address> gates = some_cell();
-  std::erase_if(gates, [&](const Address& address) {
-    return !world_.simulator.node(address).program<Server>().store.is_gate();
-  });
-  measure_fault("a gate is paused", gates, true, 5s, 3s);
+void Trial::slow_relay() {
+  const Address relay = some_cell().back();
+  world_.simulator.node(relay).set_slowness(8);
+  measure_traffic("a relay has an eighth of its speed", options_.rates, 8s);
+  world_.simulator.node(relay).set_slowness(slowness_.at(relay));
 }
 
 void Trial::lose_data_node() {
@@ -267,7 +266,7 @@ const Layout& Trial::layout() {
 // Its nodes that hold data, from the oldest to its relay.
 std::vector<Address> Trial::some_cell() {
   const auto& [cell, nodes] = *layout().cells().begin();
-  const NodeId relay = world_.leader()->store.view().monitor_of(cell);
+  const NodeId relay = world_.leader()->store.view().relays_of(cell).front();
   std::vector<Address> addresses;
   for (const NodeId id : nodes) {
     const NodeInfo& node = *layout().node(id);

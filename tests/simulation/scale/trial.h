@@ -49,7 +49,7 @@ class Trial {
   void kill_leader();
   void kill_relay();
   void pause_relay();
-  void pause_gate();
+  void slow_relay();
   void lose_data_node();
   void kill_domain();
   void restart_all();

@@ -30,13 +30,12 @@ StoreSettings draw_store(Dice& dice) {
   store.cluster.rehome_after = 1500ms;
   store.cluster.load_timeout = 4s;
 
-  store.ingest.funnel_above = dice.one_of({5, 2000, 2000});
+  store.cluster.direct_nodes = dice.one_of({0, 0, 5, 9});
   store.ingest.chunk_bytes = dice.one_of({1, 1 << 20});
   store.ingest.intake_bytes = dice.one_of({4096, 1 << 20});
   store.ingest.chunk_file_bytes = dice.one_of({1, 4096, 1 << 20});
   store.ingest.chunk_cache_bytes = dice.one_of({0, 4096, 1 << 20});
   store.ingest.delivery_bytes = dice.one_of({2048, 1 << 20});
-  store.cluster.funnel_nodes = std::min(store.cluster.funnel_nodes, store.ingest.funnel_above);
   store.ingest.relayed_bytes = dice.one_of({64, 1 << 20});
   store.ingest.relay_cache_bytes = dice.one_of({0, 8192, 1 << 20});
   store.ingest.chunk_expiry_epochs = dice.one_of({12, 40});
@@ -76,10 +75,10 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.between_requests = dice.one_of<Duration>({150ms, 500ms});
   scenario.fault_kinds = static_cast<uint32_t>(dice.next() | dice.next());
 
-  // Only nodes outside the log go through gates and sponsors.
+  // Only nodes outside the log call it through relays and sponsors.
   if (dice.chance(0.2)) {
     scenario.nodes = dice.one_of({8, 9, 10});
-    scenario.store.cluster.funnel_nodes = 3;
+    scenario.store.cluster.direct_nodes = 0;
   }
   return scenario;
 }

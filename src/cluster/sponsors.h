@@ -13,9 +13,9 @@
 
 namespace chunkwise {
 
-class Usher {
+class Sponsors {
  public:
-  Usher(Env& env, ClusterView& view, const LogClient& log, PeerHealth& health,
+  Sponsors(Env& env, ClusterView& view, const LogClient& log, PeerHealth& health,
         const ClusterSettings& settings);
 
   // A node that has joined and will help, or none if this one should call the log. Throws if

@@ -13,9 +13,9 @@
 
 namespace chunkwise {
 
-class Beacon {
+class LogAnnouncer {
  public:
-  Beacon(Env& env, const LogMember& member, LogClient& log, const ClusterState& state,
+  LogAnnouncer(Env& env, const LogMember& member, LogClient& log, const ClusterState& state,
          const Census& census, std::vector<Address> seeds, const ClusterSettings& settings);
 
  private:

@@ -1,7 +1,8 @@
-#include "cluster/usher.h"
+#include "cluster/sponsors.h"
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "io/backoff.h"
 
 namespace chunkwise {
 namespace {
@@ -9,14 +10,14 @@ namespace {
 constexpr uint32_t kFewGuests = 16;
 constexpr int kCandidates = 4;
 constexpr Duration kCrowdEndsAfter = 5s;
-constexpr Duration kBeforeAskingAnother = 500ms;
+constexpr Duration kBeforeAskingAnother = 700ms;
 constexpr Duration kLongestPatience = 4s;
 // A node that thousands dial at once takes seconds to get through them.
 constexpr Duration kLongestWait = 20s;
 
 }  // namespace
 
-struct Usher::AskForSponsor {
+struct Sponsors::AskForSponsor {
   static constexpr std::string_view kMethod = "cluster.ask_for_sponsor";
   using Reply = Address;
 
@@ -25,13 +26,13 @@ struct Usher::AskForSponsor {
   CW_FIELDS(failed)
 };
 
-struct Usher::AwaitJoined : Empty {
+struct Sponsors::AwaitJoined : Empty {
   static constexpr std::string_view kMethod = "cluster.await_joined";
   static constexpr bool kCancellable = true;
   using Reply = Empty;
 };
 
-struct Usher::ReadView {
+struct Sponsors::ReadView {
   static constexpr std::string_view kMethod = "cluster.read_view";
   static constexpr bool kCancellable = true;
   using Reply = WholeLayout;
@@ -41,13 +42,13 @@ struct Usher::ReadView {
   CW_FIELDS(at_least)
 };
 
-Usher::Usher(Env& env, ClusterView& view, const LogClient& log, PeerHealth& health,
+Sponsors::Sponsors(Env& env, ClusterView& view, const LogClient& log, PeerHealth& health,
              const ClusterSettings& settings)
     : env_(env),
       view_(view),
       log_(log),
       health_(health),
-      few_guests_(std::min(kFewGuests, settings.funnel_nodes / 4)),
+      few_guests_(std::min(kFewGuests, 2 * settings.direct_nodes)),
       service_(env.rpc()) {
   service_.serve<AskForSponsor>(
       [this](const AskForSponsor& ask, const Address& from) { return assign(from, ask.failed); });
@@ -61,7 +62,7 @@ Usher::Usher(Env& env, ClusterView& view, const LogClient& log, PeerHealth& heal
   });
 }
 
-Task<Address> Usher::find_sponsor() {
+Task<Address> Sponsors::find_sponsor() {
   const Address sponsor = last_sponsor_ = co_await ask_around();
   if (sponsor.empty()) co_return sponsor;
   CW_PROBE("cluster.sponsored");
@@ -70,15 +71,15 @@ Task<Address> Usher::find_sponsor() {
   co_return sponsor;
 }
 
-Task<WholeLayout> Usher::read_layout(Address sponsor, Epoch at_least) {
+Task<WholeLayout> Sponsors::read_layout(Address sponsor, Epoch at_least) {
   return health_.call({std::move(sponsor)}, ReadView{at_least}, kLongestWait);
 }
 
 // Asks one node after another, ever more slowly, and takes the first answer.
-Task<Address> Usher::ask_around() {
+Task<Address> Sponsors::ask_around() {
   Completions<Address> asked;
   std::vector<Address> contacts;
-  for (Duration patience = kBeforeAskingAnother; true;) {
+  for (Backoff patience(kBeforeAskingAnother, kLongestPatience); true;) {
     if (contacts.empty()) {
       contacts = log_.contacts();
       std::erase(contacts, env_.address());
@@ -87,15 +88,15 @@ Task<Address> Usher::ask_around() {
     }
     asked.add(env_.rpc().call(contacts.back(), AskForSponsor{last_sponsor_}, kLongestWait));
     contacts.pop_back();
-    auto done = co_await asked.next_within(patience);
+    auto done = co_await asked.next_within(patience.next(env_.random()));
     if (done && done->result) co_return done->result.take();
-    if (!done) patience = std::min(2 * patience, kLongestPatience);
+    if (done) patience.reset();
     if (done && contacts.empty()) co_await env_.sleep(env_.random().between(20ms, 200ms));
   }
 }
 
 // Choosing among the nearest hashes below gives a shallow tree, with few roots and few branches.
-Address Usher::assign(const Address& guest, const Address& failed) {
+Address Sponsors::assign(const Address& guest, const Address& failed) {
   if (env_.now() - std::exchange(last_guest_, env_.now()) > kCrowdEndsAfter) guests_.clear();
   guests_.erase(checksum(failed));
   const auto place = guests_.insert_or_assign(checksum(guest), Guest{guest}).first;

@@ -1,4 +1,4 @@
-#include "cluster/beacon.h"
+#include "cluster/log_announcer.h"
 
 #include "base/probe.h"
 
@@ -18,7 +18,7 @@ struct AnnounceLog {
 
 }  // namespace
 
-Beacon::Beacon(Env& env, const LogMember& member, LogClient& log, const ClusterState& state,
+LogAnnouncer::LogAnnouncer(Env& env, const LogMember& member, LogClient& log, const ClusterState& state,
                const Census& census, std::vector<Address> seeds, const ClusterSettings& settings)
     : env_(env),
       member_(member),
@@ -35,7 +35,7 @@ Beacon::Beacon(Env& env, const LogMember& member, LogClient& log, const ClusterS
   tasks_.spawn(call_out_forever());
 }
 
-Task<> Beacon::call_out_forever() {
+Task<> LogAnnouncer::call_out_forever() {
   while (true) {
     co_await env_.sleep(settings_.heartbeat_interval);
     if (!member_.is_leader()) continue;
@@ -46,7 +46,7 @@ Task<> Beacon::call_out_forever() {
 }
 
 // It does not wait until they are suspects, since after a power cut every second counts.
-std::vector<Address> Beacon::lost_nodes() {
+std::vector<Address> LogAnnouncer::lost_nodes() {
   const Layout& layout = state_.layout();
   const auto is_lost = [&](const NodeInfo& node) {
     return census_.silence(node.id, env_.now()) > 2 * settings_.heartbeat_interval;
