@@ -18,8 +18,9 @@ struct AnnounceLog {
 
 }  // namespace
 
-LogAnnouncer::LogAnnouncer(Env& env, const LogMember& member, LogClient& log, const ClusterState& state,
-               const Census& census, std::vector<Address> seeds, const ClusterSettings& settings)
+LogAnnouncer::LogAnnouncer(Env& env, const LogMember& member, LogClient& log,
+                           const ClusterState& state, const Census& census,
+                           std::vector<Address> seeds, const ClusterSettings& settings)
     : env_(env),
       member_(member),
       state_(state),

@@ -16,7 +16,7 @@ namespace chunkwise {
 class LogAnnouncer {
  public:
   LogAnnouncer(Env& env, const LogMember& member, LogClient& log, const ClusterState& state,
-         const Census& census, std::vector<Address> seeds, const ClusterSettings& settings);
+               const Census& census, std::vector<Address> seeds, const ClusterSettings& settings);
 
  private:
   Task<> call_out_forever();

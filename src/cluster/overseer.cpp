@@ -16,7 +16,8 @@ size_t count_items(const LayoutChange& change) {
 
 }  // namespace
 
-Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client, const ClusterSettings& settings)
+Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client,
+                   const ClusterSettings& settings)
     : env_(env),
       member_(member),
       state_(state),

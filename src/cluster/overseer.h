@@ -1,6 +1,6 @@
 // What a member of the log does besides voting. Any member serves the feed and the layout. The
-// leader also takes the census, gives out credit, advances the retention epoch, and abandons idle loads.
-// For the node's thread only.
+// leader also takes the census, gives out credit, advances the retention epoch, and abandons idle
+// loads. For the node's thread only.
 #pragma once
 
 #include "cluster/cluster_client.h"
@@ -13,7 +13,8 @@ namespace chunkwise {
 
 class Overseer {
  public:
-  Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client, const ClusterSettings& settings);
+  Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client,
+           const ClusterSettings& settings);
 
   const Census& census() const { return census_; }
 

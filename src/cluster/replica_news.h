@@ -8,8 +8,8 @@ namespace chunkwise {
 
 class ReplicaNews {
  public:
-  // Leaves every replica that has come, gone or changed much since the leader's version, and the few
-  // others that have changed most. A short list is left whole.
+  // Leaves every replica that has come, gone or changed much since the leader's version, and the
+  // few others that have changed most. A short list is left whole.
   void shorten(NodeReport& report);
   // What Census::record last gave.
   void note_known(uint64_t version) { known_ = version; }

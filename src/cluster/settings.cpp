@@ -9,9 +9,10 @@ void ClusterSettings::declare(Settings& settings) {
                "The rack or zone of this node. Copies go to different ones. By default each node "
                "is its own.");
   settings.add("cell_size", cell_size, "How many nodes make a cell.", 3);
-  settings.add("direct_nodes", direct_nodes,
-               "Up to this many nodes deal with the commit log themselves. A larger cluster has two "
-               "relays in each cell.");
+  settings.add(
+      "direct_nodes", direct_nodes,
+      "Up to this many nodes deal with the commit log themselves. A larger cluster has two "
+      "relays in each cell.");
   settings.add("heartbeat_interval", heartbeat_interval,
                "How often a node reports to its cell. Five missed reports make it suspect.");
   settings.add("flush_interval", flush_interval,

@@ -43,7 +43,7 @@ struct Sponsors::ReadView {
 };
 
 Sponsors::Sponsors(Env& env, ClusterView& view, const LogClient& log, PeerHealth& health,
-             const ClusterSettings& settings)
+                   const ClusterSettings& settings)
     : env_(env),
       view_(view),
       log_(log),

@@ -16,7 +16,7 @@ namespace chunkwise {
 class Sponsors {
  public:
   Sponsors(Env& env, ClusterView& view, const LogClient& log, PeerHealth& health,
-        const ClusterSettings& settings);
+           const ClusterSettings& settings);
 
   // A node that has joined and will help, or none if this one should call the log. Throws if
   // the sponsor does not join in time.

@@ -19,7 +19,8 @@ Task<Bytes> copy_of(Env& env, std::shared_ptr<const Bytes> bytes) {
 }  // namespace
 
 ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files,
-                         ReplicaStore& store, Offers& offers, Signal& damage_found, const IngestSettings& settings)
+                         ReplicaStore& store, Offers& offers, Signal& damage_found,
+                         const IngestSettings& settings)
     : env_(env),
       view_(view),
       log_(log),

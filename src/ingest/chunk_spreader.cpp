@@ -19,7 +19,8 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& heal
       chunk_(std::make_shared<const StoreChunk>(std::move(chunk))),
       wanted_(view.layout().copies()),
       to_relay_(options.to_relay),
-      patience_(std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * options.usual_wait)) {}
+      patience_(
+          std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * options.usual_wait)) {}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
   while (count(Progress::kSynced) < majority_of(wanted_)) {

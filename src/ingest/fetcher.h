@@ -14,8 +14,8 @@ class ChunkHolder;
 
 class Fetcher {
  public:
-  Fetcher(Env& env, const ClusterView& view, MemberLink& members, LogRoute& route, PeerHealth& health,
-          const IngestSettings& settings)
+  Fetcher(Env& env, const ClusterView& view, MemberLink& members, LogRoute& route,
+          PeerHealth& health, const IngestSettings& settings)
       : env_(env),
         view_(view),
         members_(members),

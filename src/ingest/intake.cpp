@@ -66,9 +66,10 @@ Task<BatchOutcome> Intake::write_once(BatchId id, TableBatch batch, uint64_t byt
   Future<BatchOutcome> decided = queue_.emplace_back(id, batch, bytes, deadline).outcome.future();
   queued_bytes_ += bytes;
   arrived_.notify();
-  if (auto outcome = co_await until(deadline + settings_.seal_interval, decided)) co_return *outcome;
-  const auto queued = std::ranges::find(queue_, batch.batch,
-                                        [](const Queued& each) { return each.batch.batch; });
+  if (auto outcome = co_await until(deadline + settings_.seal_interval, decided))
+    co_return *outcome;
+  const auto queued =
+      std::ranges::find(queue_, batch.batch, [](const Queued& each) { return each.batch.batch; });
   if (queued == queue_.end() || credit_turns_.available() > 0) co_return co_await decided;
   queued_bytes_ -= bytes;
   queue_.erase(queued);

@@ -56,7 +56,8 @@ void Offers::make(const ChunkInfo& chunk, const Bytes& stored) {
 Task<> Offers::cut(ChunkInfo chunk, Bytes stored) {
   std::map<CellId, std::shared_ptr<const CellKeys::Held>> keys;
   for (const auto& [cell, nodes] : view_.layout().cells()) {
-    if (auto held = cells_.of(cell); held->keys.overlaps(chunk.bounds)) keys[cell] = std::move(held);
+    if (auto held = cells_.of(cell); held->keys.overlaps(chunk.bounds))
+      keys[cell] = std::move(held);
   }
   auto offers = co_await attempt(offload_if_large(
       env_, chunk.bytes, [id = chunk.id, stored = std::move(stored), keys = std::move(keys)] {

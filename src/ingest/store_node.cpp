@@ -25,20 +25,20 @@ struct StoreNode::Parts {
   struct Joined {
     explicit Joined(Parts& node)
         : host(node.env, node.view, *node.store, node.settings.cluster),
-          holder(node.env, node.view, node.log, *node.files, *node.store, node.offers, host.damage_found(),
-                 node.settings.ingest),
+          holder(node.env, node.view, node.log, *node.files, *node.store, node.offers,
+                 host.damage_found(), node.settings.ingest),
           copier(node.env, node.view, *node.store, host, node.settings.cluster),
           heartbeats(node.env, node.view, node.members, node.health, node.settings.cluster,
-                [this, &node] {
-                  NodeReport report = host.report();
-                  report.disk_failing = report.disk_failing || node.files->failing();
-                  report.chunks = holder.vouched();
-                  return report;
-                }),
+                     [this, &node] {
+                       NodeReport report = host.report();
+                       report.disk_failing = report.disk_failing || node.files->failing();
+                       report.chunks = holder.vouched();
+                       return report;
+                     }),
           relay(node.env, node.view, node.fetcher, node.offers, heartbeats, node.settings.ingest),
           subscriber(node.env,
-                     {node.view, node.log, node.membership, heartbeats, node.health, node.fetcher, holder,
-                      *node.store, host},
+                     {node.view, node.log, node.membership, heartbeats, node.health, node.fetcher,
+                      holder, *node.store, host},
                      node.settings.storage, node.settings.ingest),
           trimmer(node.env,
                   {node.member, node.state, node.overseer.census(), node.view, node.client,

@@ -1,15 +1,15 @@
 // Keeps this node's view and replicas following the log, and serves reads from them.
 //
-// The stream pulls from one of the cell's relays, one delivery at a time, so a slow node slows nobody
-// else. When a reader has waited a tick too long, it pulls from the other as well. It goes to the
-// sources itself when neither can help, or when the cluster has no relays.
-// Replicas that are behind the view (new, restarted, or short of a chunk or a load's part) catch up
-// from the sources on the side, and then join the stream. One that cannot is set aside for a while,
-// so it delays no other. For the node's thread only.
+// The stream pulls from one of the cell's relays, one delivery at a time, so a slow node slows
+// nobody else. When a reader has waited a tick too long, it pulls from the other as well. It goes
+// to the sources itself when neither can help, or when the cluster has no relays. Replicas that are
+// behind the view (new, restarted, or short of a chunk or a load's part) catch up from the sources
+// on the side, and then join the stream. One that cannot is set aside for a while, so it delays no
+// other. For the node's thread only.
 #pragma once
 
-#include "cluster/membership.h"
 #include "cluster/heartbeats.h"
+#include "cluster/membership.h"
 #include "cluster/replica_host.h"
 #include "ingest/chunk_holder.h"
 #include "ingest/local_read.h"
@@ -75,7 +75,7 @@ class Subscriber {
   uint64_t direct_deliveries_ = 0;
   Address relay_;     // The last that was the first choice.
   WaitList overdue_;  // Wakes while a reader waits for longer than usual.
-  Pacer pulls_;  // Those that a reader waits for.
+  Pacer pulls_;       // Those that a reader waits for.
 
   TaskGroup tasks_;
 };

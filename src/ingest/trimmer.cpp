@@ -92,8 +92,8 @@ Task<> Trimmer::store(Trim& trim, size_t index, ChunkBatches batches, Semaphore&
   }
   StoreChunk chunk = co_await offload_if_large(
       env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });
-  ChunkSpreader spreader(env_, node_.view, node_.health, nearby_nodes(node_.view),
-                         std::move(chunk), {});
+  ChunkSpreader spreader(env_, node_.view, node_.health, nearby_nodes(node_.view), std::move(chunk),
+                         {});
   StoredChunk stored =
       co_await spreader.reach_majority(env_.now() + 2s + 4 * transfer_allowance(bytes));
   CW_PROBE("ingest.chunk_repacked");

@@ -236,8 +236,7 @@ class LogClient::Impl {
     for (; has_next_hop(); hold = std::min(2 * hold, kLongestHold)) {
       if (sent != nullptr) *sent = true;
       const Time asked = env_.now();
-      auto reply = co_await attempt(
-          detour_->send({request}, hold * settings_.election_timeout));
+      auto reply = co_await attempt(detour_->send({request}, hold * settings_.election_timeout));
       if (reply) {
         finder_.learn({{.leader = reply->leader, .term = reply->term}});
         co_return std::move(reply->answer);
