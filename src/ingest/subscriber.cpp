@@ -162,11 +162,11 @@ Task<Delivery> Subscriber::from_sources(const Position& position, Duration wait)
   Feed feed = co_await node_.fetcher.read_feed(position.complete, kLastEpoch, wait);
   Delivery delivery = co_await node_.fetcher.gather(std::move(feed), position.keys);
   // Only small slices are merged.
-  co_return co_await offload_if_large(env_, delivery.writes.size() << 10,
-                                      [whole = std::move(delivery)]() mutable {
-                                        whole.merge_slices();
-                                        return std::move(whole);
-                                      });
+  const uint64_t bytes = delivery.writes.size() << 10;
+  co_return co_await offload_if_large(env_, bytes, [whole = std::move(delivery)]() mutable {
+    whole.merge_slices();
+    return std::move(whole);
+  });
 }
 
 // A relay may be slow, or far behind, and yet answer every pull and ping.
