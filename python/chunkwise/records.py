@@ -3,6 +3,7 @@
 import functools
 import itertools
 import struct
+import unicodedata
 from array import array
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -27,6 +28,9 @@ class Record(dict[str, Any]):
         try:
             return self[name]
         except KeyError:
+            for column, value in self.items():  # Python normalises the names in source text.
+                if unicodedata.normalize("NFKC", column) == name:
+                    return value
             raise AttributeError(f"the record has no column {name!r}") from None
 
 

@@ -35,6 +35,7 @@ struct RecordClass::State {
   Schema schema;
   std::vector<ColumnIndex> eager;
   Fetch fetch;
+  std::vector<std::string> normalised;  // By column.
   std::vector<PyMemberDef> members;
   std::vector<LazyColumn> lazy;
   std::vector<PyGetSetDef> getters;
@@ -234,6 +235,40 @@ PyObject* get_lazy(PyObject* object, void* column) {
   return guarded([&] { return same_nan(object, index, field_of(as_record(object), index)); });
 }
 
+// In a piece these leave the record to the driver, as the analysis does not follow them.
+void require_driver(PyObject* object) {
+  if (!as_record(object).state->fetch) throw NotPlainData("a record that is used as a mapping");
+}
+
+PyObject* get_normalised(PyObject* object, void* column) {
+  const ColumnIndex index = static_cast<State::LazyColumn*>(column)->index;
+  return guarded([&] {
+    require_driver(object);
+    return same_nan(object, index, field_of(as_record(object), index));
+  });
+}
+
+PyObject* subscript_record(PyObject* object, PyObject* name) {
+  return guarded([&]() -> py::object {
+    require_driver(object);
+    const Schema& schema = as_record(object).state->schema;
+    const auto is_named = [&](const Column& column) {
+      return py::str(column.name).equal(py::handle(name));
+    };
+    if (std::ranges::any_of(schema.columns, is_named)) return py::getattr(object, name);
+    PyErr_SetObject(PyExc_KeyError, py::make_tuple(py::handle(name)).ptr());
+    throw py::error_already_set();
+  });
+}
+
+// With this, dict() and ** take a record.
+PyObject* get_keys(PyObject* object, void* /*unused*/) {
+  return guarded([&] {
+    require_driver(object);
+    return py::getattr(fields_of(object), kRecordKeys);
+  });
+}
+
 PyObject* compare_records(PyObject* left, PyObject* right, int op) {
   if (Py_TYPE(left) != Py_TYPE(right) || (op != Py_EQ && op != Py_NE)) Py_RETURN_NOTIMPLEMENTED;
   return guarded([&] { return py::bool_(key_of(left).equal(key_of(right)) == (op == Py_EQ)); });
@@ -271,7 +306,8 @@ py::object make_type(State& state) {
                                   {"__deepcopy__", copy_record, METH_O},
                                   {}};
   const auto& columns = state.schema.columns;
-  state.lazy.reserve(columns.size());
+  state.lazy.reserve(2 * columns.size());
+  state.normalised.reserve(columns.size());
   for (ColumnIndex i = 0; i < columns.size(); ++i) {
     const char* name = columns[i].name.c_str();
     if (const auto slot = std::ranges::find(state.eager, i); slot != state.eager.end()) {
@@ -282,12 +318,20 @@ py::object make_type(State& state) {
           {name, get_lazy, nullptr, nullptr, &state.lazy.emplace_back(&state, i)});
     }
   }
+  for (ColumnIndex i = 0; i < columns.size(); ++i) {
+    const std::string& name = state.normalised.emplace_back(attribute_name(columns[i]));
+    if (state.schema.find(name)) continue;
+    state.getters.push_back(
+        {name.c_str(), get_normalised, nullptr, nullptr, &state.lazy.emplace_back(&state, i)});
+  }
+  if (!state.schema.find(kRecordKeys)) state.getters.push_back({kRecordKeys, get_keys});
   state.members.emplace_back();
   state.getters.emplace_back();
   PyType_Slot slots[] = {{Py_tp_dealloc, reinterpret_cast<void*>(deallocate)},
                          {Py_tp_richcompare, reinterpret_cast<void*>(compare_records)},
                          {Py_tp_hash, reinterpret_cast<void*>(hash_record)},
                          {Py_tp_repr, reinterpret_cast<void*>(describe_record)},
+                         {Py_mp_subscript, reinterpret_cast<void*>(subscript_record)},
                          {Py_tp_methods, methods},
                          {Py_tp_members, state.members.data()},
                          {Py_tp_getset, state.getters.data()},
@@ -311,6 +355,18 @@ py::object allocate(const State& state, std::shared_ptr<RecordOrigin> origin, si
 }
 
 }  // namespace
+
+std::string attribute_name(const Column& column) {
+  if (std::ranges::all_of(column.name, [](char byte) { return byte > 0; })) return column.name;
+  return library_object("unicodedata.normalize")("NFKC", column.name).cast<std::string>();
+}
+
+std::optional<ColumnIndex> column_of_attribute(const Schema& schema, const std::string& name) {
+  if (const auto exact = schema.find(name)) return exact;
+  const auto found = std::ranges::find(schema.columns, name, attribute_name);
+  if (found == schema.columns.end()) return std::nullopt;
+  return found - schema.columns.begin();
+}
 
 py::object field_to_python(ColumnType type, const ColumnView& column, size_t row) {
   if (column.nulls != nullptr && column.nulls[row] != 0) return py::none();

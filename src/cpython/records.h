@@ -1,4 +1,5 @@
-// Records as Python objects: read-only, with attribute access, equal when their keys are.
+// Records as Python objects: read-only, with columns as attributes and by subscript, and equal when
+// their keys are.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -17,6 +18,11 @@ namespace chunkwise {
 namespace py = pybind11;
 
 inline constexpr std::string_view kRecordClassName = "chunkwise.Record";
+inline constexpr const char* kRecordKeys = "keys";  // A record's one method.
+
+// Python normalises the names in source text, so `t.Nº` asks for `No`.
+std::string attribute_name(const Column& column);
+std::optional<ColumnIndex> column_of_attribute(const Schema& schema, const std::string& name);
 
 py::object field_to_python(ColumnType type, const ColumnView& column, size_t row);
 

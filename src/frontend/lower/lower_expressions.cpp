@@ -6,6 +6,7 @@
 #include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
+#include "frontend/text_of.h"
 #include "frontend/uses/sequence_uses.h"
 
 namespace chunkwise {
@@ -240,6 +241,12 @@ Operand Lowerer::subscript(const Operand& container, const Operand& index) {
     const auto size = std::ssize(container.items);
     const Py_ssize_t position = PyNumber_AsSsize_t(index.object.ptr(), nullptr);
     if (position >= -size && position < size) return container.items[(position + size) % size];
+  }
+  if (container.form == Form::kRecord) {
+    const auto name = settled_value(index);
+    if (name && PyUnicode_CheckExact(name->ptr()) && program_.schema.find(text_of(*name))) {
+      return attribute(container, text_of(*name), call_site_);
+    }
   }
   if (auto item = known_item(container, index)) return *item;
   if (container.form != Form::kLive) return get_item(container, index);

@@ -270,8 +270,10 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   if (!field || !PyUnicode_Check(field->ptr())) return std::nullopt;
   const auto attribute_name = field->cast<std::string>();
   if (getting && given.size() == 2) return attribute(first, attribute_name, call_site_);
-  if (first.form != Form::kRecord || attribute_name.starts_with('_')) return std::nullopt;
-  const bool present = program_.schema.find(attribute_name).has_value();
+  if (first.form != Form::kRecord || attribute_name.starts_with('_') ||
+      attribute_name == kRecordKeys)
+    return std::nullopt;
+  const bool present = column_of_attribute(program_.schema, attribute_name).has_value();
   if (!getting) return Operand::constant(py::bool_(present));
   return present ? attribute(first, attribute_name, nullptr) : given[2];
 }

@@ -59,9 +59,10 @@ bool is_docstring(const Node& statement) {
 
 Operand Lowerer::attribute(const Operand& object, const std::string& name, const Node* site) {
   if (object.form == Form::kRecord) {
-    const auto column = program_.schema.find(name);
+    const auto column = column_of_attribute(program_.schema, name);
     if (column) return Operand::in(out_->value({.op = Op::kField, .index = *column}));
-    if (out_->try_depth() == 0) throw Unsupported{"a read of " + name + ", which is not a column"};
+    if (out_->try_depth() == 0 || name == kRecordKeys)
+      throw Unsupported{"a read of " + name + ", which is not a column"};
   }
   if (object.form == Form::kStructTime) return field_of_struct_time(object, name);
   if (object.form == Form::kLive) return live_attribute(object.object, name);
