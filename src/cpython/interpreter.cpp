@@ -588,10 +588,7 @@ py::object Interpreter::call(FunctionIndex function, std::span<const py::object>
   return machine_->call(function, raw);
 }
 
-py::object Interpreter::evaluate(const Instruction& instruction,
-                                 std::span<const py::object> arguments) {
-  Step step = resolve(instruction, machine_->definitions());
-  step.arguments.resize(arguments.size());
+py::object Interpreter::evaluate(const Step& step, std::span<const py::object> arguments) {
   ArgumentList raw;
   for (const py::object& argument : arguments) {
     raw.push_back(argument.ptr());

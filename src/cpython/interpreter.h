@@ -14,6 +14,8 @@
 
 namespace chunkwise {
 
+struct Step;
+
 // Thrown by kStop.
 struct StopRequested {};
 
@@ -39,8 +41,8 @@ class Interpreter {
   // A null argument is an unset register. Throws py::error_already_set and StopRequested.
   py::object call(FunctionIndex function, std::span<const py::object> arguments = {});
 
-  // Runs one instruction that has no blocks, on these arguments in place of its registers.
-  py::object evaluate(const Instruction& instruction, std::span<const py::object> arguments);
+  // Runs one step that has no blocks, on these arguments in place of its registers.
+  py::object evaluate(const Step& step, std::span<const py::object> arguments);
 
   // What kAddAll does. `start` is null in its one-argument form.
   using AddAll = std::function<py::object(py::handle start, py::handle addends)>;

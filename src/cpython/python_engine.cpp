@@ -8,6 +8,9 @@
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "program/value_head.h"
+#include "cpython/step.h"
+#include <boost/container/small_vector.hpp>
+#include <map>
 
 namespace chunkwise {
 namespace {
@@ -190,16 +193,52 @@ void PythonEngine::collect(SinkIndex sink, std::span<PyObject* const> arguments)
   collectors_[sink].emit(tick_++, emitted_);
 }
 
+// Native code asks the same few operations again and again, often about the same library objects.
+struct PythonEngine::Crossings {
+  using Key = std::tuple<Op, std::string, std::vector<std::string>, uint32_t, size_t>;
+
+  std::map<Key, Step, std::less<>> steps;
+  std::array<std::pair<Value, py::object>, 509> built;  // By the address of a Value's body.
+
+  auto& place_of(const Value& value) {
+    return built[std::bit_cast<uintptr_t>(value.text().data()) / 16 % built.size()];
+  }
+};
+
+const Step& PythonEngine::step_for(const Instruction& call, size_t arguments) {
+  auto& steps = crossings_->steps;
+  const auto key = std::tie(call.op, call.name, call.keywords, call.index, arguments);
+  if (const auto found = steps.find(key); found != steps.end()) return found->second;
+  Step step = resolve(call, definitions_);
+  step.arguments.resize(arguments);
+  return steps.emplace(key, std::move(step)).first->second;
+}
+
+py::object PythonEngine::argument_for(const Value& value) {
+  if (value.kind() != Kind::kBuilt) return to_python(value, definitions_);
+  auto& [held, object] = crossings_->place_of(value);
+  if (held.text().data() != value.text().data()) {
+    object = to_python(value, definitions_);
+    held = value;
+  }
+  return object;
+}
+
 std::optional<Value> PythonEngine::evaluate(const Instruction& call,
                                             std::span<const Value> arguments) {
   std::optional<Value> result;
   attempt([&] {
-    std::vector<py::object> objects;
+    if (!crossings_) crossings_ = std::make_shared<Crossings>();
+    boost::container::small_vector<py::object, 4> objects;
     for (const Value& argument : arguments) {
-      objects.push_back(to_python(argument, definitions_));
+      objects.push_back(argument_for(argument));
       if (!objects.back()) throw StopRequested{};
     }
-    result = to_value(interpreter_.evaluate(call, objects), definitions_);
+    const py::object made =
+        interpreter_.evaluate(step_for(call, objects.size()), {objects.data(), objects.size()});
+    result = to_value(made, definitions_);
+    // It is likely to be the next call's argument.
+    if (result->kind() == Kind::kBuilt) crossings_->place_of(*result) = {*result, made};
   });
   return result;
 }

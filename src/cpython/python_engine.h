@@ -37,6 +37,8 @@ class PythonEngine : public Engine, public Library {
   void emit(SinkIndex index, std::span<PyObject* const> arguments);
   void collect(SinkIndex sink, std::span<PyObject* const> arguments);
   void forget_groups();
+  const Step& step_for(const Instruction& call, size_t arguments);
+  py::object argument_for(const Value& value);
 
   const Program& program_;
   const std::vector<VariableIndex> carried_;
@@ -54,6 +56,8 @@ class PythonEngine : public Engine, public Library {
   std::array<std::pair<py::object, Value>, 61> recent_texts_;  // By address.
   uint64_t tick_ = 0;
   std::string last_raised_;
+  struct Crossings;
+  std::shared_ptr<Crossings> crossings_;
 };
 
 }  // namespace chunkwise

@@ -5,6 +5,7 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
+#include <map>
 
 namespace chunkwise {
 namespace {
@@ -33,11 +34,39 @@ std::optional<uint32_t> index_in(const std::vector<py::object>& objects, py::han
   return found - objects.begin();
 }
 
+bool is_address_type(std::string_view name) {
+  return name.starts_with("ipaddress.IPv");
+}
+
+// What each class of `ipaddress` is made from. Native code reads the numbers.
+py::object address_recipe(py::handle object, std::string_view type) {
+  const auto number = [](py::handle address) { return py::int_(address.attr("_ip")); };
+  if (type == "ipaddress.IPv4Address") return number(object);
+  if (type != "ipaddress.IPv4Network") return py::str(object);
+  return py::make_tuple(number(object.attr("network_address")), object.attr("prefixlen"));
+}
+
+// Such an object also keeps what it has worked out. Any other attribute is the job's.
+bool has_own_attributes(py::handle object) {
+  const py::dict attributes = py::getattr(object, "__dict__", py::dict());
+  return std::any_of(attributes.begin(), attributes.end(), [&](const auto& entry) {
+    return !among(py::str(entry.first).template cast<std::string>(),
+                  {"network_address", "broadcast_address", "netmask", "hostmask", "_prefixlen",
+                   "hosts", "network"});
+  });
+}
+
 bool is_built_type(std::string_view name) {
-  return among(name, {"builtins.complex", "builtins.range", "builtins.slice", "datetime.datetime",
+  return is_address_type(name) || among(name, {"uuid.UUID", "builtins.complex", "builtins.range", "builtins.slice", "datetime.datetime",
                       "datetime.time", "datetime.timedelta", "datetime.timezone",
                       "fractions.Fraction", "operator.attrgetter", "operator.itemgetter",
                       "re.Pattern", "statistics.NormalDist", "zoneinfo.ZoneInfo"});
+}
+
+// The classes met so far for which is_built_type() holds. Finding a name takes microseconds.
+std::map<PyObject*, std::string>& built_types() {
+  static std::map<PyObject*, std::string> types;
+  return types;
 }
 
 class ValueReader {
@@ -77,6 +106,10 @@ class ValueReader {
     if (definitions_.read_function) {
       if (Value function = definitions_.read_function(object); function.bound()) return function;
     }
+    if (const auto seen = built_types().find(type.ptr());
+        seen != built_types().end() && seen->second != "datetime.timezone") {
+      return read_built(object, seen->second);
+    }
     if (const auto name = library_name(object)) return Value::library(*name);
     if (Py_IS_TYPE(raw, &PyBaseObject_Type)) {
       return Value::library(sentinel_name(object, definitions_.add_class != nullptr));
@@ -88,7 +121,12 @@ class ValueReader {
     if (definitions_.add_function && (PyFunction_Check(raw) || is_adapter(object))) {
       return Value::of_items(Kind::kFunction, {}, definitions_.add_function(object));
     }
-    if (const auto name = library_name(type)) return read_built(object, *name);
+    if (const auto name = library_name(type)) {
+      // Getters may count as functions instead.
+      if (is_built_type(*name) && !is_adapter(object))
+        built_types().emplace(for_ever(py::reinterpret_borrow<py::object>(type)).ptr(), *name);
+      return read_built(object, *name);
+    }
     if (!PyType_HasFeature(Py_TYPE(raw), Py_TPFLAGS_HEAPTYPE) || !has_plain_layout(object)) {
       refuse(object);
     }
@@ -146,6 +184,14 @@ class ValueReader {
       if (!is_cached || !object.get_type()(key).is(object))
         throw NotPlainData("an uncached time zone");
       return built(py::make_tuple(key), type);
+    }
+    if (is_address_type(type)) {
+      if (has_own_attributes(object)) refuse(object);
+      return built(py::make_tuple(address_recipe(object, type)), type);
+    }
+    if (type == "uuid.UUID") {
+      if (!object.attr("is_safe").attr("value").is_none()) refuse(object);
+      return built(py::make_tuple(py::str(object)), type);
     }
     if (type == "statistics.NormalDist") {
       return built(py::make_tuple(object.attr("mean"), object.attr("stdev")), type);

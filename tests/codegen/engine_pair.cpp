@@ -18,12 +18,13 @@ namespace chunkwise {
 namespace {
 
 constexpr const char* kPreamble = R"(
-import bisect, hashlib, heapq, math, operator, re, statistics, unicodedata, zlib
+import bisect, hashlib, heapq, ipaddress, math, operator, re, statistics, unicodedata, zlib
 from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from dataclasses import dataclass, field
-from datetime import date, datetime, timedelta, timezone
+from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from enum import Enum
+from zoneinfo import ZoneInfo
 def job(txns):
 )";
 

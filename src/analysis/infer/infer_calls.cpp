@@ -2,10 +2,13 @@
 #include <fmt/format.h>
 
 #include "analysis/infer/inferrer.h"
-#include "analysis/infer/library.h"
 
 namespace chunkwise::analysis {
 namespace {
+
+// What the functions give that may leave their work to an object's operators.
+constexpr Yield kOfNumbers[] = {Yield::kNumber, Yield::kAnyInt, Yield::kWideInt, Yield::kScalars,
+                                Yield::kScalar};
 
 // The kinds that adding up or averaging these numbers may give.
 Kinds numeric_result(Kinds operands) {
@@ -59,6 +62,12 @@ bool is_among(std::string_view word, std::string_view words) {
       return true;
   }
   return false;
+}
+
+std::optional<Yield> yield_of(Op op, std::string_view name) {
+  const OperationTraits* const traits = find_operation(op, name);
+  if (traits == nullptr || traits->yields == Yield::kModelled) return std::nullopt;
+  return traits->yields;
 }
 
 Abstract Inferrer::Call::at(size_t position, const std::string& keyword) const {
@@ -248,53 +257,56 @@ void Inferrer::render(const Abstract& value) {
   run_special_methods(value);
 }
 
-Abstract Inferrer::library_result(char code, const Call& call) {
-  switch (code) {
-    case 'b':
+Abstract Inferrer::library_result(Yield yields, const Call& call) {
+  switch (yields) {
+    case Yield::kBool:
       return {kBool};
-    case 'i':
+    case Yield::kInt:
       return {kInt};
-    case 'I':
+    case Yield::kAnyInt:
+    case Yield::kWideInt:
       return {kInts};
-    case 'f':
+    case Yield::kFloat:
       return {kFloat};
-    case 's':
+    case Yield::kStr:
       return {kStr | (call.all().kinds & kBytes)};
-    case 'y':
+    case Yield::kBytes:
       return {kBytes};
-    case 'd':
+    case Yield::kDecimal:
       return {kDecimal};
-    case 'n':
+    case Yield::kNumber:
       return {numeric_result(heap_.everything_in(call.all()).kinds) | kFloat};
-    case 'r':
+    case Yield::kOwnKind:
       return {call.at(0).kinds & ~kNone};
-    case 'u':
+    case Yield::kBuilt:
+    case Yield::kZone:
       return {kBuilt};
-    case 'T':
+    case Yield::kDate:
+      return {kinds_of(Kind::kDate)};
+    case Yield::kMoment:
       return {kMoments | kBuilt};
-    case 'L':
+    case Yield::kTimedelta:
       return {kTimedelta};
-    case 'o':
+    case Yield::kForeign:
       return {kForeign};
-    case 'h':
+    case Yield::kHash:
       return {kForeign | kUnprintable};
-    case 'm':
+    case Yield::kMatch:
       return {kForeign | kNone};
-    case 'l':
+    case Yield::kStrings:
       return holding(Kind::kList,
                      {kStr | (call.all().kinds & kBytes) |
                       (call.at(0).only(kStr | kNone) && call.positional.size() < 2 ? 0 : kNone)});
-    case 't':
+    case Yield::kScalars:
       return holding(Kind::kTuple, {kScalars});
-    case 'g':
-    case 'G': {
+    case Yield::kGroup:
+    case Yield::kGroups: {
       // For a group that took no part, findall gives empty text.
-      Abstract group{(code == 'g' ? kNone : 0) | kStr | (call.all().kinds & kBytes)};
+      Abstract group{(yields == Yield::kGroup ? kNone : 0) | kStr | (call.all().kinds & kBytes)};
       group.merge(holding(Kind::kTuple, group));
-      return code == 'g' ? group : holding(Kind::kList, group);
+      return yields == Yield::kGroup ? group : holding(Kind::kList, group);
     }
-    case 'j':
-    case 'k': {
+    case Yield::kJson: {
       Abstract any{kScalars};
       for (const Kind kind : {Kind::kList, Kind::kDict}) {
         any.merge(holding(kind, {}));
@@ -339,7 +351,7 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
                            &Inferrer::use_sorted_list}) {
     if (auto result = (this->*model)(name, call)) return *result;
   }
-  if (const auto code = pure_function(name)) {
+  if (const auto yields = yield_of(Op::kCallLibrary, name)) {
     const Abstract arguments = call.all();
     if (is_among(name, "builtins.abs builtins.round") && arguments.only(kNumbers | kNone)) {
       cannot_raise(name == "builtins.abs" && call.positional.size() == 1 &&
@@ -363,10 +375,10 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
         render({0, {id}});
       }
     }
-    if (*code == 's') render({arguments.kinds});
-    result = library_result(*code, call);
-    if (std::string_view("nItx").find(*code) != std::string_view::npos) {
-      result.merge(passed_through(call, *code == 'n'));
+    if (*yields == Yield::kStr) render({arguments.kinds});
+    result = library_result(*yields, call);
+    if (std::ranges::count(kOfNumbers, *yields) > 0) {
+      result.merge(passed_through(call, *yields == Yield::kNumber));
     }
     return result;
   }

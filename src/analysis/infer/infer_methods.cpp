@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "analysis/infer/inferrer.h"
-#include "analysis/infer/library.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -33,8 +32,8 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
       (receiver.kinds & kForeign) == 0 &&
       is_among(name, "get append add update items keys values pop setdefault extend copy");
   if ((receiver.kinds & ~kNone) != 0 && !is_of_container) {
-    const auto code = scalar_method(name);
-    if (!code || (receiver.kinds & kRecord) != 0) return unknown(), result;
+    const auto yields = yield_of(Op::kCallMethod, name);
+    if (!yields || (receiver.kinds & kRecord) != 0) return unknown(), result;
     for (const uint32_t id : rest.all().objects) {
       if (heap_[id].kind == kIterator) {
         render(in_order({0, {id}}));
@@ -49,8 +48,8 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
         refuse("`format` may read an object's attributes; use an f-string");
       }
     }
-    result = library_result(*code, call);
-    if (*code == 'l' && receiver.only(kStr | kNone)) result = holding(Kind::kList, {kStr}, 1);
+    result = library_result(*yields, call);
+    if (*yields == Yield::kStrings && receiver.only(kStr | kNone)) result = holding(Kind::kList, {kStr}, 1);
     if (name == "replace" && (receiver.kinds & kMoments) != 0) result.kinds |= kMoments | kBuilt;
   }
   bool safe = receiver.kinds == 0 ||
@@ -77,7 +76,7 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
     }
     // JSON values may be of any of these kinds, each with methods that the others lack.
     const bool raises = object.is(kSequences | kDicts) && (receiver.kinds & kStr) != 0 &&
-                        (is_of_container || scalar_method(name));
+                        (is_of_container || yield_of(Op::kCallMethod, name));
     if (!value && !raises) unknown();
     if (value) result.merge(*value);
     safe &= !now_->may_raise;

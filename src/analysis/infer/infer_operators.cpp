@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "analysis/infer/inferrer.h"
-#include "analysis/infer/library.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -287,9 +286,9 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
     if (!column) unknown();
   }
   if ((owner.kinds & ~(kRecord | kNone)) != 0) {
-    const auto code = scalar_attribute(name);
-    if (code) result.merge(library_result(*code, {}));
-    if (!code && (scalar_method(name) || name.starts_with("_") || (owner.kinds & kForeign) != 0 ||
+    const auto yields = yield_of(Op::kGetAttribute, name);
+    if (yields) result.merge(library_result(*yields, {}));
+    if (!yields && (yield_of(Op::kCallMethod, name) || name.starts_with("_") || (owner.kinds & kForeign) != 0 ||
                   (owner.kinds & (kBuilt | kMoments)) != 0)) {
       unknown();
     }

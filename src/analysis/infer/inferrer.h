@@ -9,11 +9,15 @@
 #include <tuple>
 
 #include "analysis/infer/inference.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 
 inline constexpr const char* kUnknownSetOrder =
     "it goes through a set, whose order only one process knows; use sorted() on the set";
+
+// What a pure operation on scalars gives. None for any other.
+std::optional<Yield> yield_of(Op op, std::string_view name);
 
 class Inferrer {
  public:
@@ -85,7 +89,7 @@ class Inferrer {
   std::optional<Abstract> reduce(const std::string& name, const Call& call);
   std::optional<Abstract> transform(const std::string& name, const Call& call);
   std::optional<Abstract> use_sorted_list(const std::string& name, const Call& call);
-  Abstract library_result(char code, const Call& call);
+  Abstract library_result(Yield yields, const Call& call);
   Abstract passed_through(const Call& call, bool picks);
   Abstract apply_key(const Abstract& function, const Abstract& item);
   Abstract run_special_methods(const Abstract& operands);

@@ -4,6 +4,8 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/text_operations.h"
 #include "codegen/emit/texts.h"
+#include "codegen/emit/periods.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -21,9 +23,7 @@ bool can_hoist(const Instruction& operation, const Refs& arguments, StaticType r
     return arguments[0]->is(kTimes) ||
            (arguments[0]->is(Tag::kStr) && among(operation.name, {"lower", "upper", "strip"}));
   }
-  return operation.op == Op::kCallLibrary && !result.tags.has(kCompounds) &&
-         (operation.name.starts_with("datetime.") ||
-          among(operation.name, {"decimal.Decimal", "builtins.float", "builtins.len"}));
+  return has_flag(operation, kQuick) && !result.tags.has(kCompounds);
 }
 
 // Whether, given constants, it changes nothing and gives the same each time.
@@ -61,6 +61,9 @@ Ref apply(Flow& f, const Instruction& operation, const Refs& arguments, StaticTy
                                    .name = operation.name,
                                    .keywords = operation.keywords,
                                    .line = f.knowledge.line});
+  if (only_computes(operation, boxed)) {
+    if (const Ref value = emit_per_period(f, index, boxed, result)) return value;
+  }
   const bool per_entry = is_per_entry(boxed) && only_computes(operation, boxed);
   if (reads_text(operation, boxed) && !can_hoist(operation, boxed, result)) {
     const Ref value = per_entry ? emit_per_entry(f, index, boxed, result, true)

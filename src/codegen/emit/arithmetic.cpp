@@ -3,6 +3,7 @@
 
 #include "codegen/emit/emitters.h"
 #include "codegen/machine/builtins.h"
+#include "codegen/emit/times.h"
 
 namespace chunkwise::codegen {
 namespace {

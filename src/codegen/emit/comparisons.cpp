@@ -1,6 +1,7 @@
 // Truth, equality, order, identity and membership.
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/texts.h"
+#include "codegen/emit/built.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -98,7 +99,8 @@ Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
     return f.CreateICmp(relation.on_words, left->payload, right->payload);
   }
   const auto otherwise = [&] { return f.boolean(by_machine(f, relation.name, left, right)); };
-  const Wire order = emit_decimal_order(f, relation.on_floats, left, right, otherwise);
+  Wire order = emit_decimal_order(f, relation.on_floats, left, right, otherwise);
+  if (order == nullptr) order = emit_built_order(f, relation.on_words, left, right, otherwise);
   return order != nullptr ? order : otherwise()->payload;
 }
 
@@ -147,7 +149,9 @@ Ref contains(Flow& f, Ref container, Ref item) {
       !item->tags().has(Tag::kSet)) {
     return f.boolean(f.CreateIsNotNull(emit_lookup(f, container, item)));
   }
-  return f.boolean(by_machine(f, "in", item, container));
+  const auto otherwise = [&] { return f.boolean(by_machine(f, "in", item, container)); };
+  const Ref in_network = emit_in_network(f, item, container, otherwise);
+  return in_network != nullptr ? in_network : otherwise();
 }
 
 }  // namespace
@@ -171,6 +175,7 @@ Wire emit_truth(Flow& f, Ref value) {
   if (value->is(Tag::kNone | kInstants | Tag::kDate | Tag::kRecord | Tag::kFunction | Tag::kMatch))
     return present;
   if (value->is(kNumbers)) return f.CreateFCmpUNE(f.as_double(value), f.number(0));
+  if (value->is_spread(Tag::kBuilt)) return f.getTrue();
   if (const Ref truth = emit_decimal_unary(f, operation(Op::kUnary, "bool"), value))
     return truth->payload;
   if (value->is(Tag::kStr) && as_text_read(value->payload)) return emit_field_truth(f, value);

@@ -96,15 +96,8 @@ Ref emit_mapped(Flow& f, Ref function, Ref iterable);
 // A call with a `key` function. Null for any other.
 Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments);
 
-// math.cpp and times.cpp: null if it is not one that is done inline.
+// math.cpp: null if it is not one that is done inline.
 Ref emit_math(Flow& f, const Instruction& call, const Refs& arguments);
-Ref emit_time_binary(Flow& f, std::string_view name, Ref left, Ref right);
-Ref emit_from_timestamp(Flow& f, const Instruction& call, const Refs& arguments);
-Ref emit_time_member(Flow& f, const Instruction& instruction, Ref value);
-
-// times.cpp: the start of the day or hour if `pattern` formats it the same, so that the memo can
-// answer for all of it.
-Ref coarsened_for(Flow& f, Ref moment, Ref pattern);
 
 // sinks.cpp
 // While a kernel runs, the lengths of its lists of addends are in slots.

@@ -2,6 +2,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/unsupported.h"
 #include "program/forest.h"
+#include "codegen/emit/times.h"
 
 namespace chunkwise::codegen {
 namespace {

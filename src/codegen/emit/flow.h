@@ -84,6 +84,15 @@ struct RowReads {
   std::map<Wire, size_t> thresholds;
 };
 
+enum class Period : uint8_t { kDay, kHour };
+
+// The number of a day or an hour, and what it was read from.
+struct PeriodRead {
+  Wire count = nullptr;
+  Wire clock = nullptr;
+  Period period = Period::kDay;
+};
+
 // A call of a sum or a set. Its code is all that lies between two blocks.
 struct TallySite {
   llvm::BasicBlock* entry = nullptr;
@@ -106,6 +115,7 @@ class Flow : public Operands {
   // inlined. Null if unset.
   Refs slots;
   RowReads reads;
+  std::map<Wire, PeriodRead> periods;  // Words that one settles (periods.h).
   std::vector<TallySite> tally_sites;
   // The word of each result that could be a loose str, by its operation.
   std::map<uint32_t, llvm::WeakVH> text_results;

@@ -5,6 +5,8 @@
 #include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/machine/builtins.h"
+#include "codegen/emit/times.h"
+#include "codegen/emit/built.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -175,7 +177,8 @@ Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
     throw Unsupported(call.name + " gives an iterator that native code cannot hold");
   }
   Ref result = emit_keyed_call(f, call, arguments);
-  if (result == nullptr) result = emit_from_timestamp(f, call, arguments);
+  if (result == nullptr) result = emit_time_call(f, call, arguments);
+  if (result == nullptr) result = emit_ip_address(f, call, arguments);
   if (result == nullptr && call.keywords.empty()) {
     if (name.starts_with(kBuiltins))
       result = builtin(f, call, name.substr(kBuiltins.size()), arguments);

@@ -5,6 +5,7 @@
 
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/unsupported.h"
+#include "codegen/emit/times.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -175,7 +176,8 @@ Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object) {
   }
   return f.split(
       object,
-      {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kNone, Tag::kTimestamp, Tag::kTimedelta},
+      {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kNone, Tag::kTimestamp, Tag::kTimedelta,
+       Tag::kDatetime},
       [&](Ref one) {
         if (one->is(Tag::kNone) && !instruction.name.starts_with("__"))
           f.raise(Failure::kAttributeError);
@@ -188,7 +190,7 @@ Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object) {
         if (one->is(kDicts) && among(instruction.name, {"get", "__getitem__"})) {
           return f.aggregate({Tag::kMethod, instruction.name == "get" ? 1 : 0}, {one});
         }
-        const Ref member = emit_time_member(f, instruction, one);
+        const Ref member = emit_time_attribute(f, instruction.name, one);
         return member != nullptr ? member : apply(f, instruction, {one});
       });
 }
@@ -225,7 +227,7 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
     if (self->is(kInstances))
       return by_number(f, self, [&](int64_t number) { return on_instance(all, number); });
     if (call.name == "strftime" && all.size() == 2) all[0] = coarsened_for(f, self, all[1]);
-    Ref result = all.size() == 1 ? emit_time_member(f, call, self) : nullptr;
+    Ref result = emit_time_method(f, call, all);
     if (result == nullptr) result = emit_container_method(f, call, all);
     if (result == nullptr) result = emit_keyed_call(f, call, all);
     return result != nullptr ? result : apply(f, call, all);
@@ -234,7 +236,7 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
     return f.split(arguments[0], {Tag::kObject, Tag::kTimedelta}, on);
   return f.split(arguments[0],
                  {Tag::kObject, Tag::kNamedTuple, Tag::kList, Tag::kDeque, Tag::kNone,
-                  Tag::kTimestamp, Tag::kTimedelta},
+                  Tag::kTimestamp, Tag::kTimedelta, Tag::kDatetime},
                  on);
 }
 

@@ -185,14 +185,21 @@ Ref Operands::boxed(Ref value) {
   if (value->whole != nullptr) return value->whole;
   const StaticType type = types.boxed(layout_of(value), site);
   const Spread spread = *value->spread;
-  if (value->tags() == spread.tag) return new_sequence(type, spread.number, value->items);
+  const auto allocate_as = [&](StaticType made) {
+    if (spread.tag != Tag::kBuilt) return new_sequence(made, spread.number, value->items);
+    const auto part = [&](size_t i) {
+      return i < value->items.size() ? value->items[i]->payload : word(0);
+    };
+    return make(made, call_checked("make_built", {frame(), word(spread.number), part(0), part(1), part(2)}));
+  };
+  if (value->tags() == spread.tag) return allocate_as(type);
   llvm::BasicBlock* allocate = new_block();
   llvm::BasicBlock* done = new_block();
   llvm::BasicBlock* skipped = GetInsertBlock();
   const Wire other = as_word(value);
   branch(has_tag(value, spread.tag), allocate, done);
   SetInsertPoint(allocate);
-  const Wire address = new_sequence({spread.tag}, spread.number, value->items)->payload;
+  const Wire address = allocate_as({spread.tag})->payload;
   llvm::BasicBlock* allocated = GetInsertBlock();
   CreateBr(done);
   SetInsertPoint(done);
@@ -220,13 +227,20 @@ Ref Operands::load_cell(Wire address, const Layout& layout) {
   branch(has_tag(whole, layout.spread->tag), unpack, absent);
 
   SetInsertPoint(unpack);
-  guard(CreateICmpEQ(load_word(whole->payload, offsetof(Object, size)),
-                     getInt64(layout.items.size())));
-  guard(CreateICmpEQ(load_word(whole->payload, offsetof(Object, number)),
-                     word(layout.spread->number)));
+  const Wire number = word(layout.spread->number);
+  const bool is_built = layout.spread->tag == Tag::kBuilt;
+  if (!is_built) {
+    guard(CreateICmpEQ(load_word(whole->payload, offsetof(Object, size)),
+                       getInt64(layout.items.size())));
+    guard(CreateICmpEQ(load_word(whole->payload, offsetof(Object, number)), number));
+  }
   std::vector<Wire> wires;
   for (size_t i = 0; i < layout.items.size(); ++i) {
-    flatten(load_cell(item_address(whole, getInt64(i)), layout.items[i]), layout.items[i], wires);
+    if (is_built) {
+      wires.push_back(call_checked("built_part", {frame(), number, whole->tag, whole->payload, getInt64(i)}));
+    } else {
+      flatten(load_cell(item_address(whole, getInt64(i)), layout.items[i]), layout.items[i], wires);
+    }
   }
   llvm::BasicBlock* unpacked = GetInsertBlock();
   CreateBr(done);

@@ -1,6 +1,8 @@
 // The types that the machine's operations give, and what they store in the containers they are
 // given. For an operation that is not listed, anything is possible.
 #include "codegen/emit/emitters.h"
+#include "program/operations.h"
+#include <algorithm>
 
 namespace chunkwise::codegen {
 namespace {
@@ -314,6 +316,7 @@ class Inference {
     if (among(name_, {"datetime.datetime", "datetime.datetime.fromtimestamp"})) {
       const Ref last = arguments_.empty() ? nullptr : arguments_.back();
       if (last == nullptr || last->is(kNumbers)) return StaticType{Tag::kDatetime};
+      if (last->is(Tag::kBuilt)) return StaticType{Tag::kBuilt};
       return StaticType{last->is(Tag::kLibrary) ? Tags(Tag::kTimestamp) : kInstants | Tag::kBuilt};
     }
     if (name_.starts_with("bisect.bisect")) return StaticType{Tag::kInt};
@@ -372,6 +375,45 @@ class Inference {
   const Site site_;
 };
 
+// Empty unless the table of operations says which scalars it usually gives.
+Tags listed_tags(const Instruction& operation, const Refs& arguments) {
+  const OperationTraits* const traits = find_operation(operation.op, operation.name);
+  const bool is_member = operation.op != Op::kCallLibrary;
+  if (traits == nullptr || (is_member && arguments[0]->tags().has(kCompounds))) return {};
+  const auto is_bytes = [](Ref argument) { return argument->is(Tag::kBytes | Tag::kNone) && !argument->is(Tag::kNone); };
+  switch (traits->yields) {
+    case Yield::kBool:
+      return Tag::kBool;
+    case Yield::kInt:
+    case Yield::kAnyInt:
+      return Tag::kInt;
+    case Yield::kWideInt:
+      return Tag::kInt | Tag::kBigInt;
+    case Yield::kFloat:
+      return Tag::kFloat;
+    case Yield::kStr:
+      return std::ranges::any_of(arguments, is_bytes) ? Tag::kStr | Tag::kBytes : Tags(Tag::kStr);
+    case Yield::kBytes:
+      return Tag::kBytes;
+    case Yield::kDecimal:
+      return Tag::kDecimal;
+    case Yield::kOwnKind:
+      return arguments[0]->is(Tag::kDecimal) ? Tags(Tag::kDecimal) : Tags();
+    case Yield::kDate:
+      return Tag::kDate;
+    case Yield::kMoment:
+      return kInstants | Tag::kBuilt;
+    case Yield::kTimedelta:
+      return Tag::kTimedelta;
+    case Yield::kZone:
+      return Tag::kBuilt | Tag::kLibrary;
+    case Yield::kBuilt:
+      return Tag::kBuilt;
+    default:
+      return {};
+  }
+}
+
 }  // namespace
 
 std::string part_for(Ref key) {
@@ -380,6 +422,7 @@ std::string part_for(Ref key) {
 
 StaticType infer_result(Flow& f, const Instruction& operation, const Refs& arguments) {
   if (const Result result = Inference(f, operation, arguments).run()) return *result;
+  if (const Tags tags = listed_tags(operation, arguments); !tags.empty()) return {tags};
   for (const Ref argument : arguments) {
     if (argument->tags().has(kCompounds)) f.types.escape(argument->type);
   }

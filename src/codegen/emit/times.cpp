@@ -1,20 +1,35 @@
-// Arithmetic on datetimes, dates and timedeltas, and the members that are plain divisions.
+// Arithmetic on datetimes, dates and timedeltas, and their members.
+#include "codegen/emit/times.h"
+
+#include <algorithm>
+
+#include "codegen/emit/built.h"
+#include "codegen/emit/calendar.h"
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/periods.h"
+#include "codegen/machine/objects.h"
+#include "codegen/machine/builtins.h"
 
 namespace chunkwise::codegen {
 namespace {
 
 constexpr int64_t kSecondsPerDay = kMicrosPerDay / kMicrosPerSecond;
-constexpr int64_t kThursday = 3;  // The weekday of 1 January 1970.
+constexpr int64_t kMicrosPerHour = kMicrosPerDay / 24;
 
 bool is_one_of(Ref value, Tags tags) {
   return value->is(tags) && value->tags().count() == 1;
 }
+bool is_zoned(Ref value) {
+  return has_form(value, BuiltForm::kZoned);
+}
+bool is_in_memory(Ref value) {
+  return value->is(Tag::kBuilt) && !value->spread;
+}
 Ref as_int(Flow& f, Ref value) {
   return f.integer(value->payload);
 }
-Ref delta(Flow& f, Ref micros) {
-  return f.make({Tag::kTimedelta}, micros->payload);
+Ref delta(Flow& f, Wire micros) {
+  return f.make({Tag::kTimedelta}, micros);
 }
 
 Wire divided(Flow& f, Wire value, int64_t unit) {
@@ -24,149 +39,203 @@ Wire wrapped(Flow& f, Wire value, int64_t count) {
   return floor_remainder(f, value, f.word(count));
 }
 
+Wire hours_of(Flow& f, Wire wall) {
+  return note_period(f, divided(f, wall, kMicrosPerHour), wall, Period::kHour);
+}
+
 Ref moved(Flow& f, std::string_view name, Ref moment, Ref by) {
+  if (is_in_memory(moment)) moment = opened(f, moment, BuiltForm::kZoned);
   const bool date = moment->is(Tag::kDate);
   const Ref amount = f.integer(date ? divided(f, by->payload, kMicrosPerDay) : by->payload);
-  const Wire result = emit_binary(f, name, as_int(f, moment), amount)->payload;
+  const Wire start = date ? moment->payload : wall_of(moment);
+  const Wire result = emit_binary(f, name, f.integer(start), amount)->payload;
   const int64_t unit = date ? 1 : kMicrosPerDay;
   f.require(f.in_range(result, kFirstDay * unit, (kLastDay + 1) * unit - 1),
             Failure::kOverflowError);
-  return f.make(moment->type, result);
+  if (!is_zoned(moment)) return f.make(moment->type, result);
+  return spread_built(f, BuiltForm::kZoned,
+                      {f.integer(result), f.integer(f.word(0)), moment->items[kZonePart]});
 }
 
-bool is_utc(Flow& f, Ref zone) {
-  if (!zone->is(Tag::kLibrary)) return false;
-  const std::set<std::string> names = f.types.node(zone->type.node).libraries;
-  if (names.size() != 1 || !among(*names.begin(), {"datetime.timezone.utc", "datetime.UTC"}))
-    return false;
-  if (!zone->constant.bound()) {
-    f.guard(f.CreateICmpEQ(zone->payload, f.literal(Value::library(*names.begin()))->payload));
-  }
-  return true;
+Ref seconds_of(Flow& f, Wire micros) {
+  return emit_binary(f, "/", f.integer(micros), f.literal(Value::integer(kMicrosPerSecond)));
 }
 
-Ref seconds_of(Flow& f, Ref value) {
-  return emit_binary(f, "/", as_int(f, value), f.literal(Value::integer(kMicrosPerSecond)));
-}
-
-// The civil calendar, counted in eras of 400 years that start on 1 March.
-Ref calendar_field(Flow& f, std::string_view name, Wire day) {
-  const auto narrow = [&](int64_t value) { return f.getInt32(value); };
-  const auto over = [&](Wire value, int64_t divisor) {
-    return f.CreateUDiv(value, narrow(divisor));
-  };
-  const auto times = [&](Wire value, int64_t factor) { return f.CreateMul(value, narrow(factor)); };
-  const Wire shifted = f.CreateAdd(f.CreateTrunc(day, f.getInt32Ty()), narrow(719'468));
-  const Wire of_era = f.CreateURem(shifted, narrow(146'097));
-  const Wire leap_days =
-      f.CreateAdd(f.CreateSub(over(of_era, 1460), over(of_era, 36'524)), over(of_era, 146'096));
-  const Wire year = over(f.CreateSub(of_era, leap_days), 365);
-  const Wire of_year = f.CreateSub(
-      of_era, f.CreateSub(f.CreateAdd(times(year, 365), over(year, 4)), over(year, 100)));
-  const Wire month = over(f.CreateAdd(times(of_year, 5), narrow(2)), 153);
-  const Wire next_year = f.CreateICmpUGE(month, narrow(10));
-  Wire field = f.CreateAdd(month, f.CreateSelect(next_year, narrow(-9), narrow(3)));
-  if (name == "day") {
-    field = f.CreateSub(f.CreateAdd(of_year, narrow(1)),
-                        over(f.CreateAdd(times(month, 153), narrow(2)), 5));
-  } else if (name == "year") {
-    field = f.CreateAdd(f.CreateAdd(year, times(over(shifted, 146'097), 400)),
-                        f.CreateZExt(next_year, f.getInt32Ty()));
-  }
-  return f.integer(f.CreateZExt(field, f.getInt64Ty()));
-}
-
-Ref attribute(Flow& f, std::string_view name, Ref value) {
-  const Wire micros = value->payload;
+Ref clock_field(Flow& f, std::string_view name, Wire micros) {
   const auto part = [&](int64_t seconds, int64_t count) {
     return f.integer(wrapped(f, divided(f, micros, seconds * kMicrosPerSecond), count));
   };
-  if (value->is(Tag::kTimedelta)) {
-    if (name == "days") return f.integer(divided(f, micros, kMicrosPerDay));
-    return name == "seconds" ? part(1, kSecondsPerDay) : nullptr;
-  }
-  if (among(name, {"year", "month", "day"})) {
-    return calendar_field(f, name,
-                          value->is(Tag::kDate) ? micros : divided(f, micros, kMicrosPerDay));
-  }
-  if (value->is(Tag::kDate)) return nullptr;
-  if (name == "hour") return part(3600, 24);
+  if (name == "hour") return f.integer(wrapped(f, hours_of(f, micros), 24));
   if (name == "minute") return part(60, 60);
-  if (name == "microsecond") return f.integer(wrapped(f, micros, kMicrosPerSecond));
-  return name == "second" ? part(1, 60) : nullptr;
+  if (name == "second") return part(1, 60);
+  return name == "microsecond" ? f.integer(wrapped(f, micros, kMicrosPerSecond)) : nullptr;
 }
 
-Ref method(Flow& f, std::string_view name, Ref value) {
-  if (value->is(Tag::kTimedelta)) return name == "total_seconds" ? seconds_of(f, value) : nullptr;
-  if (name == "timestamp" && value->is(Tag::kTimestamp)) return seconds_of(f, value);
-  const Wire day =
-      value->is(Tag::kDate) ? value->payload : divided(f, value->payload, kMicrosPerDay);
-  if (name == "date" && value->is(kInstants)) return f.make({Tag::kDate}, day);
-  if (name == "toordinal") return f.integer(f.CreateSub(day, f.word(kFirstDay - 1)));
-  if (name != "weekday" && name != "isoweekday") return nullptr;
-  const Wire weekday = wrapped(f, f.CreateAdd(day, f.word(kThursday)), 7);
-  return f.integer(f.CreateAdd(weekday, f.word(name == "weekday" ? 0 : 1)));
+Ref timedelta_field(Flow& f, std::string_view name, Wire micros) {
+  if (name == "days") return f.integer(divided(f, micros, kMicrosPerDay));
+  if (name == "microseconds") return f.integer(wrapped(f, micros, kMicrosPerSecond));
+  if (name != "seconds") return nullptr;
+  return f.integer(wrapped(f, divided(f, micros, kMicrosPerSecond), kSecondsPerDay));
+}
+
+Ref iso_field(std::string_view name, Ref tuple) {
+  static constexpr std::array<std::string_view, 3> kNames = {"year", "week", "weekday"};
+  const auto* found = std::ranges::find(kNames, name);
+  return found == kNames.end() ? nullptr : tuple->items[found - kNames.begin()];
+}
+
+Ref day_method(Flow& f, std::string_view name, Ref moment) {
+  const auto from_monday = [&](Wire day, int64_t first) {
+    return f.integer(f.CreateAdd(weekday_of(f, day), f.word(first)));
+  };
+  if (name == "weekday") return from_monday(day_of(f, moment), 0);
+  if (name == "isoweekday") return from_monday(day_of(f, moment), 1);
+  if (name == "toordinal") return f.integer(f.CreateSub(day_of(f, moment), f.word(kFirstDay - 1)));
+  if (name != "isocalendar") return nullptr;
+  const Wire day = day_of(f, moment);
+  const IsoWeek iso = iso_week(f, day);
+  return f.aggregate({Tag::kTuple, kIsoCalendarDate},
+                     {f.integer(iso.year), f.integer(iso.week), from_monday(day, 1)});
+}
+
+Ref instant_method(Flow& f, std::string_view name, Ref moment) {
+  if (name == "date") return f.make({Tag::kDate}, day_of(f, moment));
+  if (name == "time") {
+    const Wire micros = wrapped(f, wall_of(moment), kMicrosPerDay);
+    return spread_built(f, BuiltForm::kClock, {f.integer(micros), f.integer(fold_of(f, moment))});
+  }
+  if (moment->is(Tag::kDatetime)) return nullptr;
+  if (name == "timestamp") return seconds_of(f, utc_of(f, moment));
+  return name == "utcoffset" ? delta(f, f.CreateSub(wall_of(moment), utc_of(f, moment))) : nullptr;
+}
+
+Ref converted(Flow& f, Ref moment, Ref zone) {
+  if (!zone->is(Tag::kBuilt | Tag::kLibrary | Tag::kNone) || zone->is(Tag::kNone)) return nullptr;
+  if (is_in_memory(moment)) moment = opened(f, moment, BuiltForm::kZoned);
+  if (moment->is(Tag::kTimestamp)) return at_instant(f, moment->payload, zone);
+  if (!is_zoned(moment)) return nullptr;
+  zone = f.boxed(zone);
+  const Wire utc = utc_of(f, moment);
+  f.guard(f.in_range(utc, kFirstDay * kMicrosPerDay, (kLastDay + 1) * kMicrosPerDay - 1));
+  const Ref result = at_instant(f, utc, zone);
+  if (!result->spread) return result;
+  // Given its own zone object, a datetime stays as it is, even in a gap.
+  const auto same = [&](int part) {
+    return f.CreateICmpEQ(moment->items[part]->payload, result->items[part]->payload);
+  };
+  f.guard(f.either(f.CreateICmpNE(moment->items[kZonePart]->payload, f.as_word(zone)),
+                   f.both(same(kWallPart), same(kFoldPart))));
+  return result;
 }
 
 }  // namespace
+
+bool is_moment(Ref value) {
+  return is_one_of(value, kInstants | Tag::kDate) || is_zoned(value);
+}
+
+Wire day_of(Flow& f, Ref moment) {
+  if (moment->is(Tag::kDate)) return note_date(f, moment->payload);
+  const Wire wall = wall_of(moment);
+  return note_period(f, divided(f, wall, kMicrosPerDay), wall, Period::kDay);
+}
+
+Wire wall_of(Ref moment) {
+  return moment->spread ? moment->items[kWallPart]->payload : moment->payload;
+}
+
+Wire fold_of(Flow& f, Ref moment) {
+  return moment->spread ? moment->items[kFoldPart]->payload : f.word(0);
+}
+
+Ref zone_of(Flow& f, Ref moment) {
+  if (moment->spread) return moment->items[kZonePart];
+  return moment->is(Tag::kTimestamp) ? f.literal(Value::library("datetime.timezone.utc"))
+                                     : f.none();
+}
 
 Ref emit_time_binary(Flow& f, std::string_view name, Ref left, Ref right) {
   const bool adds = name == "+" || name == "-";
   if (left->is(Tag::kTimedelta) && right->is(Tag::kTimedelta)) {
     if (!adds && !among(name, {"/", "//", "%"})) return nullptr;
     const Ref result = emit_binary(f, name, as_int(f, left), as_int(f, right));
-    return adds || name == "%" ? delta(f, result) : result;
+    return adds || name == "%" ? delta(f, result->payload) : result;
   }
-  if (is_one_of(left, kTimes) && right->is(Tag::kTimedelta) && adds)
+  if (name == "+" && left->is(Tag::kTimedelta)) std::swap(left, right);
+  if (adds && right->is(Tag::kTimedelta) && (is_moment(left) || is_in_memory(left)))
     return moved(f, name, left, right);
-  if (left->is(Tag::kTimedelta) && is_one_of(right, kTimes) && name == "+")
-    return moved(f, name, right, left);
-  if (is_one_of(left, kTimes) && left->tags() == right->tags() && name == "-") {
+  if (name == "-" && is_one_of(left, kTimes) && left->tags() == right->tags()) {
     const Wire difference = f.CreateSub(left->payload, right->payload);
-    return f.make({Tag::kTimedelta},
-                  f.CreateMul(difference, f.word(left->is(Tag::kDate) ? kMicrosPerDay : 1)));
+    return delta(f, f.CreateMul(difference, f.word(left->is(Tag::kDate) ? kMicrosPerDay : 1)));
   }
+  if (const Wire difference = name == "-" ? zoned_difference(f, left, right) : nullptr)
+    return delta(f, difference);
   if (name == "*" && left->is(Tag::kInt)) std::swap(left, right);
   if (left->is(Tag::kTimedelta) && right->is(Tag::kInt) && (name == "*" || name == "//")) {
-    return delta(f, emit_binary(f, name, as_int(f, left), right));
+    return delta(f, emit_binary(f, name, as_int(f, left), right)->payload);
   }
   return nullptr;
 }
 
-Ref emit_from_timestamp(Flow& f, const Instruction& call, const Refs& arguments) {
-  const bool naive = call.name == "datetime.datetime.utcfromtimestamp";
-  if (!naive && call.name != "datetime.datetime.fromtimestamp") return nullptr;
-  if (arguments.size() != (naive ? 1 : 2) || !arguments[0]->is(Tag::kInt)) return nullptr;
-  if (!call.keywords.empty() && (naive || call.keywords != std::vector<std::string>{"tz"}))
-    return nullptr;
-  if (!naive && !is_utc(f, arguments[1])) return nullptr;
-  const Wire seconds = arguments[0]->payload;
-  f.guard(f.in_range(seconds, kFirstDay * kSecondsPerDay, (kLastDay + 1) * kSecondsPerDay - 1));
-  return f.make({naive ? Tag::kDatetime : Tag::kTimestamp},
-                f.CreateNSWMul(seconds, f.word(kMicrosPerSecond)));
+Ref emit_time_attribute(Flow& f, std::string_view name, Ref value) {
+  if (value->is(Tag::kTimedelta)) return timedelta_field(f, name, value->payload);
+  if (value->is_spread(Tag::kTuple) && value->spread->number == kIsoCalendarDate)
+    return iso_field(name, value);
+  if (has_form(value, BuiltForm::kClock)) return clock_field(f, name, wall_of(value));
+  if (!is_moment(value)) return nullptr;
+  if (among(name, {"year", "month", "day"})) {
+    const CivilDate date = civil_date(f, day_of(f, value));
+    return f.integer(name == "year" ? date.year : name == "month" ? date.month : date.day);
+  }
+  if (value->is(Tag::kDate)) return nullptr;
+  if (name == "fold") return f.integer(fold_of(f, value));
+  return name == "tzinfo" ? zone_of(f, value) : clock_field(f, name, wall_of(value));
+}
+
+Ref emit_time_method(Flow& f, const Instruction& call, const Refs& arguments) {
+  const Ref self = arguments[0];
+  const std::string& name = call.name;
+  if (name == "replace") return emit_time_replace(f, call, arguments);
+  if (name == "astimezone" && arguments.size() == 2 &&
+      (call.keywords.empty() || call.keywords[0] == "tz") &&
+      !(self->invariant && arguments[1]->invariant)) {
+    return converted(f, self, arguments[1]);
+  }
+  if (arguments.size() != 1) return nullptr;
+  if (self->is(Tag::kTimedelta))
+    return name == "total_seconds" ? seconds_of(f, self->payload) : nullptr;
+  if (!is_moment(self)) return nullptr;
+  if (name == "isoformat" && is_zoned(self)) {
+    const Ref offset = instant_method(f, "utcoffset", self);
+    return apply(f, operation(Op::kCallLibrary, kZonedIsoFormat),
+                 {f.make({Tag::kDatetime}, wall_of(self)), offset}, {Tag::kStr});
+  }
+  if (const Ref result = day_method(f, name, self)) return result;
+  return self->is(Tag::kDate) ? nullptr : instant_method(f, name, self);
 }
 
 Ref coarsened_for(Flow& f, Ref moment, Ref pattern) {
   const std::string_view text = pattern->constant.text();
-  if (!is_one_of(moment, kInstants) || pattern->constant.kind() != Kind::kStr || text.empty())
+  if (!is_moment(moment) || moment->is(Tag::kDate) || pattern->constant.kind() != Kind::kStr ||
+      text.empty()) {
     return moment;
-  int64_t period = kMicrosPerDay;
+  }
+  int64_t unit = kMicrosPerDay;
   for (size_t at = 0; (at = text.find('%', at)) != std::string_view::npos; at += 2) {
     const auto is_any_of = [&](std::string_view letters) {
       return at + 1 < text.size() && letters.find(text[at + 1]) != std::string_view::npos;
     };
-    if (is_any_of("HIp")) {
-      period = kMicrosPerDay / 24;
-    } else if (!is_any_of("YymdjaAbBwuUWVGF%")) {
+    if (is_any_of("MSfTR")) {
+      unit = 1;
+    } else if (is_any_of("HIp")) {
+      unit = std::min(unit, kMicrosPerHour);
+    } else if (!is_any_of("YymdejaAbBwuUWVGFD%")) {
       return moment;
     }
   }
-  return f.make(moment->type, f.CreateSub(moment->payload, wrapped(f, moment->payload, period)));
-}
-
-Ref emit_time_member(Flow& f, const Instruction& instruction, Ref value) {
-  if (!is_one_of(value, kTimes)) return nullptr;
-  return (instruction.op == Op::kGetAttribute ? attribute : method)(f, instruction.name, value);
+  if (unit == 1) return f.make({Tag::kDatetime}, wall_of(moment));
+  const Wire count = unit == kMicrosPerDay ? day_of(f, moment) : hours_of(f, wall_of(moment));
+  return f.make({Tag::kDatetime}, f.CreateMul(count, f.word(unit)));
 }
 
 }  // namespace chunkwise::codegen

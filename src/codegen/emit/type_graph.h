@@ -37,7 +37,7 @@ inline constexpr StaticType kUnknown{kAnyValue, kUnknownNode};
 // An immutable aggregate whose items are held in registers is *spread*.
 struct Spread {
   Tag tag = Tag::kTuple;
-  int64_t number = 0;  // Its class or function.
+  int64_t number = 0;  // Its class, its function or its BuiltForm.
 
   bool operator==(const Spread&) const = default;
 };

@@ -28,14 +28,14 @@ std::vector<Builtin> builtins_for(const Instruction& operation) {
   return builtins_among({number_builtins, decimal_builtins, statistics_builtins, digest_builtins,
                          item_builtins, itertools_builtins, sequence_builtins, ordering_builtins,
                          dict_builtins, set_builtins, text_builtins, letter_builtins,
-                         format_builtins, pattern_builtins, match_builtins, time_builtins},
+                         format_builtins, pattern_builtins, match_builtins, time_builtins, address_builtins},
                         operation);
 }
 
 std::vector<Builtin> text_builtins_for(const Instruction& operation) {
   const bool only_parses =
       operation.op == Op::kCallLibrary
-          ? among(operation.name, {"builtins.int", "builtins.float", "builtins.len"})
+          ? among(operation.name, {"builtins.int", "builtins.float", "builtins.len", kIpv4Number})
           : operation.op == Op::kCallMethod && operation.name == "encode";
   if (only_parses) return builtins_for(operation);
   return builtins_among(
@@ -59,27 +59,6 @@ bool library_can_evaluate(const Instruction& operation) {
     default:
       return false;
   }
-}
-
-bool function_only_reads(std::string_view name) {
-  if (name.starts_with("math.") || name.starts_with("statistics.") || name.starts_with("json.") ||
-      name.starts_with("builtins.str.") || name.starts_with("bisect.bisect")) {
-    return true;
-  }
-  return among(name, {"builtins.str", "builtins.repr", "builtins.sum", "builtins.min",
-                      "builtins.max", "builtins.sorted", "builtins.isinstance", "builtins.type",
-                      "builtins.bytes", "builtins.bool", "builtins.hasattr", "builtins.len",
-                      "heapq.nlargest", "heapq.nsmallest", "builtins.dict.fromkeys"});
-}
-
-bool method_only_reads(std::string_view name) {
-  return among(name, {"count", "index", "most_common", "total"});
-}
-
-bool returns_fresh(const Instruction& operation) {
-  return operation.op == Op::kBinary ||
-         among(operation.name, {"builtins.sorted", "heapq.nlargest", "heapq.nsmallest",
-                                "most_common", "statistics.quantiles", "statistics.multimode"});
 }
 
 }  // namespace chunkwise::codegen

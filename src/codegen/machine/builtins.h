@@ -24,6 +24,12 @@ inline constexpr std::string_view kKeysKeyword = "native keys";
 // `text % (a, b)`, as a call with those three arguments.
 inline constexpr std::string_view kSpreadFormat = "native %";
 
+// The isoformat() of a datetime in a zone, from its wall clock and its offset.
+inline constexpr std::string_view kZonedIsoFormat = "native isoformat";
+
+// The number of the address that a function of `ipaddress`, given second, makes of some text.
+inline constexpr std::string_view kIpv4Number = "native ipv4";
+
 std::span<const BuiltinEntry> number_builtins();
 std::span<const BuiltinEntry> decimal_builtins();
 std::span<const BuiltinEntry> statistics_builtins();
@@ -40,6 +46,7 @@ std::span<const BuiltinEntry> text_builtins();
 std::span<const BuiltinEntry> letter_builtins();
 std::span<const BuiltinEntry> format_builtins();
 std::span<const BuiltinEntry> time_builtins();
+std::span<const BuiltinEntry> address_builtins();
 
 // Those to try in turn.
 std::vector<Builtin> builtins_for(const Instruction& operation);
@@ -47,11 +54,6 @@ std::vector<Builtin> builtins_for(const Instruction& operation);
 std::vector<Builtin> text_builtins_for(const Instruction& operation);
 
 bool library_can_evaluate(const Instruction& operation);
-// Whether it leaves the containers that it is given unchanged.
-bool function_only_reads(std::string_view name);
-bool method_only_reads(std::string_view name);
-// Whether a container that it returns is always a new one.
-bool returns_fresh(const Instruction& operation);
 
 // Python's `left + right`, for builtins that add.
 Cell add(Machine& machine, Cell left, Cell right);

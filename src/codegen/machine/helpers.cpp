@@ -12,6 +12,8 @@
 #include "codegen/machine/table.h"
 #include "codegen/machine/text/bytes.h"
 #include "program/forest.h"
+#include "codegen/machine/built.h"
+#include "codegen/machine/zones.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -124,6 +126,51 @@ int64_t place(Frame* frame, Table* table, Tag tag, int64_t word) {
     Cell& value = insert(s.machine, *table, {tag, word});
     if (!value.bound()) value = Cell::none();
     return reinterpret_cast<int64_t>(&value);
+  });
+}
+
+int64_t part_of_built(Frame* frame, BuiltForm form, Tag tag, int64_t word, int64_t part) {
+  return guarded_word(frame, [&](Session& s) {
+    return built_part(s.machine, form, {tag, word}, static_cast<int>(part));
+  });
+}
+
+int64_t new_built(Frame* frame, BuiltForm form, int64_t first, int64_t second, int64_t third) {
+  return guarded_word(
+      frame, [&](Session& s) { return make_built(s.machine, form, first, second, third).word; });
+}
+
+int64_t is_in_network(int64_t address, Tag tag, int64_t word) {
+  return ipv4_is_in(address, {tag, word});
+}
+
+int64_t test_zone(Tag tag, int64_t word) {
+  return is_zone({tag, word}) ? 1 : 0;
+}
+
+// The vector loops read these two tables unchecked, so a failure gives an empty one.
+const int64_t* tables_of_zone(Frame* frame, Tag tag, int64_t word) {
+  const int64_t* tables = zone_tables({});
+  guarded_word(frame, [&](Session&) { tables = zone_tables({tag, word}); });
+  return tables;
+}
+
+const PeriodEntry* period_table(Frame* frame, uint64_t operation, size_t slots) {
+  static std::array<PeriodEntry, kHourSlots> empty;
+  const PeriodEntry* table = empty.data();
+  guarded_word(frame, [&](Session& s) { table = s.periods.table(operation, slots); });
+  return table;
+}
+
+int64_t entry_of_zone(Frame* frame, const Atom* zone, Reading reading, int64_t micros) {
+  return guarded_word(
+      frame, [&](Session& s) { return zone_entry(s.machine, zone->value, reading, micros); });
+}
+
+Cell apply_for_period(Frame* frame, uint64_t operation, int64_t key, uint64_t expected,
+                      const Cell* cells, size_t count) {
+  return guarded(frame, [&](Session& s) {
+    return s.periods.apply(operation, key, Tags::of_bits(expected), {cells, count});
   });
 }
 
@@ -251,6 +298,14 @@ std::vector<Helper> all_helpers() {
       helper("lookup", lookup, Effects::kReads),
       helper("lookup_any", lookup_any),
       helper("place", place),
+      helper("built_part", part_of_built),
+      helper("make_built", new_built),
+      helper("ipv4_is_in", is_in_network, Effects::kReads),
+      helper("is_zone", test_zone, Effects::kReads),
+      helper("zone_tables", tables_of_zone),
+      helper("zone_entry", entry_of_zone),
+      helper("period_table", period_table),
+      helper("apply_for_period", apply_for_period),
       helper("factory_of", factory_of, Effects::kReads),
       helper("advance", advance),
       helper("snapshot", snapshot),

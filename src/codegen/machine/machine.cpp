@@ -6,6 +6,7 @@
 #include "codegen/machine/boxes.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/table.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -50,10 +51,11 @@ Cell try_builtins(std::span<const Builtin> builtins, const Call& call) {
 bool only_reads(const Call& call) {
   const Instruction& operation = call.operation;
   if (operation.op == Op::kCallMethod) {
-    return !is(call[0], kMutables) || method_only_reads(operation.name);
+    return !is(call[0], kMutables) || has_flag(operation, kOnlyReads);
   }
   if (operation.op == Op::kGetItem) return call[0].tag != Tag::kDefaultDict;
-  return operation.op != Op::kCallLibrary || function_only_reads(operation.name);
+  return operation.op != Op::kCallLibrary || has_flag(operation, kOnlyReads) ||
+ operation.name.starts_with("builtins.str.");
 }
 
 }  // namespace
@@ -98,7 +100,7 @@ Cell Machine::ask_library(const Call& call) {
   if (is(result, kSets)) table_of(result).first_slots = Table::kUnknownLayout;
   // The true result might be, or hold, an object of the arguments' and not a copy.
   if (depth > 0 && mutable_depth(result) > 0) {
-    const bool fresh = depth == 1 && mutable_depth(result) == 1 && returns_fresh(call.operation);
+    const bool fresh = depth == 1 && mutable_depth(result) == 1 && (call.operation.op == Op::kBinary || has_flag(call.operation, kReturnsFresh));
     if (!fresh) give_up();
   }
   return result;

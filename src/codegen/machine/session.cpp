@@ -81,6 +81,7 @@ void Session::collect_garbage() {
     sink.prepare_sweep();
   for (const MemoTable& memo : memos)
     memo.mark(heap);
+  periods.mark();
   dictionaries.prepare_sweep();
   machine.prepare_sweep();
   heap.sweep();

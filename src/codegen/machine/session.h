@@ -14,6 +14,7 @@
 #include "codegen/machine/sinks/key_index.h"
 #include "codegen/machine/sinks/sink.h"
 #include "codegen/machine/sinks/tallies.h"
+#include "codegen/machine/period_tables.h"
 
 namespace chunkwise::codegen {
 
@@ -32,6 +33,7 @@ struct Session {
   Frame frame;
   Machine machine;
   Dictionaries dictionaries;
+  PeriodTables periods{machine};
   Selection selection;
   Lookahead lookahead;
   std::deque<SealedDict> sealed;
