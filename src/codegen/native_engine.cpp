@@ -49,7 +49,7 @@ class NativeEngine : public Engine {
     session_.dictionaries.begin_cursor();
     if (session_.machine.heap().collection_due()) session_.collect_garbage();
     try {
-      if (session_.manifest.computes_decimals && context_is_roomy(session_.machine)) {
+      if (session_.manifest.computes_decimals && session_.machine.decimal_context().is_roomy) {
         session_.frame.decimal_room = 2 * kMaxCoefficient + 1;
       }
       for (size_t i = 0; i < carry_.size(); ++i) {

@@ -11,6 +11,7 @@
 #include "cpython/step.h"
 #include <boost/container/small_vector.hpp>
 #include <map>
+#include "cpython/decimal_context.h"
 
 namespace chunkwise {
 namespace {
@@ -191,6 +192,10 @@ void PythonEngine::collect(SinkIndex sink, std::span<PyObject* const> arguments)
     if (program_.sinks[sink].fold != Fold::kBest && !is_tree(mutables)) throw StopRequested{};
   }
   collectors_[sink].emit(tick_++, emitted_);
+}
+
+Value PythonEngine::decimal_context() const {
+  return current_decimal_context();
 }
 
 // Native code asks the same few operations again and again, often about the same library objects.

@@ -27,6 +27,7 @@ class PythonEngine : public Engine, public Library {
 
   std::optional<Value> evaluate(const Instruction& call, std::span<const Value> arguments) override;
   std::string last_raised() const override { return last_raised_; }
+  Value decimal_context() const override;
 
  private:
   // False if `body` met something that the driver must deal with.

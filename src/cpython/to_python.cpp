@@ -1,6 +1,7 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
+#include "program/built_times.h"
 
 namespace chunkwise {
 namespace {
@@ -127,7 +128,8 @@ py::object to_python(const Value& value, Definitions& definitions) {
       if (value.text() == kClassValue && value.items().size() == 1) {
         return class_at(value.items().front().number(), definitions);
       }
-      return library_object(std::string(value.text()))(*items());
+      return library_object(std::string(value.text()))(
+          *(wall_time_of(value) ? items_to_python(value.items().first(2), definitions) : items()));
     default:
       return {};
   }

@@ -6,6 +6,7 @@
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include <map>
+#include "program/built_times.h"
 
 namespace chunkwise {
 namespace {
@@ -199,6 +200,7 @@ class ValueReader {
     if (type == "builtins.complex") {
       return built(py::make_tuple(object.attr("real"), object.attr("imag")), type);
     }
+    if (type == kDatetimeName) return read_datetime(object);
     // Protocol 4 keeps a datetime's fold.
     if (is_built_type(type)) return built(object.attr("__reduce_ex__")(4)[py::int_(1)], type);
     // Flags such as re.IGNORECASE.
@@ -206,6 +208,18 @@ class ValueReader {
       return built(py::make_tuple(object.attr("value")), type);
     }
     refuse(object);
+  }
+
+  Value read_datetime(py::handle moment) {
+    std::vector<Value> items = items_of(moment.attr("__reduce_ex__")(4)[py::int_(1)]);
+    if (items.size() == 2 && items[1].kind() == Kind::kBuilt) {
+      const auto offset = [&](int fold) {
+        return scalar_to_value(moment.attr("replace")(py::arg("fold") = fold).attr("utcoffset")());
+      };
+      const Value first = offset(0);
+      items.push_back(first == offset(1) ? first : Value::none());
+    }
+    return Value::of_text(Kind::kBuilt, std::string(kDatetimeName), std::move(items));
   }
 
   // Whether all that the object holds is in its attributes.

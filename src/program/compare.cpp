@@ -11,6 +11,8 @@
 #include "base/checksum.h"
 #include "base/decimal_word.h"
 #include "program/decimal.h"
+#include "program/built_times.h"
+#include "base/codec.h"
 
 namespace chunkwise {
 namespace {
@@ -20,9 +22,18 @@ using boost::multiprecision::cpp_rational;
 using Classes = std::span<const Class>;
 constexpr auto kUnordered = std::partial_ordering::unordered;
 
+bool is_fraction(const Value& value) {
+  const auto is_whole = [](const Value& part) {
+    return part.kind() == Kind::kInt || part.kind() == Kind::kBigInt;
+  };
+  return value.kind() == Kind::kBuilt && value.text() == "fractions.Fraction" &&
+         value.items().size() == 2 && std::ranges::all_of(value.items(), is_whole) &&
+         value.items()[1] != Value::integer(0);
+}
+
 bool is_number(const Value& value) {
   return (value.kind() >= Kind::kBool && value.kind() <= Kind::kFloat) ||
-         value.kind() == Kind::kDecimal;
+         value.kind() == Kind::kDecimal || is_fraction(value);
 }
 
 // None unless the number is finite.
@@ -31,6 +42,12 @@ std::optional<cpp_rational> exact(const Value& number) {
   if (number.kind() == Kind::kFloat) {
     if (!std::isfinite(number.as_float())) return std::nullopt;
     return cpp_rational(number.as_float());
+  }
+  if (is_fraction(number)) {
+    const auto above = exact(number.items()[0]);
+    const auto below = exact(number.items()[1]);
+    if (!above || !below || *below == 0) return std::nullopt;
+    return cpp_rational(*above / *below);
   }
   const auto parts = split_decimal(number.text());
   if (!parts) return std::nullopt;
@@ -94,8 +111,21 @@ Value fields_of(const Value& object, const Class& type) {
   return Value::tuple(std::move(fields));
 }
 
-// A named tuple is a tuple, and an IntEnum or StrEnum member is its value.
+// A library object that is the same key as another exactly when these are the same Value.
+std::optional<Value> canonical_form(const Value& value) {
+  if (value.kind() != Kind::kBuilt) return std::nullopt;
+  // One in a fold or a gap equals only those of its own zone.
+  if (const auto time = wall_time_of(value))
+    return zoned_value({time->micros}, value.items()[1], std::nullopt);
+  if (const auto time = clock_of(value)) return clock_value({time->micros});
+  const bool is_canonical = value.text().starts_with("ipaddress.") || value.text() == "uuid.UUID";
+  return is_canonical ? std::optional(value) : std::nullopt;
+}
+
+// A named tuple is a tuple, an IntEnum or StrEnum member is its value, and a datetime whose offset
+// is sure is its instant.
 std::optional<Value> built_in_form(const Value& value, Classes classes) {
+  if (value.kind() == Kind::kBuilt) return instant_of(value);
   const Class* type = standard_class(value, classes);
   if (type == nullptr) return std::nullopt;
   if (type->kind == ClassKind::kNamedTuple) return fields_of(value, *type);
@@ -244,6 +274,12 @@ std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
     }
     case Kind::kObject:
       return hash_object(key, classes);
+    case Kind::kBuilt: {
+      if (is_fraction(key)) return hash_number(key);
+      if (const auto plain = built_in_form(key, classes)) return hash_key(*plain, classes);
+      const auto canonical = canonical_form(key);
+      return canonical ? std::optional(hash_text(Kind::kBuilt, encode(*canonical))) : std::nullopt;
+    }
     case Kind::kFunction:
       // The analysis lets only the job's live functions be keys, and each has one number.
       if (!key.items().empty()) return std::nullopt;
@@ -346,6 +382,17 @@ bool append_object_identity(Bytes& out, const Value& object, Classes classes) {
       classes);
 }
 
+bool append_built_identity(Bytes& out, const Value& key, Classes classes) {
+  if (is_fraction(key)) return append_number_identity(out, key);
+  if (const auto plain = built_in_form(key, classes)) return append_identity(out, *plain, classes);
+  const auto canonical = canonical_form(key);
+  if (!canonical) return false;
+  const Bytes bytes = encode(*canonical);
+  append_tagged(out, Kind::kBuilt, bytes.size());
+  out += bytes;
+  return true;
+}
+
 bool append_tuple_identity(Bytes& out, std::span<const Value> items, Classes classes) {
   out += kTupleIdentityBegin;
   for (const Value& item : items) {
@@ -403,6 +450,8 @@ bool append_identity(Bytes& out, const Value& key, Classes classes) {
       return append_set_identity(out, key, classes);
     case Kind::kObject:
       return append_object_identity(out, key, classes);
+    case Kind::kBuilt:
+      return append_built_identity(out, key, classes);
     default:
       return false;
   }
@@ -418,6 +467,8 @@ bool same_key(const Value& left, const Value& right, Classes classes) {
   switch (left.kind()) {
     case Kind::kTuple:
       return std::ranges::equal(left.items(), right.items(), same);
+    case Kind::kBuilt:
+      return canonical_form(left) && canonical_form(left) == canonical_form(right);
     case Kind::kFrozenSet:
       return std::ranges::is_permutation(left.items(), right.items(), same);
     case Kind::kObject: {

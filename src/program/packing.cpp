@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/key.h"
 #include "program/compare.h"
+#include "program/built_times.h"
 
 namespace chunkwise {
 namespace {
@@ -202,7 +203,8 @@ std::optional<Value> Grouping::group_of(const Value& key, std::span<const Class>
   Bytes identity;
   if (!append_identity(identity, key, classes)) return std::nullopt;
   if (by_identity) return Value::of_text(Kind::kBytes, std::move(identity));
-  // Only a number can equal a key of another type.
+  // Only a number, or a datetime in another zone, can equal a key of another type.
+  if (type == ColumnType::kTimestamp) return instant_of(key).value_or(Value());
   const std::optional<int64_t> whole = integer_with_identity(identity);
   if (!whole) return Value();
   const int64_t number = *whole;

@@ -80,6 +80,9 @@ class Library {
 
   // The built-in exception that the last evaluate() raised, such as "ValueError"; else empty.
   virtual std::string last_raised() const = 0;
+
+  // As cpython/decimal_context.h gives it.
+  virtual Value decimal_context() const = 0;
 };
 
 }  // namespace chunkwise

@@ -396,6 +396,21 @@ TEST(NativeExpressions, DecimalsAtTheEdgesOfTheirWords) {
   }
 }
 
+TEST(NativeExpressions, Moments) {
+  for (const char* name : {"mean", "variance", "pvariance", "stdev", "pstdev"}) {
+    for (const char* items : {"[x, y, x / 3][:k + 4]", "[i, j, k]", "(x * 1e9, k, y / 7, 0.1)",
+                              "[k, k, k]", "[Decimal(i).scaleb(-2), Decimal(j), Decimal(k).scaleb(k)]"}) {
+      // `statistics` has an exception of its own.
+      check(fmt::format("statistics.{}({})", name, items), 300);
+    }
+  }
+}
+
+TEST(NativeExpressions, SlicesOfSpreadTuples) {
+  check_all({"(i, s, k)[:2], (i, s, k)[-2:], (i, s)[5:], (i, s, k)[2:1], (i, s)[-7:7]",
+             "at.isocalendar()[0:2]"});
+}
+
 TEST(NativeExpressions, Containers) {
   check_all({"[1, 2, 3][k]",
              "(s, u, i)[k]",

@@ -2,6 +2,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/texts.h"
 #include "codegen/emit/built.h"
+#include "codegen/emit/fixed_lookups.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -145,6 +146,7 @@ Ref contains(Flow& f, Ref container, Ref item) {
     return f.boolean(f.both(f.CreateICmpSGE(f.as_word(item), container->items[0]->payload),
                             f.CreateICmpSLT(f.as_word(item), container->items[1]->payload)));
   }
+  if (const Ref found = emit_fixed_membership(f, container, item)) return found;
   if (container->is(kSets | kDicts) && !is_per_entry({container, item}) &&
       !item->tags().has(Tag::kSet)) {
     return f.boolean(f.CreateIsNotNull(emit_lookup(f, container, item)));

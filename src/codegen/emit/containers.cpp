@@ -2,6 +2,8 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/texts.h"
 #include "codegen/machine/objects.h"
+#include <algorithm>
+#include "codegen/emit/fixed_lookups.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -63,6 +65,7 @@ Ref store_entry(Flow& f, Ref table, Ref key, Ref value) {
 
 // The key's value, or else what `missing` gives.
 Ref find_entry(Flow& f, Ref table, Ref key, Flow::Path missing, Odds found = Odds::kEven) {
+  if (const Ref value = emit_fixed_lookup(f, table, key, missing)) return value;
   const Wire address = emit_lookup(f, table, key);
   const auto load = [&] {
     return f.load_cell(address, f.types.load(table->type.node, part_for(key)));
@@ -90,6 +93,16 @@ Ref get_from_spread(Flow& f, Ref tuple, Ref key) {
   if (const auto index = literal_int(key)) {
     if (*index < -size || *index >= size) f.raise(Failure::kIndexError);
     return tuple->items[*index < 0 ? *index + size : *index];
+  }
+  const auto is_bound = [](Ref end) { return end->is(Tag::kNone) || literal_int(end); };
+  if (key->is_spread(Tag::kSlice) && key->items[2]->is(Tag::kNone) &&
+      std::ranges::all_of(key->items, is_bound)) {
+    const auto place = [&](Ref end, int64_t otherwise) {
+      const int64_t given = literal_int(end).value_or(otherwise);
+      return tuple->items.begin() + std::clamp<int64_t>(given < 0 ? given + size : given, 0, size);
+    };
+    const auto first = place(key->items[0], 0);
+    return f.aggregate({}, {first, std::max(first, place(key->items[1], size))});
   }
   return emit_get_item(f, f.boxed(tuple), key);
 }

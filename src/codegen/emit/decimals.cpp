@@ -4,6 +4,8 @@
 
 #include "base/decimal_word.h"
 #include "codegen/emit/emitters.h"
+#include "codegen/machine/decimal_context.h"
+#include "base/optimisation.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -53,25 +55,141 @@ struct ShortResult {
   Wire right = nullptr;  // Whether it is.
 };
 
-ShortResult add_or_subtract(Flow& f, Wire a, Wire b, bool adds) {
+Wire exponent(Flow& f, Wire word) {
+  return f.CreateAShr(f.CreateShl(word, 56), 57);
+}
+
+Wire scale_byte_for(Flow& f, Wire exponent) {
+  return scale_byte(f, f.CreateOr(f.CreateShl(exponent, 1), 1));
+}
+
+// The power of ten that divides a coefficient with this scale, or NaN.
+Wire divisor_for(Flow& f, Wire byte) {
+  const Wire divisors = f.hoist([&] { return f.at(f.frame(), offsetof(Frame, decimal_divisors)); });
+  const Wire divisor = f.CreateLoad(f.getDoubleTy(), f.element(divisors, byte, sizeof(double)));
+  f.reads.gathers[divisor] = {divisors, byte};
+  return divisor;
+}
+
+// Products are made in doubles, which a vector can multiply. One up to this is exact, and the
+// vector loops can divide it. Any other gives one, and is not right.
+ShortResult exact_product(Flow& f, Wire whole, Wire factor) {
+  constexpr double kMostProduct = 2e15;
+  const Wire product = f.CreateFMul(f.CreateSIToFP(whole, f.getDoubleTy()), factor);
+  const Wire right =
+      f.CreateFCmpOLE(f.CreateUnaryIntrinsic(llvm::Intrinsic::fabs, product), f.number(kMostProduct));
+  return {f.CreateFPToSI(f.CreateSelect(right, product, f.number(1)), f.getInt64Ty()), right};
+}
+
+// The coefficients of two words, at the lower of their exponents.
+struct Aligned {
+  Wire left;
+  Wire right;
+  Wire exponent;
+  Wire holds;
+};
+
+Aligned align(Flow& f, Wire a, Wire b) {
+  const Wire lower = f.CreateSelect(f.CreateICmpSLT(exponent(f, a), exponent(f, b)), exponent(f, a), exponent(f, b));
+  const auto scaled = [&](Wire word) {
+    const Wire byte = scale_byte_for(f, f.CreateSub(lower, exponent(f, word)));
+    return exact_product(f, coefficient(f, word), divisor_for(f, byte));
+  };
+  const ShortResult left = scaled(a);
+  const ShortResult right = scaled(b);
+  return {left.word, right.word, lower,
+          f.both(is_short(f, f.CreateAnd(a, b)), f.both(left.right, right.right))};
+}
+
+Wire size_of(Flow& f, Wire whole) {
+  return f.CreateBinaryIntrinsic(llvm::Intrinsic::abs, whole, f.getFalse());
+}
+
+// A negative zero is not short.
+ShortResult signed_result(Flow& f, Wire size, Wire negative, Wire exponent, Wire right) {
+  const Wire whole = f.CreateSelect(negative, f.CreateNeg(size), size);
+  right = f.both(right, f.CreateNot(f.both(negative, f.CreateIsNull(size))));
+  return {join(f, whole, scale_byte_for(f, exponent)), f.both(right, has_room(f, whole))};
+}
+
+ShortResult add_alike(Flow& f, Wire a, Wire b, bool adds) {
   const Wire step = f.CreateSub(b, scale_byte(f, b));
   const Wire result = adds ? f.CreateAdd(a, step) : f.CreateSub(a, step);
   const Wire alike = f.both(is_short(f, a), f.CreateICmpEQ(scale_byte(f, a), scale_byte(f, b)));
   return {result, f.both(alike, has_room(f, coefficient(f, result)))};
 }
 
+ShortResult add_unlike(Flow& f, Wire a, Wire b, bool adds) {
+  const Aligned both = align(f, a, b);
+  const Wire sum = adds ? f.CreateAdd(both.left, both.right) : f.CreateSub(both.left, both.right);
+  return {join(f, sum, scale_byte_for(f, both.exponent)), f.both(both.holds, has_room(f, sum))};
+}
+
 ShortResult multiply(Flow& f, Wire a, Wire b) {
-  const Wire pair = f.CreateBinaryIntrinsic(llvm::Intrinsic::smul_with_overflow, coefficient(f, a),
-                                            coefficient(f, b));
-  const Wire product = f.CreateExtractValue(pair, 0);
-  const auto signed_byte = [&](Wire word) { return f.CreateAShr(f.CreateShl(word, 56), 56); };
-  const Wire scale = f.CreateSub(f.CreateAdd(signed_byte(a), signed_byte(b)), f.word(1));
-  const Wire negative_zero = f.both(f.CreateIsNull(product), f.CreateIsNeg(f.CreateXor(a, b)));
-  Wire right = f.CreateNot(f.either(f.CreateExtractValue(pair, 1), negative_zero));
-  right = f.both(right, f.both(is_short(f, f.CreateAnd(a, b)), has_room(f, product)));
-  right =
-      f.both(right, f.in_range(scale, 1 - 2 * kMaxDecimalExponent, 1 + 2 * kMaxDecimalExponent));
-  return {join(f, product, scale_byte(f, scale)), right};
+  const ShortResult product =
+      exact_product(f, coefficient(f, a), f.CreateSIToFP(coefficient(f, b), f.getDoubleTy()));
+  const Wire sum = f.CreateAdd(exponent(f, a), exponent(f, b));
+  const Wire right = f.both(f.both(product.right, is_short(f, f.CreateAnd(a, b))),
+                            f.in_range(sum, -kMaxDecimalExponent, kMaxDecimalExponent));
+  return signed_result(f, size_of(f, product.word), f.CreateIsNeg(f.CreateXor(a, b)), sum, right);
+}
+
+// The sizes of a quotient and a remainder. A divisor of zero counts as one.
+std::pair<Wire, Wire> divide_sizes(Flow& f, Wire dividend, Wire divisor) {
+  const Wire safe = f.CreateSelect(f.CreateIsNull(divisor), f.word(1), size_of(f, divisor));
+  return {f.CreateSDiv(size_of(f, dividend), safe), f.CreateSRem(size_of(f, dividend), safe)};
+}
+
+ShortResult divide_whole(Flow& f, Wire a, Wire b, bool gives_remainder) {
+  const Aligned both = align(f, a, b);
+  const auto [quotient, rest] = divide_sizes(f, both.left, both.right);
+  const Wire right = f.both(both.holds, f.CreateIsNotNull(both.right));
+  if (gives_remainder) return signed_result(f, rest, f.CreateIsNeg(a), both.exponent, right);
+  return signed_result(f, quotient, f.CreateIsNeg(f.CreateXor(a, b)), f.word(0), right);
+}
+
+// The size of dividend / divisor, rounded to a whole number.
+Wire rounded_size(Flow& f, Wire dividend, Wire divisor, Wire negative, Wire rounding) {
+  const auto [kept, rest] = divide_sizes(f, dividend, divisor);
+  const Wire twice = f.CreateShl(rest, 1);
+  const Wire unit = size_of(f, divisor);
+  Wire which = f.CreateMul(f.CreateAnd(kept, 1), f.word(kRoundsOdd));
+  for (const auto& [holds, weight] : {std::pair(f.CreateIsNotNull(rest), 1),
+                                      {f.CreateICmpSGE(twice, unit), 1},
+                                      {f.CreateICmpSGT(twice, unit), 1},
+                                      {negative, kRoundsNegative}}) {
+    which = f.CreateAdd(which, f.CreateSelect(holds, f.word(weight), f.word(0)));
+  }
+  return f.CreateAdd(kept, f.CreateAnd(f.CreateLShr(rounding, which), 1));
+}
+
+// The size of a word's coefficient at the exponent of `unit`, another word.
+ShortResult rescaled_size(Flow& f, Wire word, Wire unit, Wire rounding) {
+  const Aligned both = align(f, word, join(f, f.word(1), scale_byte(f, unit)));
+  return {rounded_size(f, both.left, both.right, f.CreateIsNeg(word), rounding), both.holds};
+}
+
+// The Rounding that a str or None names, or kFailedWord. The name must never change.
+Wire rounding_for(Flow& f, Ref name) {
+  return f.hoist([&] {
+    const Wire tag = name->unchecked_tag != nullptr ? name->unchecked_tag : name->tag;
+    return f.call("decimal_rounding", {f.frame(), tag, f.as_word(name)});
+  });
+}
+
+ShortResult quantize(Flow& f, Wire word, Wire unit, Wire rounding) {
+  const ShortResult size = rescaled_size(f, word, unit, rounding);
+  return signed_result(f, size.word, f.CreateIsNeg(word), exponent(f, unit),
+                       f.both(size.right, f.CreateIsNotNeg(rounding)));
+}
+
+Ref to_integer(Flow& f, const Instruction& call, Ref number, Rounding rounding) {
+  const Wire word = number->payload;
+  const ShortResult size = rescaled_size(f, word, f.word(decimal_word(1, 0)), f.word(rounding));
+  const auto inline_result = [&] {
+    return f.integer(f.CreateSelect(f.CreateIsNeg(word), f.CreateNeg(size.word), size.word));
+  };
+  return f.choose(size.right, inline_result, [&] { return apply(f, call, {number}, {Tag::kInt}); }, Odds::kLikely);
 }
 
 Ref or_machine(Flow& f, ShortResult result, const Instruction& operation, const Refs& arguments) {
@@ -87,37 +205,68 @@ Wire decimal_as_double(Flow& f, Ref number) {
     const bool decimal = number->is(Tag::kDecimal);
     const Wire whole = decimal ? coefficient(f, number->payload) : f.as_word(number);
     Wire value = f.CreateSIToFP(whole, f.getDoubleTy());
-    if (decimal) {
-      const Wire divisors =
-          f.hoist([&] { return f.at(f.frame(), offsetof(Frame, decimal_divisors)); });
-      const Wire byte = scale_byte(f, number->payload);
-      const Wire divisor = f.CreateLoad(f.getDoubleTy(), f.element(divisors, byte, sizeof(double)));
-      f.reads.gathers[divisor] = {divisors, byte};
-      value = f.CreateFDiv(value, divisor);
-    }
+    if (decimal) value = f.CreateFDiv(value, divisor_for(f, scale_byte(f, number->payload)));
     return f.CreateSelect(f.in_range(whole, -kMaxDistinctCoefficient, kMaxDistinctCoefficient),
                           value, f.number(NAN));
   });
 }
 
 Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right) {
-  if (!is_decimal_pair(left, right) || !among(name, {"+", "-", "*"}) ||
+  if (!is_decimal_pair(left, right) || !among(name, {"+", "-", "*", "//", "%"}) ||
       (left->invariant && right->invariant)) {
     return nullptr;
   }
   const Wire a = word_of(f, left);
   const Wire b = word_of(f, right);
-  return or_machine(f, name == "*" ? multiply(f, a, b) : add_or_subtract(f, a, b, name == "+"),
-                    operation(Op::kBinary, name), {left, right});
+  const auto finish = [&](ShortResult result) {
+    return or_machine(f, result, operation(Op::kBinary, name), {left, right});
+  };
+  if (name == "*") return finish(multiply(f, a, b));
+  if (name == "//" || name == "%") return finish(divide_whole(f, a, b, name == "%"));
+  const ShortResult alike = add_alike(f, a, b, name == "+");
+  return f.choose(
+      alike.right, [&] { return f.make({Tag::kDecimal}, alike.word); },
+      [&] { return finish(add_unlike(f, a, b, name == "+")); }, Odds::kLikely);
 }
 
+Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments) {
+  static const std::map<std::string_view, Rounding> kToInteger = {{"builtins.int", kRoundDown},
+                                                                  {"builtins.round", kRoundHalfEven},
+                                                                  {"math.trunc", kRoundDown},
+                                                                  {"math.floor", kRoundFloor},
+                                                                  {"math.ceil", kRoundCeiling}};
+  if (arguments.empty() || !arguments[0]->is(Tag::kDecimal) || arguments[0]->invariant) return nullptr;
+  const size_t positional = arguments.size() - call.keywords.size();
+  const auto way = kToInteger.find(call.name);
+  if (way != kToInteger.end() && arguments.size() == 1 && positional == 1)
+    return CW_OPTIMISE("inline_rounding") ? to_integer(f, call, arguments[0], way->second) : nullptr;
+
+  Wire unit = nullptr;
+  Ref name = f.none();
+  if (call.name == "builtins.round" && arguments.size() == 2 && positional == 2) {
+    const std::optional<int64_t> places = literal_int(arguments[1]);
+    if (places >= 0 && places <= kMaxDecimalExponent) unit = f.word(decimal_word(1, static_cast<int>(-*places)));
+  } else if (call.name == "quantize" && positional >= 2 && arguments.size() <= 3 &&
+             arguments[1]->is(Tag::kDecimal) && (call.keywords.empty() || call.keywords[0] == "rounding")) {
+    unit = arguments[1]->payload;
+    if (arguments.size() == 3) name = arguments[2];
+  }
+  if (unit == nullptr || !name->invariant || name->spread || !CW_OPTIMISE("inline_rounding")) return nullptr;
+  return or_machine(f, quantize(f, arguments[0]->payload, unit, rounding_for(f, name)), call, arguments);
+}
+
+// Rounding a Decimal keeps its order, so only a tie with a float says nothing.
 Wire emit_decimal_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref right,
                         Flow::Path otherwise) {
-  if (!is_decimal_pair(left, right)) return nullptr;
-  const Wire a = decimal_as_double(f, left);
-  const Wire b = decimal_as_double(f, right);
+  const bool with_float = (left->is(Tag::kDecimal) && right->is(Tag::kFloat)) ||
+                          (left->is(Tag::kFloat) && right->is(Tag::kDecimal));
+  if (!with_float && !is_decimal_pair(left, right)) return nullptr;
+  const Wire a = left->is(Tag::kFloat) ? left->payload : decimal_as_double(f, left);
+  const Wire b = right->is(Tag::kFloat) ? right->payload : decimal_as_double(f, right);
+  const Wire decide = with_float ? f.both(f.CreateFCmpONE(a, b), f.CreateIsNotNeg(rounding_for(f, f.none())))
+                                 : f.CreateFCmpORD(a, b);
   const auto by_doubles = [&] { return f.boolean(f.CreateFCmp(predicate, a, b)); };
-  return f.choose(f.CreateFCmpORD(a, b), by_doubles, otherwise, Odds::kLikely)->payload;
+  return f.choose(decide, by_doubles, otherwise, Odds::kLikely)->payload;
 }
 
 Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value) {

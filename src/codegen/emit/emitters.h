@@ -54,6 +54,8 @@ Wire floor_remainder(Flow& f, Wire dividend, Wire divisor);
 // decimals.cpp: null if it is not one that is done inline. `otherwise` is for unusual values.
 Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right);
 Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value);
+// A call of quantize, round, int and the like.
+Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments);
 Wire emit_decimal_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref right,
                         Flow::Path otherwise);
 // The double nearest to a Decimal or an int, if no other value of its length shares it; else NaN.

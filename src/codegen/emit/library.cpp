@@ -179,6 +179,7 @@ Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
   Ref result = emit_keyed_call(f, call, arguments);
   if (result == nullptr) result = emit_time_call(f, call, arguments);
   if (result == nullptr) result = emit_ip_address(f, call, arguments);
+  if (result == nullptr) result = emit_decimal_rounding(f, call, arguments);
   if (result == nullptr && call.keywords.empty()) {
     if (name.starts_with(kBuiltins))
       result = builtin(f, call, name.substr(kBuiltins.size()), arguments);

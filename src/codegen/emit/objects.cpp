@@ -228,6 +228,7 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
       return by_number(f, self, [&](int64_t number) { return on_instance(all, number); });
     if (call.name == "strftime" && all.size() == 2) all[0] = coarsened_for(f, self, all[1]);
     Ref result = emit_time_method(f, call, all);
+    if (result == nullptr) result = emit_decimal_rounding(f, call, all);
     if (result == nullptr) result = emit_container_method(f, call, all);
     if (result == nullptr) result = emit_keyed_call(f, call, all);
     return result != nullptr ? result : apply(f, call, all);

@@ -149,6 +149,11 @@ Ref Operands::expect(Ref value, Tags tags) {
   return narrow(value, tags);
 }
 
+Wire Operands::as_word(Ref value) {
+  if (value->spread && kAtoms.has(value->spread->tag)) value = boxed(value);
+  return convert(value->payload, getInt64Ty());
+}
+
 Wire Operands::as_double(Ref value) {
   if (value->is(Tag::kFloat)) return value->payload;
   const Wire converted = CreateSIToFP(as_word(value), getDoubleTy());
@@ -196,7 +201,7 @@ Ref Operands::boxed(Ref value) {
   llvm::BasicBlock* allocate = new_block();
   llvm::BasicBlock* done = new_block();
   llvm::BasicBlock* skipped = GetInsertBlock();
-  const Wire other = as_word(value);
+  const Wire other = convert(value->payload, getInt64Ty());
   branch(has_tag(value, spread.tag), allocate, done);
   SetInsertPoint(allocate);
   const Wire address = allocate_as({spread.tag})->payload;

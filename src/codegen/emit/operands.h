@@ -71,7 +71,8 @@ class Operands : public Code {
   // Gives up unless it is.
   Ref expect(Ref value, Tags tags);
 
-  Wire as_word(Ref value) { return convert(value->payload, getInt64Ty()); }
+  // A library object that is spread is boxed, since it passes for an atom.
+  Wire as_word(Ref value);
   // float(value), for a number.
   Wire as_double(Ref value);
   Wire size_of(Ref value);
@@ -84,7 +85,7 @@ class Operands : public Code {
   Ref from_cell(Wire tag, Wire word, StaticType type);
   Ref load_cell(Wire address, StaticType type);
   Ref load_cell(Wire address, const Layout& layout);
-  // `value` must not be spread.
+  // `value` must not be a spread container.
   void store_cell(Ref value, Wire address);
   // The values as an array of cells, valid until the next spill.
   Wire spill(const Refs& values);

@@ -158,6 +158,17 @@ class SinkEmitter {
       keys.form += ")";
       return;
     }
+    // A constant's atom stays where it is.
+    const auto is_lasting = [](Ref part) {
+      return part->is(Tag::kInt) || (part->invariant && part->unchecked_tag == nullptr);
+    };
+    if (key->is_spread(Tag::kBuilt) && std::ranges::all_of(key->items, is_lasting)) {
+      keys.form += "built " + std::to_string(key->spread->number) + ",";
+      keys.exact = false;
+      for (const Ref part : key->items)
+        keys.words.push_back(part->payload);
+      return;
+    }
     key = f_.boxed(key);
     keys.form += std::to_string(key->tags().bits()) + ",";
     keys.exact &= key->is(kExactWords | Tag::kNone) || key->is(Tag::kBool | Tag::kStr | Tag::kNone);

@@ -1,21 +1,10 @@
 // Library objects between their Values and their words (codegen/built_forms.h).
 #pragma once
 
-#include <optional>
-
 #include "codegen/built_forms.h"
 #include "codegen/machine/machine.h"
 
 namespace chunkwise::codegen {
-
-struct WallTime {
-  int64_t micros = 0;
-  bool fold = false;
-};
-
-// None unless it is a datetime with a zone other than UTC, which is then its last item.
-std::optional<WallTime> wall_time_of(const Value& moment);
-Value zoned_value(WallTime time, const Value& zone);
 
 // Gives up unless it has that form.
 int64_t built_part(Machine& machine, BuiltForm form, Cell built, int part);

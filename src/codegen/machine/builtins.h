@@ -33,6 +33,7 @@ inline constexpr std::string_view kIpv4Number = "native ipv4";
 std::span<const BuiltinEntry> number_builtins();
 std::span<const BuiltinEntry> decimal_builtins();
 std::span<const BuiltinEntry> statistics_builtins();
+std::span<const BuiltinEntry> moment_builtins();
 std::span<const BuiltinEntry> digest_builtins();
 std::span<const BuiltinEntry> pattern_builtins();
 std::span<const BuiltinEntry> match_builtins();
@@ -59,8 +60,8 @@ bool library_can_evaluate(const Instruction& operation);
 Cell add(Machine& machine, Cell left, Cell right);
 Cell subtract(Machine& machine, Cell left, Cell right);
 Cell decimal_arithmetic(const Call& call);
-// Whether the decimal context leaves every short Decimal as it is, and cancels to a positive zero.
-bool context_is_roomy(Machine& machine);
+// The way that a str names, or for None the context's. None unless the context is quiet.
+std::optional<Rounding> decimal_rounding(Machine& machine, Cell name);
 bool contains(Machine& machine, Cell container, Cell item);
 
 // Passes a value through, and raises a kFailed.

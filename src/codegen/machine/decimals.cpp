@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "program/decimal.h"
+#include "codegen/machine/wide_decimal.h"
 
 namespace chunkwise::codegen {
 
@@ -16,6 +17,9 @@ Cell pack_decimal(SmallDecimal number) {
 
 Cell pack_decimal(std::string_view text) {
   if (const int64_t word = parse_plain_decimal(text)) return {Tag::kDecimal, word};
+  // A sign, "0.00000" and the digits; or a sign, the digits, a point and an exponent.
+  constexpr size_t kLongestShort = 24;
+  if (text.size() > kLongestShort) return {};
   const std::optional<DecimalParts> parts = split_decimal(text);
   if (!parts || parts->digits.size() > 18 || (parts->negative && parts->digits.empty())) return {};
   int64_t size = 0;
@@ -59,8 +63,10 @@ std::optional<SmallDecimal> add_decimals(SmallDecimal left, SmallDecimal right) 
 std::optional<std::strong_ordering> compare_decimals(Cell left, Cell right) {
   std::optional<SmallDecimal> a = small_decimal(left);
   std::optional<SmallDecimal> b = small_decimal(right);
-  if (!a || !b || !align(*a, *b)) return std::nullopt;
-  return a->coefficient <=> b->coefficient;
+  if (a && b && align(*a, *b)) return a->coefficient <=> b->coefficient;
+  const WideResult wide_left = WideDecimal::of(left);
+  const WideResult wide_right = WideDecimal::of(right);
+  return wide_left && wide_right ? compare(*wide_left, *wide_right) : std::nullopt;
 }
 
 std::string to_string(SmallDecimal number) {

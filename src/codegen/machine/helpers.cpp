@@ -14,6 +14,7 @@
 #include "program/forest.h"
 #include "codegen/machine/built.h"
 #include "codegen/machine/zones.h"
+#include "codegen/machine/builtins.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -148,7 +149,7 @@ int64_t test_zone(Tag tag, int64_t word) {
   return is_zone({tag, word}) ? 1 : 0;
 }
 
-// The vector loops read these two tables unchecked, so a failure gives an empty one.
+// The vector loops read these three tables unchecked, so a failure gives an empty one.
 const int64_t* tables_of_zone(Frame* frame, Tag tag, int64_t word) {
   const int64_t* tables = zone_tables({});
   guarded_word(frame, [&](Session&) { tables = zone_tables({tag, word}); });
@@ -162,9 +163,26 @@ const PeriodEntry* period_table(Frame* frame, uint64_t operation, size_t slots) 
   return table;
 }
 
+const WordIndex* word_index(Frame* frame, Tag tag, int64_t word, Tag key) {
+  const WordIndex* index = &frame->session->word_indexes.blank();
+  guarded_word(frame, [&](Session& s) { index = &s.word_indexes.of({tag, word}, key); });
+  return index;
+}
+
+int64_t find_word(Frame* frame, const WordIndex* index, Tag tag, int64_t word, Tag key_tag, int64_t key) {
+  return guarded_word(frame, [&](Session& s) { return s.word_indexes.find(*index, {tag, word}, {key_tag, key}); });
+}
+
+int64_t rounding_of(Frame* frame, Tag tag, int64_t word) {
+  return guarded_word(frame, [&](Session& s) {
+    const std::optional<Rounding> rounding = decimal_rounding(s.machine, {tag, word});
+    return rounding ? *rounding : kFailedWord;
+  });
+}
+
 int64_t entry_of_zone(Frame* frame, const Atom* zone, Reading reading, int64_t micros) {
   return guarded_word(
-      frame, [&](Session& s) { return zone_entry(s.machine, zone->value, reading, micros); });
+      frame, [&](Session& s) { return zone_entry(s.machine, *zone->value, reading, micros); });
 }
 
 Cell apply_for_period(Frame* frame, uint64_t operation, int64_t key, uint64_t expected,
@@ -304,6 +322,9 @@ std::vector<Helper> all_helpers() {
       helper("is_zone", test_zone, Effects::kReads),
       helper("zone_tables", tables_of_zone),
       helper("zone_entry", entry_of_zone),
+      helper("word_index", word_index),
+      helper("find_word", find_word),
+      helper("decimal_rounding", rounding_of),
       helper("period_table", period_table),
       helper("apply_for_period", apply_for_period),
       helper("factory_of", factory_of, Effects::kReads),

@@ -12,6 +12,7 @@
 #include "codegen/machine/text/characters.h"
 #include "codegen/machine/text/patterns.h"
 #include "runtime/engine.h"
+#include "codegen/machine/decimal_context.h"
 
 namespace chunkwise::codegen {
 
@@ -91,12 +92,10 @@ class Machine {
   // Marks what the machine itself holds and remembers, but forgets what is large.
   void prepare_sweep();
 
-  // What CPython has answered about the job's decimal context.
-  struct DecimalContext {
-    std::optional<bool> is_roomy;
-    std::optional<bool> is_usual;
-  };
-  DecimalContext decimal_context;
+  const DecimalContext& decimal_context() {
+    if (!decimal_context_) decimal_context_ = DecimalContext::read(library_.decimal_context());
+    return *decimal_context_;
+  }
   Characters characters{*this};
   Patterns patterns{*this};
 
@@ -122,6 +121,7 @@ class Machine {
   const Program& program_;
   Library& library_;
   Heap heap_;
+  std::optional<DecimalContext> decimal_context_;
   std::vector<Operation> operations_;
   std::map<std::string, std::pair<Instruction, Operation>, std::less<>> library_calls_;
   std::vector<Memo> memos_;  // Direct-mapped.

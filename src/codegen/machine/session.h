@@ -15,6 +15,7 @@
 #include "codegen/machine/sinks/sink.h"
 #include "codegen/machine/sinks/tallies.h"
 #include "codegen/machine/period_tables.h"
+#include "codegen/machine/word_indexes.h"
 
 namespace chunkwise::codegen {
 
@@ -34,6 +35,7 @@ struct Session {
   Machine machine;
   Dictionaries dictionaries;
   PeriodTables periods{machine};
+  WordIndexes word_indexes{machine};
   Selection selection;
   Lookahead lookahead;
   std::deque<SealedDict> sealed;

@@ -8,7 +8,7 @@
 #include <map>
 
 #include "base/codec.h"
-#include "codegen/machine/built.h"
+#include "program/built_times.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -66,14 +66,14 @@ int64_t ask(Machine& machine, const Value& zone, Reading reading, int64_t micros
   static const Instruction kOffset{.op = Op::kCallMethod, .name = "utcoffset"};
   if (reading != Reading::kUtc) {
     const Cell moment =
-        machine.to_cell(zoned_value({micros, reading == Reading::kSecondWall}, zone));
+        machine.to_cell(zoned_value({micros, reading == Reading::kSecondWall}, zone, std::nullopt));
     const Cell offset = machine.evaluate({machine, kOffset, {&moment, 1}});
     if (offset.tag != Tag::kTimedelta) give_up();
     return entry_of(offset.word, false);
   }
   const Cell arguments[] = {{Tag::kTimestamp, micros}, machine.to_cell(zone)};
   const Cell moment = machine.evaluate({machine, kConvert, arguments});
-  const auto time = moment.tag == Tag::kBuilt ? wall_time_of(atom_of(moment).value) : std::nullopt;
+  const auto time = moment.tag == Tag::kBuilt ? wall_time_of(*atom_of(moment).value) : std::nullopt;
   if (!time) give_up();
   return entry_of(time->micros - micros, time->fold);
 }
@@ -120,13 +120,13 @@ int64_t common_entry(Machine& machine, const Value& zone, Reading reading, int64
 }  // namespace
 
 bool is_zone(Cell cell) {
-  return cell.tag == Tag::kBuilt && is_zone(atom_of(cell).value);
+  return cell.tag == Tag::kBuilt && is_zone(*atom_of(cell).value);
 }
 
 const int64_t* zone_tables(Cell zone) {
   static std::array<int64_t, 2 * kZoneSlots> nothing;  // Not const, to keep it out of the binary.
   if (!is_zone(zone)) return nothing.data();
-  const Value& value = atom_of(zone).value;
+  const Value& value = *atom_of(zone).value;
   if (known().tables == kMostTables && !known().zones.contains(encode(value)))
     return nothing.data();
   auto& tables = find_zone(value).tables;
