@@ -20,13 +20,16 @@ struct Group {
 };
 
 constexpr Group kFunctions[] = {
-    {kModelled, "builtins.", "sum min max isinstance type bool hasattr dict.fromkeys", kOnlyReads},
-    {kModelled, "builtins.", "len", kOnlyReads | kQuick},
-    {kModelled, "bisect.", "bisect bisect_left bisect_right", kOnlyReads},
-    {kModelled, "statistics.", "mode median_low median_high", kOnlyReads},
-    {kModelled, "",
+    {kUnknown, "builtins.", "sum min max type hasattr dict.fromkeys", kFollowed | kOnlyReads},
+    {kInt, "builtins.", "len", kFollowed | kOnlyReads | kQuick},
+    {kInt, "builtins.", "hash", kFollowed},
+    {kBool, "builtins.", "bool isinstance", kFollowed | kOnlyReads},
+    {kBool, "builtins.", "any all", kFollowed},
+    {kInt, "bisect.", "bisect bisect_left bisect_right", kFollowed | kOnlyReads},
+    {kUnknown, "statistics.", "mode median_low median_high", kFollowed | kOnlyReads},
+    {kUnknown, "",
      "builtins.sorted heapq.nlargest heapq.nsmallest statistics.quantiles statistics.multimode",
-     kOnlyReads | kReturnsFresh},
+     kFollowed | kOnlyReads | kReturnsFresh},
 
     {kAnyInt, "builtins.", "int"},
     {kWideInt, "builtins.", "int.from_bytes"},
@@ -77,7 +80,7 @@ constexpr Group kFunctions[] = {
 
     {kBuilt, "re.", "compile"},
     {kMatch, "re.", "match search fullmatch"},
-    {kStr, "re.", "sub escape"},
+    {kText, "re.", "sub escape"},
     {kStrings, "re.", "split"},
     {kScalars, "re.", "subn"},
     {kGroups, "re.", "findall"},
@@ -105,11 +108,12 @@ constexpr Group kFunctions[] = {
     {kStr, "",
      "string.capwords sys.intern html.escape html.unescape shlex.quote xml.sax.saxutils.escape"},
     {kStr, "textwrap.", "shorten fill dedent indent"},
-    {kStr, "", "shlex.join urllib.parse.urlencode urllib.parse.urlunparse urllib.parse.urlunsplit",
+    {kStr, "", "shlex.join urllib.parse.urlencode",
      kOnlyReads},
-    {kStr, "posixpath.", "basename dirname join normpath"},
+    {kText, "posixpath.", "basename dirname join normpath"},
     {kScalars, "posixpath.", "split splitext"},
-    {kStr, "urllib.parse.", "quote quote_plus unquote unquote_plus urljoin"},
+    {kStr, "urllib.parse.", "quote quote_plus unquote unquote_plus"},
+{kText, "urllib.parse.", "urljoin urlunparse urlunsplit", kOnlyReads},
     {kForeign, "urllib.parse.", "urlparse urlsplit urldefrag"},
     {kJson, "urllib.parse.", "parse_qs"},
     {kGroups, "urllib.parse.", "parse_qsl"},
@@ -123,8 +127,8 @@ constexpr Group kFunctions[] = {
 };
 
 constexpr Group kMethods[] = {
-    {kModelled, "", "total", kOnlyReads},
-    {kModelled, "", "most_common", kOnlyReads | kReturnsFresh},
+    {kUnknown, "", "total", kFollowed | kOnlyReads},
+    {kUnknown, "", "most_common", kFollowed | kOnlyReads | kReturnsFresh},
     {kInt, "", "count index", kOnlyReads},
     {kBool, "",
      "startswith endswith isalnum isalpha isascii isdecimal isdigit isidentifier islower "
@@ -136,8 +140,8 @@ constexpr Group kMethods[] = {
     {kFloat, "",
      "total_seconds timestamp cdf pdf inv_cdf zscore overlap ratio quick_ratio real_quick_ratio"},
     {kStr, "",
-     "format format_map decode hex hexdigest strftime isoformat ctime sub expand to_eng_string "
-     "number_class geturl"},
+     "format format_map decode hex hexdigest strftime isoformat ctime to_eng_string number_class"},
+    {kText, "", "sub expand geturl"},
     {kOwnKind, "",
      "lower upper casefold title capitalize swapcase strip lstrip rstrip replace removeprefix "
      "removesuffix zfill center ljust rjust expandtabs translate join quantize normalize sqrt "

@@ -11,13 +11,14 @@
 namespace chunkwise {
 
 enum class Yield : uint8_t {
-  kModelled,  // It depends on the containers that it is given, which each inference follows.
+  kUnknown,  // It depends on the containers that it is given.
   kBool,
   kInt,
   kAnyInt,   // Of any size, but almost always of 64 bits.
   kWideInt,  // Of any size, and often beyond 64 bits.
   kFloat,
-  kStr,  // Or bytes, if an argument is.
+  kStr,
+  kText,  // A str, or bytes if an argument is.
   kBytes,
   kDecimal,
   kNumber,   // Like the arguments.
@@ -45,10 +46,12 @@ enum OperationFlag : uint8_t {
   kOnlyReads = 2,
   // A container that it returns is always a new one.
   kReturnsFresh = 4,
+  // The splitter follows what it does to containers itself, whatever it yields.
+  kFollowed = 8,
 };
 
 struct OperationTraits {
-  Yield yields = Yield::kModelled;
+  Yield yields = Yield::kUnknown;
   uint8_t flags = 0;
 
   bool has(OperationFlag flag) const { return (flags & flag) != 0; }

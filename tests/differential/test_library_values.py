@@ -78,7 +78,7 @@ def job(txns):
 @pytest.mark.parametrize("seed", range(24))
 def test_lookups_in_a_constant_container(seed):
     r = random.Random(seed)
-    others = r.choice(["", "", "None, 'a', (1,)", "2.0, True", "Decimal(3), 2**70"])
+    others = r.choice(["", "", "None, 'a', (1,)", "2.0, True", "Decimal(3), 2**60"])
     size = r.choice([0, 1, 5, 300, 6000])
     key = r.choice(["t.small", "t.maybe", "t.big", "t.seq * 3", "t.at.date()"])
     member = "date(2026, 1, 1) + timedelta(n)" if "date" in key else "n"

@@ -66,7 +66,7 @@ bool is_among(std::string_view word, std::string_view words) {
 
 std::optional<Yield> yield_of(Op op, std::string_view name) {
   const OperationTraits* const traits = find_operation(op, name);
-  if (traits == nullptr || traits->yields == Yield::kModelled) return std::nullopt;
+  if (traits == nullptr || traits->has(kFollowed)) return std::nullopt;
   return traits->yields;
 }
 
@@ -269,6 +269,7 @@ Abstract Inferrer::library_result(Yield yields, const Call& call) {
     case Yield::kFloat:
       return {kFloat};
     case Yield::kStr:
+    case Yield::kText:
       return {kStr | (call.all().kinds & kBytes)};
     case Yield::kBytes:
       return {kBytes};
@@ -375,7 +376,7 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
         render({0, {id}});
       }
     }
-    if (*yields == Yield::kStr) render({arguments.kinds});
+    if (*yields == Yield::kStr || *yields == Yield::kText) render({arguments.kinds});
     result = library_result(*yields, call);
     if (std::ranges::count(kOfNumbers, *yields) > 0) {
       result.merge(passed_through(call, *yields == Yield::kNumber));

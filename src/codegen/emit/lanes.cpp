@@ -50,7 +50,9 @@ Wire Lanes::widen_load(llvm::LoadInst& load) {
   }
   if (const auto gather = reads.gathers.find(&load); gather != reads.gathers.end()) {
     const auto& [array, index] = gather->second;
-    return f_.CreateMaskedGather(lanes_of(type), f_.CreateGEP(type, array, widen(index)),
+    const Wire places = widen(index);
+    if (places == nullptr) return nullptr;
+    return f_.CreateMaskedGather(lanes_of(type), f_.CreateGEP(type, array, places),
                                  load.getAlign());
   }
   if (const auto threshold = reads.thresholds.find(&load);

@@ -162,19 +162,11 @@ class Inference {
     if (arguments_[0]->is(kIndexables | kSets)) return collection_method();
     if (arguments_[0]->is(kDicts)) return dict_method();
     if (arguments_[0]->is(Tag::kBuilt | Tag::kMatch)) return pattern_method(name_);
-    if (among(name_, {"strftime", "isoformat", "hex", "decode", "hexdigest"}))
-      return StaticType{Tag::kStr};
-    if (name_ == "digest") return StaticType{Tag::kBytes};
-    if (among(name_, {"bit_length", "bit_count"})) return StaticType{Tag::kInt};
-    if (name_.starts_with("is_")) return StaticType{Tag::kBool};
-    if (arguments_[0]->is(Tag::kDecimal) &&
-        among(name_, {"quantize", "sqrt", "normalize", "scaleb", "to_integral_value"}))
-      return type(0);
     if (!arguments_[0]->is(kTimes)) return {};
     if (name_ == "isocalendar") return container(Tag::kTuple, {Tag::kInt});
     if (name_ == "replace")
       return StaticType{keyword("tzinfo").tags.empty() ? type(0).tags : kInstants | Tag::kBuilt};
-    return name_ == "timestamp" ? Result({Tag::kFloat}) : Result();
+    return {};
   }
 
   // Of a regular expression or a match, or a function of `re`.
@@ -192,7 +184,7 @@ class Inference {
     }
     if (name == "sub" && positional_ > 2 && arguments_[2]->is(Tag::kStr | Tag::kNone))
       return StaticType{Tag::kStr};
-    return name == "sub" || name == "strftime" ? Result({Tag::kStr | Tag::kBytes}) : Result();
+    return name == "sub" ? Result({Tag::kStr | Tag::kBytes}) : Result();
   }
 
   Result text_method() {
@@ -266,64 +258,19 @@ class Inference {
     return container(found->second, positional_ > 0 ? items(0) : StaticType());
   }
 
+  // Where the arguments say more than the table of operations does.
   Result scalar_function() const {
-    static const std::map<std::string_view, Tags> kResults = {
-        {"builtins.int", Tag::kInt},
-        {"builtins.len", Tag::kInt},
-        {"builtins.ord", Tag::kInt},
-        {"builtins.hash", Tag::kInt},
-        {"builtins.pow", Tag::kInt},
-        {"builtins.float", Tag::kFloat},
-        {"builtins.str", Tag::kStr},
-        {"builtins.repr", Tag::kStr},
-        {"builtins.chr", Tag::kStr},
-        {"builtins.format", Tag::kStr},
-        {"builtins.bool", Tag::kBool},
-        {"builtins.any", Tag::kBool},
-        {"builtins.all", Tag::kBool},
-        {"builtins.isinstance", Tag::kBool},
-        {"math.isclose", Tag::kBool},
-        {"math.isnan", Tag::kBool},
-        {"math.isinf", Tag::kBool},
-        {"math.isfinite", Tag::kBool},
-        {"math.floor", Tag::kInt},
-        {"math.ceil", Tag::kInt},
-        {"math.trunc", Tag::kInt},
-        {"math.gcd", Tag::kInt},
-        {"math.isqrt", Tag::kInt},
-        {"math.comb", Tag::kInt},
-        {"math.factorial", Tag::kInt},
-        {"math.prod", Tag::kInt | Tag::kFloat},
-        {"zlib.crc32", Tag::kInt},
-        {"binascii.crc32", Tag::kInt},
-        {"decimal.Decimal", Tag::kDecimal},
-        {"datetime.timedelta", Tag::kTimedelta},
-        {"datetime.date", Tag::kDate},
-        {"datetime.datetime.utcfromtimestamp", Tag::kDatetime},
-        {"statistics.fmean", Tag::kFloat},
-        {"statistics.stdev", Tag::kFloat},
-        {"statistics.pstdev", Tag::kFloat},
-
-        {"unicodedata.combining", Tag::kInt},
-        {"unicodedata.normalize", Tag::kStr},
-        {"unicodedata.category", Tag::kStr},
-        {"json.dumps", Tag::kStr}};
-    if (name_ == "builtins.int.from_bytes" || (name_ == "builtins.int" && arguments_.size() == 2)) {
-      return StaticType{Tag::kInt | Tag::kBigInt};
-    }
-    if (const auto found = kResults.find(name_); found != kResults.end())
-      return StaticType{found->second};
+    if (name_ == "builtins.int" && arguments_.size() == 2) return StaticType{Tag::kInt | Tag::kBigInt};
+    if (name_ == "builtins.pow") return StaticType{Tag::kInt};
+    if (name_ == "math.prod") return StaticType{Tag::kInt | Tag::kFloat};
+    if (name_ == "datetime.datetime.utcfromtimestamp") return StaticType{Tag::kDatetime};
     if (among(name_, {"datetime.datetime", "datetime.datetime.fromtimestamp"})) {
       const Ref last = arguments_.empty() ? nullptr : arguments_.back();
       if (last == nullptr || last->is(kNumbers)) return StaticType{Tag::kDatetime};
       if (last->is(Tag::kBuilt)) return StaticType{Tag::kBuilt};
       return StaticType{last->is(Tag::kLibrary) ? Tags(Tag::kTimestamp) : kInstants | Tag::kBuilt};
     }
-    if (name_.starts_with("bisect.bisect")) return StaticType{Tag::kInt};
-    if (!name_.starts_with("math.") ||
-        among(name_, {"math.modf", "math.frexp", "math.lcm", "math.perm"}))
-      return {};
-    return StaticType{Tag::kFloat};
+    return {};
   }
 
   Result library() {
@@ -359,6 +306,7 @@ class Inference {
   Result numeric_function() {
     const bool reduces = name_ == "builtins.sum" || name_.starts_with("statistics.me") ||
                          name_.ends_with("variance");
+    if (name_.ends_with("stdev")) return StaticType{Tag::kFloat | (items(0).tags & Tag::kDecimal)};
     if (!reduces && name_ != "builtins.abs" && name_ != "builtins.round") return {};
     Tags tags = reduces ? items(0).tags | type(1).tags : type(0).tags;
     if (!tags.within(kImmediates | Tag::kDecimal)) return {};
@@ -375,12 +323,17 @@ class Inference {
   const Site site_;
 };
 
+// Compiled code calls an object's methods itself, but a named tuple's fields have any names.
+bool may_be_the_jobs(const Instruction& member, Ref owner) {
+  return member.op == Op::kGetAttribute && owner->tags().has(Tag::kObject | Tag::kNamedTuple | Tag::kRecord);
+}
+
 // Empty unless the table of operations says which scalars it usually gives.
 Tags listed_tags(const Instruction& operation, const Refs& arguments) {
   const OperationTraits* const traits = find_operation(operation.op, operation.name);
   const bool is_member = operation.op != Op::kCallLibrary;
-  if (traits == nullptr || (is_member && arguments[0]->tags().has(kCompounds))) return {};
-  const auto is_bytes = [](Ref argument) { return argument->is(Tag::kBytes | Tag::kNone) && !argument->is(Tag::kNone); };
+  if (traits == nullptr || (is_member && may_be_the_jobs(operation, arguments[0]))) return {};
+  const auto may_be_bytes = [](Ref argument) { return argument->tags().has(Tag::kBytes); };
   switch (traits->yields) {
     case Yield::kBool:
       return Tag::kBool;
@@ -392,7 +345,9 @@ Tags listed_tags(const Instruction& operation, const Refs& arguments) {
     case Yield::kFloat:
       return Tag::kFloat;
     case Yield::kStr:
-      return std::ranges::any_of(arguments, is_bytes) ? Tag::kStr | Tag::kBytes : Tags(Tag::kStr);
+      return Tag::kStr;
+    case Yield::kText:
+      return std::ranges::any_of(arguments, may_be_bytes) ? Tag::kStr | Tag::kBytes : Tags(Tag::kStr);
     case Yield::kBytes:
       return Tag::kBytes;
     case Yield::kDecimal:
