@@ -1,17 +1,17 @@
 #include "cpython/python_engine.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <map>
 
 #include "base/codec.h"
 #include "cpython/classes.h"
+#include "cpython/decimal_context.h"
 #include "cpython/nans.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
-#include "program/value_head.h"
 #include "cpython/step.h"
-#include <boost/container/small_vector.hpp>
-#include <map>
-#include "cpython/decimal_context.h"
+#include "program/value_head.h"
 
 namespace chunkwise {
 namespace {

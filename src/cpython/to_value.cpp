@@ -1,11 +1,11 @@
 #include <algorithm>
+#include <map>
 
 #include "base/error.h"
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
-#include <map>
 #include "program/built_times.h"
 
 namespace chunkwise {
@@ -58,10 +58,12 @@ bool has_own_attributes(py::handle object) {
 }
 
 bool is_built_type(std::string_view name) {
-  return is_address_type(name) || among(name, {"uuid.UUID", "builtins.complex", "builtins.range", "builtins.slice", "datetime.datetime",
-                      "datetime.time", "datetime.timedelta", "datetime.timezone",
-                      "fractions.Fraction", "operator.attrgetter", "operator.itemgetter",
-                      "re.Pattern", "statistics.NormalDist", "zoneinfo.ZoneInfo"});
+  return is_address_type(name) ||
+         among(name,
+               {"uuid.UUID", "builtins.complex", "builtins.range", "builtins.slice",
+                "datetime.datetime", "datetime.time", "datetime.timedelta", "datetime.timezone",
+                "fractions.Fraction", "operator.attrgetter", "operator.itemgetter", "re.Pattern",
+                "statistics.NormalDist", "zoneinfo.ZoneInfo"});
 }
 
 // The classes met so far for which is_built_type() holds. Finding a name takes microseconds.

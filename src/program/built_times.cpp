@@ -11,7 +11,8 @@ constexpr std::string_view kTimeName = "datetime.time";
 constexpr int64_t kMicrosPerSecond = 1'000'000;
 constexpr int64_t kMicrosPerDay = 86'400 * kMicrosPerSecond;
 
-// The bytes hold the fields from the largest down, with the fold as the top bit of the month, or else of the hour.
+// The bytes hold the fields from the largest down, with the fold as the top bit of the month, or
+// else of the hour.
 constexpr size_t kDateBytes = 4;
 constexpr size_t kClockBytes = 6;
 constexpr unsigned kFoldBit = 128;
@@ -78,7 +79,9 @@ Value zoned_value(WallTime time, const Value& zone, std::optional<int64_t> offse
   append_number(bytes, unsigned{date.month()} + (time.fold ? kFoldBit : 0), 1);
   append_number(bytes, unsigned{date.day()}, 1);
   append_clock(bytes, (since - days).count(), false);
-  return built_from(kDatetimeName, {Value::of_text(Kind::kBytes, std::move(bytes)), zone, offset ? Value::of_number(Kind::kTimedelta, *offset) : Value::none()});
+  return built_from(kDatetimeName,
+                    {Value::of_text(Kind::kBytes, std::move(bytes)), zone,
+                     offset ? Value::of_number(Kind::kTimedelta, *offset) : Value::none()});
 }
 
 std::optional<WallTime> clock_of(const Value& time) {

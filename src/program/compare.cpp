@@ -9,10 +9,10 @@
 #include <numeric>
 
 #include "base/checksum.h"
-#include "base/decimal_word.h"
-#include "program/decimal.h"
-#include "program/built_times.h"
 #include "base/codec.h"
+#include "base/decimal_word.h"
+#include "program/built_times.h"
+#include "program/decimal.h"
 
 namespace chunkwise {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/codec.h"
 #include "base/key.h"
-#include "program/compare.h"
 #include "program/built_times.h"
+#include "program/compare.h"
 
 namespace chunkwise {
 namespace {

@@ -292,25 +292,36 @@ TEST(NativeExpressions, Times) {
 }
 
 TEST(NativeExpressions, TimesFromTheirFields) {
-  check_all({"date(i, j, k)", "date(2000 + k, k + 5, 27 + j % 6)", "date.fromordinal(j % 999 + 1)",
+  check_all({"date(i, j, k)",
+             "date(2000 + k, k + 5, 27 + j % 6)",
+             "date.fromordinal(j % 999 + 1)",
              "datetime(1900, k, 28 + (m or 0), j % 25, second=i % 61)",
              "datetime(2024, 2, 25 + k, tzinfo=timezone.utc if b else None)",
-             "at.replace(day=1), at.date().replace(day=1)", "at.replace(year=2001 + k)",
-             "at.replace(month=k + 6, hour=0, tzinfo=None)", "at.date().replace(2024, k)",
-             "timedelta(k, j % 99999, weeks=k)", "abs(at - on), (at - on).microseconds",
-             "date.fromtimestamp(k * 9999999)", "at.tzinfo, at.fold, at.utcoffset()",
-             "tuple(at.isocalendar()), at.isocalendar().week", "at.time(), at.time().minute",
+             "at.replace(day=1), at.date().replace(day=1)",
+             "at.replace(year=2001 + k)",
+             "at.replace(month=k + 6, hour=0, tzinfo=None)",
+             "at.date().replace(2024, k)",
+             "timedelta(k, j % 99999, weeks=k)",
+             "abs(at - on), (at - on).microseconds",
+             "date.fromtimestamp(k * 9999999)",
+             "at.tzinfo, at.fold, at.utcoffset()",
+             "tuple(at.isocalendar()), at.isocalendar().week",
+             "at.time(), at.time().minute",
              "at.time() < on.time(), at.time() == on.time(), at.time() >= time(6, 30)",
-             "str(at), str(at.date()), at.strftime('%y/%m/%d %H:%M:%S.%f')", "f'{at.date():%Y %H %%}'",
+             "str(at), str(at.date()), at.strftime('%y/%m/%d %H:%M:%S.%f')",
+             "f'{at.date():%Y %H %%}'",
              "f'{at.year}-{at.month:02d} {(at.month - 1) // 3}', f'{at.day} {on.day}'",
              "f'{at.date()} {at.hour}', (at.date() - timedelta(at.weekday())).isoformat()"});
-  check_all({"datetime.fromtimestamp(x * 1e5 + y, timezone.utc)", "datetime.utcfromtimestamp(y / 128)"}, 61);  // The rows with a NaN, or far out of range.
+  check_all(
+      {"datetime.fromtimestamp(x * 1e5 + y, timezone.utc)", "datetime.utcfromtimestamp(y / 128)"},
+      61);  // The rows with a NaN, or far out of range.
 }
 
 TEST(NativeExpressions, Zones) {
-  for (const char* zone : {"ZoneInfo('America/New_York')", "timezone(timedelta(hours=5, minutes=30))",
-                           "timezone(timedelta(seconds=k * 77))",
-                           "ZoneInfo('Asia/Kolkata' if b else 'Europe/Dublin')"}) {
+  for (const char* zone :
+       {"ZoneInfo('America/New_York')", "timezone(timedelta(hours=5, minutes=30))",
+        "timezone(timedelta(seconds=k * 77))",
+        "ZoneInfo('Asia/Kolkata' if b else 'Europe/Dublin')"}) {
     for (const char* form :
          {"at.astimezone({0})", "at.astimezone(tz={0}).hour, at.astimezone({0}).date()",
           "datetime.fromtimestamp(k * 299999999, {0}).isoformat()",
@@ -323,10 +334,12 @@ TEST(NativeExpressions, Zones) {
 }
 
 TEST(NativeExpressions, Addresses) {
-  constexpr const char* kAddress = "ipaddress.ip_address(f'10.{k}.{s}.{i % 300}' if b else f'10.{k + 4}.1.7')";
-  for (const char* form : {"{}", "{} in ipaddress.ip_network('10.4.0.0/14')", "{}.is_private",
-                           "{} in ipaddress.ip_network('::/0')", "{} in ipaddress.ip_network('0.0.0.0/0')",
-                           "{} < ipaddress.IPv4Address('10.5.0.0')", "int({0}), str({0})"}) {
+  constexpr const char* kAddress =
+      "ipaddress.ip_address(f'10.{k}.{s}.{i % 300}' if b else f'10.{k + 4}.1.7')";
+  for (const char* form :
+       {"{}", "{} in ipaddress.ip_network('10.4.0.0/14')", "{}.is_private",
+        "{} in ipaddress.ip_network('::/0')", "{} in ipaddress.ip_network('0.0.0.0/0')",
+        "{} < ipaddress.IPv4Address('10.5.0.0')", "int({0}), str({0})"}) {
     check(fmt::format(fmt::runtime(form), kAddress));
   }
 }
@@ -398,8 +411,9 @@ TEST(NativeExpressions, DecimalsAtTheEdgesOfTheirWords) {
 
 TEST(NativeExpressions, Moments) {
   for (const char* name : {"mean", "variance", "pvariance", "stdev", "pstdev"}) {
-    for (const char* items : {"[x, y, x / 3][:k + 4]", "[i, j, k]", "(x * 1e9, k, y / 7, 0.1)",
-                              "[k, k, k]", "[Decimal(i).scaleb(-2), Decimal(j), Decimal(k).scaleb(k)]"}) {
+    for (const char* items :
+         {"[x, y, x / 3][:k + 4]", "[i, j, k]", "(x * 1e9, k, y / 7, 0.1)", "[k, k, k]",
+          "[Decimal(i).scaleb(-2), Decimal(j), Decimal(k).scaleb(k)]"}) {
       // `statistics` has an exception of its own.
       check(fmt::format("statistics.{}({})", name, items), 300);
     }

@@ -29,13 +29,25 @@ STEPS = [
     "round({0} / ({1} or 7), 3)",
     "max({0}, t.b)",
 ]
-ENDS = ["{}", "{}", "{}", "float({})", "str({})", "{} < t.b", "{} == t.n", "{} >= t.n / 4", "not {}"]
+ENDS = [
+    "{}",
+    "{}",
+    "{}",
+    "float({})",
+    "str({})",
+    "{} < t.b",
+    "{} == t.n",
+    "{} >= t.n / 4",
+    "not {}",
+]
 ENDS += [f"{name}({{}}) % 1000" for name in ("int", "round", "math.floor", "math.ceil")]
 
 
 def random_decimal(r):
     digits = r.choice([1, 2, 3, 3, 4, 5, 5, 7, 15, 16, 17, 28])
-    coefficient = r.choice([r.randrange(10**digits)] * 5 + [10**digits - 1, 5 * 10 ** (digits - 1)])
+    coefficient = r.choice(
+        [r.randrange(10**digits)] * 5 + [10**digits - 1, 5 * 10 ** (digits - 1)]
+    )
     exponent = r.choice([-2, -2, -2, -3, -4, -1, 0, 0, 1, -9])
     return decimal.Decimal(f"{r.choice(['', '', '-'])}{coefficient}E{exponent}")
 

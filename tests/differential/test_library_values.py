@@ -54,7 +54,11 @@ def job(txns):
 
 @pytest.mark.parametrize(
     "kept, sought",
-    [("t.at", "t.at.astimezone(PARIS)"), ("t.at.astimezone(PARIS)", "t.at"), ("t.k", "Fraction(t.seq, 2)")],
+    [
+        ("t.at", "t.at.astimezone(PARIS)"),
+        ("t.at.astimezone(PARIS)", "t.at"),
+        ("t.k", "Fraction(t.seq, 2)"),
+    ],
 )
 def test_a_held_dict_is_searched_by_an_equal_key_of_another_type(kept, sought):
     source = f"""
@@ -82,7 +86,9 @@ def test_lookups_in_a_constant_container(seed):
     size = r.choice([0, 1, 5, 300, 6000])
     key = r.choice(["t.small", "t.maybe", "t.big", "t.seq * 3", "t.at.date()"])
     member = "date(2026, 1, 1) + timedelta(n)" if "date" in key else "n"
-    use = r.choice(["{} in keys", "{} in table", "table.get({}, -1)", "counts[{}]", "{} in members"])
+    use = r.choice(
+        ["{} in keys", "{} in table", "table.get({}, -1)", "counts[{}]", "{} in members"]
+    )
     check_parallel(
         f"""
 def job(txns):

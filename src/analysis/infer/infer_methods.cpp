@@ -49,7 +49,8 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
       }
     }
     result = library_result(*yields, call);
-    if (*yields == Yield::kStrings && receiver.only(kStr | kNone)) result = holding(Kind::kList, {kStr}, 1);
+    if (*yields == Yield::kStrings && receiver.only(kStr | kNone))
+      result = holding(Kind::kList, {kStr}, 1);
     if (name == "replace" && (receiver.kinds & kMoments) != 0) result.kinds |= kMoments | kBuilt;
   }
   bool safe = receiver.kinds == 0 ||

@@ -288,8 +288,8 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
   if ((owner.kinds & ~(kRecord | kNone)) != 0) {
     const auto yields = yield_of(Op::kGetAttribute, name);
     if (yields) result.merge(library_result(*yields, {}));
-    if (!yields && (yield_of(Op::kCallMethod, name) || name.starts_with("_") || (owner.kinds & kForeign) != 0 ||
-                  (owner.kinds & (kBuilt | kMoments)) != 0)) {
+    if (!yields && (yield_of(Op::kCallMethod, name) || name.starts_with("_") ||
+                    (owner.kinds & kForeign) != 0 || (owner.kinds & (kBuilt | kMoments)) != 0)) {
       unknown();
     }
   }

@@ -2,9 +2,9 @@
 #include <algorithm>
 
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/periods.h"
 #include "codegen/emit/text_operations.h"
 #include "codegen/emit/texts.h"
-#include "codegen/emit/periods.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {

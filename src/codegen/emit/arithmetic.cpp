@@ -2,8 +2,8 @@
 #include <algorithm>
 
 #include "codegen/emit/emitters.h"
-#include "codegen/machine/builtins.h"
 #include "codegen/emit/times.h"
+#include "codegen/machine/builtins.h"
 
 namespace chunkwise::codegen {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
-#include "codegen/machine/helpers.h"
 #include "codegen/machine/builtins.h"
+#include "codegen/machine/helpers.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -35,8 +35,9 @@ Wire zone_entry(Flow& f, Ref zone, Wire micros, Wire fold) {
     return f.integer(f.call_checked("zone_entry", {f.frame(), zone->payload, reading, micros}));
   };
   if (!zone->root()->invariant || !CW_OPTIMISE("zone_tables")) return ask()->payload;
-  const Wire tables = ask_about(
-      f, zone, [&](Wire tag, Wire address) { return f.at(f.call("zone_tables", {f.frame(), tag, address}), 0); });
+  const Wire tables = ask_about(f, zone, [&](Wire tag, Wire address) {
+    return f.at(f.call("zone_tables", {f.frame(), tag, address}), 0);
+  });
   const Wire slot = f.CreateLShr(micros, kZoneSlotBits);
   const Wire place =
       f.CreateAdd(f.CreateAnd(slot, kZoneSlots - 1), f.word(fold == nullptr ? 0 : kZoneSlots));

@@ -62,9 +62,9 @@ Wire days_of(Code& f, CivilDate date) {
 
 Wire is_civil_date(Code& f, CivilDate date) {
   const Wire next_month = days_of(f, {date.year, f.CreateAdd(date.month, f.word(1)), f.word(1)});
-  const Wire in_month = f.either(f.in_range(date.day, 1, 28),
-                                 f.both(f.in_range(date.day, 1, 31),
-                                        f.CreateICmpSLT(days_of(f, date), next_month)));
+  const Wire in_month =
+      f.either(f.in_range(date.day, 1, 28),
+               f.both(f.in_range(date.day, 1, 31), f.CreateICmpSLT(days_of(f, date), next_month)));
   return f.both(f.both(f.in_range(date.year, 1, 9999), f.in_range(date.month, 1, 12)), in_month);
 }
 

@@ -1,8 +1,8 @@
 // Truth, equality, order, identity and membership.
-#include "codegen/emit/emitters.h"
-#include "codegen/emit/texts.h"
 #include "codegen/emit/built.h"
+#include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
+#include "codegen/emit/texts.h"
 
 namespace chunkwise::codegen {
 namespace {

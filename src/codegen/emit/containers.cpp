@@ -1,9 +1,10 @@
 // Subscripts and the most frequent methods of lists, deques, tuples, dicts and sets.
+#include <algorithm>
+
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/fixed_lookups.h"
 #include "codegen/emit/texts.h"
 #include "codegen/machine/objects.h"
-#include <algorithm>
-#include "codegen/emit/fixed_lookups.h"
 
 namespace chunkwise::codegen {
 namespace {

@@ -3,9 +3,9 @@
 #include <cmath>
 
 #include "base/decimal_word.h"
+#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/machine/decimal_context.h"
-#include "base/optimisation.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -76,8 +76,8 @@ Wire divisor_for(Flow& f, Wire byte) {
 ShortResult exact_product(Flow& f, Wire whole, Wire factor) {
   constexpr double kMostProduct = 2e15;
   const Wire product = f.CreateFMul(f.CreateSIToFP(whole, f.getDoubleTy()), factor);
-  const Wire right =
-      f.CreateFCmpOLE(f.CreateUnaryIntrinsic(llvm::Intrinsic::fabs, product), f.number(kMostProduct));
+  const Wire right = f.CreateFCmpOLE(f.CreateUnaryIntrinsic(llvm::Intrinsic::fabs, product),
+                                     f.number(kMostProduct));
   return {f.CreateFPToSI(f.CreateSelect(right, product, f.number(1)), f.getInt64Ty()), right};
 }
 
@@ -90,7 +90,8 @@ struct Aligned {
 };
 
 Aligned align(Flow& f, Wire a, Wire b) {
-  const Wire lower = f.CreateSelect(f.CreateICmpSLT(exponent(f, a), exponent(f, b)), exponent(f, a), exponent(f, b));
+  const Wire lower = f.CreateSelect(f.CreateICmpSLT(exponent(f, a), exponent(f, b)), exponent(f, a),
+                                    exponent(f, b));
   const auto scaled = [&](Wire word) {
     const Wire byte = scale_byte_for(f, f.CreateSub(lower, exponent(f, word)));
     return exact_product(f, coefficient(f, word), divisor_for(f, byte));
@@ -189,7 +190,9 @@ Ref to_integer(Flow& f, const Instruction& call, Ref number, Rounding rounding) 
   const auto inline_result = [&] {
     return f.integer(f.CreateSelect(f.CreateIsNeg(word), f.CreateNeg(size.word), size.word));
   };
-  return f.choose(size.right, inline_result, [&] { return apply(f, call, {number}, {Tag::kInt}); }, Odds::kLikely);
+  return f.choose(
+      size.right, inline_result, [&] { return apply(f, call, {number}, {Tag::kInt}); },
+      Odds::kLikely);
 }
 
 Ref or_machine(Flow& f, ShortResult result, const Instruction& operation, const Refs& arguments) {
@@ -230,29 +233,36 @@ Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right) {
 }
 
 Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments) {
-  static const std::map<std::string_view, Rounding> kToInteger = {{"builtins.int", kRoundDown},
-                                                                  {"builtins.round", kRoundHalfEven},
-                                                                  {"math.trunc", kRoundDown},
-                                                                  {"math.floor", kRoundFloor},
-                                                                  {"math.ceil", kRoundCeiling}};
-  if (arguments.empty() || !arguments[0]->is(Tag::kDecimal) || arguments[0]->invariant) return nullptr;
+  static const std::map<std::string_view, Rounding> kToInteger = {
+      {"builtins.int", kRoundDown},
+      {"builtins.round", kRoundHalfEven},
+      {"math.trunc", kRoundDown},
+      {"math.floor", kRoundFloor},
+      {"math.ceil", kRoundCeiling}};
+  if (arguments.empty() || !arguments[0]->is(Tag::kDecimal) || arguments[0]->invariant)
+    return nullptr;
   const size_t positional = arguments.size() - call.keywords.size();
   const auto way = kToInteger.find(call.name);
   if (way != kToInteger.end() && arguments.size() == 1 && positional == 1)
-    return CW_OPTIMISE("inline_rounding") ? to_integer(f, call, arguments[0], way->second) : nullptr;
+    return CW_OPTIMISE("inline_rounding") ? to_integer(f, call, arguments[0], way->second)
+                                          : nullptr;
 
   Wire unit = nullptr;
   Ref name = f.none();
   if (call.name == "builtins.round" && arguments.size() == 2 && positional == 2) {
     const std::optional<int64_t> places = literal_int(arguments[1]);
-    if (places >= 0 && places <= kMaxDecimalExponent) unit = f.word(decimal_word(1, static_cast<int>(-*places)));
+    if (places >= 0 && places <= kMaxDecimalExponent)
+      unit = f.word(decimal_word(1, static_cast<int>(-*places)));
   } else if (call.name == "quantize" && positional >= 2 && arguments.size() <= 3 &&
-             arguments[1]->is(Tag::kDecimal) && (call.keywords.empty() || call.keywords[0] == "rounding")) {
+             arguments[1]->is(Tag::kDecimal) &&
+             (call.keywords.empty() || call.keywords[0] == "rounding")) {
     unit = arguments[1]->payload;
     if (arguments.size() == 3) name = arguments[2];
   }
-  if (unit == nullptr || !name->invariant || name->spread || !CW_OPTIMISE("inline_rounding")) return nullptr;
-  return or_machine(f, quantize(f, arguments[0]->payload, unit, rounding_for(f, name)), call, arguments);
+  if (unit == nullptr || !name->invariant || name->spread || !CW_OPTIMISE("inline_rounding"))
+    return nullptr;
+  return or_machine(f, quantize(f, arguments[0]->payload, unit, rounding_for(f, name)), call,
+                    arguments);
 }
 
 // Rounding a Decimal keeps its order, so only a tie with a float says nothing.
@@ -263,8 +273,9 @@ Wire emit_decimal_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, R
   if (!with_float && !is_decimal_pair(left, right)) return nullptr;
   const Wire a = left->is(Tag::kFloat) ? left->payload : decimal_as_double(f, left);
   const Wire b = right->is(Tag::kFloat) ? right->payload : decimal_as_double(f, right);
-  const Wire decide = with_float ? f.both(f.CreateFCmpONE(a, b), f.CreateIsNotNeg(rounding_for(f, f.none())))
-                                 : f.CreateFCmpORD(a, b);
+  const Wire decide =
+      with_float ? f.both(f.CreateFCmpONE(a, b), f.CreateIsNotNeg(rounding_for(f, f.none())))
+                 : f.CreateFCmpORD(a, b);
   const auto by_doubles = [&] { return f.boolean(f.CreateFCmp(predicate, a, b)); };
   return f.choose(decide, by_doubles, otherwise, Odds::kLikely)->payload;
 }

@@ -1,8 +1,8 @@
 // Sends each instruction to its emitter.
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "program/forest.h"
-#include "codegen/emit/times.h"
 
 namespace chunkwise::codegen {
 namespace {

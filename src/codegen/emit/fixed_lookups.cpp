@@ -20,10 +20,15 @@ class Lookup {
     const Ref root = container->root();
     const Wire index = f.hoist([&] {
       const Wire tag = root->unchecked_tag != nullptr ? root->unchecked_tag : root->tag;
-      return f.call("word_index", {f.frame(), tag, f.as_word(root), f.word((key->tags() - Tag::kNone).first())});
+      return f.call("word_index",
+                    {f.frame(), tag, f.as_word(root), f.word((key->tags() - Tag::kNone).first())});
     });
-    const auto member = [&](size_t offset) { return f.hoist([&] { return f.load_word(index, offset); }); };
-    const auto array = [&](size_t offset) { return f.hoist([&] { return f.load_pointer(index, offset); }); };
+    const auto member = [&](size_t offset) {
+      return f.hoist([&] { return f.load_word(index, offset); });
+    };
+    const auto array = [&](size_t offset) {
+      return f.hoist([&] { return f.load_pointer(index, offset); });
+    };
     entries_ = array(offsetof(WordIndex, entries));
 
     const Wire hash = f.CreateMul(key->payload, member(offsetof(WordIndex, multiplier)));
@@ -37,10 +42,11 @@ class Lookup {
       return f.integer(f.CreateSelect(f.either(same, is_none), first, f.word(WordIndex::kAbsent)));
     };
     const auto ask = [&] {
-      return f.integer(f.call_checked(
-          "find_word", {f.frame(), index, container->tag, container->payload, key->tag, key->payload}));
+      return f.integer(f.call_checked("find_word", {f.frame(), index, container->tag,
+                                                    container->payload, key->tag, key->payload}));
     };
-    entry_ = f.choose(f.CreateICmpNE(first, f.word(WordIndex::kAsk)), compare, ask, Odds::kLikely)->payload;
+    entry_ = f.choose(f.CreateICmpNE(first, f.word(WordIndex::kAsk)), compare, ask, Odds::kLikely)
+                 ->payload;
   }
 
   Wire found() { return f_.CreateIsNotNull(entry_); }
@@ -58,7 +64,8 @@ class Lookup {
 
   Wire word_of(Wire entry, size_t offset) {
     const Wire start = f_.CreateMul(entry, f_.word(sizeof(Entry) / sizeof(int64_t)));
-    return gather(f_.getInt64Ty(), entries_, f_.CreateAdd(start, f_.getInt64(offset / sizeof(int64_t))));
+    return gather(f_.getInt64Ty(), entries_,
+                  f_.CreateAdd(start, f_.getInt64(offset / sizeof(int64_t))));
   }
 
   Flow& f_;
@@ -76,7 +83,8 @@ Ref emit_fixed_membership(Flow& f, Ref container, Ref key) {
 Ref emit_fixed_lookup(Flow& f, Ref dict, Ref key, Flow::Path missing) {
   if (!suits(dict, key)) return nullptr;
   Lookup lookup(f, dict, key);
-  return f.choose(lookup.found(), [&] { return lookup.value(f.types.load(dict->type.node, kLoose)); }, missing);
+  return f.choose(
+      lookup.found(), [&] { return lookup.value(f.types.load(dict->type.node, kLoose)); }, missing);
 }
 
 }  // namespace chunkwise::codegen

@@ -1,12 +1,12 @@
 // Calls of the standard library: the built-in functions that are done inline, and `key` functions.
 #include <algorithm>
 
+#include "codegen/emit/built.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/texts.h"
+#include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/machine/builtins.h"
-#include "codegen/emit/times.h"
-#include "codegen/emit/built.h"
 
 namespace chunkwise::codegen {
 namespace {

@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "codegen/emit/emitters.h"
-#include "codegen/emit/unsupported.h"
 #include "codegen/emit/times.h"
+#include "codegen/emit/unsupported.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -174,25 +174,24 @@ Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object) {
                                       : apply(f, instruction, {one});
     });
   }
-  return f.split(
-      object,
-      {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kNone, Tag::kTimestamp, Tag::kTimedelta,
-       Tag::kDatetime},
-      [&](Ref one) {
-        if (one->is(Tag::kNone) && !instruction.name.starts_with("__"))
-          f.raise(Failure::kAttributeError);
-        if (one->is(Tag::kRecord)) return field_of_record(f, one, instruction.name);
-        if (one->is(kInstances)) {
-          return by_number(f, one, [&](int64_t number) {
-            return attribute_of_instance(f, instruction, one, number);
-          });
-        }
-        if (one->is(kDicts) && among(instruction.name, {"get", "__getitem__"})) {
-          return f.aggregate({Tag::kMethod, instruction.name == "get" ? 1 : 0}, {one});
-        }
-        const Ref member = emit_time_attribute(f, instruction.name, one);
-        return member != nullptr ? member : apply(f, instruction, {one});
-      });
+  return f.split(object,
+                 {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kNone, Tag::kTimestamp,
+                  Tag::kTimedelta, Tag::kDatetime},
+                 [&](Ref one) {
+                   if (one->is(Tag::kNone) && !instruction.name.starts_with("__"))
+                     f.raise(Failure::kAttributeError);
+                   if (one->is(Tag::kRecord)) return field_of_record(f, one, instruction.name);
+                   if (one->is(kInstances)) {
+                     return by_number(f, one, [&](int64_t number) {
+                       return attribute_of_instance(f, instruction, one, number);
+                     });
+                   }
+                   if (one->is(kDicts) && among(instruction.name, {"get", "__getitem__"})) {
+                     return f.aggregate({Tag::kMethod, instruction.name == "get" ? 1 : 0}, {one});
+                   }
+                   const Ref member = emit_time_attribute(f, instruction.name, one);
+                   return member != nullptr ? member : apply(f, instruction, {one});
+                 });
 }
 
 void emit_set_attribute(Flow& f, const Instruction& instruction, Ref object, Ref value) {

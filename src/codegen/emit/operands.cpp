@@ -195,7 +195,8 @@ Ref Operands::boxed(Ref value) {
     const auto part = [&](size_t i) {
       return i < value->items.size() ? value->items[i]->payload : word(0);
     };
-    return make(made, call_checked("make_built", {frame(), word(spread.number), part(0), part(1), part(2)}));
+    return make(made, call_checked("make_built",
+                                   {frame(), word(spread.number), part(0), part(1), part(2)}));
   };
   if (value->tags() == spread.tag) return allocate_as(type);
   llvm::BasicBlock* allocate = new_block();
@@ -242,7 +243,8 @@ Ref Operands::load_cell(Wire address, const Layout& layout) {
   std::vector<Wire> wires;
   for (size_t i = 0; i < layout.items.size(); ++i) {
     if (is_built) {
-      wires.push_back(call_checked("built_part", {frame(), number, whole->tag, whole->payload, getInt64(i)}));
+      wires.push_back(
+          call_checked("built_part", {frame(), number, whole->tag, whole->payload, getInt64(i)}));
     } else {
       flatten(load_cell(item_address(whole, getInt64(i)), layout.items[i]), layout.items[i], wires);
     }

@@ -67,8 +67,9 @@ Ref emit_per_period(Flow& f, size_t operation, const Refs& arguments, StaticType
   });
   const Wire slot = f.CreateAnd(read->count, slots - 1);
   const auto load = [&](size_t offset) {
-    const Wire position = f.CreateAdd(f.CreateMul(slot, f.word(sizeof(PeriodEntry) / sizeof(int64_t))),
-                                      f.getInt64(offset / sizeof(int64_t)));
+    const Wire position =
+        f.CreateAdd(f.CreateMul(slot, f.word(sizeof(PeriodEntry) / sizeof(int64_t))),
+                    f.getInt64(offset / sizeof(int64_t)));
     const Wire loaded = f.load_word(f.element(table, position, sizeof(int64_t)));
     f.reads.gathers[loaded] = {table, position};
     return loaded;
@@ -80,13 +81,13 @@ Ref emit_per_period(Flow& f, size_t operation, const Refs& arguments, StaticType
     return f.make(result, tag, load(offsetof(PeriodEntry, result) + offsetof(Cell, word)));
   };
   const auto compute = [&] {
-    const Wire cell =
-        f.call("apply_for_period", {f.frame(), f.getInt64(operation), key, f.getInt64(result.tags.bits()),
-                                    f.spill(arguments), f.getInt64(arguments.size())});
+    const Wire cell = f.call("apply_for_period",
+                             {f.frame(), f.getInt64(operation), key, f.getInt64(result.tags.bits()),
+                              f.spill(arguments), f.getInt64(arguments.size())});
     return f.from_helper(f.CreateExtractValue(cell, 0), f.CreateExtractValue(cell, 1), result);
   };
-  const Ref value =
-      f.choose(f.CreateICmpEQ(load(offsetof(PeriodEntry, key)), key), remembered, compute, Odds::kLikely);
+  const Ref value = f.choose(f.CreateICmpEQ(load(offsetof(PeriodEntry, key)), key), remembered,
+                             compute, Odds::kLikely);
   for (const Wire wire : {value->tag, value->payload}) {
     if (!llvm::isa<llvm::Constant>(wire)) f.periods[wire] = *read;
   }

@@ -1,8 +1,9 @@
 // The types that the machine's operations give, and what they store in the containers they are
 // given. For an operation that is not listed, anything is possible.
+#include <algorithm>
+
 #include "codegen/emit/emitters.h"
 #include "program/operations.h"
-#include <algorithm>
 
 namespace chunkwise::codegen {
 namespace {
@@ -260,7 +261,8 @@ class Inference {
 
   // Where the arguments say more than the table of operations does.
   Result scalar_function() const {
-    if (name_ == "builtins.int" && arguments_.size() == 2) return StaticType{Tag::kInt | Tag::kBigInt};
+    if (name_ == "builtins.int" && arguments_.size() == 2)
+      return StaticType{Tag::kInt | Tag::kBigInt};
     if (name_ == "builtins.pow") return StaticType{Tag::kInt};
     if (name_ == "math.prod") return StaticType{Tag::kInt | Tag::kFloat};
     if (name_ == "datetime.datetime.utcfromtimestamp") return StaticType{Tag::kDatetime};
@@ -325,7 +327,8 @@ class Inference {
 
 // Compiled code calls an object's methods itself, but a named tuple's fields have any names.
 bool may_be_the_jobs(const Instruction& member, Ref owner) {
-  return member.op == Op::kGetAttribute && owner->tags().has(Tag::kObject | Tag::kNamedTuple | Tag::kRecord);
+  return member.op == Op::kGetAttribute &&
+         owner->tags().has(Tag::kObject | Tag::kNamedTuple | Tag::kRecord);
 }
 
 // Empty unless the table of operations says which scalars it usually gives.
@@ -347,7 +350,8 @@ Tags listed_tags(const Instruction& operation, const Refs& arguments) {
     case Yield::kStr:
       return Tag::kStr;
     case Yield::kText:
-      return std::ranges::any_of(arguments, may_be_bytes) ? Tag::kStr | Tag::kBytes : Tags(Tag::kStr);
+      return std::ranges::any_of(arguments, may_be_bytes) ? Tag::kStr | Tag::kBytes
+                                                          : Tags(Tag::kStr);
     case Yield::kBytes:
       return Tag::kBytes;
     case Yield::kDecimal:

@@ -23,7 +23,8 @@ constexpr size_t kFoldField = 8;
 constexpr int64_t kClockCounts[] = {24, 60, 60, kMicrosPerSecond};
 
 // The arguments by parameter, with null for those left out. Empty if they do not fit.
-Refs by_parameter(const Instruction& call, std::span<const Ref> arguments, Names names, size_t by_position) {
+Refs by_parameter(const Instruction& call, std::span<const Ref> arguments, Names names,
+                  size_t by_position) {
   const size_t positional = arguments.size() - call.keywords.size();
   if (positional > by_position) return {};
   Refs bound(names.size());
@@ -42,17 +43,21 @@ bool is_zone_or_none(Ref zone) {
 
 bool are_fields(const Refs& given) {
   for (size_t i = 0; i < given.size(); ++i) {
-    if (given[i] != nullptr && !(i == kZoneField ? is_zone_or_none(given[i]) : given[i]->is(Tag::kInt)))
+    if (given[i] != nullptr &&
+        !(i == kZoneField ? is_zone_or_none(given[i]) : given[i]->is(Tag::kInt)))
       return false;
   }
   return !given.empty();
 }
 
 Wire day_with(Flow& f, Ref base, const Refs& given) {
-  if (base != nullptr && std::all_of(given.begin(), given.begin() + kDateFields, std::logical_not()))
+  if (base != nullptr &&
+      std::all_of(given.begin(), given.begin() + kDateFields, std::logical_not()))
     return day_of(f, base);
   CivilDate date = base != nullptr ? civil_date(f, day_of(f, base)) : CivilDate{};
-  const auto set = [](Wire& field, Ref value) { field = value != nullptr ? value->payload : field; };
+  const auto set = [](Wire& field, Ref value) {
+    field = value != nullptr ? value->payload : field;
+  };
   set(date.year, given[0]);
   set(date.month, given[1]);
   set(date.day, given[2]);
@@ -83,7 +88,8 @@ Ref assemble(Flow& f, Ref base, const Refs& given) {
   }
   const Wire day = day_with(f, base, given);
   if (given.size() == kDateFields) return f.make({Tag::kDate}, day);
-  const Wire wall = f.CreateAdd(f.CreateMul(day, f.word(kMicrosPerDay)), clock_with(f, base, given));
+  const Wire wall =
+      f.CreateAdd(f.CreateMul(day, f.word(kMicrosPerDay)), clock_with(f, base, given));
   Wire fold = base != nullptr ? fold_of(f, base) : f.word(0);
   if (given[kFoldField] != nullptr) {
     fold = given[kFoldField]->payload;
@@ -100,17 +106,20 @@ Ref assemble(Flow& f, Ref base, const Refs& given) {
 
 template <size_t Fields>
 Ref from_fields(Flow& f, const Instruction& call, const Refs& arguments) {
-  const Refs given = by_parameter(call, arguments, Names(kFields, Fields), std::min(Fields, kFoldField));
-  if (!are_fields(given) || std::any_of(given.begin(), given.begin() + kDateFields, std::logical_not()))
+  const Refs given =
+      by_parameter(call, arguments, Names(kFields, Fields), std::min(Fields, kFoldField));
+  if (!are_fields(given) ||
+      std::any_of(given.begin(), given.begin() + kDateFields, std::logical_not()))
     return nullptr;
   return assemble(f, nullptr, given);
 }
 
 Ref make_timedelta(Flow& f, const Instruction& call, const Refs& arguments) {
-  static constexpr std::string_view kNames[] = {"days",    "seconds", "microseconds", "milliseconds",
-                                                "minutes", "hours",   "weeks"};
-  static constexpr int64_t kUnits[] = {kMicrosPerDay,         kMicrosPerSecond,   1, 1000,
-                                       60 * kMicrosPerSecond, kMicrosPerDay / 24, 7 * kMicrosPerDay};
+  static constexpr std::string_view kNames[] = {
+      "days", "seconds", "microseconds", "milliseconds", "minutes", "hours", "weeks"};
+  static constexpr int64_t kUnits[] = {
+      kMicrosPerDay,      kMicrosPerSecond, 1, 1000, 60 * kMicrosPerSecond,
+      kMicrosPerDay / 24, 7 * kMicrosPerDay};
   const Refs given = by_parameter(call, arguments, kNames, std::size(kNames));
   if (given.empty() || !std::ranges::all_of(arguments, [](Ref one) { return one->is(Tag::kInt); }))
     return nullptr;
@@ -133,7 +142,8 @@ Wire micros_since_1970(Flow& f, Ref seconds) {
     f.guard(f.in_range(given, kLeast, kMost));
     return f.CreateMul(given, f.word(kMicrosPerSecond));
   }
-  f.guard(f.both(f.CreateFCmpOGE(given, f.number(kLeast)), f.CreateFCmpOLE(given, f.number(kMost))));
+  f.guard(
+      f.both(f.CreateFCmpOGE(given, f.number(kLeast)), f.CreateFCmpOLE(given, f.number(kMost))));
   const Wire whole = f.CreateFPToSI(given, f.getInt64Ty());
   const Wire fraction = f.CreateFSub(given, f.CreateSIToFP(whole, f.getDoubleTy()));
   const Wire micros = f.CreateUnaryIntrinsic(llvm::Intrinsic::rint,
@@ -207,7 +217,7 @@ Ref emit_time_replace(Flow& f, const Instruction& call, const Refs& arguments) {
   if (!is_moment(base) || std::ranges::all_of(arguments, &Operand::invariant)) return nullptr;
   const size_t fields = base->is(Tag::kDate) ? kDateFields : std::size(kFields);
   const Refs given = by_parameter(call, std::span(arguments).subspan(1), Names(kFields, fields),
-                          std::min(fields, kFoldField));
+                                  std::min(fields, kFoldField));
   return are_fields(given) ? assemble(f, base, given) : nullptr;
 }
 

@@ -43,7 +43,8 @@ Cell make_built(Machine& machine, BuiltForm form, int64_t first, int64_t second,
   if (form == BuiltForm::kClock) return machine.to_cell(clock_value(time));
   if (form == BuiltForm::kZoned)
     return machine.to_cell(make_zoned(machine, time, *atom_of({Tag::kBuilt, third}).value));
-  return machine.to_cell(Value::of_text(Kind::kBuilt, std::string(kAddressName), {Value::integer(first)}));
+  return machine.to_cell(
+      Value::of_text(Kind::kBuilt, std::string(kAddressName), {Value::integer(first)}));
 }
 
 int64_t ipv4_is_in(int64_t address, Cell network) {

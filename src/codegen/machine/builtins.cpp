@@ -25,11 +25,12 @@ std::vector<Builtin> builtins_among(std::initializer_list<Family> families,
 }  // namespace
 
 std::vector<Builtin> builtins_for(const Instruction& operation) {
-  return builtins_among({number_builtins, decimal_builtins, statistics_builtins, digest_builtins,
-                         item_builtins, itertools_builtins, sequence_builtins, ordering_builtins,
-                         dict_builtins, set_builtins, text_builtins, letter_builtins,
-                         format_builtins, pattern_builtins, match_builtins, time_builtins, address_builtins, moment_builtins},
-                        operation);
+  return builtins_among(
+      {number_builtins, decimal_builtins, statistics_builtins, digest_builtins, item_builtins,
+       itertools_builtins, sequence_builtins, ordering_builtins, dict_builtins, set_builtins,
+       text_builtins, letter_builtins, format_builtins, pattern_builtins, match_builtins,
+       time_builtins, address_builtins, moment_builtins},
+      operation);
 }
 
 std::vector<Builtin> text_builtins_for(const Instruction& operation) {

@@ -26,7 +26,9 @@ std::optional<Rounding> rounding_named(std::string_view name) {
 
 DecimalContext DecimalContext::read(const Value& context) {
   const std::span<const Value> settings = context.items()[0].items();
-  const auto setting = [&](const char* name) { return std::ranges::find(settings, Value::str(name))[1]; };
+  const auto setting = [&](const char* name) {
+    return std::ranges::find(settings, Value::str(name))[1];
+  };
   const std::optional<Rounding> rounding = rounding_named(setting("rounding").text());
   const auto precision = static_cast<int>(std::min(setting("prec").number(), kAmpleExponent));
   const bool is_ample = setting("Emax").number() >= kAmpleExponent &&

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
-#include "program/decimal.h"
 #include "codegen/machine/wide_decimal.h"
+#include "program/decimal.h"
 
 namespace chunkwise::codegen {
 

@@ -5,16 +5,16 @@
 #include <type_traits>
 #include <vector>
 
+#include "codegen/machine/built.h"
+#include "codegen/machine/builtins.h"
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/operations/numbers.h"
 #include "codegen/machine/order.h"
 #include "codegen/machine/session.h"
 #include "codegen/machine/table.h"
 #include "codegen/machine/text/bytes.h"
-#include "program/forest.h"
-#include "codegen/machine/built.h"
 #include "codegen/machine/zones.h"
-#include "codegen/machine/builtins.h"
+#include "program/forest.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -169,8 +169,10 @@ const WordIndex* word_index(Frame* frame, Tag tag, int64_t word, Tag key) {
   return index;
 }
 
-int64_t find_word(Frame* frame, const WordIndex* index, Tag tag, int64_t word, Tag key_tag, int64_t key) {
-  return guarded_word(frame, [&](Session& s) { return s.word_indexes.find(*index, {tag, word}, {key_tag, key}); });
+int64_t find_word(Frame* frame, const WordIndex* index, Tag tag, int64_t word, Tag key_tag,
+                  int64_t key) {
+  return guarded_word(
+      frame, [&](Session& s) { return s.word_indexes.find(*index, {tag, word}, {key_tag, key}); });
 }
 
 int64_t rounding_of(Frame* frame, Tag tag, int64_t word) {

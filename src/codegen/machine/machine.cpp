@@ -55,7 +55,7 @@ bool only_reads(const Call& call) {
   }
   if (operation.op == Op::kGetItem) return call[0].tag != Tag::kDefaultDict;
   return operation.op != Op::kCallLibrary || has_flag(operation, kOnlyReads) ||
- operation.name.starts_with("builtins.str.");
+         operation.name.starts_with("builtins.str.");
 }
 
 }  // namespace
@@ -100,7 +100,9 @@ Cell Machine::ask_library(const Call& call) {
   if (is(result, kSets)) table_of(result).first_slots = Table::kUnknownLayout;
   // The true result might be, or hold, an object of the arguments' and not a copy.
   if (depth > 0 && mutable_depth(result) > 0) {
-    const bool fresh = depth == 1 && mutable_depth(result) == 1 && (call.operation.op == Op::kBinary || has_flag(call.operation, kReturnsFresh));
+    const bool fresh =
+        depth == 1 && mutable_depth(result) == 1 &&
+        (call.operation.op == Op::kBinary || has_flag(call.operation, kReturnsFresh));
     if (!fresh) give_up();
   }
   return result;

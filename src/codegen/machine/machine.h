@@ -8,11 +8,11 @@
 #include <vector>
 
 #include "codegen/abi.h"
+#include "codegen/machine/decimal_context.h"
 #include "codegen/machine/heap.h"
 #include "codegen/machine/text/characters.h"
 #include "codegen/machine/text/patterns.h"
 #include "runtime/engine.h"
-#include "codegen/machine/decimal_context.h"
 
 namespace chunkwise::codegen {
 

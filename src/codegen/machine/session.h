@@ -10,11 +10,11 @@
 #include "codegen/machine/lookahead.h"
 #include "codegen/machine/machine.h"
 #include "codegen/machine/memos.h"
+#include "codegen/machine/period_tables.h"
 #include "codegen/machine/selection.h"
 #include "codegen/machine/sinks/key_index.h"
 #include "codegen/machine/sinks/sink.h"
 #include "codegen/machine/sinks/tallies.h"
-#include "codegen/machine/period_tables.h"
 #include "codegen/machine/word_indexes.h"
 
 namespace chunkwise::codegen {

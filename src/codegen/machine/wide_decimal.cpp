@@ -28,7 +28,8 @@ constexpr std::array<Size, kMostDigits + 1> kPowers = [] {
 
 int digits_of(Size size) {
   const auto high = static_cast<uint64_t>(size >> 64);
-  const int bits = high != 0 ? 64 + std::bit_width(high) : std::bit_width(static_cast<uint64_t>(size));
+  const int bits =
+      high != 0 ? 64 + std::bit_width(high) : std::bit_width(static_cast<uint64_t>(size));
   const int guess = bits * 1233 >> 12;
   return guess + (size >= kPowers[guess] ? 1 : 0);
 }
@@ -94,7 +95,8 @@ WideResult parse(std::string_view text) {
       in_fraction = true;
       continue;
     }
-    if (text[at] < '0' || text[at] > '9' || number.size >= kPowers[kMostDigits - 1]) return std::nullopt;
+    if (text[at] < '0' || text[at] > '9' || number.size >= kPowers[kMostDigits - 1])
+      return std::nullopt;
     number.size = 10 * number.size + (text[at] - '0');
     number.exponent -= in_fraction ? 1 : 0;
   }
@@ -143,7 +145,8 @@ WideResult add(WideDecimal left, WideDecimal right, const DecimalContext& contex
   if (places >= kMostDigits) return std::nullopt;
   const Long a = Long{left.size} * kPowers[places];
   const Long b = right.size;
-  if (left.negative == right.negative) return fit_long(a + b, right.exponent, left.negative, context);
+  if (left.negative == right.negative)
+    return fit_long(a + b, right.exponent, left.negative, context);
   const bool negative = a == b ? context.rounding == kRoundFloor : (a > b ? left : right).negative;
   return fit_long(a > b ? a - b : b - a, right.exponent, negative, context);
 }
@@ -198,10 +201,13 @@ WideResult rescale(WideDecimal number, int exponent, Rounding rounding, int prec
 }
 
 std::optional<std::strong_ordering> compare(WideDecimal left, WideDecimal right) {
-  const auto sign = [](WideDecimal number) { return number.size == 0 ? 0 : number.negative ? -1 : 1; };
+  const auto sign = [](WideDecimal number) {
+    return number.size == 0 ? 0 : number.negative ? -1 : 1;
+  };
   if (sign(left) != sign(right) || sign(left) == 0) return sign(left) <=> sign(right);
   if (left.negative) std::swap(left, right);
-  const auto order = digits_of(left.size) + left.exponent <=> digits_of(right.size) + right.exponent;
+  const auto order =
+      digits_of(left.size) + left.exponent <=> digits_of(right.size) + right.exponent;
   if (order != 0) return order;
   return align(left, right) ? std::optional(left.size <=> right.size) : std::nullopt;
 }

@@ -14,8 +14,7 @@ constexpr size_t kFewKeys = 1 << 12;
 constexpr int kTries = 8;
 
 // These may equal an int without being one.
-constexpr Tags kLookalikes =
-    Tag::kBool | Tag::kFloat | Tag::kDecimal | Tag::kBuilt | Tag::kObject;
+constexpr Tags kLookalikes = Tag::kBool | Tag::kFloat | Tag::kDecimal | Tag::kBuilt | Tag::kObject;
 
 }  // namespace
 

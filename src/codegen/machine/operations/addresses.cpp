@@ -23,7 +23,8 @@ std::optional<int64_t> parse_ipv4(std::string_view text) {
 Cell ipv4_number(const Call& call) {
   const auto address = call[0].tag == Tag::kStr ? parse_ipv4(atom_of(call[0]).text) : std::nullopt;
   if (address) return Cell::integer(*address);
-  const Cell text = call[0].tag == Tag::kStr ? call.machine.heap().str(atom_of(call[0]).text) : call[0];
+  const Cell text =
+      call[0].tag == Tag::kStr ? call.machine.heap().str(atom_of(call[0]).text) : call[0];
   return call.machine.call_library(call[1], {&text, 1});
 }
 

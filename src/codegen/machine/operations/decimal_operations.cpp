@@ -18,7 +18,8 @@ Cell cell_or_declined(const Call& call, const WideResult& result) {
 Cell add_short(const Call& call, bool subtracts) {
   const std::optional<SmallDecimal> left = small_decimal(call[0]);
   const std::optional<SmallDecimal> right = small_decimal(call[1]);
-  if (!left || !right || right->coefficient == INT64_MIN || !call.machine.decimal_context().is_roomy)
+  if (!left || !right || right->coefficient == INT64_MIN ||
+      !call.machine.decimal_context().is_roomy)
     return kDeclined;
   const auto sum =
       add_decimals(*left, {subtracts ? -right->coefficient : right->coefficient, right->exponent});
@@ -71,9 +72,11 @@ Cell with_sign(const Call& call) {
 
 // The way of rounding that is given at `position` or by its keyword, or else the context's.
 std::optional<Rounding> rounding_of(const Call& call, size_t position) {
-  if (call.size() < position || call.arguments.size() > position + 1 || !call.only_keywords({"rounding"}))
+  if (call.size() < position || call.arguments.size() > position + 1 ||
+      !call.only_keywords({"rounding"}))
     return std::nullopt;
-  return decimal_rounding(call.machine, call.arguments.size() > position ? call[position] : Cell::none());
+  return decimal_rounding(call.machine,
+                          call.arguments.size() > position ? call[position] : Cell::none());
 }
 
 Cell quantize(const Call& call) {
@@ -98,7 +101,8 @@ Cell round_to_places(const Call& call) {
   if (!number || call[1].tag != Tag::kInt) return kDeclined;
   const DecimalContext& context = call.machine.decimal_context();
   const int64_t places = call[1].word;
-  if (!context.is_quiet || places < -kMaxDecimalExponent || places > kMaxDecimalExponent) return kDeclined;
+  if (!context.is_quiet || places < -kMaxDecimalExponent || places > kMaxDecimalExponent)
+    return kDeclined;
   return cell_or_declined(
       call, rescale(*number, static_cast<int>(-places), context.rounding, context.precision));
 }

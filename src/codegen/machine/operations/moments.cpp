@@ -62,14 +62,16 @@ std::optional<Sums> sum_numbers(std::span<const Cell> items) {
     auto& [whole, power] = parts.emplace_back(item.word, 0);
     if (item.tag == Tag::kFloat) sums.tag = Tag::kFloat;
     if (item.tag == Tag::kFloat && item.word != 0) {
-      const int64_t digits = (item.word & ((int64_t{1} << kFractionBits) - 1)) | int64_t{1} << kFractionBits;
+      const int64_t digits =
+          (item.word & ((int64_t{1} << kFractionBits) - 1)) | int64_t{1} << kFractionBits;
       const int zeros = std::countr_zero(static_cast<uint64_t>(digits));
       whole = item.word < 0 ? -(digits >> zeros) : digits >> zeros;
       power = static_cast<int>(item.word >> kFractionBits & 0x7ff) - kBias + zeros;
       if (std::abs(power) > kMostPowerOfTwo) return std::nullopt;
     }
     sums.unit = std::min(sums.unit, power);
-    highest = std::max(highest, power + static_cast<int>(std::bit_width(static_cast<uint64_t>(std::abs(whole)))));
+    highest = std::max(
+        highest, power + static_cast<int>(std::bit_width(static_cast<uint64_t>(std::abs(whole)))));
   }
   if (highest - sums.unit > kMostBits) return std::nullopt;
   for (const auto& [whole, power] : parts)
@@ -84,7 +86,8 @@ std::optional<Sums> sums_of(const Call& call, int64_t least) {
   return items[0].tag == Tag::kDecimal ? sum_decimals(items) : sum_numbers(items);
 }
 
-// A quotient's first `bits` or `bits` + 2 bits at most, and the even power of two that goes with them.
+// A quotient's first `bits` or `bits` + 2 bits at most, and the even power of two that goes with
+// them.
 struct Leading {
   unsigned __int128 bits = 0;
   int power = 0;
@@ -92,15 +95,18 @@ struct Leading {
 };
 
 Leading leading_bits(Exact dividend, uint64_t divisor, int bits) {
-  const int excess = static_cast<int>(msb(dividend)) - static_cast<int>(std::bit_width(divisor)) - bits;
+  const int excess =
+      static_cast<int>(msb(dividend)) - static_cast<int>(std::bit_width(divisor)) - bits;
   const int power = excess & ~1;
   const bool drops = power > 0 && static_cast<int>(lsb(dividend)) < power;
   dividend = power > 0 ? Exact(dividend >> power) : Exact(dividend << -power);
   const Exact quotient = dividend / divisor;
-  return {quotient.convert_to<unsigned __int128>(), power, !drops && quotient * divisor == dividend};
+  return {quotient.convert_to<unsigned __int128>(), power,
+          !drops && quotient * divisor == dividend};
 }
 
-// With two bits to spare, and the last one set if anything was dropped, the conversion rounds right.
+// With two bits to spare, and the last one set if anything was dropped, the conversion rounds
+// right.
 double nearest(uint64_t bits, bool is_exact, int power) {
   return std::ldexp(static_cast<double>(bits | (is_exact ? 0 : 1)), power);
 }
@@ -126,7 +132,8 @@ Cell quotient(const Call& call, Tag tag, const Exact& dividend, uint64_t divisor
   }
   if (dividend == 0) return Cell::real(0);
   const Leading leading = leading_bits(abs(dividend), divisor, 56);
-  const double size = nearest(static_cast<uint64_t>(leading.bits), leading.is_exact, leading.power + power);
+  const double size =
+      nearest(static_cast<uint64_t>(leading.bits), leading.is_exact, leading.power + power);
   return Cell::real(dividend < 0 ? -size : size);
 }
 

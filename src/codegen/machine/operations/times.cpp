@@ -20,10 +20,8 @@ struct ClockField {
   int64_t count;
 };
 
-constexpr ClockField kClockFields[] = {{kMicrosPerHour, 24},
-                                       {kMicrosPerMinute, 60},
-                                       {kMicrosPerSecond, 60},
-                                       {1, kMicrosPerSecond}};
+constexpr ClockField kClockFields[] = {
+    {kMicrosPerHour, 24}, {kMicrosPerMinute, 60}, {kMicrosPerSecond, 60}, {1, kMicrosPerSecond}};
 
 int64_t read(const ClockField& field, int64_t micros) {
   return floor_modulo(floor_divide(micros, field.unit), field.count);
