@@ -23,8 +23,7 @@ from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from dataclasses import dataclass, field
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
-from enum import Enum
-from zoneinfo import ZoneInfo
+from enum import Enum; from zoneinfo import ZoneInfo
 def job(txns):
 )";
 
