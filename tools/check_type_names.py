@@ -8,13 +8,15 @@ import re
 import sys
 from pathlib import Path
 
-NAMESPACE = re.compile(r"namespace ?([\w:]*) ?\{$")
+NAMESPACE = re.compile(r"(?:inline )?namespace ?([\w:]*) ?\{(?:  //.*)?$")
+# Clang-format puts no comment at the end of a namespace that holds one line.
+SHORT_NAMESPACE = re.compile(r"^namespace [\w:]* ?\{\n[^\n{]*\n\}$", re.MULTILINE)
 DEFINITION = re.compile(r"(?:struct|class|enum class) (\w+)(?: final)?(?: :.*)? \{")
 
 
 def types_in(path: Path) -> set[str]:
     found, namespaces = set(), []
-    for line in path.read_text().splitlines():
+    for line in SHORT_NAMESPACE.sub("", path.read_text()).splitlines():
         if opened := NAMESPACE.match(line):
             namespaces.append(opened[1])
         elif line.startswith("}  // namespace"):

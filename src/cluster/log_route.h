@@ -10,6 +10,8 @@
 
 namespace chunkwise {
 
+inline namespace commit_log {  // The analysis has a LogRoute too.
+
 class LogRoute final : public raft::Detour {
  public:
   LogRoute(Env& env, const ClusterView& view, LogClient& log, const LogMember& member,
@@ -52,4 +54,5 @@ class LogRoute final : public raft::Detour {
   Service service_;
 };
 
+}  // namespace commit_log
 }  // namespace chunkwise
