@@ -21,7 +21,7 @@ inline constexpr size_t kMaxKeyIndexes = 512;
 inline constexpr size_t kMaxEntryTables = 256;
 inline constexpr size_t kMaxMemos = 128;
 inline constexpr size_t kMaxMemoKeys = 6;
-inline constexpr size_t kMaxTallyArrays = 32;
+inline constexpr size_t kMaxTallyArrays = 96;
 inline constexpr size_t kMostLinesPerGroup = 4;
 
 // How a sink's fold is carried out.
@@ -195,17 +195,27 @@ struct MemoPlan {
   CW_FIELDS(keys)
 };
 
-// A call of a sum or a set, whose words the tally loop puts in some of the frame's `tally_words`.
+// The leads that all of a kBest sink's tallied calls have.
+struct LeadPlan {
+  Tag tag = Tag::kUnbound;
+  bool is_in_tuple = false;
+
+  bool operator==(const LeadPlan&) const = default;
+  CW_FIELDS(tag, is_in_tuple)
+};
+
+// A call of a sink, whose words the tally loop puts in some of the frame's `tally_words`.
 struct TallyPlan {
   SinkIndex sink = 0;
   uint32_t key_index = 0;
   std::vector<uint32_t> key_arrays;
-  std::optional<int64_t> literal_addend;
+  std::vector<uint32_t> fixed_words;  // Key words that are the same in all rows, and written once.
+  std::optional<int64_t> literal_addend;  // Or lead.
   std::optional<uint32_t> addend_array;
   // Key words that are written as codes, not atoms, each with its text column.
   std::vector<std::pair<uint32_t, ColumnIndex>> coded_words;
 
-  CW_FIELDS(sink, key_index, key_arrays, literal_addend, addend_array, coded_words)
+  CW_FIELDS(sink, key_index, key_arrays, fixed_words, literal_addend, addend_array, coded_words)
 };
 
 // A sliding window whose rows a scout can pick (rewrite/scout.cpp).
@@ -233,6 +243,7 @@ struct Manifest {
   std::map<uint32_t, TextUse> text_uses;  // By operation; kKept for the rest.
   std::vector<MemoPlan> memos;
   std::vector<TallyPlan> tallies;
+  std::map<SinkIndex, LeadPlan> leads;
   // How many lines are prefetched for each group of rows. Without a vector loop, the body does it.
   uint32_t filter_lines = 0;
   uint32_t tally_lines = 0;
@@ -241,8 +252,8 @@ struct Manifest {
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
-            entry_tables, text_uses, memos, tallies, filter_lines, tally_lines, scout, has_filter,
-            computes_decimals)
+            entry_tables, text_uses, memos, tallies, leads, filter_lines, tally_lines, scout,
+            has_filter, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

@@ -162,20 +162,20 @@ class NativeEngine : public Engine {
     const int64_t failure = call(entries_.body, 0, 0);
     frame.tally_groups = 0;
     if (failure < 0) return failure;
-    const bool any_left = tallies.prepare(rows);
+    const bool takes_turns = tallies.prepare(rows);
     busy_rows_ = tallies.calls();
     const int64_t size = session_.selection.narrow(frame);
-    if (!any_left) return run_positions(0, size);
+    if (!takes_turns) return run_positions(0, size);
     for (int64_t position = 0; position < size;) {
       const uint16_t* const selected = frame.selection;
       int64_t end = position + 1;
       while (end < size && selected[end] == selected[end - 1] + 1)
         ++end;
-      tallies.advance(selected[position], selected[end - 1] + 1);
+      tallies.advance(selected[position]);
       position = run_positions(position, end);
       if (position < 0) return position;
     }
-    tallies.advance(rows, rows);
+    tallies.advance(rows);
     return size;
   }
 

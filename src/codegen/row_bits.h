@@ -40,6 +40,11 @@ struct RowBits {
       words[i] |= other.words[i];
   }
 
+  void remove(const RowBits& other) {
+    for (size_t i = 0; i < words.size(); ++i)
+      words[i] &= ~other.words[i];
+  }
+
   // How many of the rows before `end` are set.
   size_t count(size_t end = kBlockRows) const;
 };

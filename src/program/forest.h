@@ -23,7 +23,7 @@ std::optional<double> walk_forest(std::string_view table, double start,
 class ForestWriter {
  public:
   struct Node {
-    // Of the feature to `number`, which is finite: < <= > >=. Or "is" None. Empty for a leaf, whose
+    // Of the feature to `number`, which is no NaN: < <= > >=. Or "is" None. Empty for a leaf, whose
     // value is `number`.
     std::string_view relation;
     uint32_t feature = 0;
@@ -36,16 +36,20 @@ class ForestWriter {
   void add_tree(int32_t root, const std::function<Node(int32_t)>& node_at);
   Bytes finish();
 
-  // A step goes from a node to `next`, or to the one after that if its input is above its number.
+  // A step goes from a node to `next`, or to the one after that if its input is above its word.
   struct Step {
-    double number = 0;
+    int64_t word = 0;  // A leaf's is the bits of its value.
     uint32_t input = 0;
-    uint32_t next = 0;  // In bytes.
+    uint32_t next = 0;
+  };
+  struct Tree {
+    uint32_t root = 0;
+    uint32_t depth = 0;
   };
 
  private:
   std::vector<Step> steps_;
-  std::vector<std::pair<uint32_t, uint32_t>> trees_;  // The root and the depth of each.
+  std::vector<Tree> trees_;
   uint64_t needed_ = 0;
 };
 

@@ -45,7 +45,9 @@ const Grammar kGrammar = {
       {"t.k", "2", "(t.m or 0)", "t.user", "len(t.s)", "($I + $I)", "($I % 7)", "min($I, 9)",
        "int($F / 9)", "($I if $B else $I)", "run", "round($F)"}}},
     {'F',
-     {2, {"t.x", "0.5", "($F * $F)", "($F - $I % 50)", "float(t.price)", "($F if $B else $F)"}}},
+     {2,
+      {"t.x", "0.5", "($F * $F)", "($F - $I % 50)", "min(float(t.price), 99.0)",
+       "($F if $B else $F)"}}},
     {'D', {2, {"t.price", "RATE", "($D + $D)", "(t.price * RATE)", "abs($D - $D)", "(-$D)"}}},
     {'B',
      {4,
@@ -55,7 +57,7 @@ const Grammar kGrammar = {
     {'K',
      {4,
       {"t.k", "t.s", "t.u", "t.m", "$I", "$B", "($K, $K)", "t.s.upper()", "t.name",
-       "('low' if $B else t.s)", "t.x // 9"}}},
+       "('low' if $B else t.s)", "t.x // 9", "('a', t.s)", "[7, 'x', None][t.k % 3]"}}},
     {'X',
      {7,
       {"math.ulp($K, 1)",
@@ -77,11 +79,19 @@ const Grammar kGrammar = {
        "flag = t.rare",
        "if t.rare: run += 1",
        "math.isqrt($I)",
+       "math.acosh($K, $I)",
+       "math.tanh($K, 0.1 - t.x)",
+       "math.asinh($K, (t.x + 1, t.row))",
+       "math.atanh($K, t.row)",
+       "math.cosh($K, t.row)",
+       "math.sinh($I)",
+       "math.erf('all', $F); math.erf($K, $F)",
        "while t.rare and run < 3: run += 1"}}},
     {'Y',
      {0,
       {"math.ulp($K, 1)", "math.erf($K, $F)", "math.erfc($F)", "math.gamma(int($B))", "run = 0",
-       "math.lgamma($K)", "math.frexp($K, $D)", "flag = True"}}},
+       "math.lgamma($K)", "math.frexp($K, $D)", "flag = True", "math.acosh($K, $I)",
+       "math.tanh($K, 0.1 - t.x)", "math.cosh($K, t.row)", "math.ulp('some', 3)"}}},
     {'T', {0, {"        "}}}};
 
 TestLoop loop_with_sinks(const std::string& statements, bool ordered) {
@@ -98,6 +108,12 @@ TestLoop loop_with_sinks(const std::string& statements, bool ordered) {
   loop.add_sink({.fold = Fold::kSum, .keys = 1}, {.ordered = true}, "math.frexp");
   loop.add_sink({.fold = Fold::kAll}, {}, "math.modf");
   loop.add_sink({.fold = Fold::kBest}, {}, "math.isqrt");
+  loop.add_sink({.fold = Fold::kBest, .keys = 1, .later_wins = ordered}, {}, "math.acosh");
+  loop.add_sink({.fold = Fold::kBest, .keys = 1, .greatest = ordered}, {}, "math.tanh");
+  loop.add_sink({.fold = Fold::kBest, .keys = 1, .greatest = false}, {.limit = 3}, "math.asinh");
+  loop.add_sink({.fold = Fold::kFirst, .keys = 1}, {.limit = 300}, "math.atanh");
+  loop.add_sink({.fold = Fold::kLast, .keys = 1}, {}, "math.cosh");
+  loop.add_sink({.fold = Fold::kLast}, {}, "math.sinh");
   return loop;
 }
 

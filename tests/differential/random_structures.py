@@ -14,7 +14,7 @@ import tables
 TABLE = tables.awkward(90)
 NUMBERS = ["small", "x", "seq", "k", "flag", "wild", "maybe"]
 PRELUDE = """\
-import bisect, operator
+import bisect, math, operator
 from collections import Counter, defaultdict, namedtuple
 from dataclasses import dataclass
 OPS = {"<": operator.lt, ">=": operator.ge, "==": operator.eq, "!=": lambda a, b: a != b}
@@ -139,7 +139,8 @@ class Writer:
             policy=self.rule(3),
             weights=self.some(self.limit, 1, 4),
             coef={"a": self.limit(), "b": self.limit(), "c": self.limit()},
-            edges=sorted(self.some(self.limit, 0, 9)),
+            edges=self.pick([sorted, sorted, list])(self.some(self.limit, 0, 9)),
+            many=self.pick([sorted, list])(self.some(self.limit, 30, 90)),
         )
 
     def plain(self):
@@ -177,6 +178,13 @@ class Writer:
                 "sum(by_arrays(tree, t) for tree in arrays)",
                 f"{tree}(trees[0], t)",
                 "holds(policy, t)",
+                f"math.dist((n, {self.plain()}), {self.pick(['[1, 2.5]', '(weights + [0])[:2]'])})",
+                f"min(enumerate({some}), key=lambda pair: pair[1])[0]",
+                f"[3, 1.5, 4][{self.pick(['t.k % 3', 't.small', 'len(flags)'])} % 3 - 1]",
+                "weights[t.k % len(weights)]",
+                "sum(a * b for a, b in zip(many, many[1:]) if a < n)",
+                "sum(i for i, v in enumerate(many) if v < n)",
+                f"bisect.bisect_{self.pick(['left', 'right'])}(many, {self.plain()})",
                 f"bisect.bisect_{self.pick(['left', 'right'])}(edges, {self.plain()})",
                 f"({self.plain()} in {self.pick(['edges', 'weights', 'members'])})",
             ]
@@ -198,7 +206,14 @@ class Writer:
             self.pick([f"xs[0] = {self.plain()}", f"box.b = {self.plain()}"]),
             f"d[{self.pick('abc')!r}] = {self.plain()}",
             f"flags.append({self.pick(['t.tag', repr('hi'), repr('lo')])})",
+            f"if {self.test()}:\n    flags.append('hi')\ncounts['+'.join(flags)] += 1",
+            f"sums[t.tag] += {self.pick(['t.x', 't.wild', '-0.0'])} if {self.test()} else 0",
             self.pick(["ys = xs", "xs, ys = ys, xs", "ys = list(xs)", "xs = [n, t.x]"]),
+            self.pick(["ys = xs + ys", "xs = xs[:2] + weights", "ys = [0] * 3", "xs = ys[-1:]"]),
+            self.pick(
+                ["d = dict(zip('abc', xs + ys))", "d = dict(zip(coef, xs + ys))", "d = dict(d)"]
+            ),
+            self.pick(["d = dict(a=n, b=2)", "for key in hits:\n    hits[key] += t.flag"]),
             self.pick(["box = Box(n)", "d = {key: n for key in coef}", "nest = [xs, d]"]),
             self.pick(["n, _ = xs", "n = len(nest[0])", "nest[0].append(n)" * (not in_loop)]),
             f"out.append({self.pick(['n', 'tuple(xs)', 'list(flags)', 'dict(d)', 'box.b'])})",
@@ -238,9 +253,9 @@ class Writer:
             *(f"{name} = {value!r}" for name, value in self.parameters().items()),
             "nodes, arrays = [as_nodes(x) for x in trees], [arrays_of(x) for x in trees]",
             "total, out, counts, hits = 0, [], Counter(), dict.fromkeys(rules, 0)",
-            "members = set(edges)",
+            "members, sums = set(edges), defaultdict(int, a=-0.0)",
             "for t in txns:\n" + indent(body),
-            "return total, out, counts, hits, weights, coef",
+            "return total, out, counts, hits, sums, weights, coef",
         ]
         prelude = PRELUDE.replace("TEST", "test") + f"NUMBERS = {NUMBERS}\n"
         prelude += f"def test(v, s):\n    return {self.pick(TESTS)}\n"

@@ -8,6 +8,7 @@
 #include "analysis/infer/inferrer.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/simplify.h"
+#include "analysis/specialise/specialise.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -208,6 +209,9 @@ bool freeze_keys_of(Loop& loop, VariableIndex variable, std::vector<Use> uses) {
         step.arguments[0] = out.load(in_order);
       return false;
     });
+    // Only now are they known to be fixed.
+    if (auto unrolled = loop.depth == 0 ? specialise(loop) : std::nullopt)
+      loop = std::move(unrolled->loop);
     return true;
   }
   std::erase_if(uses, [](const Use& use) { return !use.tests_membership() && !use.calls("get"); });

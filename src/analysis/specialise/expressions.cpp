@@ -14,13 +14,6 @@ using Origin = Known::Origin;
 // would take longer to plan and compile than most passes take to run.
 constexpr size_t kMostWritten = 1000;
 
-// Whether a copy of it will do for any use.
-bool is_plain(const Value& value) {
-  return value.kind() < Kind::kTuple ||
-         ((value.kind() == Kind::kTuple || value.kind() == Kind::kFrozenSet) &&
-          std::ranges::all_of(value.items(), is_plain));
-}
-
 std::optional<Instruction> operator_named(std::string_view name, size_t arguments) {
   static const std::map<std::string_view, std::pair<Op, const char*>> kOperators = {
       {"operator.add", {Op::kBinary, "+"}},  {"operator.sub", {Op::kBinary, "-"}},
@@ -176,7 +169,8 @@ Fact Specialiser::apply(const Instruction& instruction, const Facts& arguments) 
   }
   for (const auto attempt :
        {&Specialiser::make_local, &Specialiser::update_local, &Specialiser::make_iterator,
-        &Specialiser::consume, &Specialiser::call_known}) {
+        &Specialiser::copy_into_local, &Specialiser::consume, &Specialiser::join_texts,
+        &Specialiser::bisect, &Specialiser::distance, &Specialiser::call_known}) {
     if (const Fact value = (this->*attempt)(instruction, arguments)) return value;
   }
   return emit(instruction, arguments);

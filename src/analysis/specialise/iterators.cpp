@@ -1,4 +1,4 @@
-// Iterators over containers whose items are known, and the built-in functions that use them up.
+// Iterators over containers whose items are known, and the containers that are made from them.
 #include <algorithm>
 
 #include "analysis/specialise/specialiser.h"
@@ -9,6 +9,18 @@ namespace chunkwise::analysis {
 namespace {
 
 constexpr int64_t kMostCounted = 4096;
+constexpr size_t kMostCopied = 256;
+
+// Unbound unless it is fixed, and made of scalars and tuples.
+Value plain_value(Fact item) {
+  if (item->is_fixed(kScalars & ~kBuilt)) return item->value;
+  const bool is_tuple = item->is(Known::Form::kTuple);
+  if (!is_tuple)
+    return item->is(Known::Form::kFixed) && is_plain(item->value) ? item->value : Value();
+  std::vector<Value> parts;
+  std::ranges::transform(item->items, std::back_inserter(parts), plain_value);
+  return std::ranges::all_of(parts, &Value::bound) ? Value::tuple(std::move(parts)) : Value();
+}
 
 }  // namespace
 
@@ -115,127 +127,92 @@ Fact Specialiser::make_iterator(const Instruction& call, const Facts& arguments)
   return add_local(std::move(made));
 }
 
-Fact Specialiser::first_that(std::span<const Local::Entry> entries,
-                             const std::function<Fact(Fact)>& test,
-                             const std::function<Fact(size_t)>& found, const Path& otherwise) {
-  const auto from = [&](const auto& self, size_t i) -> Fact {
-    if (i == entries.size()) return otherwise();
-    const Path holds = [&] { return test(entries[i].value); };
-    const Fact is_it = entries[i].present == nullptr
-                           ? holds()
-                           : choose(entries[i].present, holds, [&] { return truth_value(false); });
-    return choose(is_it, [&] { return found(i); }, [&] { return self(self, i + 1); });
-  };
-  return from(from, 0);
+// A loop that is kept may go through a list that is made once, in place of a zip or a view.
+Register Specialiser::items_to_loop_over(Fact iterable) {
+  const Local* const local = local_of(iterable);
+  const Instruction& loop = *frames_.back().current;
+  if (local == nullptr || (local->kind != kIterator && local->kind != kRange) ||
+      !local->sources.empty() || local->maker->name == "builtins.range") {
+    return reg(iterable);
+  }
+  std::vector<Value> items;
+  for (const Local::Entry& entry : local->entries) {
+    if (!items.emplace_back(plain_value(entry.value)).bound()) return reg(iterable);
+  }
+  if (!CW_OPTIMISE("fixed_pairs")) return reg(iterable);
+  note_read(iterable);
+  note_gain();
+  if (local->kind == kIterator) change(iterable).is_taken = true;
+  out_.line = loop.line;
+  return parameter("the items of a loop", Value::of_items(Kind::kList, std::move(items)));
 }
 
-// Each key is taken before it is compared, and the first of equals is kept.
-Fact Specialiser::best_of(const Instruction& call, const Facts& items, Fact key) {
-  Fact best = items[0];
-  Fact rank = apply(Op::kCall, "", {key, best});
-  for (const Fact item : std::span(items).subspan(1)) {
-    const Fact other = apply(Op::kCall, "", {key, item});
-    Fact wins = apply(Op::kCompare, call.name == "builtins.max" ? ">" : "<", {other, rank});
-    wins = apply(Op::kUnary, "bool", {wins});
-    if (!state_) break;
-    best = choose(wins, [&] { return item; }, [&] { return best; });
-    rank = choose(wins, [&] { return other; }, [&] { return rank; });
-  }
-  return best;
-}
-
-Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const Local& walk) {
-  const std::string& name = call.name;
-  const std::vector<Local::Entry>& entries = walk.entries;
-  const auto constantly = [&](bool truth) {
-    return [=, this](auto...) { return truth_value(truth); };
-  };
-  const auto add_up = [&](const std::function<Fact(const Local::Entry&, Fact)>& added) {
-    Fact total = folder_.literal(Value::integer(0));
-    for (const Local::Entry& entry : entries) {
-      total = added(entry, total);
-    }
-    return total;
-  };
-  Facts items;
-  std::ranges::transform(entries, std::back_inserter(items), &Local::Entry::value);
-  const auto has_own_equality = [](const Class& type) { return type.methods.contains("__eq__"); };
-  const bool may_search = std::ranges::none_of(program_.classes, has_own_equality);
-  const bool is_list = local_of(arguments[call.op == Op::kCompare ? 1 : 0])->kind == Kind::kList;
-
-  if (call.op == Op::kUnary && is_list && among(name, {"bool", "not"})) {
-    return first_that(entries, constantly(true), constantly(name == "bool"),
-                      constantly(name != "bool"));
-  }
-  if (call.op == Op::kCompare && is_list) {
-    if (walk.is_certain()) return emit(call, {arguments[0], folder_.tuple(items)});
-    if (!may_search || !arguments[0]->is_fixed(kStr)) return nullptr;
-    const auto equals = [&](Fact item) { return apply(Op::kCompare, "==", {item, arguments[0]}); };
-    return first_that(entries, equals, constantly(name == "in"), constantly(name != "in"));
-  }
-  if (call.op == Op::kCallMethod) {
-    if (!is_list || name != "index" || arguments.size() != 2 || !walk.is_certain() || !may_search) {
-      return nullptr;
-    }
-    // A NaN is found by its identity, which only the driver knows.
-    return first_that(
-        entries, [&](Fact item) { return apply(Op::kCompare, "==", {item, arguments[1]}); },
-        [&](size_t i) { return folder_.literal(Value::integer(static_cast<int64_t>(i))); },
-        [&] { return stop(), arguments[1]; });
-  }
-  if (call.op == Op::kUnpack) {
-    return walk.is_certain() && items.size() == call.index ? folder_.tuple(items) : nullptr;
-  }
-  if (call.op != Op::kCallLibrary) return nullptr;
-  if (among(name, {"builtins.min", "builtins.max"}) && walk.is_certain() && items.size() >= 2) {
-    if (arguments.size() == 1) return emit(call, items);
-    const bool has_key = arguments.size() == 2 && call.keywords == std::vector<std::string>{"key"};
-    return has_key && arguments[1]->is(Form::kFunction) ? best_of(call, items, arguments[1])
-                                                        : nullptr;
-  }
-  if (arguments.size() != 1 || !call.keywords.empty()) return nullptr;
-  if (name == "builtins.tuple" && walk.is_certain()) return folder_.tuple(items);
-  if (name == "builtins.len" && is_list) {
-    return add_up([&](const Local::Entry& entry, Fact total) {
-      const Fact one = entry.present != nullptr ? entry.present : folder_.count(1);
-      return apply(Op::kBinary, "+", {total, one});
-    });
-  }
-  if (name == "builtins.sum") {
-    return add_up([&](const Local::Entry& entry, Fact total) {
-      const Path more = [&] { return apply(Op::kBinary, "+", {total, entry.value}); };
-      return entry.present == nullptr ? more() : choose(entry.present, more, [&] { return total; });
-    });
-  }
-  if (!among(name, {"builtins.any", "builtins.all"})) return nullptr;
-  const bool wanted = name == "builtins.any";
-  return first_that(
-      entries, [&](Fact item) { return apply(Op::kUnary, wanted ? "bool" : "not", {item}); },
-      constantly(wanted), constantly(!wanted));
-}
-
-// An operation that reads all of a list or a view.
-Fact Specialiser::consume(const Instruction& call, const Facts& arguments) {
-  constexpr size_t kMostItems = 64;
-  const bool searches = call.op == Op::kCompare && call.name.ends_with("in");
-  if (arguments.empty() || (call.op == Op::kCompare && !searches)) return nullptr;
-  const Fact container = arguments[searches ? 1 : 0];
-  const Local* const local = local_of(container);
-  if (local == nullptr || local->kind == kIterator || local->entries.size() > kMostItems) {
+// list(x), dict(pairs), dict(a=1), a + b, a * n and a[i:j].
+Fact Specialiser::copy_into_local(const Instruction& call, const Facts& arguments) {
+  if (&call != frames_.back().current || subject_.kept.contains(&call) || arguments.empty()) {
     return nullptr;
   }
-  const std::optional<Local> walk = walk_of(container);
-  if (!walk) return nullptr;
-  // A key function could change the container meanwhile.
-  Local watcher{.maker = local->maker, .kind = kIterator, .sources = walk->sources};
-  const size_t slot = state_->registers.size();
-  const State before = *state_;
-  state_->registers.push_back(add_local(std::move(watcher)));
-  const Fact value = reduce(call, arguments, *walk);
-  if (value == nullptr) state_ = before;
-  if (state_) state_->registers.resize(slot);
-  if (value != nullptr && state_) note_read(container);
-  return value;
+  const auto is_list = [&](Fact value) {
+    return value->is_fixed(kinds_of(Kind::kList)) ||
+           (local_of(value) != nullptr && local_of(value)->kind == Kind::kList);
+  };
+  const bool is_library = call.op == Op::kCallLibrary;
+  const bool makes_dict = is_library && call.name == "builtins.dict";
+  Local made{.maker = &call, .kind = makes_dict ? Kind::kDict : Kind::kList};
+  const auto take = [&](Fact iterable, std::string_view view = "keys") {
+    const std::optional<Local> walk = walk_of(iterable, view);
+    if (walk) std::ranges::copy(walk->entries, std::back_inserter(made.entries));
+    return walk && made.entries.size() <= kMostCopied;
+  };
+  const Fact first = arguments[0];
+  const Local* const source = local_of(first);
+  if (makes_dict && call.keywords.size() == arguments.size()) {
+    for (size_t i = 0; i < arguments.size(); ++i) {
+      made.entries.push_back(
+          {.value = folder_.tuple({folder_.literal(Value::str(call.keywords[i])), arguments[i]})});
+    }
+  } else if (is_library && (makes_dict || call.name == "builtins.list")) {
+    if (arguments.size() != 1 || !call.keywords.empty() ||
+        !take(first, makes_dict ? "items" : "keys"))
+      return nullptr;
+  } else if (call.op == Op::kBinary && call.name == "+") {
+    if (!is_list(first) || !is_list(arguments[1]) || !take(first) || !take(arguments[1]))
+      return nullptr;
+  } else if (call.op == Op::kBinary && call.name == "*") {
+    if (!is_list(first) || !arguments[1]->is_fixed(kInt) ||
+        arguments[1]->origin > Known::Origin::kShape || !take(first) || made.entries.size() != 1 ||
+        !made.is_certain() || !made.entries[0].value->is_fixed(kNumbers | kNone | kStr) ||
+        static_cast<uint64_t>(arguments[1]->value.number()) > kMostCopied) {
+      return nullptr;
+    }
+    made.entries.resize(arguments[1]->value.number(), Local::Entry(made.entries[0]));
+  } else if (call.op == Op::kGetItem && arguments[1]->is(Form::kSlice)) {
+    if (!is_list(first) || !take(first) || !made.is_certain()) return nullptr;
+    Facts items;
+    std::ranges::transform(made.entries, std::back_inserter(items), &Local::Entry::value);
+    const Fact picked = folder_.subscript(items, arguments[1]);
+    made.entries.clear();
+    if (picked == nullptr || !take(picked)) return nullptr;
+  } else {
+    return nullptr;
+  }
+  if (makes_dict) {
+    for (const Local::Entry& pair : std::exchange(made.entries, {})) {
+      const Facts& parts = pair.value->items;
+      if (pair.present != nullptr || !pair.value->is(Form::kTuple) || parts.size() != 2 ||
+          find_entry(made, parts[0]) != made.entries.size()) {
+        return nullptr;
+      }
+      made.entries.push_back({parts[0], parts[1]});
+    }
+  }
+  if (!CW_OPTIMISE("containers_in_registers")) return nullptr;
+  if (!makes_dict || call.keywords.empty()) {
+    if (source != nullptr && source->kind == kIterator) change(first).entries.clear();
+    for (const Fact argument : arguments)
+      note_read(argument);
+  }
+  return add_local(std::move(made));
 }
 
 }  // namespace chunkwise::analysis

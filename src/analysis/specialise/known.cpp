@@ -63,6 +63,12 @@ std::optional<int64_t> of_ints(const std::string& symbol, int64_t a, int64_t b) 
 
 }  // namespace
 
+bool is_plain(const Value& value) {
+  return value.kind() < Kind::kTuple ||
+         ((value.kind() == Kind::kTuple || value.kind() == Kind::kFrozenSet) &&
+          std::ranges::all_of(value.items(), is_plain));
+}
+
 std::optional<bool> equal_keys(const Value& left, const Value& right) {
   const Kinds kinds = kinds_of(left.kind(), right.kind());
   if (kinds == kStr) return left.text() == right.text();

@@ -66,6 +66,9 @@ struct Known {
   }
 };
 
+// Whether a copy of it will do for any use.
+bool is_plain(const Value& value);
+
 // Whether two keys are equal, if that is plain to see.
 std::optional<bool> equal_keys(const Value& left, const Value& right);
 

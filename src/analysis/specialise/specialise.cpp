@@ -5,17 +5,25 @@
 #include "analysis/normalize/normalize.h"
 #include "analysis/specialise/specialiser.h"
 #include "base/optimisation.h"
+#include "base/text.h"
 
 namespace chunkwise::analysis {
 namespace {
 
 constexpr int kMostAttempts = 40;
 
-bool has_instruction(const Loop& loop, std::initializer_list<Op> ops) {
+bool may_be_specialised(const Instruction& step) {
+  constexpr std::array kOps = {Op::kForEach,    Op::kLoop, Op::kMakeList,     Op::kMakeDict,
+                               Op::kMakeObject, Op::kCall, Op::kCallFunction, Op::kFieldByName};
+  return std::ranges::count(kOps, step.op) > 0 || step.name.starts_with("bisect.bisect") ||
+         among(step.name, {"builtins.dict", "builtins.zip", "builtins.range", "builtins.enumerate",
+                           "math.dist"});
+}
+
+bool has_instruction(const Loop& loop, bool (*is_wanted)(const Instruction&)) {
   bool found = false;
-  for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
-    found |= std::ranges::count(ops, instruction.op) > 0;
-  });
+  for_each_instruction(loop.body().body,
+                       [&](const Instruction& instruction) { found |= is_wanted(instruction); });
   return found;
 }
 
@@ -70,11 +78,7 @@ void add_named_columns(const Value& value, const Schema& schema, IndexSet& colum
 }  // namespace
 
 std::optional<Specialised> specialise(const Loop& original) {
-  if (!has_instruction(original,
-                       {Op::kForEach, Op::kLoop, Op::kMakeList, Op::kMakeDict, Op::kMakeObject,
-                        Op::kCall, Op::kCallFunction, Op::kFieldByName})) {
-    return std::nullopt;
-  }
+  if (!has_instruction(original, may_be_specialised)) return std::nullopt;
   Loop loop = original;
   promote_privates(loop, own_variables(loop));
   Subject subject(loop);
@@ -104,7 +108,8 @@ std::optional<Specialised> specialise(const Loop& original) {
 }
 
 void spell_out_field_names(Loop& loop) {
-  if (!has_instruction(loop, {Op::kFieldByName})) return;
+  if (!has_instruction(loop, [](const Instruction& step) { return step.op == Op::kFieldByName; }))
+    return;
   const Schema& schema = loop.program.schema;
   IndexSet named;
   for (const VariableFacts& facts : loop.facts) {

@@ -7,7 +7,7 @@ namespace chunkwise::analysis {
 namespace {
 
 // A longer loop is unrolled only if that shows something besides the items.
-constexpr size_t kMostPlainTurns = 16;
+constexpr size_t kMostPlainTurns = 64;
 constexpr size_t kMostInlinedCalls = 24;  // Within one another.
 
 }  // namespace
@@ -156,7 +156,7 @@ void Specialiser::run_for_each(const Instruction& loop) {
   const Fact iterable = read(loop.arguments[0]);
   const Local* const local = local_of(iterable);
   std::optional<Local> walk = subject_.kept.contains(&loop) ? std::nullopt : walk_of(iterable);
-  if (!walk || !CW_OPTIMISE("unrolling")) return keep_loop(loop, {reg(iterable)});
+  if (!walk || !CW_OPTIMISE("unrolling")) return keep_loop(loop, {items_to_loop_over(iterable)});
   note_read(iterable);
   walk->maker = &loop;
   const bool is_iterator = local != nullptr && local->kind == kIterator;

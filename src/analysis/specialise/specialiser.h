@@ -162,17 +162,25 @@ class Specialiser {
   // iterators.cpp: going through containers whose items are known.
   std::optional<Local> walk_of(Fact iterable, std::string_view view = "keys");
   Fact make_iterator(const Instruction& call, const Facts& arguments);
+  Register items_to_loop_over(Fact iterable);
+  Fact copy_into_local(const Instruction& call, const Facts& arguments);
+
+  // reductions.cpp: the built-in functions that use such containers up.
   Fact consume(const Instruction& call, const Facts& arguments);
   Fact reduce(const Instruction& call, const Facts& arguments, const Local& walk);
   Fact first_that(std::span<const Local::Entry> entries, const std::function<Fact(Fact)>& test,
                   const std::function<Fact(size_t)>& found, const Path& otherwise);
   Fact best_of(const Instruction& call, const Facts& items, Fact key);
+  Fact join_texts(const Instruction& call, const Facts& arguments);
+  Fact bisect(const Instruction& call, const Facts& arguments);
+  Fact distance(const Instruction& call, const Facts& arguments);
 
   // trees.cpp
   TreeSources tree_sources();
   bool run_loop_as_tree(const Instruction& loop);
   Fact call_as_tree(FunctionIndex function, const Facts& arguments);
   Facts adopt(ReadTree read, const Instruction& site);
+  Fact search_as_tree(Fact item, const Facts& edges, bool after_equals);
   Fact at_each_leaf(const Instruction& instruction, std::span<const Fact> arguments);
   Fact add_tree(Fact left, Fact right);
   Register walk(Fact value);

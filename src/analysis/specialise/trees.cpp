@@ -29,7 +29,7 @@ bool is_numeric(const Tree& tree) {
     if ((split.feature->kinds & ~(kNumbers | kNone)) != 0) return false;
     if (split.operand == nullptr) return split.relation == "is";
     return among(split.relation, {"<", "<=", ">", ">="}) &&
-           std::isfinite(exact_double(split.operand).value_or(NAN));
+           !std::isnan(exact_double(split.operand).value_or(NAN));
   });
 }
 
@@ -120,6 +120,27 @@ Fact Specialiser::call_as_tree(FunctionIndex function, const Facts& arguments) {
   }
   std::optional<ReadTree> tree = read_call_as_tree(tree_sources(), function, arguments);
   return tree && CW_OPTIMISE("trees") ? adopt(std::move(*tree), call)[0] : nullptr;
+}
+
+// The very steps that `bisect` takes.
+Fact Specialiser::search_as_tree(Fact item, const Facts& edges, bool after_equals) {
+  ReadTree read;
+  const auto search = [&](const auto& self, size_t low, size_t high) -> Tree::Node {
+    if (low == high) {
+      read.outcomes.push_back({folder_.literal(Value::integer(static_cast<int64_t>(low)))});
+      return ~static_cast<Tree::Node>(read.tree.leaves++);
+    }
+    const size_t middle = (low + high) / 2;
+    const Tree::Node before = self(self, low, middle);
+    const Tree::Node after = self(self, middle + 1, high);
+    read.tree.splits.push_back(after_equals
+                                   ? Tree::Split{item, "<", edges[middle], {}, before, after}
+                                   : Tree::Split{item, ">", edges[middle], {}, after, before});
+    return static_cast<Tree::Node>(read.tree.splits.size() - 1);
+  };
+  read.tree.root = search(search, 0, edges.size());
+  if (!is_numeric(read.tree) || !CW_OPTIMISE("bisect")) return nullptr;
+  return adopt(std::move(read), *frames_.back().current)[0];
 }
 
 Fact Specialiser::at_each_leaf(const Instruction& instruction, std::span<const Fact> arguments) {

@@ -1,6 +1,7 @@
 // Subscripts and the most frequent methods of lists, deques, tuples, dicts and sets.
 #include <algorithm>
 
+#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
 #include "codegen/emit/texts.h"
@@ -43,14 +44,38 @@ Wire at_usual_place(Flow& f, Ref table, Ref key, llvm::function_ref<Wire()> sear
   return found.finish()->payload;
 }
 
-Wire checked_address(Flow& f, Ref sequence, Ref index) {
+Wire checked_position(Flow& f, Ref sequence, Ref index) {
   const Wire size = f.size_of(sequence);
   const Wire given = f.as_word(index);
   const Wire negative = f.CreateICmpSLT(given, f.word(0));
   const Wire position =
       negative == f.getFalse() ? given : f.CreateSelect(negative, f.CreateAdd(given, size), given);
   f.require(f.CreateICmpULT(position, size), Failure::kIndexError);
-  return f.item_address(sequence, position);
+  return position;
+}
+
+Wire checked_address(Flow& f, Ref sequence, Ref index) {
+  return f.item_address(sequence, checked_position(f, sequence, index));
+}
+
+// The vector loops read it in every row, so there is something to read whatever the index.
+Ref load_constant_item(Flow& f, Ref sequence, Ref index, StaticType type) {
+  const Wire size = f.size_of(sequence);
+  const Wire items = f.hoist([&] {
+    return f.CreateSelect(f.CreateIsNull(size), f.frame(),
+                          f.load_pointer(sequence->payload, offsetof(Sequence, items)));
+  });
+  const Wire wanted = f.CreateFreeze(checked_position(f, sequence, index));
+  const Wire first =
+      f.CreateShl(f.CreateSelect(f.CreateICmpULT(wanted, size), wanted, f.word(0)), 1);
+  const auto load = [&](int64_t word) {
+    const Wire place = f.CreateAdd(first, f.word(word));
+    const Wire loaded = f.load_word(f.element(items, place, sizeof(int64_t)));
+    f.reads.gathers[loaded] = {items, place};
+    return loaded;
+  };
+  const Wire tag = load(0);
+  return f.from_cell(tag, load(1), type);
 }
 
 Ref store_entry(Flow& f, Ref table, Ref key, Ref value) {
@@ -122,8 +147,10 @@ Ref get_narrowed(Flow& f, Ref container, Ref key) {
   if (container->is(kIndexables) && key->is(kIntegers) && !hoistable) {
     const std::string part =
         container->is(kTuples) && literal_int(key) >= 0 ? part_at(*literal_int(key)) : kLoose;
-    return f.load_cell(checked_address(f, container, key),
-                       f.types.load(container->type.node, part));
+    const StaticType type = f.types.load(container->type.node, part);
+    if (container->invariant && container->unchecked_tag == nullptr && CW_OPTIMISE("list_gathers"))
+      return load_constant_item(f, container, key, type);
+    return f.load_cell(checked_address(f, container, key), type);
   }
   if (container->is(kDicts) && !hoistable) {
     key = f.boxed(key);

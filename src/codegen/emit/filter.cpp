@@ -15,7 +15,7 @@ namespace {
 using llvm::BasicBlock;
 
 // More than this would cost more time to compile than it is likely to save.
-constexpr size_t kMaxBlocks = 120;
+constexpr size_t kMaxBlocks = 400;
 
 // Finds the rows that the body must run on.
 class RowSorter {
@@ -212,7 +212,10 @@ class TallyWriter {
     store_bits(f_, reach.rows, f_.at(bits_, plans.size() * sizeof(RowBits)), group_);
     TallyPlan& plan = plans.emplace_back(site.sink, site.key_index);
     for (uint32_t word = 0; word < keys.size(); ++word) {
-      plan.key_arrays.push_back(array_of(keys[word]));
+      const Wire fixed = lanes.invariant(site.key_words[word]);
+      plan.key_arrays.push_back(fixed != nullptr ? array_of_one(fixed, lanes)
+                                                 : array_of(keys[word]));
+      if (fixed != nullptr) plan.fixed_words.push_back(word);
       if (const auto read = as_text_read(site.key_words[word]))
         plan.coded_words.emplace_back(word, column_of(*read));
     }
@@ -233,6 +236,12 @@ class TallyWriter {
       const Wire array = f_.at(words_, place->second * sizeof(RowWords));
       f_.store(f_.CreateFreeze(lanes), f_.element(array, group_, kFilterLanes * sizeof(int64_t)));
     }
+    return place->second;
+  }
+
+  uint32_t array_of_one(Wire word, Lanes& lanes) {
+    const auto [place, added] = arrays_.try_emplace(word, arrays_.size());
+    if (added) lanes.before_loop([&] { f_.store(word, words_, place->second * sizeof(RowWords)); });
     return place->second;
   }
 

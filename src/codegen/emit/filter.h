@@ -5,8 +5,8 @@
 // free of effects and leaves the carry as it was. The body still runs in full on the others, so the
 // filter is free to pass too many.
 //
-// The tally loop does the same with calls of sums and sets counted as no effect. It writes down
-// their words, for machine/sinks/tallies.h to apply.
+// The tally loop does the same with the calls of most sinks counted as no effect. It writes down
+// their words, for machine/sinks/tallies.h to deal with.
 #pragma once
 
 #include "codegen/emit/flow.h"

@@ -191,6 +191,7 @@ Wire Lanes::widen_instruction(llvm::Instruction& instruction) {
   if (const auto* extract = llvm::dyn_cast<llvm::ExtractValueInst>(&instruction)) {
     return f_.CreateExtractValue(operands[0], extract->getIndices());
   }
+  if (llvm::isa<llvm::FreezeInst>(instruction)) return f_.CreateFreeze(operands[0]);
   if (llvm::isa<llvm::SelectInst>(instruction))
     return f_.CreateSelect(operands[0], operands[1], operands[2]);
   // The emitter divides narrower numbers only by constants, which cannot trap.

@@ -47,6 +47,15 @@ class Lanes {
   // than widening, which must also be sure of the other outcome. In preimages.cpp.
   Wire surely(Wire condition, bool outcome, int depth = 0);
 
+  // The value as it is before the loop, or null if it differs between rows.
+  Wire invariant(Wire value, int depth = 0);
+  template <class Emit>
+  auto before_loop(Emit emit) {
+    const llvm::IRBuilderBase::InsertPointGuard restore(f_);
+    f_.SetInsertPoint(loop_.preheader->getTerminator());
+    return emit();
+  }
+
   // The same in all rows.
   struct Range {
     Wire low = nullptr;
@@ -64,12 +73,6 @@ class Lanes {
 
   Wire splat(double value) { return f_.CreateVectorSplat(kFilterLanes, f_.number(value)); }
   Wire splat_word(int64_t value) { return f_.CreateVectorSplat(kFilterLanes, f_.word(value)); }
-  template <class Emit>
-  auto before_loop(Emit emit) {
-    const llvm::IRBuilderBase::InsertPointGuard restore(f_);
-    f_.SetInsertPoint(loop_.preheader->getTerminator());
-    return emit();
-  }
   void doubt_unless(llvm::Instruction& where, Wire holds);
 
   Wire widen_instruction(llvm::Instruction& instruction);
@@ -82,7 +85,6 @@ class Lanes {
   // `lanes_for` gives an incoming value's vector, or null.
   Wire merge(llvm::PHINode& phi, llvm::function_ref<Wire(Wire)> lanes_for);
 
-  Wire invariant(Wire value, int depth = 0);
   bool undo(Wire& value, Range& range);
   Wire surely_between(Wire value, Wire low, Wire high);
   Wire surely_compares(llvm::FCmpInst& compare, bool outcome);

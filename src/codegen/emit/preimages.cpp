@@ -105,7 +105,6 @@ class RangeWriter {
 
 }  // namespace
 
-// The value as it is before the loop, or null if it differs between rows.
 Wire Lanes::invariant(Wire value, int depth) {
   auto* instruction = llvm::dyn_cast<Instruction>(value);
   if (instruction == nullptr || !paths_.in_loop(instruction->getParent())) return value;

@@ -101,11 +101,14 @@ class SinkEmitter {
       case Strategy::kSum:
         return add();
       case Strategy::kDistinct:
-        return tally(arguments_, nullptr);
+        return tally(arguments_, nullptr, [](Wire) {});
       case Strategy::kFirstFew:
-        return keep_first_few();
+        return tally(
+            keys_, nullptr, [&](Wire group) { keep_first_few(group); },
+            CW_OPTIMISE("screened_calls"));
       case Strategy::kLast:
-        return keep_last();
+        return tally(
+            keys_, nullptr, [&](Wire group) { keep_last(group); }, CW_OPTIMISE("screened_calls"));
       case Strategy::kBestFew:
       case Strategy::kBestOne:
         return keep_best();
@@ -272,23 +275,27 @@ class SinkEmitter {
     known = known | addend->tags();
     Refs opening = arguments_;
     opening.erase(opening.begin() + std::ssize(keys_));
-    if (lists_words(known)) return tally(opening, f_.as_word(addend));
+    if (lists_words(known)) {
+      const Wire word = f_.as_word(addend);
+      return tally(opening, word, [&](Wire group) { list_word(group, word); });
+    }
     const Wire group = find_group(opening);
     f_.call_checked("list_addend",
                     {f_.frame(), f_.word(index_), group, addend->tag, f_.as_word(addend)});
   }
 
-  // Finds the group and lists the addend, if there is one, in code that the tally loop can skip.
-  void tally(const Refs& opening, Wire addend) {
+  // Finds the group and gives it to `update`, in code that the tally loop can skip. `word` is the
+  // call's addend or lead, if it has one.
+  void tally(const Refs& opening, Wire word, llvm::function_ref<void(Wire)> update,
+             bool may_skip = true) {
     const KeyWords keys = describe_keys();
-    TallySite site{f_.next_block(), nullptr, index_, 0, keys.words, addend};
+    TallySite site{f_.next_block(), nullptr, index_, 0, keys.words, word};
     f_.next_block();
-    const Wire group = find_group(opening, keys);
-    if (addend != nullptr) list_word(group, addend);
+    update(find_group(opening, keys));
     site.exit = f_.next_block();
     if (!keys_.empty()) site.key_index = index_for(keys);
     // The key () has no words, but a group that must be looked up.
-    if (keys.words.empty() == keys_.empty()) f_.tally_sites.push_back(std::move(site));
+    if (may_skip && keys.words.empty() == keys_.empty()) f_.tally_sites.push_back(std::move(site));
   }
 
   // Adding to the group's total here would be slower: later loads wait for a store whose address
@@ -307,8 +314,8 @@ class SinkEmitter {
     addend_count(f_, index_) = f_.integer(f_.CreateAdd(count, f_.word(1)));
   }
 
-  void keep_first_few() {
-    const Wire counter = f_.at(state_of(find_group(keys_)), offsetof(Cell, word));
+  void keep_first_few(Wire group) {
+    const Wire counter = f_.at(state_of(group), offsetof(Cell, word));
     const Wire count = f_.load_word(counter);
     f_.when(
         f_.CreateICmpULT(count, f_.load_word(field(offsetof(SinkState, limit)))),
@@ -319,8 +326,7 @@ class SinkEmitter {
         Odds::kUnlikely);
   }
 
-  void keep_last() {
-    const Wire group = find_group(keys_);
+  void keep_last(Wire group) {
     for (size_t i = 0; i < operands_.size(); ++i) {
       Ref operand = f_.boxed(operands_[i]);
       if (!is_frozen(operands_[i])) {
@@ -338,10 +344,15 @@ class SinkEmitter {
                                : lead->payload;
   }
 
+  bool leads_tuple() const {
+    return operands_[0]->is_spread(Tag::kTuple) && !operands_[0]->items.empty();
+  }
+  Ref lead_of_call() const { return leads_tuple() ? operands_[0]->items[0] : operands_[0]; }
+
   // Whether the call is sure to lose to the one whose lead is at `threshold`.
   Wire loses(Wire threshold) {
-    const bool tuple = operands_[0]->is_spread(Tag::kTuple) && !operands_[0]->items.empty();
-    const Ref lead = tuple ? operands_[0]->items[0] : operands_[0];
+    const bool tuple = leads_tuple();
+    const Ref lead = lead_of_call();
     if (!lead->tags().has(kLeads) || lead->tags().count() > kMostTagsToSplit) return f_.getFalse();
     const Wire tag = f_.load_word(threshold);
     const Wire word = f_.load_word(threshold, offsetof(Cell, word));
@@ -373,11 +384,19 @@ class SinkEmitter {
           f_.CreateNot(loses(field(offsetof(SinkState, threshold)))), [&] { keep(); },
           Odds::kUnlikely);
     }
-    const Wire group = find_group(keys_);
-    f_.when(f_.CreateNot(loses(state_of(group))), [&] {
-      f_.call_checked("offer", {f_.frame(), f_.word(index_), group, f_.spill(arguments_),
-                                f_.getInt64(arguments_.size())});
-    });
+    const auto offer = [&](Wire group) {
+      f_.when(f_.CreateNot(loses(state_of(group))), [&] {
+        f_.call_checked("offer", {f_.frame(), f_.word(index_), group, f_.spill(arguments_),
+                                  f_.getInt64(arguments_.size())});
+      });
+    };
+    const Ref lead = lead_of_call();
+    const LeadPlan plan{lead->tags().first(), leads_tuple()};
+    const bool is_screened = lead->tags().count() == 1 && lead->is(kLeads - Tag::kStr) &&
+                             f_.manifest.leads.try_emplace(index_, plan).first->second == plan &&
+                             CW_OPTIMISE("screened_calls");
+    tally(keys_, is_screened ? f_.CreateBitCast(lead_word(lead), f_.getInt64Ty()) : nullptr, offer,
+          is_screened);
   }
 
   Flow& f_;
