@@ -15,6 +15,9 @@ target_link_libraries(storage_bench PRIVATE txns cw_storage cw_sim)
 add_executable(log_bench log_bench.cpp)
 target_link_libraries(log_bench PRIVATE cw_log)
 
+add_executable(leader_bench leader_bench.cpp)
+target_link_libraries(leader_bench PRIVATE cw_balance)
+
 add_executable(planner_bench planner_bench.cpp)
 target_link_libraries(planner_bench PRIVATE cw_catalog)
 

@@ -15,8 +15,8 @@ namespace {
 
 using balance::Action;
 
-// Planning shares its thread with the log, so a large layout is looked over less often.
-constexpr Duration kPausePerRange = 100us;
+// Planning has a thread of its own, but on a small machine not a core.
+constexpr Duration kPausePerRange = 15us;
 constexpr Duration kPausePerNode = 1ms;
 constexpr Duration kLeastPause = 10ms;
 constexpr Duration kVoterChangeTimeout = 5s;
@@ -32,11 +32,18 @@ class Reign {
         store_(store),
         settings_(settings),
         observer_(store.view(), settings),
-        executor_(env, store, observer_) {}
+        executor_(env, store, observer_) {
+    observer_.note_change(store.leader_layout().as_change());
+    store.on_leader_layout_change(
+        [this](const LayoutChange& change) { observer_.note_change(change); });
+  }
+  ~Reign() { store_.on_leader_layout_change({}); }
 
   Task<> run() {
-    while (store_.member().is_leader()) {
-      look_over(store_.leader_layout());
+    // In another term its layout might have been replaced, with no word of the changes.
+    const uint64_t term = store_.member().status().term;
+    while (store_.member().is_leader() && store_.member().status().term == term) {
+      co_await look_over(store_.leader_layout());
       co_await env_.sleep(pause(store_.leader_layout()));
       co_await within(settings_.interval, finished_.wait());
     }
@@ -48,14 +55,18 @@ class Reign {
            kPausePerNode * std::ssize(layout.nodes());
   }
 
-  void look_over(const Layout& layout) {
-    const balance::Survey survey =
-        observer_.survey(layout, store_.census(), env_.now(), store_.trimming_is_urgent());
-    if (member_change_.empty()) plan_members(layout, survey);
+  Task<> look_over(const Layout& layout) {
+    balance::News news =
+        observer_.take_news(layout, store_.census(), env_.now(), store_.trimming_is_urgent());
+    if (member_change_.empty()) plan_members(layout, news.survey);
     earn_commands(layout);
-    const std::vector<Action> running(running_.begin(), running_.end());
-    const auto most = static_cast<size_t>(commands_);
-    for (Action& action : balance::plan(layout, survey, running, settings_, most)) {
+    news.running.assign(running_.begin(), running_.end());
+    news.max_commands = static_cast<size_t>(commands_);
+    std::vector<Action> actions = co_await env_.offload(
+        [planner = planner_, news = std::move(news)]() mutable {
+          return planner->plan(std::move(news));
+        });
+    for (Action& action : actions) {
       commands_ -= static_cast<double>(action.commands());
       actions_.spawn(perform(running_.insert(running_.end(), std::move(action))));
     }
@@ -123,6 +134,7 @@ class Reign {
   const BalanceSettings& settings_;
   balance::Observer observer_;
   balance::Executor executor_;
+  std::shared_ptr<balance::Planner> planner_ = std::make_shared<balance::Planner>(settings_);
   std::list<Action> running_;
   double commands_ = kLeastBurst;  // That it may still begin.
   Time earned_ = env_.now();

@@ -36,6 +36,7 @@ struct DraftRange {
   double weight = 0;   // Its size, plus what it will soon be given, plus `reading`.
   double reading = 0;  // In bytes, how much more it is read than its size would suggest.
   bool busy = false;
+  bool scattered = false;  // It is part of one large key, and only plan_large_keys moves it.
 };
 
 struct DraftTable {
@@ -120,6 +121,8 @@ Nodes without(Nodes nodes, const Nodes& others);
 void plan_repairs(Draft& draft);
 void plan_splits_and_merges(Draft& draft);
 void plan_moves(Draft& draft);
-void plan_cell_shares(Draft& draft, DraftTable& table);  // A part of plan_moves.
+// The parts of plan_moves.
+void plan_large_keys(Draft& draft, DraftTable& table);
+void plan_cell_shares(Draft& draft, DraftTable& table);
 
 }  // namespace chunkwise::balance

@@ -62,7 +62,8 @@ Task<RangeVersion> Executor::split(RangeVersion range, Split split) {
   }
   const Epoch epoch = co_await commit(SplitRange{range.id, range.version, cuts});
   CW_PROBE("balance.split");
-  const std::vector<const Range*> tail = store_.leader_layout().ranges_in(table, {cuts.back()});
+  const std::vector<const Range*> tail =
+      store_.leader_layout().ranges_in(table, {cuts.back(), cuts.back().successor()});
   if (tail.empty()) throw Error(ErrorCode::kStale, "the table has been dropped");
   co_return RangeVersion{tail.front()->id, epoch};
 }

@@ -1,17 +1,8 @@
 #include "balance/observer.h"
 
-#include <cmath>
 #include <utility>
 
 namespace chunkwise::balance {
-
-namespace {
-
-constexpr double kGrowthMemorySeconds = 10;
-// Long, so that one heavy job moves nothing.
-constexpr double kReadMemorySeconds = 60;
-
-}  // namespace
 
 Health Observer::health(const NodeInfo& node, const Census& census, Time now) const {
   const Duration absence = census.absence(node.id, now);
@@ -24,90 +15,24 @@ Health Observer::health(const NodeInfo& node, const Census& census, Time now) co
   return heard ? Health::kUp : Health::kSilent;
 }
 
-Survey Observer::survey(const Layout& layout, const Census& census, Time now, bool pressed) {
-  std::erase_if(ranges_, [&](const auto& each) { return layout.range(each.first) == nullptr; });
+News Observer::take_news(const Layout& layout, const Census& census, Time now, bool pressed) {
   std::erase_if(shunned_until_, [&](const auto& each) { return each.second <= now; });
-  Survey survey{.pressed = pressed};
+  News news = std::exchange(news_, {});
+  news.census = census;
+  news.now = now;
+  news.survey.pressed = pressed;
   for (const auto& [id, node] : layout.nodes()) {
     const NodeReport* report = census.report(node);
     const NodeInfo* known = view_.layout().node(id);
-    survey.nodes[id] = {health(node, census, now), report != nullptr && report->disk_failing,
-                        shunned_until_.contains(id), known != nullptr && view_.is_spared(*known)};
+    news.survey.nodes[id] = {health(node, census, now), report != nullptr && report->disk_failing,
+                             shunned_until_.contains(id),
+                             known != nullptr && view_.is_spared(*known)};
   }
-  for (const auto& [id, range] : layout.ranges()) {
-    survey.ranges.emplace_hint(survey.ranges.end(), id,
-                               examine(range, layout, census, survey, now));
-  }
-  return survey;
-}
-
-// A flush shrinks a range, so only rises count.
-void Observer::measure(RangeHistory& history, std::optional<uint64_t> bytes, Time now) {
-  history.growth *= std::exp(-to_seconds(now - history.measured) / kGrowthMemorySeconds);
-  if (bytes && history.bytes && *bytes > *history.bytes) {
-    history.growth += static_cast<double>(*bytes - *history.bytes) / kGrowthMemorySeconds;
-  }
-  history.bytes = bytes;
-  history.measured = now;
-}
-
-void Observer::measure_reads(RangeHistory& history, const Range& range, const Layout& layout,
-                             const Census& census, Time now) {
-  if (!history.read_totals.empty()) {
-    const double elapsed = to_seconds(now - history.measured);
-    const double fading = std::exp(-elapsed / kReadMemorySeconds);
-    history.read_seconds *= fading;
-    history.watched_seconds = history.watched_seconds * fading + elapsed;
-  }
-  for (const Holder& holder : range.holders) {
-    const ReplicaReport* report = census.find(*layout.node(holder.node), range.id);
-    if (report == nullptr) continue;
-    double& total =
-        history.read_totals.try_emplace(holder.node, report->read_seconds).first->second;
-    history.read_seconds += std::max(0.0, report->read_seconds - total);
-    total = report->read_seconds;
-  }
-}
-
-RangeCondition Observer::examine(const Range& range, const Layout& layout, const Census& census,
-                                 const Survey& survey, Time now) {
-  RangeHistory& history = ranges_[range.id];
-  if (std::exchange(history.version, range.version) != range.version) history.changed = now;
-  measure_reads(history, range, layout, census, now);
-  measure(history, census.bytes(layout, range), now);
-  RangeCondition condition{
-      .bytes = history.bytes,
-      .growth = history.growth,
-      .read_load = history.read_seconds / std::max(history.watched_seconds, kReadMemorySeconds / 2),
-      .settled = now - history.changed >= settings_.merge_after,
-      .uncuttable = now < history.uncuttable_until,
-      .resting = now < history.rest_until};
-  std::map<NodeId, Time> lacking_since;
-  for (const Holder& holder : range.holders) {
-    if (survey.nodes.at(holder.node).health != Health::kUp) continue;
-    if (census.holds(*layout.node(holder.node), range.id)) {
-      condition.whole.push_back(holder.node);
-      continue;
-    }
-    const Time since = history.lacking_since.try_emplace(holder.node, now).first->second;
-    lacking_since[holder.node] = since;
-    const Duration patience = survey.pressed ? settings_.replace_after : settings_.give_up_after();
-    if (now - since >= patience) condition.broken.push_back(holder.node);
-  }
-  history.lacking_since = std::move(lacking_since);
-  return condition;
-}
-
-void Observer::note_failure(RangeId range, Time now) {
-  ranges_[range].rest_until = now + 2 * settings_.interval;
+  return news;
 }
 
 void Observer::note_failed_copy(NodeId target, Time now) {
   shunned_until_[target] = now + 8 * settings_.interval;
-}
-
-void Observer::note_uncuttable(RangeId range, Time now) {
-  ranges_[range].uncuttable_until = now + 20 * settings_.interval;
 }
 
 }  // namespace chunkwise::balance

@@ -53,7 +53,7 @@ class CellShares {
 
   bool is_worth_moving(size_t index, const DraftCell* to, double tolerance) {
     const DraftCell* from = homes_[index];
-    if (from == nullptr || to == nullptr) return false;
+    if (from == nullptr || to == nullptr || table_.ranges[index].scattered) return false;
     // Halfway through the move, so that a cell at the mean neither gives nor takes.
     const DraftRange& range = table_.ranges[index];
     const double surplus = load(*from) - share(range, *from) / 2 - mean_;

@@ -119,7 +119,7 @@ std::vector<NodeId> nodes_to_remove(const Layout& layout, const Survey& survey,
   std::vector<NodeId> leaving;
   for (const auto& [id, node] : layout.nodes()) {
     const bool done = node.draining || survey.nodes.at(id).health == Health::kForgotten;
-    if (done && layout.ranges_on(id).empty() && std::ranges::count(voters, node.address) == 0) {
+    if (done && layout.count_on(id) == 0 && std::ranges::count(voters, node.address) == 0) {
       leaving.push_back(id);
     }
   }

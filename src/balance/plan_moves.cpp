@@ -128,6 +128,7 @@ class NodeShares {
     if (neighbours != nullptr && *neighbours == range.holders) return;
     DraftCell* cell = draft_.cell_of(range.holders);
     if (cell == nullptr || !cell->calm || table_.giving.contains(cell) || range.weight == 0 ||
+        range.scattered ||
         !draft_.is_free(range)) {
       return;
     }
@@ -186,6 +187,7 @@ void plan_moves(Draft& draft) {
   }
   limit_sets(draft);
   for (DraftTable& table : draft.tables()) {
+    plan_large_keys(draft, table);
     if (draft.cells().size() > 1) plan_cell_shares(draft, table);
     if (table.ranges.size() > 1) NodeShares(draft, table, table.loads).plan();
   }

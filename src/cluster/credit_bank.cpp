@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kBetweenSettlements = 10ms;
 // On top of the time that word of a delivery takes to get here.
-constexpr Duration kToleratedLag = 400ms;
+constexpr Duration kToleratedLag = 250ms;
 constexpr Duration kRateMemory = 2s;
 constexpr Duration kWaryFor = 5s;
 constexpr Duration kStoppedAfter = 2s;

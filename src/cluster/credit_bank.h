@@ -1,6 +1,6 @@
 // On the log's leader: lets writes in only as fast as they are delivered. It gives out credit while
 // the bytes that some cell has yet to apply, with the credit that is yet to be spent, are under a
-// window. The window is what the slowest cell delivers in about half a second.
+// window. The window is what the slowest cell delivers in about a third of a second.
 //
 // A cell is as far as most of its live nodes are, so no single node slows a write. Nor does a cell
 // that has stopped, since fewer writes would not help it. Not thread-safe.

@@ -94,6 +94,11 @@ std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& ke
   return found;
 }
 
+size_t Layout::count_on(NodeId node) const {
+  const auto found = held_.find(node);
+  return found == held_.end() ? 0 : found->second.size();
+}
+
 std::vector<const Range*> Layout::ranges_on(NodeId node) const {
   std::vector<const Range*> found;
   if (const auto* held = find_in(held_, node)) {

@@ -142,6 +142,7 @@ class Layout {
   // Those that overlap `keys`, in key order. None if there is no such table.
   std::vector<const Range*> ranges_in(TableId table, const KeyInterval& keys = {}) const;
   std::vector<const Range*> ranges_on(NodeId node) const;
+  size_t count_on(NodeId node) const;
   const std::set<RangeId>& parked() const { return parked_; }
   // That of its first holder. Its holders are normally all in one cell.
   CellId cell_of(const Range& range) const;

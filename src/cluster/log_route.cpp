@@ -42,7 +42,7 @@ LogRoute::LogRoute(Env& env, const ClusterView& view, LogClient& log, const LogM
       members_(members),
       health_(health),
       settings_(settings),
-      service_(env.rpc()) {
+      service_(env.rpc(), Priority::kUrgent) {
   log.take_detour(*this);
   service_.serve<PassCall>([this](PassCall request) {
     return log_.pass_on(std::move(request.call), /*may_detour=*/next().hop > request.hop,

@@ -65,7 +65,11 @@ ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, ReplicaStore& store, R
     co_await seal(request.table, request.keys);
     co_return on_open(request);
   });
-  service_.serve<ReadCopy>([this](ReadCopy request) { return on_read(request); });
+  service_.serve<ReadCopy>([this](ReadCopy request) -> Task<Bytes> {
+    Bytes piece = on_read(request);
+    co_await store_.budget().pace_copy(piece.size());
+    co_return piece;
+  });
   service_.serve<CloseCopy>([this](CloseCopy request) {
     on_close(request);
     return Empty{};
@@ -188,8 +192,10 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
 Task<> ReplicaCopier::copy_from(Address peer, OpenCopy request) {
   auto [id, state] = co_await env_.rpc().call(peer, request, 2s);
   state.label.keys = state.label.keys.intersect(request.keys);
-  auto fetch = [this, peer, id](size_t layer, uint64_t offset, uint64_t size) {
-    return env_.rpc().call(peer, ReadCopy{id, layer, offset, size}, kReadTimeout);
+  auto fetch = [this, peer, id](size_t layer, uint64_t offset, uint64_t size) -> Task<Bytes> {
+    Bytes piece = co_await env_.rpc().call(peer, ReadCopy{id, layer, offset, size}, kReadTimeout);
+    co_await store_.budget().pace_copy(piece.size());
+    co_return piece;
   };
   auto installed = co_await attempt(store_.install(std::move(state), fetch));
   const bool corrupt = !installed && installed.error().code() == ErrorCode::kCorrupt;

@@ -245,6 +245,7 @@ void ClusterState::change_layout(LayoutChange change) {
   }
   change.epoch = epoch();
   layout_.apply(change);
+  if (listener_) listener_(change);
   writes_.changes.push_back(std::move(change));
 }
 

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "cluster/feed.h"
 #include "cluster/layout_rules.h"
@@ -52,6 +53,13 @@ class ClusterState final : public StateMachine {
   const Horizon& horizon() const { return writes_.horizon; }
   const std::deque<CommittedChunk>& chunks() const { return writes_.chunks; }
   const std::deque<LayoutChange>& changes() const { return writes_.changes; }
+  // The present ranges that were made or moved after this epoch and after the trim epoch. Some may
+  // come twice.
+  std::vector<const Range*> ranges_changed_after(Epoch epoch) const;
+  // It is called after each change to the layout, until it is replaced.
+  void on_change(std::function<void(const LayoutChange&)> listener) {
+    listener_ = std::move(listener);
+  }
   const Loads& loads() const { return writes_.loads; }
   bool holds_chunks(NodeId node) const;
   // Whether AdvanceRetention with this floor would free anything.
@@ -120,6 +128,7 @@ class ClusterState final : public StateMachine {
 
   Layout layout_;
   WriteState writes_;
+  std::function<void(const LayoutChange&)> listener_;
 };
 
 Error snapshot_expired_error(Epoch snapshot, Epoch retention);

@@ -59,6 +59,17 @@ Feed ClusterState::read_feed(const ReadFeed& request) const {
   return feed;
 }
 
+std::vector<const Range*> ClusterState::ranges_changed_after(Epoch epoch) const {
+  std::vector<const Range*> ranges;
+  for (auto change = first_after(writes_.changes, epoch); change != writes_.changes.end();
+       ++change) {
+    for (const Range& changed : change->ranges) {
+      if (const Range* range = layout_.range(changed.id)) ranges.push_back(range);
+    }
+  }
+  return ranges;
+}
+
 bool ClusterState::is_parked(const TableKeys& keys, Epoch after) const {
   for (const auto& [table, set] : keys.tables()) {
     if (layout_.table(table) == nullptr) return false;
@@ -114,8 +125,8 @@ void ClusterState::check_trim(const Trim& trim) const {
 Epoch ClusterState::safe_trim_epoch(const Trim& trim) const {
   Epoch through = trim.through;
   if (layout_.version() == trim.layout_version) return through;
-  for (const auto& [id, range] : layout_.ranges()) {
-    for (const Holder& holder : range.holders) {
+  for (const Range* range : ranges_changed_after(trim.layout_version)) {
+    for (const Holder& holder : range->holders) {
       if (holder.joined <= trim.layout_version || holder.synced >= through) continue;
       CW_PROBE("cluster.trim_held_by_new_holder");
       through = holder.synced;

@@ -1,5 +1,7 @@
 #include "cluster/trim_plan.h"
 
+#include <ranges>
+
 namespace chunkwise {
 namespace {
 
@@ -30,6 +32,37 @@ struct Planner {
     return least;
   }
 
+  // The least `synced` of all other ranges. It looks only at nodes, and at ranges that are behind or
+  // have changed, since there may be hundreds of times as many ranges.
+  Epoch synced_apart_from(const std::set<RangeId>& stuck) const {
+    std::map<NodeId, size_t> stuck_on;
+    for (const RangeId id : stuck) {
+      for (const Holder& holder : layout.range(id)->holders) {
+        ++stuck_on[holder.node];
+      }
+    }
+    Epoch least = kLastEpoch;
+    Epoch oldest_report = kLastEpoch;
+    for (const auto& [id, node] : layout.nodes()) {
+      const auto found = stuck_on.find(id);
+      if (layout.count_on(id) == (found == stuck_on.end() ? 0 : found->second)) continue;
+      const NodeReport* report = census.report(node);
+      if (report == nullptr) return {};
+      least = std::min(least, report->synced);
+      oldest_report = std::min(oldest_report, report->epoch);
+      for (const auto& [behind, epoch] : report->behind) {
+        const Range* range = layout.range(behind);
+        if (range == nullptr || (range->holder(id) != nullptr && !stuck.contains(behind))) {
+          least = std::min(least, epoch);
+        }
+      }
+    }
+    for (const Range* range : state.ranges_changed_after(oldest_report)) {
+      if (!stuck.contains(range->id)) least = std::min(least, synced(*range));
+    }
+    return least;
+  }
+
   // A node that a new leader has not heard from yet gets the benefit of the doubt.
   size_t lost_copies(const Range& range) const {
     return std::ranges::count_if(range.holders, [&](const Holder& holder) {
@@ -46,10 +79,23 @@ struct Planner {
   std::set<RangeId> stuck_ranges() const {
     const bool pressed =
         horizon.untrimmed_bytes > settings.untrimmed_limit(layout.nodes().size()) / 2;
+    std::set<RangeId> doubtful = layout.parked();
+    for (const auto& [id, node] : layout.nodes()) {
+      if (!pressed) break;
+      const NodeReport* report = census.report(node);
+      if (census.silence(id, now) >= settings.rehome_after) {
+        std::ranges::transform(layout.ranges_on(id), std::inserter(doubtful, doubtful.end()),
+                               &Range::id);
+      } else if (report != nullptr) {
+        std::ranges::copy(report->behind | std::views::keys,
+                          std::inserter(doubtful, doubtful.end()));
+      }
+    }
     std::set<RangeId> stuck;
     std::set<RangeId> under_repair;
-    for (const auto& [id, range] : layout.ranges()) {
-      if (!pressed && !range.parked_after) continue;
+    for (const RangeId id : doubtful) {
+      if (layout.range(id) == nullptr) continue;
+      const Range& range = *layout.range(id);
       const size_t lost = lost_copies(range);
       if (range.holders.size() - lost < majority_of(range.holders.size()) ||
           (range.parked_after && (lost > 0 || synced(range) < horizon.trim))) {
@@ -74,9 +120,7 @@ struct Planner {
 
   std::optional<Trim> plan() const {
     Trim trim{horizon.trim, horizon.epoch, layout.version(), stuck_ranges()};
-    for (const auto& [id, range] : layout.ranges()) {
-      if (!trim.stuck.contains(id)) trim.through = std::min(trim.through, synced(range));
-    }
+    trim.through = std::min(trim.through, synced_apart_from(trim.stuck));
     // A node that holds no range yet may be copying one.
     for (const auto& [id, node] : layout.nodes()) {
       const NodeReport* report = census.report(node);

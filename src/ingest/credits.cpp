@@ -6,6 +6,7 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kLongestHold = 500ms;
+constexpr Duration kPrompt = 30ms;
 constexpr Duration kSlack = 200ms;
 // A large chunk lets smaller ones pass for this long.
 constexpr Duration kLaterEachByte{500};
@@ -39,14 +40,25 @@ Error Credits::refusal() {
 }
 
 Task<> Credits::take(uint64_t bytes, Time deadline) {
+  if (env_.now() < std::exchange(trusted_until_, {})) {
+    tasks_.spawn([this, bytes, deadline]() -> Task<> { co_await pay(bytes, deadline); });
+    co_return;
+  }
+  if (co_await pay(bytes, deadline)) co_return;
+  CW_PROBE("ingest.credit_refused");
+  throw refusal();
+}
+
+Task<bool> Credits::pay(uint64_t bytes, Time deadline) {
   for (const Time began = env_.now(); env_.now() < deadline;) {
     const Duration hold = std::min(kLongestHold, deadline - env_.now());
     const TakeCredit request{bytes + kCreditForChunk, (env_.now() - began).count(), hold.count()};
     auto granted = co_await attempt(health_.call(health_.relays(), request, hold + kSlack));
-    if (!granted || *granted) co_return;
+    if (granted && !*granted) continue;
+    if (env_.now() - began < kPrompt) trusted_until_ = env_.now() + 2 * kCreditLifetime;
+    co_return true;
   }
-  CW_PROBE("ingest.credit_refused");
-  throw refusal();
+  co_return false;
 }
 
 Task<bool> Credits::on_take(TakeCredit request) {

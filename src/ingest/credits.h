@@ -14,6 +14,7 @@ class Credits {
   Credits(Env& env, MemberLink& members, PeerHealth& health);
 
   // For a chunk of this size. Throws kUnavailable at the deadline.
+  // While credit comes at once, one chunk at a time goes ahead and is paid for afterwards.
   Task<> take(uint64_t bytes, Time deadline);
   // What a write is told that has waited for credit until its deadline.
   static Error refusal();
@@ -25,6 +26,7 @@ class Credits {
     Promise<> granted;
   };
 
+  Task<bool> pay(uint64_t bytes, Time deadline);
   Task<bool> on_take(TakeCredit request);
   void hand_out();
   Task<> refill_forever();
@@ -32,6 +34,7 @@ class Credits {
   Env& env_;
   MemberLink& members_;
   PeerHealth& health_;
+  Time trusted_until_;
 
   // As a relay.
   std::multimap<Time, std::weak_ptr<Waiting>> waiting_;  // By their turns.

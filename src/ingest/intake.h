@@ -71,7 +71,7 @@ class Intake {
   bool log_in_doubt_ = false;  // The last commit failed.
 
   Credits credits_;
-  TaskGroup tasks_;
+  TaskGroup tasks_{Priority::kUrgent};  // Every step of a write waits for its turn here.
 };
 
 }  // namespace chunkwise

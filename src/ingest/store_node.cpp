@@ -206,6 +206,10 @@ const Layout& StoreNode::leader_layout() const {
   return parts_->state.layout();
 }
 
+void StoreNode::on_leader_layout_change(std::function<void(const LayoutChange&)> listener) {
+  parts_->state.on_change(std::move(listener));
+}
+
 const Census& StoreNode::census() const {
   return parts_->overseer.census();
 }

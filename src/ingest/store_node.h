@@ -75,6 +75,7 @@ class StoreNode {
 
   // For the balancer. These are current only while member().is_leader().
   const Layout& leader_layout() const;
+  void on_leader_layout_change(std::function<void(const LayoutChange&)> listener);
   const Census& census() const;
   // Whether writes will soon have to wait, unless the trim epoch moves.
   bool trimming_is_urgent() const;

@@ -37,7 +37,7 @@ class JoinedCalls {
   std::deque<std::weak_ptr<Waiting>> waiting_;
   Signal arrived_;
   Semaphore slots_{4};
-  TaskGroup tasks_;
+  TaskGroup tasks_{Priority::kUrgent};
 };
 
 }  // namespace chunkwise::raft

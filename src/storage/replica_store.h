@@ -14,6 +14,7 @@
 #include "io/settings.h"
 #include "storage/manifest.h"
 #include "storage/segment_files.h"
+#include "storage/upkeep_budget.h"
 
 namespace chunkwise {
 
@@ -51,6 +52,8 @@ class ReplicaStore {
   Task<> seal(ReplicaPtr replica);
   // Returns the batch, which counts toward memory_bytes until its last replica lets go of it.
   std::shared_ptr<const WriteBatch> count(std::shared_ptr<const WriteBatch> batch);
+
+  UpkeepBudget& budget() { return budget_; }
 
   // A replica of keys that have no records through `complete`.
   ReplicaPtr create(ReplicaLabel label, Epoch complete);
@@ -109,6 +112,7 @@ class ReplicaStore {
 
   Env& env_;
   StorageSettings settings_;
+  UpkeepBudget budget_{env_, settings_.compaction_bytes_per_second};
   SegmentFiles files_;
   std::vector<ReplicaPtr> replicas_;
   std::map<FileId, SegmentPtr> staged_;

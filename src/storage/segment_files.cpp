@@ -8,7 +8,7 @@ namespace chunkwise {
 namespace {
 
 constexpr std::string_view kFolder = "segments";
-constexpr uint64_t kCopyPieceBytes = 1 << 20;
+constexpr uint64_t kCopyPieceBytes = 256 << 10;
 
 std::string file_name(FileId id) {
   return fmt::format("{}/{:016x}", kFolder, id);

@@ -10,8 +10,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr Duration kLongestDebt = 10s;
-constexpr Duration kBurst = 1s;
 constexpr Duration kPauseAfterFailure = 1s;
 
 // The lowest neighbouring layers that are in memory and hold a write at or below `epoch`.
@@ -97,25 +95,21 @@ std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   const Time now = store_.env_.now();
   const Epoch horizon = std::min(store_.retention_, replica.complete_);
   auto range = plan_compaction(replica.layers_, settings.compaction_percent, horizon);
-  if (range && now < in_budget_from_) {
+  if (range && now < store_.budget().paid_at()) {
     CW_PROBE("storage.compaction_deferred");
     range = plan_least_compaction(replica.layers_, horizon);
     if (!std::exchange(deferred_, true)) tasks_.spawn(look_again());
   }
   if (!range) range = plan_expiry(replica);
   if (!range) return std::nullopt;
-  double bytes = 0;
   for (size_t index = range->begin; index < range->end; ++index) {
-    bytes += static_cast<double>(replica.layers_[index].extent.bytes);
+    store_.budget().charge(replica.layers_[index].extent.bytes);
   }
-  const Duration cost =
-      from_seconds(bytes / static_cast<double>(settings.compaction_bytes_per_second));
-  in_budget_from_ = std::min(std::max(in_budget_from_, now - kBurst) + cost, now + kLongestDebt);
   return range;
 }
 
 Task<> Upkeep::look_again() {
-  co_await store_.env_.sleep_until(in_budget_from_);
+  co_await store_.env_.sleep_until(store_.budget().paid_at());
   deferred_ = false;
   notice_files();
 }

@@ -47,7 +47,7 @@ class Upkeep {
   uint64_t flushed_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;
-  Time in_budget_from_;  // When the compactions so far will have been paid for.
+
   bool deferred_ = false;
   TaskGroup tasks_;
 };

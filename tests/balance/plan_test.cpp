@@ -54,6 +54,34 @@ TEST(Plan, OneRangeEndsUpEvenlyOnEveryNode) {
   }
 }
 
+TEST(Plan, TheRangesOfOneLargeKeyEndUpOnDifferentNodesInEveryCell) {
+  World world(48, 0, 12);
+  const Schema schema = Schema::make({{"account"}, {"time"}}, {"account", "time"});
+  const auto key = [&](int64_t account, int64_t time) {
+    return make_key(schema, std::array{Field(account), Field(time)});
+  };
+  CreateTable create{TableId{1}, "t", schema};
+  for (int64_t account = 1; account < 280; ++account) {
+    for (int64_t time = 0; time < (account == 100 ? 9 : 1); ++time) {
+      create.cuts.push_back(key(account, time));
+    }
+  }
+  world.sizes[create.id] = 1;
+  world.range_bytes = 100 * kMiB;
+  world.commit(create);
+  ASSERT_TRUE(world.settle());
+  std::set<NodeId> nodes;
+  std::set<CellId> cells;
+  for (const Range* range : world.layout.ranges_in(create.id, {key(100, 0), key(100, 8)})) {
+    std::ranges::copy(range->nodes(), std::inserter(nodes, nodes.end()));
+    cells.insert(world.layout.cell_of(*range));
+  }
+  EXPECT_GE(nodes.size(), 22);
+  EXPECT_EQ(cells.size(), 4);
+  EXPECT_LT(world.imbalance(), 1.2);
+  EXPECT_LT(world.copied_bytes, world.range_bytes * 3 * 24);
+}
+
 TEST(Plan, LeavesAloneATinyTableAnEvenOneAndOneCutForALoad) {
   World world(5);
   world.create(kMiB);

@@ -61,6 +61,7 @@ class World {
   }
 
   uint64_t bytes(const Range& range) const {
+    if (range_bytes > 0) return range_bytes;
     const auto [begin, end] = bounds_of(range);
     return static_cast<uint64_t>(static_cast<__uint128_t>(sizes.at(range.table)) * (end - begin) /
                                  kKeys);
@@ -149,6 +150,7 @@ class World {
   BalanceSettings settings;
   std::map<TableId, uint64_t> sizes;
   std::map<NodeId, NodeCondition> conditions;
+  uint64_t range_bytes = 0;  // Of every range, if it is set.
   uint64_t copied_bytes = 0;
 
  private:
