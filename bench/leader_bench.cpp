@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "balance/planner.h"
+#include "base/codec.h"
 #include "cluster/replica_news.h"
 #include "cluster/trim_plan.h"
 
