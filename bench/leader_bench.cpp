@@ -14,7 +14,8 @@ namespace {
 void time(std::string_view what, const std::function<void()>& work) {
   const auto began = std::chrono::steady_clock::now();
   work();
-  fmt::print("{:<50}{:9.1f} ms\n", what, 1e3 * to_seconds(std::chrono::steady_clock::now() - began));
+  fmt::print("{:<50}{:9.1f} ms\n", what,
+             1e3 * to_seconds(std::chrono::steady_clock::now() - began));
 }
 
 void run(uint64_t nodes, int64_t ranges) {

@@ -62,8 +62,8 @@ class Reign {
     earn_commands(layout);
     news.running.assign(running_.begin(), running_.end());
     news.max_commands = static_cast<size_t>(commands_);
-    std::vector<Action> actions = co_await env_.offload(
-        [planner = planner_, news = std::move(news)]() mutable {
+    std::vector<Action> actions =
+        co_await env_.offload([planner = planner_, news = std::move(news)]() mutable {
           return planner->plan(std::move(news));
         });
     for (Action& action : actions) {

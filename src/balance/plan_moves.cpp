@@ -128,8 +128,7 @@ class NodeShares {
     if (neighbours != nullptr && *neighbours == range.holders) return;
     DraftCell* cell = draft_.cell_of(range.holders);
     if (cell == nullptr || !cell->calm || table_.giving.contains(cell) || range.weight == 0 ||
-        range.scattered ||
-        !draft_.is_free(range)) {
+        range.scattered || !draft_.is_free(range)) {
       return;
     }
     const Nodes* target = best_set(range, *cell, neighbours);

@@ -43,7 +43,7 @@ void Planner::measure(RangeHistory& history, std::optional<uint64_t> bytes, Time
 }
 
 void Planner::measure_reads(RangeHistory& history, const Range& range, const Layout& layout,
-                             const Census& census, Time now) {
+                            const Census& census, Time now) {
   if (!history.read_totals.empty()) {
     const double elapsed = to_seconds(now - history.measured);
     const double fading = std::exp(-elapsed / kReadMemorySeconds);
@@ -61,7 +61,7 @@ void Planner::measure_reads(RangeHistory& history, const Range& range, const Lay
 }
 
 RangeCondition Planner::examine(const Range& range, const Layout& layout, const Census& census,
-                                 const Survey& survey, Time now) {
+                                const Survey& survey, Time now) {
   RangeHistory& history = ranges_[range.id];
   if (std::exchange(history.version, range.version) != range.version) history.changed = now;
   measure_reads(history, range, layout, census, now);

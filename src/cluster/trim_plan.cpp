@@ -32,8 +32,8 @@ struct Planner {
     return least;
   }
 
-  // The least `synced` of all other ranges. It looks only at nodes, and at ranges that are behind or
-  // have changed, since there may be hundreds of times as many ranges.
+  // The least `synced` of all other ranges. It looks only at nodes, and at ranges that are behind
+  // or have changed, since there may be hundreds of times as many ranges.
   Epoch synced_apart_from(const std::set<RangeId>& stuck) const {
     std::map<NodeId, size_t> stuck_on;
     for (const RangeId id : stuck) {
