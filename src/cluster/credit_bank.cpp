@@ -10,7 +10,7 @@ constexpr Duration kBetweenSettlements = 10ms;
 // On top of the time that word of a delivery takes to get here.
 constexpr Duration kToleratedLag = 250ms;
 constexpr Duration kRateMemory = 2s;
-constexpr Duration kWaryFor = 5s;
+constexpr Duration kWaryFor = 2s;
 constexpr Duration kStoppedAfter = 2s;
 constexpr Duration kStoppedAfterEachByte{20};
 // What may come at once after a lull: about a second of what small machines deliver.
@@ -48,12 +48,14 @@ void CreditBank::settle(const std::set<NodeId>& suspects, Time now) {
   }
 
   const Duration span = kToleratedLag + progress_interval(state_.layout(), settings_);
-  const bool is_late = !undelivered_.empty() && now - undelivered_.front().time > span;
-  if (is_late) last_late_ = now;
+  const Duration lag = undelivered_.empty() ? Duration{} : now - undelivered_.front().time;
+  const bool is_late = lag > span;
+  // A moment's delay must not slow writes that the cells can keep up with.
+  if (lag > 2 * span || (is_late && outstanding_ >= window_)) last_late_ = now;
   const double in_span =
       std::max(delivery_rate(span, now), delivery_rate(kRateMemory, now)) * to_seconds(span);
   if (last_late_ && now - *last_late_ < kWaryFor) {
-    window_ = std::max(kLeastWindow, static_cast<uint64_t>(in_span * (is_late ? 0.8 : 1.25)));
+    window_ = std::max(kLeastWindow, static_cast<uint64_t>(in_span * (is_late ? 0.8 : 1.5)));
   } else {
     window_ = std::max({kOpeningBytes, kOpeningBytesEachNode * state_.layout().nodes().size(),
                         static_cast<uint64_t>(2 * in_span)});
