@@ -109,11 +109,7 @@ inline constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
 struct MemoState {
   Cell* entries = nullptr;
   uint64_t shift = 0;  // A hash shifted right by this is its entry.
-  uint64_t hits = 0;
 };
-
-// The hash so far is rotated by this before each key's word is added.
-inline constexpr int kMemoRotation = 29;
 
 // Decimals with coefficients up to this are equal only if their nearest doubles are.
 inline constexpr int64_t kMaxDistinctCoefficient = 999'999'999'999'999;
@@ -147,7 +143,8 @@ struct Frame {
   RowWords* tally_words = nullptr;
   // Addresses to prefetch, as many as the manifest says.
   const char* const* ahead = nullptr;
-  std::array<Cell*, kMaxEntryTables> entry_tables{};  // By code; unbound until first asked for.
+  // By code, with None's at -1; unbound until first asked for.
+  std::array<Cell*, kMaxEntryTables> entry_tables{};
   const int64_t* characters = nullptr;  // The words of the strs of one ASCII character.
   std::array<MemoState, kMaxMemos> memos;
   std::array<double, 256> decimal_divisors = kDecimalDivisors;
@@ -170,16 +167,6 @@ struct KeyIndexPlan {
   bool exact = false;  // Keys are equal only if their words are.
 
   CW_FIELDS(sink, words, exact)
-};
-
-// An operation on a text field and constants. It is done once for each entry of the dictionary.
-struct EntryTablePlan {
-  uint32_t operation = 0;
-  ColumnIndex column = 0;
-  uint32_t argument = 0;    // Which of them the field is.
-  bool reads_text = false;  // So the field may be loose.
-
-  CW_FIELDS(operation, column, argument, reads_text)
 };
 
 // What the code does with the word of a str or a match that an operation gives it.
@@ -239,7 +226,7 @@ struct Manifest {
   std::vector<uint64_t> addend_tags;     // By sink.
   std::vector<std::vector<Form>> forms;  // Likewise.
   std::vector<KeyIndexPlan> indexes;
-  std::vector<EntryTablePlan> entry_tables;
+  std::vector<ColumnIndex> entry_tables;  // See emit/entry_runs.h.
   std::map<uint32_t, TextUse> text_uses;  // By operation; kKept for the rest.
   std::vector<MemoPlan> memos;
   std::vector<TallyPlan> tallies;

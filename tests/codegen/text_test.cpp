@@ -139,6 +139,91 @@ TEST(NativeText, LooseAndRememberedTextLastsAsLongAsItIsUsed) {
   }
 }
 
+// Whatever mixes a field with constants, other fields, the carry and containers that change.
+TEST(NativeText, OnlyWhatDependsOnOneFieldIsKeptByEntry) {
+  const Grammar grammar = {
+      {'S',
+       {4,
+        {"t.s",
+         "t.s",
+         "(t.m or 'none')",
+         "'a b'",
+         "t.u",
+         "last",
+         "$S.lower()",
+         "$S.strip()",
+         "$S[:$N]",
+         "($S + $S)",
+         "('%s:%d' % ($S, $N))",
+         "clean($S)",
+         "noisy($S)",
+         "$L[0]",
+         "($S if $B else $S)",
+         "''.join(c for c in $S if $B and c != 'a')",
+         "str(t.m)",
+         "re.sub('[ab]', '', $S)",
+         "NAMES.get($S, $S)",
+         "safely(t.m)"}}},
+      {'N',
+       {3,
+        {"1", "2", "len(t.s)", "t.k", "total % 3", "len($S)", "$S.count('a')", "len($L)",
+         "grown($L)", "sum(c.isdigit() for c in $S)", "len(LISTS.get($S, ()))"}}},
+      {'B',
+       {2,
+        {"t.m", "'a' in t.s", "t.m is None", "$S.startswith('a')", "$S in NAMES", "$S == $S",
+         "$S < 'b'", "$N > 1", "($B and $B)", "re.search('a.', $S)"}}},
+      {'L', {0, {"$S.split('a')", "[$S, $S]", "parts($S)"}}},
+      {'T',
+       {2,
+        {"last = $S[:9]", "total += $N", "word = $S\n        seen[word] += len(word)",
+         "if $B:\n            continue", "if $B:\n            last = $S[:9]",
+         "n = 0\n        for c in $S:\n            n += ord(c)\n        total += n",
+         "for i in range(2):\n            total += $N\n            last = $S[:9]",
+         "seen[$S] += 1"}}}};
+  const std::string start = R"(
+    NAMES, LISTS = {"a": "b", "": "1"}, {"a": [1], "b": [2, 3]}
+    seen, last, total, calls = Counter(), "", 0, [0]
+    def clean(text):
+        for prefix in ("a", " "):
+            if text.startswith(prefix):
+                return text[1:].upper()
+        return text.title()
+    def noisy(text):
+        calls[0] += 1
+        return text.upper()
+    def parts(text):
+        return text.lower().split("b")
+    def grown(items):
+        items.append("")
+        return len(items)
+    def safely(text):
+        try:
+            return text.split()[1]
+        except (AttributeError, IndexError):
+            return "no"
+    for t in txns:)";
+  for_each_seed([&](std::mt19937_64& random) {
+    std::vector<TestTable> tables(2, TestTable({"s str", "u str", "m str?", "k int"}));
+    for (TestTable& table : tables) {
+      for (int row = 0; row < 600; ++row) {
+        const std::string memo = random_text(random, 1);
+        table.add({random_text(random, row % 2 + 1), random_text(random, 1),
+                   row % 3 == 0 ? Field() : Field(memo), static_cast<int64_t>(row % 3)});
+      }
+      table.merge_repeated_texts();
+    }
+    const uint64_t before = probe_counter("optimisation.once_for_each_entry");
+    for (int count = 0; count < 25; ++count) {
+      std::string loop = start;
+      for (int line = 0; line < 3; ++line)
+        loop += "\n        " + expand(grammar, 'T', 4, random);
+      SCOPED_TRACE(loop);
+      EnginePair({loop, tables[0].schema}, tables[0], host_cpu_level()).compare_stretch(&tables[1]);
+    }
+    EXPECT_GT(probe_counter("optimisation.once_for_each_entry"), before + 20);
+  });
+}
+
 const Grammar kPatterns = {
     {'P', {2, {"$I", "$I$I", "$I$P", "$I$P", "$I$I$P", "$P|$P", "$P|", "$A$P", "$P$A"}}},
     {'I',

@@ -4,7 +4,6 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/periods.h"
 #include "codegen/emit/text_operations.h"
-#include "codegen/emit/texts.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {
@@ -64,14 +63,11 @@ Ref apply(Flow& f, const Instruction& operation, const Refs& arguments, StaticTy
   if (only_computes(operation, boxed)) {
     if (const Ref value = emit_per_period(f, index, boxed, result)) return value;
   }
-  const bool per_entry = is_per_entry(boxed) && only_computes(operation, boxed);
   if (reads_text(operation, boxed) && !can_hoist(operation, boxed, result)) {
-    const Ref value = per_entry ? emit_per_entry(f, index, boxed, result, true)
-                                : emit_on_text(f, index, boxed, result);
+    const Ref value = emit_on_text(f, index, boxed, result);
     if (result.tags.has(Tag::kStr | Tag::kMatch)) f.text_results[index] = value->payload;
     return value;
   }
-  if (per_entry) return emit_per_entry(f, index, boxed, result, false);
   const auto call = [&] {
     const Wire cell =
         f.call("apply", {f.frame(), f.getInt64(index), f.spill(boxed), f.getInt64(boxed.size())});

@@ -147,8 +147,7 @@ Ref contains(Flow& f, Ref container, Ref item) {
                             f.CreateICmpSLT(f.as_word(item), container->items[1]->payload)));
   }
   if (const Ref found = emit_fixed_membership(f, container, item)) return found;
-  if (container->is(kSets | kDicts) && !is_per_entry({container, item}) &&
-      !item->tags().has(Tag::kSet)) {
+  if (container->is(kSets | kDicts) && !item->tags().has(Tag::kSet)) {
     return f.boolean(f.CreateIsNotNull(emit_lookup(f, container, item)));
   }
   const auto otherwise = [&] { return f.boolean(by_machine(f, "in", item, container)); };

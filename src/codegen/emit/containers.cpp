@@ -4,7 +4,6 @@
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
-#include "codegen/emit/texts.h"
 #include "codegen/machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -141,9 +140,9 @@ Ref get_narrowed(Flow& f, Ref container, Ref key) {
                  {container, key->items[0], key->items[1], key->items[2]}, {Tag::kStr});
   }
   container = f.boxed(container);
-  // The machine is then asked once in all, or once for each entry of a column's dictionary.
-  const bool hoistable = container->invariant && (key->invariant || is_per_entry({key})) &&
-                         !container->tags().has(Tag::kDefaultDict);
+  // The machine is then asked once in all.
+  const bool hoistable =
+      container->invariant && key->invariant && !container->tags().has(Tag::kDefaultDict);
   if (container->is(kIndexables) && key->is(kIntegers) && !hoistable) {
     const std::string part =
         container->is(kTuples) && literal_int(key) >= 0 ? part_at(*literal_int(key)) : kLoose;
@@ -293,7 +292,7 @@ Ref emit_container_method(Flow& f, const Instruction& call, const Refs& argument
     if (name == "pop" && count == 1) return pop(f, self, false);
     if (name == "popleft" && count == 1 && self->is(Tag::kDeque)) return pop(f, self, true);
   }
-  if (self->is(kDicts) && (count == 2 || count == 3) && !is_per_entry(arguments) &&
+  if (self->is(kDicts) && (count == 2 || count == 3) &&
       !std::ranges::all_of(arguments, &Operand::invariant)) {
     const Ref key = arguments[1];
     const Ref otherwise = count == 3 ? arguments[2] : f.none();

@@ -1,5 +1,6 @@
 // Sends each instruction to its emitter.
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/entry_runs.h"
 #include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "program/forest.h"
@@ -58,6 +59,7 @@ Ref emit_decision(Flow& f, const Refs& arguments) {
 
 Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& arguments) {
   const std::string& name = instruction.name;
+  watch_entry_run(f, instruction, arguments);
   switch (instruction.op) {
     case Op::kConstant:
       return f.literal(instruction.constant);

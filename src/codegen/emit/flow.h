@@ -82,6 +82,8 @@ struct RowReads {
   std::map<Wire, Wire> texts;
   // A load from the frame for which an old value only passes more rows, and its offset.
   std::map<Wire, size_t> thresholds;
+  // The same, of one that no vector loop changes.
+  std::map<Wire, size_t> steady;
 };
 
 enum class Period : uint8_t { kDay, kHour };
@@ -103,6 +105,13 @@ struct TallySite {
   Wire addend = nullptr;
 };
 
+// What has been seen of the entry run (entry_runs.h) that is being emitted.
+struct EntryRunState {
+  ColumnIndex column = 0;
+  bool is_pure = true;
+  bool only_looks_up = true;
+};
+
 class Flow : public Operands {
  public:
   using Path = llvm::function_ref<Ref()>;
@@ -116,6 +125,7 @@ class Flow : public Operands {
   Refs slots;
   RowReads reads;
   std::map<Wire, PeriodRead> periods;  // Words that one settles (periods.h).
+  std::optional<EntryRunState> entry_run;
   std::vector<TallySite> tally_sites;
   // The word of each result that could be a loose str, by its operation.
   std::map<uint32_t, llvm::WeakVH> text_results;

@@ -1,7 +1,7 @@
 // `for` loops. Ranges, sequences and strs are walked inline, and all else by one of the machine's
 // iterators.
 #include "codegen/emit/emitters.h"
-#include "codegen/emit/text_uses.h"
+#include "codegen/emit/text_operations.h"
 #include "codegen/machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -56,14 +56,11 @@ void walk_sequence(Flow& f, Ref sequence, Wanted at_head, Join& done, Turn turn)
 }
 
 void walk_text(Flow& f, Ref text, Wanted at_head, Join& done, Turn turn) {
-  const Wire extent = [&] {
-    const OnlyReading reading(f);
-    return f.call("extent_of", {text->payload});
-  }();
-  const Wire end = f.CreateExtractValue(extent, 1);
+  const auto [start, count] = emit_extent(f, text);
+  const Wire end = f.CreateAdd(start, count);
   const Wire characters =
       f.hoist([&] { return f.load_pointer(f.frame(), offsetof(Frame, characters)); });
-  count_from(f, f.CreateExtractValue(extent, 0), at_head, [&](Ref& counter, Join& again) {
+  count_from(f, start, at_head, [&](Ref& counter, Join& again) {
     const Wire place = counter->payload;
     leave_unless(f, f.CreateICmpULT(place, end), done);
     const Wire byte = f.CreateLoad(f.getInt8Ty(), f.at(place, 0));

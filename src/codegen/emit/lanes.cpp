@@ -50,10 +50,14 @@ Wire Lanes::widen_load(llvm::LoadInst& load) {
   }
   if (const auto gather = reads.gathers.find(&load); gather != reads.gathers.end()) {
     const auto& [array, index] = gather->second;
-    const Wire places = widen(index);
-    if (places == nullptr) return nullptr;
-    return f_.CreateMaskedGather(lanes_of(type), f_.CreateGEP(type, array, places),
+    const Wire indexes = widen(index);
+    if (indexes == nullptr) return nullptr;
+    return f_.CreateMaskedGather(lanes_of(type), f_.CreateGEP(type, array, indexes),
                                  load.getAlign());
+  }
+  if (const auto steady = reads.steady.find(&load); steady != reads.steady.end()) {
+    return f_.CreateVectorSplat(kFilterLanes,
+                                f_.hoist([&] { return f_.load_word(f_.frame(), steady->second); }));
   }
   if (const auto threshold = reads.thresholds.find(&load);
       sources_.thresholds && threshold != reads.thresholds.end()) {

@@ -3,7 +3,6 @@
 
 #include "codegen/emit/built.h"
 #include "codegen/emit/emitters.h"
-#include "codegen/emit/texts.h"
 #include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/machine/builtins.h"
@@ -17,8 +16,7 @@ Ref length(Flow& f, const Instruction& call, Ref value) {
   return f.split(value, {Tag::kNone}, [&](Ref one) {
     if (one->is(Tag::kNone)) f.raise(Failure::kTypeError);
     if (!one->is_spread(kSized)) one = f.boxed(one);
-    return one->is(kSized) && !is_per_entry({one}) ? f.integer(f.size_of(one))
-                                                   : apply(f, call, {one});
+    return one->is(kSized) ? f.integer(f.size_of(one)) : apply(f, call, {one});
   });
 }
 

@@ -23,6 +23,8 @@ class Liveness {
     return points_.at(&construct).inside;
   }
 
+  // How many arguments of the function's instructions are this one.
+  uint32_t reads(Register r) const { return reads_[r]; }
   // Whether just one instruction reads it.
   bool is_read_once(Register r) const { return reads_[r] == 1; }
 

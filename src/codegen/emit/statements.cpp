@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/entry_runs.h"
 #include "codegen/emit/text_operations.h"
 #include "codegen/emit/unsupported.h"
 
@@ -75,30 +76,60 @@ class FunctionEmitter {
     const Pushed<const Block*> nested(f_.blocks, &block);
     if (f_.blocks.size() > kMaxNesting) throw Unsupported("the loop nests too deeply");
     const size_t doomed = doomed_from(block);
-    for (size_t i = 0; i < doomed; ++i) {
-      const Instruction& instruction = block[i];
-      f_.site = subsite(site_, reinterpret_cast<uint64_t>(&instruction));
-      if (instruction.line.line != 0) f_.knowledge.line = instruction.line;
-      f_.spend(kWorkPerInstruction * (1 + instruction.arguments.size()));
-      Refs arguments;
-      for (const Register argument : instruction.arguments)
-        arguments.push_back(read(argument));
-      const Instruction* consumer = only_consumer(std::span(block).subspan(i, doomed - i));
-      if (consumer != nullptr && needs_no_list(instruction, *consumer)) {
-        write(instruction.result, f_.aggregate({}, arguments));
-      } else if (is_left_to_concatenation(std::span(block).subspan(i, doomed - i), arguments)) {
-        write(instruction.result, arguments[0]);
-      } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
-        write(instruction.result, emit_mapped(f_, arguments[0], arguments[1]));
-      } else if (const Ref piece = emit_only_piece(f_, std::span(block).subspan(i, doomed - i),
-                                                   liveness_, arguments)) {
-        write(instruction.result, piece);
-      } else {
-        emit(instruction, arguments);
-      }
-    }
+    emit_all(std::span(block).first(doomed));
     if (doomed < block.size()) f_.give_up();
     return nullptr;
+  }
+
+  void emit_all(std::span<const Instruction> code) {
+    while (!code.empty()) {
+      f_.site = subsite(site_, reinterpret_cast<uint64_t>(code.data()));
+      const auto registers = std::span(f_.slots).subspan(first_slot_, function_.registers);
+      const std::optional<EntryRun> run = find_entry_run(f_, code, registers, liveness_);
+      if (run) {
+        emit_once_for_each_entry(code.first(run->length), *run);
+      } else {
+        emit_first(code);
+      }
+      code = code.subspan(run ? run->length : 1);
+    }
+  }
+
+  void emit_once_for_each_entry(std::span<const Instruction> code, const EntryRun& run) {
+    f_.site = subsite(f_.site, UINT32_MAX - 2);
+    const Refs before = f_.slots;
+    const Ref result = emit_entry_run(f_, run.column, [&] {
+      emit_all(code);
+      const Ref value = f_.slots[first_slot_ + run.result];
+      // A run that has turned out to be impure may have changed variables.
+      std::ranges::copy(std::span(before).subspan(first_slot_),
+                        f_.slots.begin() + static_cast<ptrdiff_t>(first_slot_));
+      return value != nullptr ? value : f_.unbound();
+    });
+    for (const Register other : run.others)
+      f_.slots[first_slot_ + other] = nullptr;
+    write(run.result, result);
+  }
+
+  void emit_first(std::span<const Instruction> code) {
+    const Instruction& instruction = code[0];
+    if (instruction.line.line != 0) f_.knowledge.line = instruction.line;
+    f_.spend(kWorkPerInstruction * (1 + instruction.arguments.size()));
+    Refs arguments;
+    for (const Register argument : instruction.arguments)
+      arguments.push_back(read(argument));
+    const Instruction* consumer = only_consumer(code);
+    if (consumer != nullptr && needs_no_list(instruction, *consumer)) {
+      write(instruction.result, f_.aggregate({}, arguments));
+    } else if (is_left_to_concatenation(code, arguments)) {
+      write(instruction.result, arguments[0]);
+    } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
+      write(instruction.result, emit_mapped(f_, arguments[0], arguments[1]));
+    } else if (const Ref piece = emit_only_piece(f_, code, liveness_, arguments)) {
+      write(instruction.result, piece);
+    } else {
+      emit(instruction, arguments);
+    }
   }
 
   // The next instruction, but for constants, if it alone reads the first one's result, and last.

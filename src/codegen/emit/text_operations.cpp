@@ -42,35 +42,35 @@ Ref call_machine(Flow& f, size_t operation, const Refs& arguments, StaticType re
 
 // No entry holds a loose str, so one never seems to have been seen before.
 Ref recall(Flow& f, size_t memo, const Refs& keys, StaticType result, Flow::Path compute) {
-  const Wire state = f.at(f.frame(), offsetof(Frame, memos) + memo * sizeof(MemoState));
+  const size_t state = offsetof(Frame, memos) + memo * sizeof(MemoState);
+  const auto load_entries = [&] {
+    return f.load_pointer(f.frame(), state + offsetof(MemoState, entries));
+  };
   std::optional<OnlyReading> reading(std::in_place, f);
   Wire hash = f.word(0);
-  for (const Ref key : keys) {
-    const Wire rotated = hash == f.word(0)
-                             ? hash
-                             : f.CreateIntrinsic(llvm::Intrinsic::fshl, f.getInt64Ty(),
-                                                 {hash, hash, f.word(kMemoRotation)});
-    hash = f.CreateMul(f.CreateAdd(rotated, f.as_word(key)), f.getInt64(kHashMultiplier));
-  }
-  const Wire entry = f.element(f.load_pointer(state, offsetof(MemoState, entries)),
-                               f.CreateLShr(hash, f.load_word(state, offsetof(MemoState, shift))),
-                               (1 + keys.size()) * sizeof(Cell));
-  const Wire tag = f.load_word(entry);
+  for (const Ref key : keys)
+    hash = f.CreateMul(f.CreateAdd(hash, f.as_word(key)), f.getInt64(kHashMultiplier));
+  // A memo may grow while the body runs, but not while a vector loop does.
+  const Wire shift = f.load_word(f.frame(), state + offsetof(MemoState, shift));
+  f.reads.steady[shift] = state + offsetof(MemoState, shift);
+  const Wire entries = load_entries();
+  const Wire first_entries = f.hoist(load_entries);
+  const Wire entry = f.CreateMul(f.CreateLShr(hash, shift), f.getInt64(2 * (1 + keys.size())));
+  const auto load = [&](size_t word) {
+    const Wire position = f.CreateAdd(entry, f.getInt64(word));
+    const Wire loaded = f.load_word(f.element(entries, position, sizeof(int64_t)));
+    f.reads.gathers[loaded] = {first_entries, position};
+    return loaded;
+  };
+  const Wire tag = load(0);
   Wire found = f.has_tag(tag, kAnyValue | Tag::kUnbound, result.tags);
   for (size_t i = 0; i < keys.size(); ++i) {
-    const size_t offset = (1 + i) * sizeof(Cell);
-    const Wire word = f.load_word(entry, offset + offsetof(Cell, word));
-    found = f.both(found, f.CreateICmpEQ(word, f.as_word(keys[i])));
+    found = f.both(found, f.CreateICmpEQ(load(2 * i + 3), f.as_word(keys[i])));
     if (keys[i]->tags().count() > 1)
-      found = f.both(found, f.CreateICmpEQ(f.load_word(entry, offset), keys[i]->tag));
+      found = f.both(found, f.CreateICmpEQ(load(2 * i + 2), keys[i]->tag));
   }
   reading.reset();
-  const auto load = [&] {
-    const Wire hits = f.at(state, offsetof(MemoState, hits));
-    f.store(f.CreateAdd(f.load_word(hits), f.word(1)), hits);
-    return f.make(result, tag, f.load_word(entry, offsetof(Cell, word)));
-  };
-  return f.choose(found, load, compute);
+  return f.choose(found, [&] { return f.make(result, tag, load(1)); }, compute);
 }
 
 }  // namespace
@@ -111,20 +111,32 @@ Ref emit_on_text(Flow& f, size_t operation, const Refs& arguments, StaticType re
                 [&] { return call_machine(f, operation, arguments, result, memo); });
 }
 
+std::pair<Wire, Wire> emit_extent(Flow& f, Ref text) {
+  Wire extent = nullptr;
+  if (const std::optional<TextRead> read = as_text_read(text->payload)) {
+    extent = f.call("extent_of_entry", {f.frame(), read->column, read->code});
+    f.guard(f.CreateIsNotNull(f.CreateExtractValue(extent, 0)));
+  } else {
+    const OnlyReading reading(f);
+    extent = f.call("extent_of", {text->payload});
+  }
+  return {f.CreateExtractValue(extent, 0), f.CreateExtractValue(extent, 1)};
+}
+
 Ref emit_text_test(Flow& f, const Instruction& operation, const Refs& arguments) {
   const bool is_in = operation.op == Op::kCompare && operation.name == "in";
   const bool is_affix =
       operation.op == Op::kCallMethod && among(operation.name, {"startswith", "endswith"});
   if (!(is_in || is_affix) || arguments.size() != 2 || !operation.keywords.empty() ||
-      !arguments[0]->is(Tag::kStr) || !arguments[1]->is(Tag::kStr) || is_per_entry(arguments)) {
+      !arguments[0]->is(Tag::kStr) || !arguments[1]->is(Tag::kStr)) {
     return nullptr;
   }
+  const auto [bytes, count] = emit_extent(f, arguments[is_in ? 1 : 0]);
   const OnlyReading reading(f);
   const char* const helper = is_in                            ? "has_part"
                              : operation.name == "startswith" ? "has_prefix"
                                                               : "has_suffix";
-  return f.boolean(
-      f.call(helper, {arguments[is_in ? 1 : 0]->payload, arguments[is_in ? 0 : 1]->payload}));
+  return f.boolean(f.call(helper, {bytes, count, arguments[is_in ? 0 : 1]->payload}));
 }
 
 Ref emit_only_piece(Flow& f, std::span<const Instruction> run, const Liveness& liveness,

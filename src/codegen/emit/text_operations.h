@@ -11,6 +11,9 @@ bool reads_text(const Instruction& operation, const Refs& arguments);
 // One of the manifest's operations that does. Its results are remembered where that may pay.
 Ref emit_on_text(Flow& f, size_t operation, const Refs& arguments, StaticType result);
 
+// The address of a str's padded text, and how many bytes it has.
+std::pair<Wire, Wire> emit_extent(Flow& f, Ref text);
+
 // `in`, startswith or endswith of two strs. Null for anything else.
 Ref emit_text_test(Flow& f, const Instruction& operation, const Refs& arguments);
 

@@ -6,17 +6,12 @@
 #include <algorithm>
 
 #include "codegen/emit/text_uses.h"
-#include "codegen/emit/unsupported.h"
 
 namespace chunkwise::codegen {
 namespace {
 
 constexpr const char* kPlaceholder = "text";
 constexpr const char* kTruthMark = "text_truth";
-
-bool is_field(Ref value) {
-  return value->is(kAtoms) && as_text_read(value->payload);
-}
 
 // Moves it to the last point that all of its uses come after, which is often a rare branch.
 void delay(llvm::CallInst& placeholder, const llvm::DominatorTree& dominators) {
@@ -127,42 +122,6 @@ void expand_text_reads(Flow& f) {
     call->eraseFromParent();
   }
   placeholder->eraseFromParent();
-}
-
-bool is_per_entry(const Refs& arguments) {
-  return std::ranges::count_if(arguments, is_field) == 1 &&
-         std::ranges::count_if(arguments, &Operand::invariant) + 1 == std::ssize(arguments);
-}
-
-Ref emit_per_entry(Flow& f, size_t operation, const Refs& arguments, StaticType result,
-                   bool reads_text) {
-  const auto field =
-      static_cast<uint32_t>(std::ranges::find_if(arguments, is_field) - arguments.begin());
-  const TextRead read = *as_text_read(arguments[field]->payload);
-  const size_t index = f.manifest.entry_tables.size();
-  if (index == kMaxEntryTables) throw Unsupported("the loop has too many operations on text");
-  f.manifest.entry_tables.push_back({static_cast<uint32_t>(operation),
-                                     static_cast<ColumnIndex>(column_of(read)), field, reads_text});
-
-  const Wire table = f.hoist([&] {
-    return f.load_pointer(f.frame(), offsetof(Frame, entry_tables) + index * sizeof(Cell*));
-  });
-  const auto load = [&](int64_t word) {
-    const Wire position = f.CreateAdd(f.CreateShl(read.code, 1), f.word(word));
-    const Wire loaded = f.load_word(f.element(table, position, sizeof(int64_t)));
-    f.reads.gathers[loaded] = {table, position};
-    return loaded;
-  };
-  const Wire tag = load(0);
-  const auto compute = [&] {
-    Refs others = arguments;
-    others[field] = f.none();
-    const Wire cell = f.call("apply_to_entry", {f.frame(), f.getInt64(index), read.code,
-                                                f.spill(others), f.getInt64(others.size())});
-    return f.from_helper(f.CreateExtractValue(cell, 0), f.CreateExtractValue(cell, 1), result);
-  };
-  const Wire known = f.has_tag(tag, kAnyValue | Tag::kUnbound | Tag::kFailed, result.tags);
-  return f.choose(known, [&] { return f.make(result, tag, load(1)); }, compute, Odds::kLikely);
 }
 
 }  // namespace chunkwise::codegen

@@ -1,5 +1,5 @@
-// Text fields. A field stays a dictionary code for as long as it can: an operation on it and on
-// constants is done once for each entry, and only uses that keep its text intern it.
+// Text fields. A field stays a dictionary code for as long as it can, and only uses that keep its
+// text intern it.
 #pragma once
 
 #include <optional>
@@ -21,10 +21,5 @@ size_t column_of(const TextRead& read);
 Wire emit_field_truth(Flow& f, Ref field);
 // Also settles which strs are interned.
 void expand_text_reads(Flow& f);
-
-// Whether they are one text field that is not None, and otherwise invariants.
-bool is_per_entry(const Refs& arguments);
-Ref emit_per_entry(Flow& f, size_t operation, const Refs& arguments, StaticType result,
-                   bool reads_text);
 
 }  // namespace chunkwise::codegen

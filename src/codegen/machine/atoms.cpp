@@ -6,21 +6,57 @@
 #include <bit>
 #include <cstring>
 
+#include "codegen/machine/text/bytes.h"
+
 namespace chunkwise::codegen {
 namespace {
 
 constexpr uint64_t kAddressMask = (uint64_t{1} << 48) - 1;
 
-size_t footprint(size_t length) {
-  return sizeof(Atom) + length + kTextPadding;
+constexpr size_t kStep = AtomSet::kShortBytes;
+
+size_t size_class(size_t length) {
+  return (length + kStep - 1) / kStep;
 }
 
-void destroy(Atom* atom) {
-  atom->~Atom();
-  operator delete(atom);
+size_t footprint(size_t length) {
+  return sizeof(Atom) + size_class(length) * kStep;
+}
+
+// XXH3 branches on the length, which words make hard to predict.
+uint64_t hash_of(std::string_view bytes) {
+  if (bytes.size() > kStep) return XXH3_64bits(bytes.data(), bytes.size());
+  const Bytes16 places = _mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+  const Bytes16 wanted = _mm_cmplt_epi8(places, _mm_set1_epi8(static_cast<char>(bytes.size())));
+  const auto words =
+      std::bit_cast<std::array<uint64_t, 2>>(_mm_and_si128(load_bytes(bytes.data()), wanted));
+  const uint64_t mixed = XXH3_mul128_fold64(words[0] ^ XXH_PRIME64_1, words[1] ^ XXH_PRIME64_2);
+  return XXH3_avalanche(mixed + bytes.size());
 }
 
 }  // namespace
+
+char* AtomSet::allocate(size_t length) {
+  if (size_class(length) >= kSizeClasses) return new char[footprint(length) + kTextPadding];
+  char*& spare = spare_[size_class(length)];
+  char* place = spare;
+  if (place != nullptr) {
+    std::memcpy(static_cast<void*>(&spare), place, sizeof(char*));
+  } else if ((place = arena_.take(footprint(length))) == nullptr) {
+    arena_.add_chunk(0);
+    place = arena_.take(footprint(length));
+  }
+  return place;
+}
+
+void AtomSet::destroy(Atom* atom) {
+  const size_t size = size_class(atom->length);
+  atom->~Atom();
+  char* const place = reinterpret_cast<char*>(atom);
+  if (size >= kSizeClasses) return delete[] place;
+  std::memcpy(place, static_cast<void*>(&spare_[size]), sizeof(char*));
+  spare_[size] = place;
+}
 
 AtomSet::~AtomSet() {
   for (Atom* atom : live_)
@@ -43,26 +79,35 @@ void AtomSet::rebuild(size_t slots) {
 
 std::pair<Atom&, bool> AtomSet::intern(Tag tag, std::string_view bytes) {
   // Equal bytes with different tags are sure to have different hashes.
-  const uint64_t hash = XXH3_64bits(bytes.data(), bytes.size()) + static_cast<uint64_t>(tag);
+  const uint64_t hash = hash_of(bytes) + static_cast<uint64_t>(tag);
   const size_t mask = slots_.size() - 1;
   size_t slot = hash & mask;
   for (; slots_[slot] != 0; slot = (slot + 1) & mask) {
     if ((slots_[slot] ^ hash) > kAddressMask) continue;
     Atom& atom = atom_of({tag, static_cast<int64_t>(slots_[slot] & kAddressMask)});
-    if (atom.hash() == hash && atom.bytes() == bytes) return {atom, false};
+    if (atom.hash() == hash && atom.length == bytes.size() &&
+        same_bytes(atom.bytes().data(), bytes.data(), bytes.size())) {
+      return {atom, false};
+    }
   }
+  return {add(bytes, hash, slot), true};
+}
+
+Atom& AtomSet::add(std::string_view bytes, uint64_t hash, size_t slot) {
   if (bytes.size() > UINT32_MAX) give_up();
-  std::unique_ptr<Atom, void (*)(Atom*)> made(new (operator new(footprint(bytes.size()))) Atom,
-                                              destroy);
-  live_.push_back(made.get());
-  Atom& atom = *made.release();
-  std::ranges::copy(bytes, reinterpret_cast<char*>(&atom + 1));
+  Atom& atom = *live_.emplace_back(new (allocate(bytes.size())) Atom);
+  char* const text = reinterpret_cast<char*>(&atom + 1);
+  if (bytes.size() > kStep) {
+    std::ranges::copy(bytes, text);
+  } else if (!bytes.empty()) {
+    copy_text(bytes, text);
+  }
   atom.length = bytes.size();
   atom.text = atom.bytes();
   atom.version = static_cast<int64_t>(hash);
   slots_[slot] = (hash & ~kAddressMask) | reinterpret_cast<uint64_t>(&atom);
   if (2 * live_.size() >= slots_.size()) rebuild(4 * slots_.size());
-  return {atom, true};
+  return atom;
 }
 
 void AtomSet::keep_for_good() {
@@ -99,6 +144,10 @@ void Arena::add_chunk(size_t least_bytes) {
 
 void Arena::clear() {
   if (chunks_.empty()) return;
+  if (bytes_ > kChunkBytes * chunks_.size()) {  // The first may be a large one.
+    *this = {};
+    return;
+  }
   chunks_.resize(1);
   next_ = chunks_[0].get();
   end_ = next_ + kChunkBytes;

@@ -10,12 +10,28 @@ namespace {
 
 // Text in a dictionary larger than this seldom repeats, so interning it is wasted.
 constexpr uint32_t kLargeDictionary = 512;
+// One this small is likely to be that of the next block too.
+constexpr uint32_t kSmallDictionary = 64;
+constexpr size_t kLeastRowsPerEntry = 4;
 
 CW_VECTOR_CLONES bool has_empty_entry(const uint32_t* offsets, size_t entries) {
   uint32_t least = 1;
   for (size_t code = 0; code < entries; ++code)
     least = std::min(least, offsets[code + 1] - offsets[code]);
   return least == 0;
+}
+
+CW_VECTOR_CLONES size_t count_nones(const uint8_t* nulls, size_t rows) {
+  uint32_t nones = 0;
+  for (size_t row = 0; row < rows; ++row)
+    nones += nulls[row];
+  return nones;
+}
+
+bool has_repeats(const ColumnView& view, size_t rows) {
+  if (view.dictionary_size <= kSmallDictionary) return true;
+  const size_t texts = rows - (view.nulls != nullptr ? count_nones(view.nulls, rows) : 0);
+  return texts >= kLeastRowsPerEntry * view.dictionary_size;
 }
 
 }  // namespace
@@ -42,8 +58,10 @@ Tag Dictionaries::tag_of_column(ColumnIndex column) const {
   return dictionaries_[column].tag;
 }
 
-bool Dictionaries::is_large(ColumnIndex column) const {
-  return frame_.columns[column].dictionary_size > kLargeDictionary;
+bool Dictionaries::is_padded(ColumnIndex column, uint32_t code) const {
+  const ColumnView& view = frame_.columns[column];
+  return view.dictionary_size > 0 &&
+         view.offsets[view.dictionary_size] - view.offsets[code + 1] >= kTextPadding;
 }
 
 std::string_view Dictionaries::entry(ColumnIndex column, uint32_t code) const {
@@ -58,9 +76,10 @@ void Dictionaries::reset(ColumnIndex column, size_t entries) {
   dictionary.searches.clear();
   word_arrays_[column] = dictionary.words.data();
   for (size_t i = 0; i < tables_.size(); ++i) {
-    if (manifest_.entry_tables[i].column != column) continue;
-    tables_[i].assign(entries, Cell());
-    frame_.entry_tables[i] = tables_[i].data();
+    if (manifest_.entry_tables[i] != column) continue;
+    tables_[i].resize(1);  // What None gives is the same with any dictionary.
+    tables_[i].resize(1 + entries);
+    frame_.entry_tables[i] = &tables_[i][1];
   }
 }
 
@@ -81,6 +100,7 @@ void Dictionaries::begin_batch(const ColumnBatch& batch, size_t begin, size_t en
       dictionaries_[column].id = view.dictionary_id;
       // Compiled code reads a None as code 0, which an empty dictionary lacks.
       reset(column, std::max(view.dictionary_size, 1U));
+      dictionaries_[column].repeats = has_repeats(view, batch.size);
     }
     if (tag_of_column(column) == Tag::kDecimal) read_decimals(column, begin, end);
   }
@@ -110,21 +130,29 @@ void Dictionaries::prepare_sweep() {
 Cell Dictionaries::read(ColumnIndex column, uint32_t code) {
   const Tag tag = tag_of_column(column);
   int64_t& word = dictionaries_[column].words[code];
-  if (word == 0) word = machine_.heap().text(tag, entry(column, code)).word;
+  if (word != 0) return {tag, word};
+  Heap& heap = machine_.heap();
+  const std::string_view text = entry(column, code);
+  word =
+      (tag == Tag::kStr && is_padded(column, code) ? heap.padded_str(text) : heap.text(tag, text))
+          .word;
   return {tag, word};
 }
 
+std::string_view Dictionaries::padded_entry(ColumnIndex column, uint32_t code) {
+  const std::string_view text = entry(column, code);
+  return is_padded(column, code) ? text : text_of(machine_.heap().loose_str(text));
+}
+
 Cell Dictionaries::view(ColumnIndex column, uint32_t code) {
-  if (!is_large(column) || tag_of_column(column) != Tag::kStr) return read(column, code);
-  Heap& heap = machine_.heap();
-  Viewed& last = dictionaries_[column].viewed;
-  if (last.code != code || last.drops != heap.drops())
-    last = {code, heap.drops(), heap.loose_str(entry(column, code))};
-  return last.cell;
+  if (frame_.columns[column].dictionary_size <= kSmallDictionary ||
+      tag_of_column(column) != Tag::kStr)
+    return read(column, code);
+  return machine_.heap().loose_view(padded_entry(column, code));
 }
 
 void Dictionaries::intern_if_few(ColumnIndex column) {
-  if (is_large(column)) return;
+  if (dictionaries_[column].words.size() > kLargeDictionary) return;
   for (uint32_t code = 0; code < dictionaries_[column].words.size(); ++code)
     read(column, code);
 }
@@ -151,23 +179,8 @@ Codes Dictionaries::codes_of(ColumnIndex column, Cell text) {
   return searches.emplace_back(text, codes).second;
 }
 
-Cell Dictionaries::apply(size_t table, uint32_t code, std::span<Cell> arguments) {
-  const EntryTablePlan& plan = manifest_.entry_tables[table];
-  arguments[plan.argument] = plan.reads_text ? view(plan.column, code) : read(plan.column, code);
-  Cell result = plan.reads_text ? machine_.apply_to_text(plan.operation, arguments)
-                                : machine_.apply(plan.operation, arguments);
-  if (is_loose(result)) {
-    if (is_large(plan.column)) return result;
-    result = machine_.heap().kept(result);
-  }
-  // A container that is made for one record must not be seen by another. One that is looked up is
-  // a constant.
-  const auto is_looked_up = [&] {
-    const Instruction& operation = manifest_.operations[plan.operation];
-    return is(arguments[0], kDicts) && (operation.op == Op::kGetItem || operation.name == "get");
-  };
-  if (!is(result, kCompounds - Tag::kMatch) || is_looked_up()) tables_[table][code] = result;
-  return result;
+Cell Dictionaries::lasting(ColumnIndex column, Cell result) {
+  return !dictionaries_[column].repeats && is_loose(result) ? Cell() : machine_.heap().kept(result);
 }
 
 }  // namespace chunkwise::codegen

@@ -33,21 +33,18 @@ class Dictionaries {
   Cell read(ColumnIndex column, uint32_t code);
   // The same, but loose if the entries are too many to be likely to repeat.
   Cell view(ColumnIndex column, uint32_t code);
+  // It lasts until the kernel returns.
+  std::string_view padded_entry(ColumnIndex column, uint32_t code);
   // Reads every entry, unless that would cost much beside a batch.
   void intern_if_few(ColumnIndex column);
   Codes codes_of(ColumnIndex column, Cell text);
-  // Fills in the field among `arguments`, and runs the table's operation.
-  Cell apply(size_t table, uint32_t code, std::span<Cell> arguments);
+  // What an entry table should hold for this result. Unbound if interning it would be wasted.
+  Cell lasting(ColumnIndex column, Cell result);
 
  private:
-  struct Viewed {
-    uint32_t code = Codes::kNoCode;
-    uint64_t drops = 0;
-    Cell cell;
-  };
   struct Dictionary {
     Tag tag = Tag::kUnbound;
-    Viewed viewed;  // The last.
+    bool repeats = false;  // Each entry is likely to be used by several rows.
     uint64_t id = 0;
     uint64_t changes = 0;
     std::vector<int64_t> words;
@@ -58,7 +55,7 @@ class Dictionaries {
   void reset(ColumnIndex column, size_t entries);
   void read_decimals(ColumnIndex column, size_t begin, size_t end);
   Tag tag_of_column(ColumnIndex column) const;
-  bool is_large(ColumnIndex column) const;
+  bool is_padded(ColumnIndex column, uint32_t code) const;
   std::string_view entry(ColumnIndex column, uint32_t code) const;
 
   Machine& machine_;

@@ -34,7 +34,7 @@ int64_t first_bytes(const Atom& atom) {
 
 Heap::Heap(int64_t& alarm) : alarm_(alarm) {
   for (size_t code = 0; code < characters_.size(); ++code)
-    characters_[code] = intern(Tag::kStr, std::string(1, static_cast<char>(code))).word;
+    characters_[code] = str(std::string(1, static_cast<char>(code))).word;
   atoms_.keep_for_good();
 }
 
@@ -86,7 +86,10 @@ void Heap::charge(size_t bytes) {
 Cell Heap::text(Tag tag, std::string_view text) {
   if (const Cell packed = tag == Tag::kDecimal ? pack_decimal(text) : Cell(); packed.bound())
     return packed;
-  return intern(tag, text);
+  if (text.size() > AtomSet::kShortBytes) return intern(tag, text);
+  std::array<char, AtomSet::kShortBytes> padded{};
+  std::ranges::copy(text, padded.begin());
+  return intern(tag, {padded.data(), text.size()});
 }
 
 Cell Heap::intern(Tag tag, std::string_view text) {
@@ -94,7 +97,7 @@ Cell Heap::intern(Tag tag, std::string_view text) {
   if (added) {
     atom.size = tag == Tag::kStr ? count_characters(atom.text) : std::ssize(text);
     atom.number = first_bytes(atom);
-    charge(sizeof(Atom) + text.size() + kTextPadding);
+    charge(sizeof(Atom) + text.size());
   }
   return cell_of(tag, atom);
 }
@@ -124,15 +127,19 @@ Cell Heap::loose_str(std::string_view text) {
   return cell;
 }
 
+Cell Heap::loose_view(std::string_view text) {
+  return loose_at(take_loose(sizeof(Atom)), text, count_characters(text));
+}
+
 Cell Heap::part_of(const Atom& whole, std::string_view part) {
   if (part.size() == whole.text.size()) return cell_of(Tag::kStr, whole);
-  if (part.size() == 1) return str(part);
+  if (part.size() == 1) return {Tag::kStr, characters_[part[0]]};
   const int64_t size = whole.is_ascii() ? std::ssize(part) : count_characters(part);
   return loose_at(take_loose(sizeof(Atom)), part, size);
 }
 
 Cell Heap::intern_loose(Cell cell) {
-  if (cell.tag == Tag::kStr) return str(text_of(cell));
+  if (cell.tag == Tag::kStr) return padded_str(text_of(cell));
   Cell& subject = sequence_of(cell).items[0];
   subject = kept(subject);
   return cell;

@@ -19,10 +19,9 @@ class Heap {
 
   // These give up once one record has allocated more than it may.
   Cell text(Tag tag, std::string_view text);
-  Cell str(std::string_view text) {
-    const bool is_character = text.size() == 1 && (text[0] & 0x80) == 0;
-    return is_character ? Cell{Tag::kStr, characters_[text[0]]} : intern(Tag::kStr, text);
-  }
+  Cell str(std::string_view text) { return this->text(Tag::kStr, text); }
+  // Quicker, for text that is padded as an atom's is.
+  Cell padded_str(std::string_view text) { return intern(Tag::kStr, text); }
   Cell atom(const Value& value);
   Cell sequence(Tag tag, std::span<const Cell> items = {}, int64_t number = 0);
   // Its items must be set before anything reads it.
@@ -32,6 +31,8 @@ class Heap {
 
   // Loose strs (see Atom). A blank one's text and size are for the caller to write.
   Cell loose_str(std::string_view text);
+  // The text is padded, and lasts as long.
+  Cell loose_view(std::string_view text);
   Cell blank_str(size_t bytes, int64_t size, char*& text) {
     char* const place = take_loose(sizeof(Atom) + bytes);
     text = place + sizeof(Atom);
@@ -41,12 +42,20 @@ class Heap {
   Cell part_of(const Atom& whole, std::string_view part);
   // The same value, with no loose str in it.
   Cell kept(Cell cell) { return is_loose(cell) ? intern_loose(cell) : cell; }
-  // Only between kernels.
-  void drop_loose() {
-    arena_.clear();
-    ++drops_;
+  // What `make` gives, with no loose str in it if `keeps`. Nor is a long one left loose: a record
+  // may make it again and again, and only interning would find that.
+  template <class Make>
+  Cell with_scratch(bool keeps, Make make) {
+    const Arena::Mark mark = arena_.mark();
+    Cell result = make();
+    if (keeps || arena_.bytes() > mark.bytes + Arena::kChunkBytes) {
+      result = kept(result);
+      arena_.rewind(mark);
+    }
+    return result;
   }
-  uint64_t drops() const { return drops_; }
+  // Only between kernels.
+  void drop_loose() { arena_.clear(); }
   const int64_t* characters() const { return characters_.data(); }
 
   // Makes room for `extra` more items at one end.
@@ -109,7 +118,6 @@ class Heap {
   Pool<Table> tables_;
   AtomSet atoms_;
   Arena arena_;
-  uint64_t drops_ = 0;
   std::array<int64_t, 128> characters_{};
 };
 

@@ -67,7 +67,8 @@ Cell apply_and_remember(Frame* frame, uint64_t operation, Cell* cells, size_t co
       keys[known++] = cells[argument];
     }
     Cell result = s.machine.apply_to_text(operation, {cells, count});
-    if (!is(result, (kCompounds - Tag::kMatch) | Tag::kFailed) && s.memos[memo].wants_more()) {
+    if (!is(result, (kCompounds - Tag::kMatch) | Tag::kFailed) &&
+        s.memos[memo].admits({keys.data(), known})) {
       result = s.machine.heap().kept(result);
       s.memos[memo].store({keys.data(), known}, result);
     }
@@ -75,29 +76,37 @@ Cell apply_and_remember(Frame* frame, uint64_t operation, Cell* cells, size_t co
   });
 }
 
-int64_t has_part(const Atom* text, const Atom* part) {
-  return find_part(text->text, part->text) != kNowhere ? 1 : 0;
-}
-
-int64_t has_prefix(const Atom* text, const Atom* part) {
-  return starts_with(text->text, part->text) ? 1 : 0;
-}
-
-int64_t has_suffix(const Atom* text, const Atom* part) {
-  return ends_with(text->text, part->text) ? 1 : 0;
-}
-
+// Padded text. The bytes are null if they could not be had.
 struct Extent {
-  const char* begin;
-  const char* end;
+  const char* bytes;
+  size_t count;
 };
 
 Extent extent_of(const Atom* text) {
-  return {text->text.begin(), text->text.end()};
+  return {text->text.data(), text->text.size()};
+}
+
+Extent extent_of_entry(Frame* frame, uint64_t column, uint64_t code) {
+  std::string_view text;
+  guarded_word(frame, [&](Session& s) { text = s.dictionaries.padded_entry(column, code); });
+  return {text.data(), text.size()};
+}
+
+int64_t has_part(const char* text, size_t count, const Atom* part) {
+  return find_part({text, count}, part->text) != kNowhere ? 1 : 0;
+}
+
+int64_t has_prefix(const char* text, size_t count, const Atom* part) {
+  return starts_with({text, count}, part->text) ? 1 : 0;
+}
+
+int64_t has_suffix(const char* text, size_t count, const Atom* part) {
+  return ends_with({text, count}, part->text) ? 1 : 0;
 }
 
 int64_t intern_bytes(Frame* frame, const char* bytes, size_t count) {
-  return guarded_word(frame, [&](Session& s) { return s.machine.heap().str({bytes, count}).word; });
+  return guarded_word(frame,
+                      [&](Session& s) { return s.machine.heap().padded_str({bytes, count}).word; });
 }
 
 // Compiled code fills in the items.
@@ -219,9 +228,9 @@ Codes codes_of(Frame* frame, uint64_t column, Tag tag, int64_t word) {
   return frame->session->dictionaries.codes_of(column, {tag, word});
 }
 
-Cell apply_to_entry(Frame* frame, uint64_t table, uint64_t code, Cell* cells, size_t count) {
-  return guarded(frame,
-                 [&](Session& s) { return s.dictionaries.apply(table, code, {cells, count}); });
+int64_t keep_for_entry(Frame* frame, uint64_t column, Cell* entry, Tag tag, int64_t word) {
+  return guarded_word(frame,
+                      [&](Session& s) { *entry = s.dictionaries.lasting(column, {tag, word}); });
 }
 
 int64_t open_only_group(Frame* frame, uint64_t sink, const Cell* cells, size_t count) {
@@ -311,6 +320,7 @@ std::vector<Helper> all_helpers() {
       helper("has_prefix", has_prefix, Effects::kReads),
       helper("has_suffix", has_suffix, Effects::kReads),
       helper("extent_of", extent_of, Effects::kReads),
+      helper("extent_of_entry", extent_of_entry),
       helper("intern_bytes", intern_bytes),
       helper("view_text", view_text),
       helper("new_sequence", new_sequence),
@@ -334,7 +344,7 @@ std::vector<Helper> all_helpers() {
       helper("snapshot", snapshot),
       helper("read_text", read_text),
       helper("codes_of", codes_of),
-      helper("apply_to_entry", apply_to_entry),
+      helper("keep_for_entry", keep_for_entry),
       helper("open_only_group", open_only_group),
       helper("open_group", open_group),
       helper("keep", keep),

@@ -134,8 +134,9 @@ Cell Machine::evaluate(const Call& call) {
 
 Cell Machine::run(const Operation& operation, std::span<const Cell> arguments) {
   const Call call{*this, *operation.instruction, arguments};
-  if (const Cell result = try_builtins(operation.builtins, call); result.bound())
-    return heap_.kept(result);
+  const Cell result =
+      heap_.with_scratch(true, [&] { return try_builtins(operation.builtins, call); });
+  if (result.bound()) return result;
   if (!library_can_evaluate(call.operation)) give_up();
   return evaluate(call);
 }

@@ -65,8 +65,9 @@ class Machine {
     const Operation& operation = operations_[index];
     const Call call{*this, *operation.instruction, arguments, operation.use};
     for (const Builtin builtin : operation.text_builtins) {
-      const Cell result = builtin(call);
-      if (result.bound()) return operation.use == TextUse::kKept ? heap_.kept(result) : result;
+      const Cell result =
+          heap_.with_scratch(call.use == TextUse::kKept, [&] { return builtin(call); });
+      if (result.bound()) return result;
     }
     for (Cell& argument : arguments)
       argument = heap_.kept(argument);

@@ -1,24 +1,27 @@
 #include "codegen/machine/memos.h"
 
 #include <algorithm>
-#include <bit>
-
-#include "base/probe.h"
 
 namespace chunkwise::codegen {
 namespace {
 
 constexpr int kLeastBits = 5;
-constexpr int kMostBits = 15;
-// A memo that has grown this far is judged by its hits.
-constexpr int kJudgedBits = 11;
-constexpr size_t kSkipsPerStore = 64;
+constexpr int kMostBits = 13;
+constexpr int kMissedBits = 12;
 constexpr int64_t kMostRememberedBytes = 256;
 
 bool is_small(Cell cell) {
   if (!is_object(cell)) return true;
   if (is(cell, kAtoms)) return atom_of(cell).length <= kMostRememberedBytes;
   return std::ranges::all_of(sequence_of(cell).cells(), is_small);
+}
+
+// Compiled code does the same.
+uint64_t hash_of(std::span<const Cell> keys) {
+  uint64_t hash = 0;
+  for (const Cell key : keys)
+    hash = (hash + static_cast<uint64_t>(key.word)) * kHashMultiplier;
+  return hash;
 }
 
 }  // namespace
@@ -38,29 +41,24 @@ void MemoTable::allocate(int bits) {
 }
 
 void MemoTable::place(std::span<const Cell> keys, Cell result) {
-  uint64_t hash = 0;
-  for (const Cell key : keys)
-    hash = (std::rotl(hash, kMemoRotation) + static_cast<uint64_t>(key.word)) * kHashMultiplier;
-  Cell* const entry = &cells_[(hash >> state_.shift) * stride_];
+  Cell* const entry = &cells_[(hash_of(keys) >> state_.shift) * stride_];
   entry[0] = result;
   std::ranges::copy(keys, entry + 1);
 }
 
-void MemoTable::judge() {
-  const uint64_t hits = std::exchange(state_.hits, 0);
-  const size_t stores = std::exchange(stores_, 0);
-  // A table that can still grow has a chance to do better.
-  if (bits_ >= kJudgedBits && hits < (bits_ < kMostBits ? stores / 16 : stores / 2)) {
-    CW_PROBE("codegen.memo_paused");
-    misses_to_skip_ = stores * kSkipsPerStore;
-  } else if (bits_ < kMostBits) {
-    allocate(bits_ + 2);
-  }
+bool MemoTable::admits(std::span<const Cell> keys) {
+  if (missed_.empty()) missed_.resize(size_t{1} << kMissedBits);
+  const uint64_t hash = hash_of(keys);
+  const auto mark = static_cast<uint16_t>(hash >> 32);
+  return std::exchange(missed_[hash >> (64 - kMissedBits)], mark) == mark;
 }
 
 void MemoTable::store(std::span<const Cell> keys, Cell result) {
-  if (is_small(result) && std::ranges::all_of(keys, is_small)) place(keys, result);
-  if (++stores_ == size_t{1} << (bits_ - 1)) judge();
+  if (!is_small(result) || !std::ranges::all_of(keys, is_small)) return;
+  place(keys, result);
+  if (++stores_ < size_t{1} << bits_ || bits_ == kMostBits) return;
+  stores_ = 0;
+  allocate(bits_ + 2);
 }
 
 }  // namespace chunkwise::codegen

@@ -14,12 +14,8 @@ class MemoTable {
  public:
   MemoTable(MemoState& state, size_t keys);
 
-  // Asked on each miss. No, for a while, once keys have shown that they seldom repeat.
-  bool wants_more() {
-    if (misses_to_skip_ == 0) return true;
-    --misses_to_skip_;
-    return false;
-  }
+  // Asked on each miss. Only keys that have lately missed before are worth their room.
+  bool admits(std::span<const Cell> keys);
   // None of them may be loose.
   void store(std::span<const Cell> keys, Cell result);
   void mark(Heap& heap) const { heap.mark(cells_); }
@@ -27,13 +23,12 @@ class MemoTable {
  private:
   void allocate(int bits);
   void place(std::span<const Cell> keys, Cell result);
-  void judge();
 
   MemoState& state_;
   size_t stride_;
   int bits_ = 0;
-  size_t stores_ = 0;  // Since it was last judged.
-  size_t misses_to_skip_ = 0;
+  size_t stores_ = 0;             // Since it last grew.
+  std::vector<uint16_t> missed_;  // Parts of the hashes of keys.
   std::vector<Cell> cells_;
 };
 

@@ -31,7 +31,7 @@ struct Object {
 };
 
 // This many bytes after an atom's text may be read, so that vectors need not stop short of its end.
-inline constexpr size_t kTextPadding = 16;
+inline constexpr size_t kTextPadding = 64;
 
 // An immutable value that is not a number. Atoms are interned, so that equal strs have one address.
 // The exception is a *loose* str, which lasts only until the kernel returns. It is made only for

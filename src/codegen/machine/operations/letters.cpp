@@ -18,10 +18,6 @@ bool takes_str(const Call& call) {
   return call.takes(1) && call[0].tag == Tag::kStr;
 }
 
-size_t ascii_prefix(std::string_view text) {
-  return std::ranges::find_if_not(text, is_ascii_byte) - text.begin();
-}
-
 template <Casing kCasing>
 Cell change_case(const Call& call) {
   if (!takes_str(call)) return kDeclined;

@@ -118,10 +118,10 @@ Cell find_all(const Call& call) {
   const Cell list = heap.sequence(Tag::kList);
   search.for_each([&](std::string_view) {
     if (search.groups() <= 1)
-      return heap.append(sequence_of(list), heap.str(search.group(search.groups())));
+      return heap.append(sequence_of(list), heap.padded_str(search.group(search.groups())));
     const Cell tuple = heap.sequence(Tag::kTuple);
     for (uint32_t group = 1; group <= search.groups(); ++group)
-      heap.append(sequence_of(tuple), heap.str(search.group(group)));
+      heap.append(sequence_of(tuple), heap.padded_str(search.group(group)));
     heap.append(sequence_of(list), tuple);
   });
   return list;
@@ -148,12 +148,12 @@ Cell split(const Call& call) {
   Heap& heap = call.machine.heap();
   const Cell list = heap.sequence(Tag::kList);
   const std::string_view rest = search.for_each([&](std::string_view before) {
-    heap.append(sequence_of(list), heap.str(before));
+    heap.append(sequence_of(list), heap.padded_str(before));
     for (uint32_t group = 1; group <= search.groups(); ++group)
       heap.append(sequence_of(list),
-                  search.has(group) ? heap.str(search.group(group)) : Cell::none());
+                  search.has(group) ? heap.padded_str(search.group(group)) : Cell::none());
   });
-  heap.append(sequence_of(list), heap.str(rest));
+  heap.append(sequence_of(list), heap.padded_str(rest));
   return list;
 }
 

@@ -105,10 +105,13 @@ Cell repeat(const Call& call) {
       count.word > kMostRepeatedBytes / std::ssize(text_of(text))) {
     return kDeclined;
   }
-  fmt::memory_buffer result;
-  for (int64_t i = 0; i < count.word; ++i)
-    result.append(text_of(text));
-  return str_of(call, result);
+  const int64_t times = std::max<int64_t>(count.word, 0);
+  char* out = nullptr;
+  const Cell result =
+      call.machine.heap().blank_str(times * text_of(text).size(), times * atom_of(text).size, out);
+  for (int64_t i = 0; i < times; ++i)
+    out = copy_text(text_of(text), out);
+  return result;
 }
 
 Cell is_inside(const Call& call) {
@@ -189,6 +192,17 @@ void cut_at(std::string_view text, std::string_view separator, int64_t cuts, Add
 template <Side kSide, class Add>
 void cut_at_spaces(const Call& call, int64_t cuts, Add add) {
   std::string_view text = text_of(call[0]);
+  if (kSide == Side::kLeft && cuts < 0 && text.size() < kWindow && atom_of(call[0]).is_ascii()) {
+    const uint64_t solid = places_where(text.data(), text.size(), [](const char* p) {
+      const Bytes16 bytes = load_bytes(p);
+      return equal_to(_mm_or_si128(between(bytes, '\t', '\r'), between(bytes, '\x1c', ' ')), 0);
+    });
+    for (uint64_t starts = solid & ~(solid << 1); starts != 0; starts &= starts - 1) {
+      const int start = std::countr_zero(starts);
+      add(text.substr(start, std::countr_one(solid >> start)));
+    }
+    return;
+  }
   for (; !(text = trimmed<kSide>(text, space_test(call))).empty(); --cuts) {
     if (cuts == 0) return add(text);
     const std::string_view rest = trimmed<kSide>(text, space_test(call, false));
@@ -221,7 +235,9 @@ template <Side kSide>
 Cell split(const Call& call) {
   Heap& heap = call.machine.heap();
   const Cell list = heap.sequence(Tag::kList);
-  const auto add = [&](std::string_view piece) { heap.append(sequence_of(list), heap.str(piece)); };
+  const auto add = [&](std::string_view piece) {
+    heap.append(sequence_of(list), heap.padded_str(piece));
+  };
   if (!for_each_piece<kSide>(call, add)) return kDeclined;
   if (kSide == Side::kRight) std::ranges::reverse(sequence_of(list).cells());
   return list;
@@ -241,8 +257,8 @@ Cell partition(const Call& call) {
   if (!takes_strs(call, 2) || text_of(call[1]).empty()) return kDeclined;
   Heap& heap = call.machine.heap();
   const auto [before, separator, after] = partitioned<kSide>(call);
-  return heap.sequence(Tag::kTuple,
-                       std::array{heap.str(before), heap.str(separator), heap.str(after)});
+  return heap.sequence(Tag::kTuple, std::array{heap.padded_str(before), heap.padded_str(separator),
+                                               heap.padded_str(after)});
 }
 
 // The part of the receiver that the arguments from the third pick. None if they are not plain.

@@ -7,6 +7,7 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "codegen/machine/machine.h"
+#include "codegen/machine/text/bytes.h"
 #include "codegen/machine/text/utf8.h"
 
 namespace chunkwise::codegen {
@@ -94,12 +95,17 @@ Pattern* Patterns::find(Cell pattern, Cell flags) {
     return nullptr;
   pattern = machine_.heap().kept(pattern);
   const std::pair words(pattern.word, flags.word);
+  Recent& recent =
+      recent_[static_cast<uint64_t>(pattern.word) * kHashMultiplier >> (64 - kRecentBits)];
+  if (recent.pattern == pattern && recent.flags == flags) return recent.compiled;
   auto found = known_.find(words);
   if (found == known_.end()) {
     if (known_.size() >= kMaxPatterns) return nullptr;
     found = known_.emplace(words, Known{pattern, flags, compile(pattern, flags)}).first;
   }
-  return found->second.flags.tag == flags.tag ? found->second.compiled.get() : nullptr;
+  if (found->second.flags.tag != flags.tag) return nullptr;
+  recent = {pattern, flags, found->second.compiled.get()};
+  return recent.compiled;
 }
 
 void Patterns::mark() {
@@ -135,9 +141,8 @@ bool Patterns::agree_on_case(std::string_view character) {
 bool Patterns::agree_on_all(const Pattern& pattern, std::string_view text) {
   const bool by_case = (pattern.flags_ & kIgnoreCase) != 0;
   const bool by_class = pattern.wide_->has_classes;
-  while (!text.empty()) {
+  while (text.remove_prefix(ascii_prefix(text)), !text.empty()) {
     const std::string_view character = take_character(text);
-    if (character.size() == 1) continue;
     const char32_t code = code_point_of(character);
     if (code >= 0xd800 && code < 0xe000) return false;  // PCRE2 must not be given a surrogate.
     if (!by_case && !by_class) continue;

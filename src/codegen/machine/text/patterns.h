@@ -77,6 +77,12 @@ class Patterns {
     Cell flags;
     std::unique_ptr<Pattern> compiled;
   };
+  struct Recent {
+    Cell pattern;
+    Cell flags;
+    Pattern* compiled = nullptr;
+  };
+  static constexpr int kRecentBits = 6;
 
   std::unique_ptr<Pattern> compile(Cell pattern, Cell flags);
   bool agree_on_all(const Pattern& pattern, std::string_view text);
@@ -84,6 +90,7 @@ class Patterns {
   bool agree_on_case(std::string_view character);
 
   Machine& machine_;
+  std::array<Recent, size_t{1} << kRecentBits> recent_;
   absl::flat_hash_map<std::pair<int64_t, int64_t>, Known> known_;  // By their words.
   absl::flat_hash_map<uint32_t, bool> agreements_;                 // By code point and question.
 };
