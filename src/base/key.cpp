@@ -123,6 +123,9 @@ std::string describe_field(ColumnType type, std::string_view bytes) {
   switch (type) {
     case ColumnType::kInt:
     case ColumnType::kTimestamp:
+    case ColumnType::kDatetime:
+    case ColumnType::kDate:
+    case ColumnType::kTimedelta:
       return fmt::to_string(read_key_int(bytes));
     case ColumnType::kFloat: {
       const uint64_t word = static_cast<uint64_t>(read_key_int(bytes)) ^ kSignBit;
@@ -144,6 +147,9 @@ void append_key_field(Bytes& out, const Column& column, const Field& field) {
   switch (column.type) {
     case ColumnType::kInt:
     case ColumnType::kTimestamp:
+    case ColumnType::kDatetime:
+    case ColumnType::kDate:
+    case ColumnType::kTimedelta:
       return append_int(out, expect<int64_t>(column, field));
     case ColumnType::kFloat:
       if (std::isnan(expect<double>(column, field))) refuse_nan(column);

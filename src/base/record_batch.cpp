@@ -26,7 +26,7 @@ template <class T>
 void gather(Bytes& out, const void* from, std::span<const uint32_t> rows) {
   const size_t start = out.size();
   out.resize(start + rows.size() * sizeof(T));
-  T* to = reinterpret_cast<T*>(out.data() + start);
+  T* __restrict to = reinterpret_cast<T*>(out.data() + start);
   for (const uint32_t row : rows) {
     *to++ = static_cast<const T*>(from)[row];
   }
@@ -195,13 +195,6 @@ bool has_sound_dictionary(const ColumnData& data, size_t size) {
   return beyond == 0;
 }
 
-bool has_sound_buffers(const ColumnData& data, uint64_t size) {
-  if (size > UINT32_MAX || data.values.size() != size * value_width(data.type)) return false;
-  if (data.nulls.size() != (data.nullable ? size : 0) || !are_flags(data.nulls)) return false;
-  if (data.type == ColumnType::kBool) return are_flags(data.values);
-  return !is_text(data.type) || has_sound_dictionary(data, size);
-}
-
 // What is wrong with a field that is not None, if anything.
 std::optional<std::string_view> fault_of(ColumnType type, const Field& field) {
   if (type == ColumnType::kTimestamp) {
@@ -342,6 +335,13 @@ ColumnView ColumnData::view() const {
           .dictionary_size = offsets.empty() ? 0 : static_cast<uint32_t>(offsets.size() - 1)};
 }
 
+bool ColumnData::has_sound_buffers(uint64_t size) const {
+  if (size > UINT32_MAX || values.size() != size * value_width(type)) return false;
+  if (nulls.size() != (nullable ? size : 0) || !are_flags(nulls)) return false;
+  if (type == ColumnType::kBool) return are_flags(values);
+  return !is_text(type) || has_sound_dictionary(*this, size);
+}
+
 RecordBatch RecordBatch::with_columns(const Schema& schema, std::span<const ColumnIndex> columns) {
   RecordBatch batch;
   for (const ColumnIndex index : columns) {
@@ -406,7 +406,7 @@ void RecordBatch::validate(const Schema& schema) const {
       throw Error(ErrorCode::kInvalidInput, "column '{}' takes values of type {}", column.name,
                   column.type_name());
     }
-    if (!has_sound_buffers(data, size)) {
+    if (!data.has_sound_buffers(size)) {
       throw Error(ErrorCode::kInvalidInput, "the buffers of column '{}' do not hold {} records",
                   column.name, size);
     }

@@ -38,6 +38,8 @@ struct ColumnData {
   void clear();  // Keeps the memory.
 
   ColumnView view() const;
+  // Whether `size` rows can be read from it.
+  bool has_sound_buffers(uint64_t size) const;
 
   CW_FIELDS(index, type, nullable, values, nulls, offsets, text)
 };

@@ -13,7 +13,24 @@
 namespace chunkwise {
 
 // In a job a timestamp is a datetime in UTC, and a decimal is a Decimal with its digits as written.
-enum class ColumnType : uint8_t { kInt, kFloat, kStr, kBool, kBytes, kTimestamp, kDecimal };
+enum class ColumnType : uint8_t {
+  kInt,
+  kFloat,
+  kStr,
+  kBool,
+  kBytes,
+  kTimestamp,
+  kDecimal,
+  // Only scratch tables have these, with the numbers that program/value.h gives them.
+  kDatetime,
+  kDate,
+  kTimedelta,
+};
+
+// Whether the type's fields are int64_t, and compare as such.
+constexpr bool is_word(ColumnType type) {
+  return type == ColumnType::kInt || type == ColumnType::kTimestamp || type > ColumnType::kDecimal;
+}
 
 // Whether the type's fields are bytes in a dictionary.
 constexpr bool is_text(ColumnType type) {

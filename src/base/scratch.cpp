@@ -14,35 +14,36 @@ uint64_t bytes_of(std::span<const RowRun> runs) {
   return bytes;
 }
 
-RunRows RunRows::of(const Schema& schema, RecordBatch rows) {
+RunRows RunRows::of(const Schema& schema, const RecordBatch& rows) {
   RunRows run{schema};
-  run.add(std::move(rows));
+  run.add(rows);
   return run;
 }
 
-void RunRows::add(RecordBatch rows) {
+void RunRows::add(const RecordBatch& rows) {
   constexpr size_t kBatchBytes = 1 << 20;
   const size_t count = std::min(rows.size, rows.byte_size() / kBatchBytes);
-  if (count <= 1) return batches.push_back(std::move(rows));
+  if (count <= 1) return batches.push_back(PackedRows::of(schema, rows));
   const ColumnBatch view = rows.view(schema);
   for (size_t i = 0; i < count; ++i) {
-    batches.push_back(RecordBatch::with_all_columns(schema));
-    batches.back().append(view, rows.size * i / count, rows.size * (i + 1) / count);
+    RecordBatch some = RecordBatch::with_all_columns(schema);
+    some.append(view, rows.size * i / count, rows.size * (i + 1) / count);
+    batches.push_back(PackedRows::of(schema, some));
   }
 }
 
 RowRun RunRows::describe(RunId id) const {
   RowRun run{id};
-  for (const RecordBatch& batch : batches) {
+  for (const PackedRows& batch : batches) {
     run.rows += batch.size;
-    run.bytes += batch.byte_size();
+    run.bytes += batch.plain_bytes;
   }
   return run;
 }
 
 void GatherRequest::validate() const {
   const auto& columns = schema.columns;
-  const auto is_known = [](const Column& column) { return column.type <= ColumnType::kDecimal; };
+  const auto is_known = [](const Column& column) { return column.type <= ColumnType::kTimedelta; };
   const auto can_be_key = [&](ColumnIndex index) {
     return index < columns.size() && !columns[index].nullable;
   };

@@ -13,7 +13,7 @@
 
 #include "base/ids.h"
 #include "base/key.h"
-#include "base/record_batch.h"
+#include "base/packed_rows.h"
 
 namespace chunkwise {
 
@@ -45,10 +45,10 @@ uint64_t bytes_of(std::span<const RowRun> runs);
 // A run's rows on their way to a node, in batches that are small enough to handle at once.
 struct RunRows {
   Schema schema;
-  std::vector<RecordBatch> batches;
+  std::vector<PackedRows> batches;
 
-  static RunRows of(const Schema& schema, RecordBatch rows);
-  void add(RecordBatch rows);
+  static RunRows of(const Schema& schema, const RecordBatch& rows);
+  void add(const RecordBatch& rows);
   RowRun describe(RunId id) const;
 
   CW_FIELDS(schema, batches)
@@ -61,8 +61,8 @@ class RunWriter {
 
   // `rows` have all of the schema's columns, and are in any order.
   virtual RowRun write_run(RunRows rows) = 0;
-  RowRun write(const Schema& schema, RecordBatch rows) {
-    return write_run(RunRows::of(schema, std::move(rows)));
+  RowRun write(const Schema& schema, const RecordBatch& rows) {
+    return write_run(RunRows::of(schema, rows));
   }
 };
 

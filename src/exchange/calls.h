@@ -92,7 +92,7 @@ struct Deliver {
 
   Step step;
   uint32_t inbox = kOwnInbox;
-  RecordBatch rows;
+  std::vector<PackedRows> rows;
 
   CW_FIELDS(step, inbox, rows)
 };

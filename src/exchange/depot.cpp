@@ -22,6 +22,12 @@ constexpr uint64_t kMostLooseBytesWhenTight = 1 << 20;
 // A row cannot be cut, and is copied about eight times as it is dealt, sorted and read.
 constexpr uint64_t kMemoryPerRowByte = 20;
 
+// A table gets another node for this much, which is some 10 ms of work for each of its workers.
+// Nodes with little memory share sooner.
+constexpr uint64_t kBytesPerWorker = 2 << 20;
+constexpr uint64_t kMemoryPerLeastByte = 256;
+constexpr uint64_t kLeastBytesPerNode = 256 << 10;
+
 View view_of(const SegmentPtr& part) {
   const SegmentLabel& label = part->label();
   constexpr Epoch kOnlyEpoch{1};
@@ -39,6 +45,7 @@ Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptio
       shelf_(env, options.job_memory_bytes / kShelfDivisor, env.memory().limit() / kShelfDivisor),
       shuffler_(env, shelf_, options.threads, options.job_memory_bytes / kWorkingDivisor),
       most_loose_bytes_(std::min(kMostLooseBytes, options.job_memory_bytes / kLooseDivisor)),
+      least_bytes_per_node_(std::clamp(options.job_memory_bytes / kMemoryPerLeastByte, kLeastBytesPerNode, options.threads * kBytesPerWorker)),
       // So that a run from before a restart is never taken for a new one.
       last_piece_(env.random().next() >> 1),
       courier_(env, view, std::move(is_down), options.patience) {
@@ -113,16 +120,15 @@ Task<> Depot::keep_rows(Inventory inventory, RunId run, RunRows rows, bool is_fi
   GatherRequest{rows.schema}.validate();
   // A batch is only this large if one of its rows is.
   const uint64_t most = env_.memory().limit() / kMemoryPerRowByte;
-  for (const RecordBatch& batch : rows.batches) {
-    if (batch.byte_size() <= most) continue;
+  for (const PackedRows& batch : rows.batches) {
+    if (batch.plain_bytes <= most) continue;
     CW_PROBE("exchange.row_too_large");
     throw Error(ErrorCode::kOutOfMemory,
                 "one entry of the job's state takes {} MiB, and node_memory_bytes allows {} MiB on "
                 "node {}; keep less under one key, or raise it",
-                batch.byte_size() >> 20, most >> 20, env_.address());
+                batch.plain_bytes >> 20, most >> 20, env_.address());
   }
-  auto bundles = co_await shuffler_.bundle(stock_of(inventory)->account(), rows.schema,
-                                           std::move(rows.batches), /*trusted=*/false);
+  auto bundles = co_await shuffler_.bundle(stock_of(inventory)->account(), std::move(rows.batches));
   Stock& stock = *stock_of(inventory);
   if (is_first) stock.begin_run(run, inventory.run_generation, rows.schema);
   stock.add_to_run(run, rows.schema, std::move(bundles));
@@ -231,17 +237,20 @@ Task<Dealt> Depot::deal(Deal call) {
     if (call.targets.empty()) co_return dealt;
     co_await shuffler_.deal(
         call.step.schema, co_await take_input(stock, call.step, call.input), call.cuts,
+        /*with_samples=*/true,
         [&](size_t, auto hands) { return send_hands(call, std::move(hands), dealt); });
     co_return dealt;
   });
 }
 
-Task<> Depot::send_hands(const Deal& call, std::vector<RecordBatch> hands, Dealt& dealt) {
+Task<> Depot::send_hands(const Deal& call, std::vector<std::vector<PackedRows>> hands, Dealt& dealt) {
   std::vector<Task<Empty>> deliveries;
   for (size_t i = 0; i < hands.size(); ++i) {
-    if (hands[i].size == 0) continue;
+    if (hands[i].empty()) continue;
     const auto [node, inbox] = call.targets[i];
-    dealt.rows[node] += hands[i].size;
+    for (const PackedRows& rows : hands[i]) {
+ dealt.rows[node] += rows.size;
+}
     Deliver delivery{call.step, inbox, std::move(hands[i])};
     delivery.step.id = env_.random().nonzero();
     deliveries.push_back(node == view_.self() ? deliver(std::move(delivery))
@@ -255,11 +264,13 @@ Task<Empty> Depot::deliver(Deliver call) {
   auto take_in = [this, call = std::move(call)](Stock& stock,
                                                 Stock::Table& table) mutable -> Task<Dealt> {
     Stock::Inbox& inbox = table.inboxes[call.inbox];
-    inbox.loose_bytes += inbox.loose.emplace_back(std::move(call.rows)).byte_size();
+    for (PackedRows& rows : call.rows) {
+      inbox.loose_bytes += inbox.loose.emplace_back(std::move(rows)).bytes.size();
+    }
     if (inbox.loose_bytes >= most_loose_bytes_ ||
         (env_.memory().is_tight() && inbox.loose_bytes >= kMostLooseBytesWhenTight) ||
         shelf_.has_room(stock.account(), inbox.loose_bytes)) {
-      co_await shelve(stock.account(), call.step.schema, inbox);
+      co_await shelve(stock.account(), inbox);
     }
     co_return {};
   };
@@ -267,16 +278,16 @@ Task<Empty> Depot::deliver(Deliver call) {
   co_return {};
 }
 
-Task<> Depot::shelve(Account job, Schema schema, Stock::Inbox& inbox) {
+Task<> Depot::shelve(Account job, Stock::Inbox& inbox) {
   inbox.loose_bytes = 0;
   std::vector<Bundle> bundles = co_await shuffler_.bundle(
-      std::move(job), std::move(schema), std::exchange(inbox.loose, {}), /*trusted=*/true);
+      std::move(job), std::exchange(inbox.loose, {}));
   std::ranges::move(bundles, std::back_inserter(inbox.shelved));
 }
 
 Task<std::vector<Bundle>> Depot::take_input(Stock& stock, const Step& step, const Input& input) {
   if (input.inbox) {
-    co_await shelve(stock.account(), step.schema, stock.table(step.table)->inboxes[*input.inbox]);
+    co_await shelve(stock.account(), stock.table(step.table)->inboxes[*input.inbox]);
   }
   co_return stock.take(step, input);
 }

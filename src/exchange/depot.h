@@ -21,8 +21,8 @@ class Depot {
 
   // The id of a piece's first run; the next ones count on in `index`.
   RunId name_piece();
-  // Adds rows to a run, or begins it afresh. Throws kInvalidInput if they do not fit its schema,
-  // and kOutOfMemory for a row that is too large.
+  // Adds rows to a run, or begins it afresh. Throws kInvalidInput for a malformed schema, and
+  // kOutOfMemory for a row that is too large.
   Task<> keep_rows(Inventory inventory, RunId run, RunRows rows, bool is_first = true);
 
   // Frees what the job has dropped.
@@ -56,9 +56,9 @@ class Depot {
   Task<Dealt> once(Step step, Begin begin);
 
   Task<Dealt> deal(Deal call);
-  Task<> send_hands(const Deal& call, std::vector<RecordBatch> hands, Dealt& dealt);
+  Task<> send_hands(const Deal& call, std::vector<std::vector<PackedRows>> hands, Dealt& dealt);
   Task<Empty> deliver(Deliver call);
-  Task<> shelve(Account job, Schema schema, Stock::Inbox& inbox);
+  Task<> shelve(Account job, Stock::Inbox& inbox);
   Task<std::vector<Bundle>> take_input(Stock& stock, const Step& step, const Input& input);
   Task<uint64_t> sort(Sort call);
   Task<SegmentPtr> fetch(FetchPart call, NodeId from);
@@ -69,6 +69,7 @@ class Depot {
   Shelf shelf_;
   Shuffler shuffler_;
   uint64_t most_loose_bytes_;
+  uint64_t least_bytes_per_node_;
   uint64_t last_piece_;
   std::map<SpaceId, const Inventory*> driven_;  // The jobs that this node drives.
   Courier courier_;

@@ -9,8 +9,6 @@
 namespace chunkwise::exchange {
 namespace {
 
-// A node is not worth bringing in for less.
-constexpr uint64_t kLeastBytesPerNode = 256 << 10;
 // A large cluster samples fewer for each node, since one node must sort them all.
 constexpr size_t kMostKeysPerNode = 128;
 constexpr size_t kLeastKeysPerNode = 32;
@@ -27,7 +25,7 @@ constexpr size_t kMostUnaskedScatter = 4;
 
 Gathering::Gathering(Env& env, const ClusterView& view, Courier& courier, Step step,
                      GatherRequest request, std::vector<const Placement*> others,
-                     std::set<NodeId>& involved)
+                     std::set<NodeId>& involved, uint64_t least_bytes)
     : env_(env),
       view_(view),
       courier_(courier),
@@ -37,7 +35,7 @@ Gathering::Gathering(Env& env, const ClusterView& view, Courier& courier, Step s
       involved_(involved),
       placement_{.table = step_.table,
                  .schema = request_.schema,
-                 .nodes = choose_nodes(),
+                 .nodes = choose_nodes(least_bytes),
                  .whole_keys = request_.whole_keys,
                  .one_part = request_.one_part,
                  .position = request_.position,
@@ -68,8 +66,8 @@ Task<Placement> Gathering::run() {
 // The same list for every table of a job, so that tables with like keys lie on like nodes. It
 // starts here, since a small table is mostly read by the driver, and keeps each cell's nodes
 // together.
-std::vector<NodeId> Gathering::choose_nodes() const {
-  const uint64_t wanted = request_.one_part ? 1 : 1 + bytes_of(request_.runs) / kLeastBytesPerNode;
+std::vector<NodeId> Gathering::choose_nodes(uint64_t least_bytes) const {
+  const uint64_t wanted = request_.one_part ? 1 : 1 + bytes_of(request_.runs) / least_bytes;
   const Layout& layout = view_.layout();
   std::vector<NodeId> nodes{view_.self()};
   const auto add = [&](const std::vector<NodeId>& cell) {

@@ -13,15 +13,16 @@ namespace chunkwise::exchange {
 class Gathering {
  public:
   // `others` are tables of the job that the new one may lie beside, the best first. Each node that
-  // is given anything is added to `involved`.
+  // is given anything is added to `involved`. A node is not worth bringing in for less than
+  // `least_bytes`.
   Gathering(Env& env, const ClusterView& view, Courier& courier, Step step, GatherRequest request,
-            std::vector<const Placement*> others, std::set<NodeId>& involved);
+            std::vector<const Placement*> others, std::set<NodeId>& involved, uint64_t least_bytes);
 
   // No node has sorted its rows yet. Throws kScratchLost if a node that it needs is lost.
   Task<Placement> run();
 
  private:
-  std::vector<NodeId> choose_nodes() const;
+  std::vector<NodeId> choose_nodes(uint64_t least_bytes) const;
   Task<> choose_placement();
   Task<rows::Sample> sample_and_collect();
   bool lie_beside(const Placement& other, const rows::Sample& sample);

@@ -2,7 +2,6 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
-#include "exchange/packed_rows.h"
 #include "io/scratch_folder.h"
 
 namespace chunkwise::exchange {
@@ -40,7 +39,7 @@ ImagePtr tie(const ImagePtr& image, T companion) {
 
 }  // namespace
 
-RecordBatch Parcel::take() && {
+PackedRows Parcel::take() && {
   charge_.reset();
   if (!file_) return std::move(rows_);
   const ImagePtr file = std::move(file_);
@@ -48,7 +47,8 @@ RecordBatch Parcel::take() && {
   if (!packed.ok() || checksum(*packed) != checksum_) {
     throw Error(ErrorCode::kScratchLost, "rows that the job spilled to disk have gone bad");
   }
-  return unpack_rows(*packed);
+  rows_.bytes = packed.take();
+  return std::move(rows_);
 }
 
 Shelf::Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance)
@@ -78,44 +78,36 @@ std::shared_ptr<void> Shelf::charge(const Account& job, uint64_t bytes) {
       std::piecewise_construct, std::tuple(job, bytes), std::tuple(resident_, bytes));
 }
 
-Task<std::vector<Parcel>> Shelf::keep(Account job, std::vector<RecordBatch> batches) {
+Task<std::vector<Parcel>> Shelf::keep(Account job, std::vector<PackedRows> batches) {
   std::vector<Parcel> parcels(batches.size());
   uint64_t total = 0;
   for (size_t i = 0; i < batches.size(); ++i) {
-    total += parcels[i].bytes_ = batches[i].byte_size();
+    parcels[i].offset_ = total;
+    total += parcels[i].packed_bytes_ = batches[i].bytes.size();
+    parcels[i].rows_ = std::move(batches[i]);
   }
   if (has_room(job, total)) {
-    for (size_t i = 0; i < batches.size(); ++i) {
-      parcels[i].charge_ = charge(job, parcels[i].bytes_);
-      parcels[i].rows_ = std::move(batches[i]);
+    for (Parcel& parcel : parcels) {
+      parcel.charge_ = charge(job, parcel.packed_bytes_);
     }
     co_return parcels;
   }
-  struct Encoded {
-    Bytes bytes;
-    std::vector<std::pair<size_t, uint64_t>> ends_and_checksums;
-  };
-  Encoded encoded = co_await env_.offload([total, batches = std::move(batches)]() mutable {
-    Encoded all;
-    all.bytes.reserve(total + total / 8);
-    for (RecordBatch& batch : batches) {
-      const size_t begin = all.bytes.size();
-      pack_rows(all.bytes, std::move(batch));
-      all.ends_and_checksums.emplace_back(all.bytes.size(),
-                                          checksum(std::string_view(all.bytes).substr(begin)));
+  auto [emptied, bytes] = co_await env_.offload([total, parcels = std::move(parcels)]() mutable {
+    Bytes all;
+    all.reserve(total);
+    for (Parcel& parcel : parcels) {
+      const Bytes own = std::move(parcel.rows_.bytes);
+      parcel.rows_.bytes.clear();
+      parcel.checksum_ = checksum(own);
+      all += own;
     }
-    return all;
+    return std::pair(std::move(parcels), std::move(all));
   });
-  const ImagePtr file = co_await spill(job, std::move(encoded.bytes));
-  for (size_t i = 0, begin = 0; i < parcels.size(); ++i) {
-    const auto [end, sum] = encoded.ends_and_checksums[i];
-    parcels[i].file_ = file;
-    parcels[i].offset_ = begin;
-    parcels[i].packed_bytes_ = end - begin;
-    parcels[i].checksum_ = sum;
-    begin = end;
+  const ImagePtr file = co_await spill(job, std::move(bytes));
+  for (Parcel& parcel : emptied) {
+    parcel.file_ = file;
   }
-  co_return parcels;
+  co_return std::move(emptied);
 }
 
 Task<ImagePtr> Shelf::keep(Account job, Bytes bytes) {

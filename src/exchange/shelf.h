@@ -6,7 +6,7 @@
 #include <atomic>
 #include <list>
 
-#include "base/record_batch.h"
+#include "base/packed_rows.h"
 #include "io/env.h"
 
 namespace chunkwise::exchange {
@@ -17,15 +17,16 @@ using Account = std::shared_ptr<std::atomic<uint64_t>>;
 // Rows on the shelf.
 class Parcel {
  public:
-  uint64_t bytes() const { return bytes_; }
+  // Without its bytes, if they were spilled.
+  const PackedRows& rows() const { return rows_; }
+  uint64_t bytes() const { return rows_.plain_bytes; }
   // Throws kScratchLost if its file has gone bad.
-  RecordBatch take() &&;
+  PackedRows take() &&;
 
  private:
   friend class Shelf;
 
-  uint64_t bytes_ = 0;
-  RecordBatch rows_;
+  PackedRows rows_;
   std::shared_ptr<void> charge_;
   // If it was spilled:
   ImagePtr file_;
@@ -42,7 +43,7 @@ class Shelf {
   bool has_room(const Account& job, uint64_t bytes) const;
 
   // These throw kLimitExceeded if the disk has no room, or kCrowdedOut if other jobs have it.
-  Task<std::vector<Parcel>> keep(Account job, std::vector<RecordBatch> batches);
+  Task<std::vector<Parcel>> keep(Account job, std::vector<PackedRows> batches);
   // The image can be handed to a worker.
   Task<ImagePtr> keep(Account job, Bytes bytes);
 

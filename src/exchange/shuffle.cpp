@@ -22,10 +22,30 @@ constexpr uint64_t kSmallHandBytes = 16 << 10;
 // A step has its input, its output and its working arrays at once.
 constexpr uint64_t kMemoryPerStepByte = 4;
 
-RecordBatch open(Bundle& bundle) {
-  RecordBatch rows = std::move(bundle.parcel).take();
-  if (bundle.move) move_positions(rows, bundle.move->first, bundle.move->second);
-  return rows;
+std::vector<RecordBatch> open(const Schema& schema, std::span<Bundle> bundles) {
+  std::vector<RecordBatch> batches;
+  for (Bundle& bundle : bundles) {
+    RecordBatch& rows = batches.emplace_back(std::move(bundle.parcel).take().unpack(schema));
+    if (bundle.move) move_positions(rows, bundle.move->first, bundle.move->second);
+  }
+  return batches;
+}
+
+std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, std::span<Bundle> wave,
+                                               std::span<const Key> cuts, bool with_samples) {
+  std::vector<std::vector<PackedRows>> hands(cuts.size() + 1);
+  if (cuts.empty()) {
+    for (Bundle& bundle : wave) {
+      PackedRows& rows = hands[0].emplace_back(std::move(bundle.parcel).take());
+      if (bundle.move) rows.move_positions(schema, bundle.move->first, bundle.move->second);
+    }
+    return hands;
+  }
+  for (size_t i = 0; const RecordBatch& hand : rows::deal(schema, open(schema, wave), cuts)) {
+    if (hand.size > 0) hands[i].push_back(PackedRows::of(schema, hand, with_samples));
+    ++i;
+  }
+  return hands;
 }
 
 // Most keys end in a position. If rows come in its order, those that tie before it need no sorting.
@@ -34,11 +54,8 @@ void order_by_last_key(const Schema& schema, std::vector<Bundle>& bundles) {
   // A longer key is that of the job's table, whose runs come in order.
   if (schema.columns[last].type != ColumnType::kInt || schema.key.size() > 2) return;
   const auto start_of = [&](const Bundle& bundle) -> __int128 {
-    if (bundle.sample.size == 0) return 0;
-    const auto column = std::ranges::find(bundle.sample.columns, last, &ColumnData::index);
     const bool moves = bundle.move && bundle.move->first == last;
-    return __int128{*static_cast<const int64_t*>(column->view().values)} +
-           (moves ? bundle.move->second : 0);
+    return __int128{bundle.parcel.rows().start} + (moves ? bundle.move->second : 0);
   };
   std::ranges::sort(bundles, {}, start_of);
 }
@@ -58,15 +75,14 @@ std::vector<std::vector<Bundle>> waves_of(std::vector<Bundle> bundles, uint64_t 
 }
 
 RecordBatch open_all(const Schema& schema, std::span<Bundle> bundles) {
-  if (bundles.size() == 1) return open(bundles.front());
-  std::vector<RecordBatch> batches;
-  std::ranges::transform(bundles, std::back_inserter(batches), open);
-  return rows::concatenate(schema, batches);
+  std::vector<RecordBatch> batches = open(schema, bundles);
+  return batches.size() == 1 ? std::move(batches.front()) : rows::concatenate(schema, batches);
 }
 
 Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInterval keys,
                         uint64_t joined_bytes) {
   const RecordBatch rows = open_all(schema, bundles);
+  rows.validate(schema);
   const ColumnBatch view = rows.view(schema);
   const std::vector<uint32_t> order = rows::key_order(schema, view);
   const auto belongs = [&](uint32_t row) {
@@ -95,13 +111,6 @@ std::vector<KeyInterval> cut_up(std::span<const KeyInterval> keys, std::span<con
     parts.push_back(std::move(rest));
   }
   return parts;
-}
-
-void check_rows(const Schema& schema, const RecordBatch& rows) {
-  rows.validate(schema);
-  if (rows.columns.size() != schema.columns.size()) {
-    throw Error(ErrorCode::kInvalidInput, "a run lacks some of its schema's columns");
-  }
 }
 
 }  // namespace
@@ -144,57 +153,37 @@ uint64_t Shuffler::step_bytes(uint64_t total, uint64_t wanted) const {
   return std::max(kLeastStepBytes, std::min(std::max(wanted, kUsualStepBytes), most));
 }
 
-Task<std::vector<Bundle>> Shuffler::bundle(Account job, Schema schema,
-                                           std::vector<RecordBatch> batches, bool trusted) {
-  // Numbers need no checking, and sampling touches few rows.
-  uint64_t text_bytes = 0;
-  for (const RecordBatch& batch : batches) {
-    for (const ColumnData& column : batch.columns) {
-      if (!trusted && column.type != ColumnType::kInt && column.type != ColumnType::kFloat) {
-        text_bytes += column.values.size() + column.text.size();
-      }
-    }
-  }
-  auto [checked, samples] = co_await compute(
-      text_bytes, [trusted, schema = std::move(schema), batches = std::move(batches)]() mutable {
-        std::vector<RecordBatch> sampled;
-        for (const RecordBatch& batch : batches) {
-          if (!trusted) check_rows(schema, batch);
-          sampled.push_back(rows::sample_rows(schema, batch));
-        }
-        return std::pair(std::move(batches), std::move(sampled));
-      });
+Task<std::vector<Bundle>> Shuffler::bundle(Account job, std::vector<PackedRows> batches) {
   std::vector<Bundle> bundles;
-  for (Parcel& parcel : co_await shelf_.keep(std::move(job), std::move(checked))) {
-    bundles.push_back({std::move(parcel), std::move(samples[bundles.size()])});
+  for (Parcel& parcel : co_await shelf_.keep(std::move(job), std::move(batches))) {
+    bundles.push_back({std::move(parcel)});
   }
   co_return bundles;
 }
 
 Task<rows::Sample> Shuffler::sample(Schema schema, std::span<const Bundle* const> bundles,
                                     size_t most) {
-  std::vector<std::pair<RecordBatch, uint64_t>> sampled;
+  std::vector<PackedRows> sampled;
   uint64_t keys = 0;
   for (const Bundle* bundle : bundles) {
-    RecordBatch& rows = sampled.emplace_back(bundle->sample, bundle->parcel.bytes()).first;
-    if (bundle->move && std::ranges::count(schema.key, bundle->move->first) > 0) {
-      move_positions(rows, bundle->move->first, bundle->move->second);
-    }
-    keys += rows.size;
+    const PackedRows& all = bundle->parcel.rows();
+    PackedRows& rows = sampled.emplace_back(PackedRows{all.size, all.plain_bytes, {}, all.sampled, all.sample});
+    if (bundle->move) rows.move_positions(schema, bundle->move->first, bundle->move->second);
+    keys += rows.sampled;
   }
   return compute(keys * sizeof(rows::SampledKey),
                  [most, phase = env_.random().fraction(), schema = std::move(schema),
                   sampled = std::move(sampled)] {
                    rows::Sample sample;
-                   for (const auto& [rows, bytes] : sampled) {
-                     rows::add_keys(sample, schema, rows, bytes);
+                   for (const PackedRows& rows : sampled) {
+                     rows::add_keys(sample, schema, rows.unpack_sample(schema), rows.plain_bytes);
                    }
                    return rows::thin(std::move(sample), most, phase);
                  });
 }
 
 Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts,
-                      TakeHands take) {
+                      bool with_samples, TakeHands take) {
   const uint64_t wave_bytes = step_bytes(bytes_of(bundles), cuts.size() * kSmallHandBytes);
   order_by_last_key(schema, bundles);
   auto waves = waves_of(std::move(bundles), wave_bytes);
@@ -202,11 +191,8 @@ Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Ke
       std::move(schema), std::move(cuts));
   co_await for_each(waves.size(), wave_bytes, [&](size_t index) -> Task<> {
     const uint64_t bytes = bytes_of(waves[index]);
-    co_await take(index, co_await compute(bytes, [plan, wave = std::move(waves[index])]() mutable {
-                    const auto& [schema, cuts] = *plan;
-                    std::vector<RecordBatch> batches;
-                    std::ranges::transform(wave, std::back_inserter(batches), open);
-                    return rows::deal(schema, batches, cuts);
+    co_await take(index, co_await compute(bytes, [plan, with_samples, wave = std::move(waves[index])]() mutable {
+                    return deal_wave(plan->first, wave, plan->second, with_samples);
                   }));
   });
 }
@@ -238,9 +224,13 @@ Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
     piles.front() = std::move(bundles);
   } else {
     std::map<size_t, std::vector<Parcel>> by_wave;
-    co_await deal(schema, std::move(bundles), cuts,
-                  [&](size_t wave, std::vector<RecordBatch> hands) -> Task<> {
-                    std::vector<Parcel> parcels = co_await shelf_.keep(job, std::move(hands));
+    co_await deal(schema, std::move(bundles), cuts, /*with_samples=*/false,
+                  [&](size_t wave, std::vector<std::vector<PackedRows>> hands) -> Task<> {
+                    std::vector<PackedRows> all(hands.size());
+                    for (size_t i = 0; i < hands.size(); ++i) {
+                      if (!hands[i].empty()) all[i] = std::move(hands[i].front());
+                    }
+                    std::vector<Parcel> parcels = co_await shelf_.keep(job, std::move(all));
                     by_wave[wave] = std::move(parcels);
                   });
     for (; !by_wave.empty(); by_wave.erase(by_wave.begin())) {

@@ -14,7 +14,6 @@ namespace chunkwise::exchange {
 // Rows in no order.
 struct Bundle {
   Parcel parcel;
-  RecordBatch sample;
   // Their position column is yet to be moved by this much.
   std::optional<std::pair<ColumnIndex, int64_t>> move;
 };
@@ -27,20 +26,19 @@ SegmentPtr open_part(ImagePtr image);
 class Shuffler {
  public:
   // Takes one wave's rows between each two cuts; some may have none.
-  using TakeHands = std::function<Task<>(size_t wave, std::vector<RecordBatch>)>;
+  using TakeHands = std::function<Task<>(size_t wave, std::vector<std::vector<PackedRows>>)>;
 
   // One call uses about `working_bytes` of memory at most, and all calls together `threads` and an
   // eighth of the node's memory.
   Shuffler(Env& env, Shelf& shelf, size_t threads, uint64_t working_bytes)
       : env_(env), shelf_(shelf), threads_(threads), working_bytes_(working_bytes) {}
 
-  // Throws kInvalidInput unless the batches fit `schema`, if they are not `trusted`.
-  Task<std::vector<Bundle>> bundle(Account job, Schema schema, std::vector<RecordBatch> batches,
-                                   bool trusted);
+  Task<std::vector<Bundle>> bundle(Account job, std::vector<PackedRows> batches);
 
+  // These throw kInvalidInput for rows that do not fit `schema`.
   Task<rows::Sample> sample(Schema schema, std::span<const Bundle* const> bundles, size_t most);
 
-  Task<> deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts, TakeHands take);
+  Task<> deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts, bool with_samples, TakeHands take);
 
   // Segments whose labels tile `keys`, in key order. Throws kInvalidInput for a row outside them.
   Task<std::vector<SegmentPtr>> sort(Account job, Schema schema, std::vector<Bundle> bundles,

@@ -126,7 +126,7 @@ Task<ScratchTable> Space::gather(GatherRequest request) {
   Step step{inventory_, made.id, request.schema};
   std::vector<const Placement*> others = neighbours_of(request);
   Gathering gathering(depot_.env_, view_, depot_.courier_, std::move(step), std::move(request),
-                      std::move(others), involved_);
+                      std::move(others), involved_, depot_.least_bytes_per_node_);
   Placement placement = co_await gathering.run();
   const bool is_local = placement.nodes == std::vector{view_.self()};
   tables_[made.id] = {std::move(placement), inventory_.run_generation};

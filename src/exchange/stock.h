@@ -14,7 +14,7 @@ class Stock {
   struct Inbox {
     std::vector<Bundle> shelved;
     // Deliveries are small, so those that must spill wait until they can share a file.
-    std::vector<RecordBatch> loose;
+    std::vector<PackedRows> loose;
     uint64_t loose_bytes = 0;
   };
 

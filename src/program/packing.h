@@ -74,7 +74,7 @@ bool pack(Packing& packing, const Value& value, RecordBatch& rows);
 Value unpack(const Packing& packing, const Schema& schema, const ColumnBatch& batch, size_t row);
 
 // A *group* column holds keys so that equal ones are the same: the key itself, if all are ints,
-// strs, bytes, bools or timestamps, and otherwise its append_identity (program/compare.h).
+// strs, bytes, bools or one kind of time, and otherwise its append_identity (program/compare.h).
 struct Grouping {
   ColumnType type = ColumnType::kBytes;
   bool by_identity = true;

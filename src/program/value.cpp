@@ -122,6 +122,12 @@ Value Value::of_field(ColumnType type, const Field& field) {
       return integer(std::get<int64_t>(field));
     case ColumnType::kTimestamp:
       return of_number(Kind::kTimestamp, std::get<int64_t>(field));
+    case ColumnType::kDatetime:
+      return of_number(Kind::kDatetime, std::get<int64_t>(field));
+    case ColumnType::kDate:
+      return of_number(Kind::kDate, std::get<int64_t>(field));
+    case ColumnType::kTimedelta:
+      return of_number(Kind::kTimedelta, std::get<int64_t>(field));
     case ColumnType::kFloat:
       return real(std::get<double>(field));
     case ColumnType::kBool:

@@ -14,9 +14,6 @@
 namespace chunkwise::rows {
 namespace {
 
-constexpr size_t kRowsPerSampledRow = 1024;
-constexpr size_t kRowsPerFirstSampledRow = 128;
-constexpr size_t kFirstSampledRows = 32;
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 
 double weight_of(std::span<const SampledKey> sample) {
@@ -177,7 +174,7 @@ class Router {
   void load_heads(size_t first, std::span<uint64_t> heads) {
     const Column& column = schema_.columns[schema_.key.front()];
     const ColumnView& leading = rows_.columns[schema_.key.front()];
-    if (column.type == ColumnType::kInt || column.type == ColumnType::kTimestamp) {
+    if (is_word(column.type)) {
       const uint64_t* values = static_cast<const uint64_t*>(leading.values) + first;
       for (size_t i = 0; i < heads.size(); ++i) {
         heads[i] = values[i] ^ kSignBit;
@@ -224,7 +221,7 @@ class Router {
 
   // For a key of one or two ints, and cuts with one or both.
   void take_seconds() {
-    const auto is_int = [&](ColumnIndex i) { return schema_.columns[i].type == ColumnType::kInt; };
+    const auto is_int = [&](ColumnIndex i) { return is_word(schema_.columns[i].type); };
     const auto has_whole_fields = [&](const Key& cut) {
       return cut.bytes.size() == kIntKeyBytes ||
              cut.bytes.size() == kIntKeyBytes * schema_.key.size();
@@ -260,25 +257,6 @@ class Router {
 };
 
 }  // namespace
-
-RecordBatch sample_rows(const Schema& schema, const RecordBatch& rows) {
-  const auto one_in = [&](size_t step) { return (rows.size + step - 1) / step; };
-  const size_t count = std::max(one_in(kRowsPerSampledRow),
-                                std::min(one_in(kRowsPerFirstSampledRow), kFirstSampledRows));
-  std::vector<uint32_t> chosen;
-  // Even steps could keep time with a pattern in the rows.
-  for (uint64_t i = 0, noise = rows.size; i < count; ++i) {
-    noise = noise * 6364136223846793005 + 1442695040888963407;
-    chosen.push_back((i * rows.size + (noise >> 32) % rows.size) / count);
-  }
-  RecordBatch sampled{.size = count};
-  for (const ColumnData& column : rows.columns) {
-    if (std::ranges::find(schema.key, column.index) == schema.key.end()) continue;
-    sampled.columns.push_back({column.index, column.type, column.nullable});
-    sampled.columns.back().append(column.view(), chosen);
-  }
-  return sampled;
-}
 
 void add_keys(Sample& sample, const Schema& schema, const RecordBatch& sampled, uint64_t bytes) {
   const ColumnBatch view = sampled.view(schema);

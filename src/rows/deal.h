@@ -17,9 +17,6 @@ struct SampledKey {
 
 using Sample = std::vector<SampledKey>;
 
-// The key columns of about one row in a thousand, or of more in a small batch.
-RecordBatch sample_rows(const Schema& schema, const RecordBatch& rows);
-
 // Adds the keys of `sampled`, which stand for `bytes` in all.
 void add_keys(Sample& sample, const Schema& schema, const RecordBatch& sampled, uint64_t bytes);
 

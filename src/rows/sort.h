@@ -8,11 +8,6 @@
 
 namespace chunkwise::rows {
 
-// Whether a column's values are int64_t, and compare as such.
-inline bool is_word(ColumnType type) {
-  return type == ColumnType::kInt || type == ColumnType::kTimestamp;
-}
-
 // The rows' numbers in key order. Throws kInvalidInput if two have the same key, or one has a NaN.
 std::vector<uint32_t> key_order(const Schema& schema, const ColumnBatch& rows);
 

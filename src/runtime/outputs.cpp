@@ -247,7 +247,7 @@ void RunMaker::add_rows(const Output& output, const CallTable& calls, Run& run) 
     if (run.is_sorted && run.ends) ends->first = std::move(run.ends->first);
     run.ends = std::move(ends);
   }
-  run.rows.add(std::move(*made));
+  run.rows.add(*made);
 }
 
 std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,

@@ -145,6 +145,7 @@ class RowMaker {
   bool fill(const Packing& packing, const ValueColumn& values) {
     if (packing.column && !packing.boxed) {
       ColumnData& column = rows_.columns.at(*packing.column);
+      if (!column.values.empty()) return true;  // Another argument is the same field.
       if (const std::optional<ScalarsView> flat = values.scalars()) return fill_flat(column, *flat);
       return values.values() != nullptr && fill_scalars(column, *values.values());
     }
@@ -173,7 +174,8 @@ class RowMaker {
   }
 
   bool fill_each(Packing packing, const ValueColumn& values) {
-    for_each_leaf(packing, [](Packing& leaf) {
+    for_each_leaf(packing, [&](Packing& leaf) {
+      rows_.columns.at(*leaf.column).clear();
       if (leaf.boxed) leaf.boxed = Type();
     });
     for (size_t row = 0; row < rows_.size; ++row) {

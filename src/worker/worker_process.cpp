@@ -42,12 +42,12 @@ class PieceRuns final : public RunWriter {
 // before it could spill them.
 void send_in_parts(Pipe& node, std::vector<RunRows> runs) {
   for (uint32_t index = 0; index < runs.size(); ++index) {
-    std::vector<RecordBatch>& batches = runs[index].batches;
+    std::vector<PackedRows>& batches = runs[index].batches;
     auto next = batches.begin();
     do {
       RunPart part{index, next == batches.begin(), {runs[index].schema}};
       for (size_t bytes = 0; next != batches.end() && bytes < kRunPartBytes; ++next) {
-        bytes += part.rows.batches.emplace_back(std::move(*next)).byte_size();
+        bytes += part.rows.batches.emplace_back(std::move(*next)).bytes.size();
       }
       node.send_now(encode(FromWorker(std::move(part))));
       note_progress();
@@ -58,7 +58,9 @@ void send_in_parts(Pipe& node, std::vector<RunRows> runs) {
 void send_result(Pipe& node, PieceResult result) {
   size_t size = 0;
   for (const RunRows& run : result.runs) {
-    size += run.describe({}).bytes;
+    for (const PackedRows& batch : run.batches) {
+      size += batch.bytes.size();
+    }
   }
   if (size > kRunPartBytes) {
     send_in_parts(node, std::exchange(result.runs, {}));

@@ -10,8 +10,8 @@ namespace chunkwise {
 
 RowRun MemoryScratch::write_run(RunRows given) {
   RecordBatch rows = RecordBatch::with_all_columns(given.schema);
-  for (const RecordBatch& batch : given.batches) {
-    CW_CHECK(batch.columns.size() == given.schema.columns.size());
+  for (const PackedRows& packed : given.batches) {
+    const RecordBatch batch = packed.unpack(given.schema);
     batch.validate(given.schema);
     rows.append(batch.view(given.schema), 0, batch.size);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "program/compare.h"
+#include "program/packing.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -29,9 +30,7 @@ bool is_callable(std::string_view name) {
 }
 
 Kinds kinds_of_column(const Column& column) {
-  constexpr Kinds kByType[] = {kInt,    kFloat, kStr, kBool, kBytes, kinds_of(Kind::kTimestamp),
-                               kDecimal};
-  return kByType[static_cast<size_t>(column.type)] | (column.nullable ? kNone : 0);
+  return kinds_of(kind_of(column.type)) | (column.nullable ? kNone : 0);
 }
 
 uint32_t Heap::add(Kind kind, uint32_t index) {

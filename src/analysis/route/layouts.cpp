@@ -1,8 +1,10 @@
 #include "analysis/route/layouts.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "analysis/classify/cell_writer.h"
+#include "base/optimisation.h"
 #include "program/sort_key.h"
 
 namespace chunkwise::analysis {
@@ -70,6 +72,7 @@ Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
     Call& call = calls_.emplace_back(Call{sink, basis.arguments[sink]});
     const auto sighting = std::ranges::find(seen.sightings, sink, &CallSighting::sink);
     const bool is_seen = sighting != seen.sightings.end();
+    call.origins = origins_of(sink);
     if (is_seen) call.values = sighting->values;
     for (size_t i = 0; i < call.arguments.size(); ++i) {
       Type& type = call.arguments[i].type;
@@ -80,6 +83,57 @@ Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
       call.position = loop_.program.functions[loop_.program.sinks[sink].handler].parameters;
     }
   }
+}
+
+std::vector<Layouts::Origin> Layouts::origins_of(SinkIndex sink) const {
+  const auto definitions = sole_definitions(loop_.body());
+  const std::function<Origin(Register)> origin_of = [&](Register source) {
+    const Instruction* const step = definitions[source];
+    Origin origin;
+    if (step == nullptr) return origin;
+    if (step->op == Op::kMove) return origin_of(step->arguments[0]);
+    if (step->op == Op::kField) origin.field = step->index;
+    if (step->op == Op::kMakeTuple) {
+      std::ranges::transform(step->arguments, std::back_inserter(origin.items), origin_of);
+    }
+    return origin;
+  };
+  std::optional<std::vector<Origin>> agreed;
+  for (const Function& function : loop_.program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& emit) {
+      if (emit.op != Op::kEmit || emit.index != sink) return;
+      std::vector<Origin> own;
+      if (&function == &loop_.body()) {
+        std::ranges::transform(emit.arguments, std::back_inserter(own), origin_of);
+      }
+      agreed = !agreed || *agreed == own ? own : std::vector<Origin>();
+    });
+  }
+  return agreed.value_or(std::vector<Origin>());
+}
+
+// A field that an `earlier` argument has put in a column is not kept again.
+Packing Layouts::pack_once(Schema& schema, const Type& type, const Origin& origin,
+                           const FieldPackings& earlier, FieldPackings& own,
+                           std::vector<ColumnIndex>& spare) const {
+  const auto known = origin.field ? earlier.find(*origin.field) : earlier.end();
+  if (known != earlier.end() && !known->second.boxed && type_of(known->second, schema) == type &&
+      CW_OPTIMISE("fields_once_a_row")) {
+    return known->second;
+  }
+  Packing packing;
+  if (!origin.items.empty() && type.shapes.size() == 1 && type.shapes[0].kind == Kind::kTuple &&
+      type.shapes[0].number == std::ssize(origin.items)) {
+    for (size_t i = 0; i < origin.items.size(); ++i) {
+      // One tuple's items are appended together, so they cannot share a column.
+      const bool repeats = std::ranges::count(origin.items, origin.items[i]) > 1 || !origin.items[i].items.empty();
+      packing.items.push_back(pack_once(schema, type.shapes[0].parts[i], repeats ? Origin() : origin.items[i], earlier, own, spare));
+    }
+    return packing;
+  }
+  packing = add_packing(schema, type, spare, &loop_.program);
+  if (origin.field) own.try_emplace(*origin.field, packing);
+  return packing;
 }
 
 bool Layouts::is_possible() const {
@@ -160,18 +214,21 @@ void Layouts::add_calls(LogRoute& route, const std::vector<Call>& calls) const {
     for (ColumnIndex column = first_free; column < schema.columns.size(); ++column) {
       spare.push_back(column);
     }
+    const auto origin_of = [&](uint32_t i) { return i < call.origins.size() ? call.origins[i] : Origin(); };
+    const bool has_plain_key = call.key && !grouping.by_identity && (!route.has_strays || Grouping::for_keys(call.arguments[*call.key].type) == grouping);
+    FieldPackings fields;
+    if (has_plain_key && std::ranges::count(call.unused, *call.key) == 0 && origin_of(*call.key).field) fields[*origin_of(*call.key).field] = Packing{0};
     for (uint32_t i = 0; i < call.arguments.size(); ++i) {
       const Type& type = call.arguments[i].type;
       std::optional<Packing>& packing = output.arguments.emplace_back();
       if (i == call.position || std::ranges::count(call.unused, i) != 0) continue;
-      if (i == call.key && !grouping.by_identity &&
-          (!route.has_strays || Grouping::for_keys(type) == grouping)) {
+      if (i == call.key && has_plain_key) {
         packing = Packing{0};
         continue;
       }
       if (i == call.key) output.group = {i, grouping, route.has_strays};
-      packing = add_packing(schema, type, spare, &loop_.program);
-      if (packing->column) schema.columns[*packing->column].name = call.arguments[i].name;
+      packing = pack_once(schema, type, origin_of(i), FieldPackings(fields), fields, spare);
+      if (packing->column.value_or(0) != 0) schema.columns[*packing->column].name = call.arguments[i].name;
     }
     add_output(route, call, std::move(output));
   }

@@ -1,6 +1,8 @@
 // Chooses the columns for a log's rows.
 #pragma once
 
+#include <map>
+
 #include "analysis/route/logs.h"
 #include "analysis/route/routes.h"
 
@@ -28,6 +30,15 @@ class Layouts {
   std::optional<LogRoute> as_own_entries() const;
 
  private:
+  // The field of the source's record that an argument is in every call, or that its items are.
+  struct Origin {
+    std::optional<ColumnIndex> field;
+    std::vector<Origin> items;
+
+    bool operator==(const Origin&) const = default;
+  };
+  using FieldPackings = std::map<ColumnIndex, Packing>;
+
   struct Call {
     SinkIndex sink = 0;
     std::vector<Argument> arguments;
@@ -36,8 +47,11 @@ class Layouts {
     std::optional<VariableIndex> base;
     std::vector<uint32_t> unused;
     std::vector<uint32_t> values;  // As in a CallSighting; empty if there is none.
+    std::vector<Origin> origins;  // It may stop short.
   };
 
+  std::vector<Origin> origins_of(SinkIndex sink) const;
+  Packing pack_once(Schema& schema, const Type& type, const Origin& origin, const FieldPackings& earlier, FieldPackings& own, std::vector<ColumnIndex>& spare) const;
   std::optional<Call> base_of(VariableIndex variable) const;
   void add_calls(LogRoute& route, const std::vector<Call>& calls) const;
   void add_output(LogRoute& route, const Call& call, Output output) const;

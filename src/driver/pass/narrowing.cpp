@@ -36,6 +36,9 @@ std::optional<Value> as_column_value(ColumnType type, py::handle object) {
     case ColumnType::kTimestamp:
       return only(Kind::kTimestamp);
     case ColumnType::kDecimal:
+    case ColumnType::kDatetime:
+    case ColumnType::kDate:
+    case ColumnType::kTimedelta:
       break;
   }
   return std::nullopt;

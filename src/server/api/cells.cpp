@@ -117,6 +117,10 @@ std::optional<Field> parse_cell(const Cell& cell, ColumnType type, Bytes& scratc
       return text_if(is_utf8(cell.text), cell.text);
     case ColumnType::kDecimal:
       return text_if(parse_decimal(cell.text).has_value(), cell.text);
+    case ColumnType::kDatetime:
+    case ColumnType::kDate:
+    case ColumnType::kTimedelta:
+      return std::nullopt;
     case ColumnType::kBytes:
       const bool valid = absl::Base64Unescape({cell.text.data(), cell.text.size()}, &scratch);
       return text_if(valid, scratch);
