@@ -265,7 +265,7 @@ void add_to_base(Bytes& bytes, const char* place, uint64_t distance) {
 PackedRows PackedRows::of(const Schema& schema, const RecordBatch& rows, bool with_sample) {
   CW_CHECK(std::ranges::equal(rows.columns, schema.all_columns(), {}, &ColumnData::index));
   PackedRows packed{rows.size, rows.byte_size(), pack(rows)};
-  if (rows.size == 0) return packed;
+  if (rows.size == 0 || schema.key.empty()) return packed;
   if (const ColumnData& last = rows.columns[schema.key.back()]; last.type == ColumnType::kInt) {
     std::memcpy(&packed.start, last.values.data(), sizeof packed.start);
   }

@@ -52,14 +52,14 @@ bool Courier::is_lost(Watch& watch) const {
     return false;
   }
   if (!watch.down_since) watch.down_since = env_.now();
-  return env_.now() - *watch.down_since >= patience_;
+  return env_.now() - *watch.down_since >= watch.patience;
 }
 
 Error Courier::silent(NodeId node) {
   return {ErrorCode::kUnreachable, "node {} is silent", node};
 }
 
-Task<> Courier::pause(NodeId to, Tries& tries, Error error) {
+Task<> Courier::pause(NodeId to, Tries& tries, Duration patience, Error error) {
   const ErrorCode code = error.code();
   if (code < ErrorCode::kTimeout) throw error;
   CW_PROBE("exchange.call_retried");
@@ -69,16 +69,16 @@ Task<> Courier::pause(NodeId to, Tries& tries, Error error) {
   }
   // A full queue drains, so it does not use up the patience.
   if (!tries.failing_since || code == ErrorCode::kOverloaded) tries.failing_since = env_.now();
-  if (env_.now() - *tries.failing_since >= patience_) throw lost_on(to, error.what());
+  if (env_.now() - *tries.failing_since >= (seems_down(to) ? patience : patience_)) throw lost_on(to, error.what());
   if (code == ErrorCode::kUnreachable) is_down_(hop_to(to), Time{});
   co_await env_.sleep(tries.backoff);
   tries.backoff = std::min(2 * tries.backoff, 4 * check_interval());
 }
 
-Task<> Courier::watch(std::vector<NodeId> nodes) {
+Task<> Courier::watch(std::vector<NodeId> nodes, Inventory job) {
   std::vector<Watch> watches;
   for (const NodeId node : nodes) {
-    watches.push_back({node, env_.now()});
+    watches.push_back({node, env_.now(), patience_for(job)});
   }
   while (true) {
     co_await env_.sleep(check_interval());

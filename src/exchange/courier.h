@@ -19,7 +19,8 @@ Error lost_on(NodeId node, std::string_view how);
 
 class Courier {
  public:
-  // A node that has been down for `patience` is given up on.
+  // A node is given up on once it has been down for `patience`, or for as long as the job had run:
+  // waiting any longer for it costs more than starting again without it.
   Courier(Env& env, const ClusterView& view, IsDown is_down, Duration patience)
       : env_(env), view_(view), is_down_(std::move(is_down)), patience_(patience) {}
 
@@ -27,19 +28,20 @@ class Courier {
   template <class Body>
   Task<typename Body::Reply> call(NodeId to, Body body) {
     const Letter<Body> letter{to, std::move(body)};
+    const Duration patience = patience_for(letter.body);
     Watch watch;
     for (Tries tries; true;) {
       const NodeId hop = hop_to(to);
       Completions<typename Body::Reply> reply;
       reply.add(env_.rpc().call(address_of(hop), letter, tries.timeout));
-      if (watch.node != hop) watch = {hop, env_.now()};
+      if (watch.node != hop) watch = {hop, env_.now(), patience};
       auto done = co_await reply.next_within(check_interval());
       while (!done && (hop == to ? !is_lost(watch) : !is_down_(hop, watch.since))) {
         done = co_await reply.next_within(check_interval());
       }
       if (done && done->result.ok()) co_return done->result.take();
       if (!done && hop == to) throw lost_on(to, "it is silent");
-      co_await pause(to, tries, done ? done->result.error() : silent(hop));
+      co_await pause(to, tries, patience, done ? done->result.error() : silent(hop));
     }
   }
 
@@ -82,7 +84,7 @@ class Courier {
   NodeId hop_to(NodeId to) const;
 
   // Throws kScratchLost once one of `nodes` is given up on. Whoever waits for them must ping them.
-  Task<> watch(std::vector<NodeId> nodes);
+  Task<> watch(std::vector<NodeId> nodes, Inventory job);
 
   // For a node in another cell, this is only what the cluster's heartbeats say.
   bool seems_down(NodeId node) const { return is_down_(node, env_.now()); }
@@ -93,6 +95,7 @@ class Courier {
   struct Watch {
     NodeId node;
     Time since;
+    Duration patience{};
     std::optional<Time> down_since;
   };
 
@@ -111,11 +114,27 @@ class Courier {
     return when_all(std::move(calls));
   }
 
+  Duration patience_for(const Inventory& job) const {
+    return std::clamp(Duration(job.age_nanoseconds), 2 * check_interval(), patience_);
+  }
+  template <class Body>
+  Duration patience_for(const Body& body) const {
+    if constexpr (requires { body.letters; }) {
+      return body.letters.empty() ? patience_ : patience_for(body.letters.front().body);
+    } else if constexpr (requires { body.step; }) {
+      return patience_for(body.step.inventory);
+    } else if constexpr (requires { body.inventory; }) {
+      return patience_for(body.inventory);
+    } else {
+      return patience_;
+    }
+  }
+
   Duration check_interval() const { return patience_ / 32; }
   const Address& address_of(NodeId node) const;
   bool is_lost(Watch& watch) const;
   static Error silent(NodeId node);
-  Task<> pause(NodeId to, Tries& tries, Error error);
+  Task<> pause(NodeId to, Tries& tries, Duration patience, Error error);
 
   Env& env_;
   const ClusterView& view_;

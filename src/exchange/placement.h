@@ -27,10 +27,11 @@ struct Inventory {
   // them.
   uint64_t run_generation = 0;
   std::vector<uint64_t> waiting_generations;
+  int64_t age_nanoseconds = 0;  // What starting the job again would cost.
 
   bool keeps_runs_of(uint64_t generation) const;
 
-  CW_FIELDS(space, version, tables, run_generation, waiting_generations)
+  CW_FIELDS(space, version, tables, run_generation, waiting_generations, age_nanoseconds)
 };
 
 // Names a round's large arguments (annex.h).

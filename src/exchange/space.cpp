@@ -53,6 +53,12 @@ void Space::announce() {
   depot_.follow(inventory_);
 }
 
+Inventory Space::dated_inventory() const {
+  Inventory inventory = inventory_;
+  inventory.age_nanoseconds = (depot_.env_.now() - started_).count();
+  return inventory;
+}
+
 void Space::drop(ScratchId table) {
   tables_.erase(table);
   std::erase(inventory_.tables, table);
@@ -87,7 +93,7 @@ PlacedSource Space::place(const Source& source, const Schema& stored) const {
   if (source.sides.size() > kMostSides) {
     throw Error(ErrorCode::kLimitExceeded, "a loop joins over {} collections", kMostSides);
   }
-  PlacedSource placed{inventory_};
+  PlacedSource placed{dated_inventory()};
   if (source.table) placed.table = placement_of(source.table);
   if (source.table) placed.places = source.places;
   placed.own_columns = schema_of(placed, stored).columns.size();
@@ -107,7 +113,7 @@ Schema Space::schema_of(const PlacedSource& source, const Schema& stored) {
 }
 
 Task<> Space::watch(const PlacedSource& source) {
-  return depot_.courier_.watch(source.table ? source.table->nodes : std::vector<NodeId>());
+  return depot_.courier_.watch(source.table ? source.table->nodes : std::vector<NodeId>(), source.inventory);
 }
 
 Task<ScratchTable> Space::gather(GatherRequest request) {
@@ -123,7 +129,7 @@ Task<ScratchTable> Space::gather(GatherRequest request) {
   for (const RowRun& run : request.runs) {
     made.rows += run.rows;
   }
-  Step step{inventory_, made.id, request.schema};
+  Step step{dated_inventory(), made.id, request.schema};
   std::vector<const Placement*> others = neighbours_of(request);
   Gathering gathering(depot_.env_, view_, depot_.courier_, std::move(step), std::move(request),
                       std::move(others), involved_, depot_.least_bytes_per_node_);
@@ -164,7 +170,7 @@ Task<> Space::prepare(Source source, bool for_round) {
     const Placement& table = placement_of(id);
     for (const NodeId node : std::views::keys(table.unsorted)) {
       if (readers.contains(node)) continue;
-      letters.push_back({node, *Sort::on(node, inventory_, table)});
+      letters.push_back({node, *Sort::on(node, dated_inventory(), table)});
       asked.emplace_back(id, node);
     }
   }

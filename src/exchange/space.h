@@ -47,10 +47,12 @@ class Space {
   const Placement& placement_of(ScratchId table) const;
   std::vector<const Placement*> neighbours_of(const GatherRequest& request) const;
   void announce();
+  Inventory dated_inventory() const;
 
   Depot& depot_;
   const ClusterView& view_;
   Inventory inventory_;
+  Time started_ = depot_.env_.now();
   ScratchId last_table_;
   std::map<ScratchId, Table> tables_;
   std::set<NodeId> involved_;

@@ -20,7 +20,8 @@ class RowsInDriver : public RunWriter {
   explicit RowsInDriver(RecordBatch& rows) : rows_(rows) {}
 
   RowRun write_run(RunRows run) override {
-    for (const RecordBatch& rows : run.batches) {
+    for (const PackedRows& packed : run.batches) {
+      const RecordBatch rows = packed.unpack(run.schema);
       rows_.append(rows.view(run.schema), 0, rows.size);
     }
     return {};
