@@ -133,7 +133,7 @@ void verify_schema(const Schema& schema, std::span<const ColumnIndex> used) {
               std::ranges::all_of(used, is_column),
           "a column is out of range");
   for (const Column& column : columns) {
-    require(column.type <= ColumnType::kDecimal, "a column is of no known type");
+    require(column.type <= ColumnType::kTimedelta, "a column is of no known type");
   }
 }
 
