@@ -86,6 +86,8 @@ class Regrouping {
   static JobCluster::Options sized(JobCluster::Options options) {
     options.accounts = kAccounts;
     options.records_per_account = kRecordsPerAccount;
+    // Nodes with more memory would keep so small a table on one of them.
+    options.jobs.job_memory_bytes = std::min<uint64_t>(options.jobs.job_memory_bytes, 64 << 20);
     return options;
   }
 
