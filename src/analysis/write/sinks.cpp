@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/write/handlers.h"
+#include "analysis/write/joined_calls.h"
 #include "analysis/write/writer.h"
 
 namespace chunkwise::analysis {
@@ -270,6 +271,7 @@ Split try_to_split(const Loop& loop, const Inference& inference, const IndexSet&
     SinkWriter writer(terms, std::move(found), conflicted);
     if (logged.merge(conflicted)) continue;
     writer.write(split);
+    join_calls(split.loop, loop.program.sinks.size(), split.logged);
     return split;
   }
 }
