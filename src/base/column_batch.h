@@ -42,9 +42,9 @@ struct ColumnView {
     switch (type) {
       case ColumnType::kInt:
       case ColumnType::kTimestamp:
-    case ColumnType::kDatetime:
-    case ColumnType::kDate:
-    case ColumnType::kTimedelta:
+      case ColumnType::kDatetime:
+      case ColumnType::kDate:
+      case ColumnType::kTimedelta:
         return static_cast<const int64_t*>(values)[row];
       case ColumnType::kFloat:
         return static_cast<const double*>(values)[row];

@@ -56,7 +56,9 @@ CW_VECTOR_CLONES void find_head(const void* values, size_t count, size_t size, H
 // Calls `visit` with a number of the type that has this size.
 template <class Visit>
 void with_size(size_t size, const Visit& visit) {
-  size == sizeof(uint64_t) ? visit(uint64_t{}) : size == sizeof(uint32_t) ? visit(uint32_t{}) : visit(uint8_t{});
+  size == sizeof(uint64_t)   ? visit(uint64_t{})
+  : size == sizeof(uint32_t) ? visit(uint32_t{})
+                             : visit(uint8_t{});
 }
 
 class Packer {
@@ -88,7 +90,8 @@ class Packer {
     for (const Part& part : parts_) {
       std::memcpy(out, &part.head, sizeof(Head));
       out += sizeof(Head);
-      with_size(part.size, [&]<class T>(T) { write(out, static_cast<const T*>(part.values), part); });
+      with_size(part.size,
+                [&]<class T>(T) { write(out, static_cast<const T*>(part.values), part); });
       out += part.count * part.head.width;
       out += part.text.copy(out, part.text.size());
     }
@@ -289,12 +292,14 @@ RecordBatch PackedRows::unpack_sample(const Schema& schema) const {
 void PackedRows::move_positions(const Schema& schema, ColumnIndex position, int64_t distance) {
   const auto move = [&](Bytes& buffer, uint64_t rows, std::span<const ColumnIndex> columns) {
     if (buffer.empty()) return;
-    add_to_base(buffer, Unpacker(buffer, rows, 2 * plain_bytes).find_values(schema, columns, position),
+    add_to_base(buffer,
+                Unpacker(buffer, rows, 2 * plain_bytes).find_values(schema, columns, position),
                 distance);
   };
   move(bytes, size, schema.all_columns());
   move(sample, sampled, schema.key);
-  if (position == schema.key.back()) start = static_cast<int64_t>(static_cast<uint64_t>(start) + distance);
+  if (position == schema.key.back())
+    start = static_cast<int64_t>(static_cast<uint64_t>(start) + distance);
 }
 
 }  // namespace chunkwise

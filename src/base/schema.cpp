@@ -81,7 +81,8 @@ void validate_key(const Schema& schema) {
 std::string_view name_of(ColumnType type) {
   constexpr std::array<std::string_view, 3> kScratchNames = {"datetime", "date", "timedelta"};
   const auto index = static_cast<size_t>(type);
-  return index < kTypeNames.size() ? kTypeNames[index] : kScratchNames.at(index - kTypeNames.size());
+  return index < kTypeNames.size() ? kTypeNames[index]
+                                   : kScratchNames.at(index - kTypeNames.size());
 }
 
 Column Column::parse(std::string name, std::string_view type) {

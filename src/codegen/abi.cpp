@@ -17,8 +17,9 @@ const std::array<double, 256> kDecimalDivisors = [] {
 }();
 
 Tag tag_of(ColumnType type) {
-  constexpr Tag kTags[] = {Tag::kInt,   Tag::kFloat,     Tag::kStr,    Tag::kBool,
-                           Tag::kBytes, Tag::kTimestamp, Tag::kDecimal, Tag::kDatetime, Tag::kDate, Tag::kTimedelta};
+  constexpr Tag kTags[] = {Tag::kInt,   Tag::kFloat,     Tag::kStr,     Tag::kBool,
+                           Tag::kBytes, Tag::kTimestamp, Tag::kDecimal, Tag::kDatetime,
+                           Tag::kDate,  Tag::kTimedelta};
   return kTags[static_cast<size_t>(type)];
 }
 

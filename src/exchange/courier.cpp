@@ -69,7 +69,8 @@ Task<> Courier::pause(NodeId to, Tries& tries, Duration patience, Error error) {
   }
   // A full queue drains, so it does not use up the patience.
   if (!tries.failing_since || code == ErrorCode::kOverloaded) tries.failing_since = env_.now();
-  if (env_.now() - *tries.failing_since >= (seems_down(to) ? patience : patience_)) throw lost_on(to, error.what());
+  if (env_.now() - *tries.failing_since >= (seems_down(to) ? patience : patience_))
+    throw lost_on(to, error.what());
   if (code == ErrorCode::kUnreachable) is_down_(hop_to(to), Time{});
   co_await env_.sleep(tries.backoff);
   tries.backoff = std::min(2 * tries.backoff, 4 * check_interval());

@@ -45,7 +45,8 @@ Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptio
       shelf_(env, options.job_memory_bytes / kShelfDivisor, env.memory().limit() / kShelfDivisor),
       shuffler_(env, shelf_, options.threads, options.job_memory_bytes / kWorkingDivisor),
       most_loose_bytes_(std::min(kMostLooseBytes, options.job_memory_bytes / kLooseDivisor)),
-      least_bytes_per_node_(std::clamp(options.job_memory_bytes / kMemoryPerLeastByte, kLeastBytesPerNode, options.threads * kBytesPerWorker)),
+      least_bytes_per_node_(std::clamp(options.job_memory_bytes / kMemoryPerLeastByte,
+                                       kLeastBytesPerNode, options.threads * kBytesPerWorker)),
       // So that a run from before a restart is never taken for a new one.
       last_piece_(env.random().next() >> 1),
       courier_(env, view, std::move(is_down), options.patience) {
@@ -243,14 +244,15 @@ Task<Dealt> Depot::deal(Deal call) {
   });
 }
 
-Task<> Depot::send_hands(const Deal& call, std::vector<std::vector<PackedRows>> hands, Dealt& dealt) {
+Task<> Depot::send_hands(const Deal& call, std::vector<std::vector<PackedRows>> hands,
+                         Dealt& dealt) {
   std::vector<Task<Empty>> deliveries;
   for (size_t i = 0; i < hands.size(); ++i) {
     if (hands[i].empty()) continue;
     const auto [node, inbox] = call.targets[i];
     for (const PackedRows& rows : hands[i]) {
- dealt.rows[node] += rows.size;
-}
+      dealt.rows[node] += rows.size;
+    }
     Deliver delivery{call.step, inbox, std::move(hands[i])};
     delivery.step.id = env_.random().nonzero();
     deliveries.push_back(node == view_.self() ? deliver(std::move(delivery))
@@ -280,8 +282,8 @@ Task<Empty> Depot::deliver(Deliver call) {
 
 Task<> Depot::shelve(Account job, Stock::Inbox& inbox) {
   inbox.loose_bytes = 0;
-  std::vector<Bundle> bundles = co_await shuffler_.bundle(
-      std::move(job), std::exchange(inbox.loose, {}));
+  std::vector<Bundle> bundles =
+      co_await shuffler_.bundle(std::move(job), std::exchange(inbox.loose, {}));
   std::ranges::move(bundles, std::back_inserter(inbox.shelved));
 }
 

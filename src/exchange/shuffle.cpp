@@ -167,7 +167,8 @@ Task<rows::Sample> Shuffler::sample(Schema schema, std::span<const Bundle* const
   uint64_t keys = 0;
   for (const Bundle* bundle : bundles) {
     const PackedRows& all = bundle->parcel.rows();
-    PackedRows& rows = sampled.emplace_back(PackedRows{all.size, all.plain_bytes, {}, all.sampled, all.sample});
+    PackedRows& rows =
+        sampled.emplace_back(PackedRows{all.size, all.plain_bytes, {}, all.sampled, all.sample});
     if (bundle->move) rows.move_positions(schema, bundle->move->first, bundle->move->second);
     keys += rows.sampled;
   }
@@ -191,9 +192,10 @@ Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Ke
       std::move(schema), std::move(cuts));
   co_await for_each(waves.size(), wave_bytes, [&](size_t index) -> Task<> {
     const uint64_t bytes = bytes_of(waves[index]);
-    co_await take(index, co_await compute(bytes, [plan, with_samples, wave = std::move(waves[index])]() mutable {
-                    return deal_wave(plan->first, wave, plan->second, with_samples);
-                  }));
+    co_await take(index, co_await compute(
+                             bytes, [plan, with_samples, wave = std::move(waves[index])]() mutable {
+                               return deal_wave(plan->first, wave, plan->second, with_samples);
+                             }));
   });
 }
 

@@ -38,7 +38,8 @@ class Shuffler {
   // These throw kInvalidInput for rows that do not fit `schema`.
   Task<rows::Sample> sample(Schema schema, std::span<const Bundle* const> bundles, size_t most);
 
-  Task<> deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts, bool with_samples, TakeHands take);
+  Task<> deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts, bool with_samples,
+              TakeHands take);
 
   // Segments whose labels tile `keys`, in key order. Throws kInvalidInput for a row outside them.
   Task<std::vector<SegmentPtr>> sort(Account job, Schema schema, std::vector<Bundle> bundles,

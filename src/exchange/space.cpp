@@ -113,7 +113,8 @@ Schema Space::schema_of(const PlacedSource& source, const Schema& stored) {
 }
 
 Task<> Space::watch(const PlacedSource& source) {
-  return depot_.courier_.watch(source.table ? source.table->nodes : std::vector<NodeId>(), source.inventory);
+  return depot_.courier_.watch(source.table ? source.table->nodes : std::vector<NodeId>(),
+                               source.inventory);
 }
 
 Task<ScratchTable> Space::gather(GatherRequest request) {

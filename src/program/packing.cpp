@@ -15,8 +15,9 @@ namespace {
 constexpr size_t kMostRecordColumns = 32;
 
 // By ColumnType.
-constexpr std::array kColumnKinds = {Kind::kInt,   Kind::kFloat,     Kind::kStr,    Kind::kBool,
-                                     Kind::kBytes, Kind::kTimestamp, Kind::kDecimal, Kind::kDatetime, Kind::kDate, Kind::kTimedelta};
+constexpr std::array kColumnKinds = {
+    Kind::kInt,       Kind::kFloat,   Kind::kStr,      Kind::kBool, Kind::kBytes,
+    Kind::kTimestamp, Kind::kDecimal, Kind::kDatetime, Kind::kDate, Kind::kTimedelta};
 
 // The column that holds all values of `type`, if there is one.
 std::optional<Column> column_for(const Type& type) {

@@ -57,7 +57,8 @@ TEST(PackedRows, ComeBackAsTheyWereOrWithTheirPositionsMoved) {
         }
         ASSERT_TRUE(encode(packed.unpack(schema)) == encode(rows));
         const PackedRows moved_first = PackedRows::of(schema, rows);
-        ASSERT_TRUE(encode(packed.unpack_sample(schema)) == encode(moved_first.unpack_sample(schema)));
+        ASSERT_TRUE(encode(packed.unpack_sample(schema)) ==
+                    encode(moved_first.unpack_sample(schema)));
         ASSERT_EQ(packed.start, moved_first.start);
       }
     }

@@ -24,7 +24,8 @@ class SpilledRows : public testing::Test {
     }
     env->run(as_task([this]() -> Task<> {
       Shelf shelf(*env, /*job_allowance=*/0, /*node_allowance=*/0);
-      parcels = co_await shelf.keep(std::make_shared<std::atomic<uint64_t>>(), {PackedRows::of(schema, rows), PackedRows::of(schema, rows)});
+      parcels = co_await shelf.keep(std::make_shared<std::atomic<uint64_t>>(),
+                                    {PackedRows::of(schema, rows), PackedRows::of(schema, rows)});
     }));
     file = fs::directory_iterator(root / "node" / kScratchFolder)->path();
   }
@@ -34,7 +35,8 @@ class SpilledRows : public testing::Test {
   }
 
   void expect_only_the_second_lost() {
-    EXPECT_TRUE(std::move(parcels[0]).take().unpack(schema).columns[0].values == rows.columns[0].values);
+    EXPECT_TRUE(std::move(parcels[0]).take().unpack(schema).columns[0].values ==
+                rows.columns[0].values);
     EXPECT_EQ(error_code_of([&] { std::move(parcels[1]).take(); }), ErrorCode::kScratchLost);
   }
 

@@ -126,8 +126,10 @@ Packing Layouts::pack_once(Schema& schema, const Type& type, const Origin& origi
       type.shapes[0].number == std::ssize(origin.items)) {
     for (size_t i = 0; i < origin.items.size(); ++i) {
       // One tuple's items are appended together, so they cannot share a column.
-      const bool repeats = std::ranges::count(origin.items, origin.items[i]) > 1 || !origin.items[i].items.empty();
-      packing.items.push_back(pack_once(schema, type.shapes[0].parts[i], repeats ? Origin() : origin.items[i], earlier, own, spare));
+      const bool repeats =
+          std::ranges::count(origin.items, origin.items[i]) > 1 || !origin.items[i].items.empty();
+      packing.items.push_back(pack_once(schema, type.shapes[0].parts[i],
+                                        repeats ? Origin() : origin.items[i], earlier, own, spare));
     }
     return packing;
   }
@@ -214,10 +216,16 @@ void Layouts::add_calls(LogRoute& route, const std::vector<Call>& calls) const {
     for (ColumnIndex column = first_free; column < schema.columns.size(); ++column) {
       spare.push_back(column);
     }
-    const auto origin_of = [&](uint32_t i) { return i < call.origins.size() ? call.origins[i] : Origin(); };
-    const bool has_plain_key = call.key && !grouping.by_identity && (!route.has_strays || Grouping::for_keys(call.arguments[*call.key].type) == grouping);
+    const auto origin_of = [&](uint32_t i) {
+      return i < call.origins.size() ? call.origins[i] : Origin();
+    };
+    const bool has_plain_key =
+        call.key && !grouping.by_identity &&
+        (!route.has_strays || Grouping::for_keys(call.arguments[*call.key].type) == grouping);
     FieldPackings fields;
-    if (has_plain_key && std::ranges::count(call.unused, *call.key) == 0 && origin_of(*call.key).field) fields[*origin_of(*call.key).field] = Packing{0};
+    if (has_plain_key && std::ranges::count(call.unused, *call.key) == 0 &&
+        origin_of(*call.key).field)
+      fields[*origin_of(*call.key).field] = Packing{0};
     for (uint32_t i = 0; i < call.arguments.size(); ++i) {
       const Type& type = call.arguments[i].type;
       std::optional<Packing>& packing = output.arguments.emplace_back();
@@ -228,7 +236,8 @@ void Layouts::add_calls(LogRoute& route, const std::vector<Call>& calls) const {
       }
       if (i == call.key) output.group = {i, grouping, route.has_strays};
       packing = pack_once(schema, type, origin_of(i), FieldPackings(fields), fields, spare);
-      if (packing->column.value_or(0) != 0) schema.columns[*packing->column].name = call.arguments[i].name;
+      if (packing->column.value_or(0) != 0)
+        schema.columns[*packing->column].name = call.arguments[i].name;
     }
     add_output(route, call, std::move(output));
   }

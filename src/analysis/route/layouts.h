@@ -47,11 +47,13 @@ class Layouts {
     std::optional<VariableIndex> base;
     std::vector<uint32_t> unused;
     std::vector<uint32_t> values;  // As in a CallSighting; empty if there is none.
-    std::vector<Origin> origins;  // It may stop short.
+    std::vector<Origin> origins;   // It may stop short.
   };
 
   std::vector<Origin> origins_of(SinkIndex sink) const;
-  Packing pack_once(Schema& schema, const Type& type, const Origin& origin, const FieldPackings& earlier, FieldPackings& own, std::vector<ColumnIndex>& spare) const;
+  Packing pack_once(Schema& schema, const Type& type, const Origin& origin,
+                    const FieldPackings& earlier, FieldPackings& own,
+                    std::vector<ColumnIndex>& spare) const;
   std::optional<Call> base_of(VariableIndex variable) const;
   void add_calls(LogRoute& route, const std::vector<Call>& calls) const;
   void add_output(LogRoute& route, const Call& call, Output output) const;

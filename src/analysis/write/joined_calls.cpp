@@ -14,8 +14,8 @@ namespace {
 // A call may be put off until after such a step: it changes nothing, and if it raises, all the
 // record's calls are dropped.
 bool is_quiet(const Instruction& step) {
-  constexpr std::array kQuiet = {Op::kConstant, Op::kMove,    Op::kField,    Op::kRecord, Op::kLoad,
-                                 Op::kUnary,    Op::kBinary,  Op::kCompare,  Op::kMakeTuple};
+  constexpr std::array kQuiet = {Op::kConstant, Op::kMove,   Op::kField,   Op::kRecord,   Op::kLoad,
+                                 Op::kUnary,    Op::kBinary, Op::kCompare, Op::kMakeTuple};
   return std::ranges::count(kQuiet, step.op) != 0;
 }
 
