@@ -93,7 +93,7 @@ TEST_F(BackPressure, ABurstSlowsWritersAndLeavesNoLongWaitForReaders) {
 TEST_F(BackPressure, WritesThatGetNoCreditAreRefusedAndLeaveNothing) {
   settings.ingest.chunk_bytes = 1;
   start_with_slow_delivery(5);
-  offer(300, 10s, {0, 1, 2, 3, 4});
+  offer(600, 6s, {0, 1, 2, 3, 4});
   simulator.run_for(4s);
   ASSERT_GT(refusals.size(), 100);
   for (const Error& refusal : refusals) {
