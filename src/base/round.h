@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/costs.h"
 #include "base/fields.h"
 #include "base/key.h"
 #include "base/record_batch.h"
@@ -65,8 +66,9 @@ struct PartialResult {
   uint64_t records = 0;  // Read.
   Bytes body;
   std::optional<Bytes> next_seed;
+  Costs costs;
 
-  CW_FIELDS(interval, records, body, next_seed)
+  CW_FIELDS(interval, records, body, next_seed, costs)
 };
 
 // What a merged result leaves out, and only the dividing of a later seed for `keys` needs.
@@ -88,8 +90,9 @@ struct RoundStatistics {
   double plan_seconds = 0;
   double compile_seconds = 0;
   std::string not_native;  // Why the program did not compile; empty if it did.
+  Costs costs;
 
-  CW_FIELDS(pieces, dropped, nodes, chunks, plan_seconds, compile_seconds, not_native)
+  CW_FIELDS(pieces, dropped, nodes, chunks, plan_seconds, compile_seconds, not_native, costs)
 };
 
 struct RoundResult {

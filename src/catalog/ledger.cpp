@@ -11,6 +11,7 @@ namespace chunkwise::catalog {
 void Tile::absorb(const Tile& next) {
   partial.interval.end = next.partial.interval.end;
   partial.records += next.partial.records;
+  partial.costs.add(next.partial.costs);
   pieces += next.pieces;
   std::vector<uint32_t> both;
   std::ranges::set_union(nodes, next.nodes, std::back_inserter(both));

@@ -74,6 +74,8 @@ void print_receipt(const Json& receipt) {
                to_text(pass["line"]), pass["mode"].get<std::string>(),
                pass["engine"].get<std::string>(), to_text(pass["records"]), to_text(pass["pieces"]),
                to_text(pass["nodes"]), reason.empty() ? "" : "; ", reason);
+    if (const std::string costs = pass["costs"]["text"]; !costs.empty())
+      fmt::print(stderr, "    {}\n", costs);
   }
 }
 

@@ -120,6 +120,7 @@ extern const std::array<double, 256> kDecimalDivisors;
 struct Frame {
   Session* session = nullptr;
   uint64_t clock = 0;  // The next tick.
+  SourceLine line;     // Of the last helper that was called.
   Cell* variables = nullptr;
   const Cell* constants = nullptr;
   const ColumnView* columns = nullptr;

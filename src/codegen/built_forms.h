@@ -10,10 +10,11 @@ enum class BuiltForm : int64_t {
   kZoned = 1,  // A datetime outside UTC: its wall clock in microseconds, its fold, and its zone.
   kClock,      // A time without a zone: microseconds since midnight, and its fold.
   kIpv4,       // An address: its number.
+  kWideInt,    // Its three words, from the lowest. In memory it is a kBigInt.
 };
 
 constexpr int parts_of(BuiltForm form) {
-  return form == BuiltForm::kZoned ? 3 : form == BuiltForm::kClock ? 2 : 1;
+  return form == BuiltForm::kIpv4 ? 1 : form == BuiltForm::kClock ? 2 : 3;
 }
 
 // The parts of the first two forms. The last can be asked for, but is not held.

@@ -38,6 +38,10 @@ class NativeEngine : public Engine {
         .has(session_.variables[variable].tag);
   }
 
+  void add_costs(Costs& costs) {
+    session_.machine.heap().meter.add_to(costs, session_.machine.program());
+  }
+
   void prepare_to_run_once(uint64_t room) {
     runs_once_ = true;
     session_.machine.heap().allow(room);
@@ -242,6 +246,10 @@ std::unique_ptr<Engine> NativeCode::make_engine(const EngineInputs& inputs,
   } catch (const Raised&) {
     return nullptr;
   }
+}
+
+void NativeCode::add_costs(Engine& engine, Costs& costs) {
+  static_cast<codegen::NativeEngine&>(engine).add_costs(costs);
 }
 
 std::optional<std::vector<Value>> NativeCode::run_once(const EngineInputs& inputs, Library& library,

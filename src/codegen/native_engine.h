@@ -4,6 +4,7 @@
 #include <memory>
 #include <string_view>
 
+#include "base/costs.h"
 #include "program/program.h"
 #include "runtime/engine.h"
 
@@ -18,6 +19,9 @@ class NativeCode {
   // Null if the inputs do not fit the types that the code was compiled for. The engine must not
   // outlive this, `inputs` or `library`. It is reused for all of a round's pieces in this worker.
   std::unique_ptr<Engine> make_engine(const EngineInputs& inputs, Library& library) const;
+
+  // Adds what one of those engines has spent, by line, since the last time.
+  static void add_costs(Engine& engine, Costs& costs);
 
   // Runs a body that reads no record, and returns the carry. Any variable may come encoded. None if
   // it cannot finish exactly, or in about `room` bytes: garbage is collected only between records.

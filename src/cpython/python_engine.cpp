@@ -114,6 +114,7 @@ size_t PythonEngine::run(const ColumnBatch& batch, size_t begin, size_t end) {
     interpreter_.set_batch(batch);
     interpreter_.run_rows(row, end);
   });
+  records_run_ += row - begin;
   return row;
 }
 

@@ -25,6 +25,9 @@ class PythonEngine : public Engine, public Library {
   bool close_group() override;
   std::optional<Stretch> take() override;
 
+  // How many it has run since the last time.
+  uint64_t take_records_run() { return std::exchange(records_run_, 0); }
+
   std::optional<Value> evaluate(const Instruction& call, std::span<const Value> arguments) override;
   std::string last_raised() const override { return last_raised_; }
   Value decimal_context() const override;
@@ -56,6 +59,7 @@ class PythonEngine : public Engine, public Library {
   std::vector<Value> emitted_;
   std::array<std::pair<py::object, Value>, 61> recent_texts_;  // By address.
   uint64_t tick_ = 0;
+  uint64_t records_run_ = 0;
   std::string last_raised_;
   struct Crossings;
   std::shared_ptr<Crossings> crossings_;

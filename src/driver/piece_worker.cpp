@@ -53,8 +53,11 @@ class LoadedProgram {
 
   PartialResult run(const Piece& piece, RecordSource& source, RunWriter* writer, Keeping keeping) {
     keeping.name ^= name_;
-    return run_piece(program_, arguments_, {native_.get(), python_}, piece, source, writer,
-                     keeping);
+    PartialResult result =
+        run_piece(program_, arguments_, {native_.get(), python_}, piece, source, writer, keeping);
+    result.costs.python_records = python_.take_records_run();
+    if (native_) NativeCode::add_costs(*native_, result.costs);
+    return result;
   }
 
  private:

@@ -456,11 +456,11 @@ Task<> HolderRole::run_lane(Work& work) {
                     [&](auto& next) { return keys.begin < next.piece.interval.begin; });
     }
     // Which keys a result covers is for the node to say, not the worker.
-    work.answer.tiles.push_back(
-        {{keys, result->records, std::move(result->body), std::move(result->next_seed)},
-         1,
-         {context_.view.self().value},
-         std::move(planned.chunks)});
+    work.answer.tiles.push_back({{keys, result->records, std::move(result->body),
+                                  std::move(result->next_seed), std::move(result->costs)},
+                                 1,
+                                 {context_.view.self().value},
+                                 std::move(planned.chunks)});
     // Waiting until the results have doubled keeps all merges together to twice the work of one.
     const uint64_t least =
         std::min(kEarlyMergeBytes, context_.settings.job_memory_bytes / kMemoryPerEarlyMerge);
@@ -538,6 +538,10 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
     const auto read = static_cast<double>(result.partial.records);
     context_.programs.observe(work.round, is_cut_short ? read : planned.cost, took);
   }
+  Costs costs{.records = result.partial.records,
+              .nanoseconds = static_cast<uint64_t>(took.count())};
+  costs.add(result.partial.costs);
+  work.trace->costs.add(result.partial.costs = std::move(costs));
   work.trace->add({std::move(keys), began, context_.env.now(), result.partial.records},
                   planned.cost);
   for (uint32_t i = 0; i < result.runs.size(); ++i) {

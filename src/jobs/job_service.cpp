@@ -24,7 +24,15 @@ constexpr uint64_t kFirstRoomDivisor = 8;
 constexpr int kMostDoublings = 5;
 constexpr Duration kFirstPause = 200ms;
 
-Error timeout_error(const ReadPoint& point, const jobs::Reader& reader) {
+std::string describe_pace(const JobProgress& progress, const Costs& costs) {
+  std::string text = costs.records > 0 ? ". Its pieces took " + costs.describe() : "";
+  if (progress.paged_records > 0)
+    text +=
+        fmt::format(". It had read {} records in order, in one process", progress.paged_records);
+  return text;
+}
+
+Error timeout_error(const ReadPoint& point, const jobs::Reader& reader, const Costs& costs) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
   if (!point.progress->started) {
     return {
@@ -33,9 +41,11 @@ Error timeout_error(const ReadPoint& point, const jobs::Reader& reader) {
         "a longer one, or send fewer at once",
         point.table.name, to_seconds(point.deadline - point.started)};
   }
-  return {ErrorCode::kLimitExceeded,
-          "the job on table {} did not finish within its timeout of {:.3g} s; give it a longer one",
-          point.table.name, to_seconds(point.deadline - point.started)};
+  return {
+      ErrorCode::kLimitExceeded,
+      "the job on table {} did not finish within its timeout of {:.3g} s; give it a longer one{}",
+      point.table.name, to_seconds(point.deadline - point.started),
+      describe_pace(*point.progress, costs)};
 }
 
 Error killed_error(const Address& node) {
@@ -206,8 +216,9 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   if (outcome.ok() && *outcome) {
     report.outcome = std::move(**outcome);
   } else {
-    report.outcome.failure =
-        failure_of(outcome.ok() ? timeout_error(point, reader) : outcome.error());
+    report.sampled_costs = reader.costs_so_far();
+    report.outcome.failure = failure_of(
+        outcome.ok() ? timeout_error(point, reader, report.sampled_costs) : outcome.error());
   }
   if (auto& failure = report.outcome.failure; failure && is_over_a_limit(failure->code)) {
     failure->code = ErrorCode::kLimitExceeded;

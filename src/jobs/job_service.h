@@ -42,6 +42,7 @@ struct JobReport {
   double plan_seconds = 0;
   double compile_seconds = 0;
   double total_seconds = 0;
+  Costs sampled_costs;  // If its driver gave no outcome.
 };
 
 class JobService {

@@ -44,7 +44,8 @@ RoundResult result_of(Answer answer) {
                        .dropped = answer.dropped,
                        .nodes = std::move(all.nodes),
                        .chunks = std::move(all.chunks),
-                       .plan_seconds = answer.plan_seconds};
+                       .plan_seconds = answer.plan_seconds,
+                       .costs = std::move(all.partial.costs)};
   return result;
 }
 
@@ -140,7 +141,17 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   result.statistics.not_native = order.round->machine_code.reason;
   plan_seconds_ += result.statistics.plan_seconds;
   compile_seconds_ += compile_seconds;
+  costs_.add(result.statistics.costs);
+  last_ended_round_ = rounds_;
   co_return result;
+}
+
+Costs Reader::costs_so_far() const {
+  Costs costs = costs_;
+  for (const ShareTrace* share : context_.traces.of(point_.progress->job)) {
+    if (share->round > last_ended_round_) costs.add(share->costs);
+  }
+  return costs;
 }
 
 Task<std::optional<exchange::Annex>> Reader::annex_if_large(Bytes& arguments) {

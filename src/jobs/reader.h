@@ -60,6 +60,8 @@ class Reader final : public JobLink {
   std::optional<Error> obstacle() const;
 
   double plan_seconds() const { return plan_seconds_; }
+  // Of the rounds that have ended, and of this node's pieces of any that has not.
+  Costs costs_so_far() const;
   double compile_seconds() const { return compile_seconds_; }
 
  private:
@@ -93,6 +95,8 @@ class Reader final : public JobLink {
   std::optional<Obstacle> obstacle_;
   double plan_seconds_ = 0;
   double compile_seconds_ = 0;
+  Costs costs_;
+  uint64_t last_ended_round_ = 0;
 };
 
 }  // namespace chunkwise::jobs

@@ -36,6 +36,7 @@ struct ShareTrace {
   double cost_done = 0;
   uint64_t records = 0;
   uint64_t piece_count = 0;
+  Costs costs;
   // The first few of each.
   std::vector<SegmentTrace> segments;
   std::vector<PieceTrace> pieces;

@@ -10,6 +10,21 @@ constexpr int kRandomBits = 40;
 constexpr std::array<std::string_view, 6> kStateNames = {"queued", "running", "done",
                                                          "raised", "failed",  "cancelled"};
 
+Json describe_costs(const Costs& costs) {
+  Json lines = Json::array();
+  for (const LineCost& line : costs.lines) {
+    lines.push_back({{"filename", line.filename},
+                     {"line", line.line},
+                     {"python_calls", line.python_calls},
+                     {"allocated_bytes", line.allocated_bytes}});
+  }
+  return {{"records", costs.records},
+          {"python_records", costs.python_records},
+          {"nanoseconds", costs.nanoseconds},
+          {"lines", lines},
+          {"text", costs.describe()}};
+}
+
 Json describe_pass(const PassReceipt& pass) {
   return {{"filename", pass.filename},
           {"line", pass.line},
@@ -21,6 +36,7 @@ Json describe_pass(const PassReceipt& pass) {
           {"rounds", pass.rounds},
           {"result_bytes", pass.result_bytes},
           {"seconds", pass.seconds},
+          {"costs", describe_costs(pass.statistics.costs)},
           {"pieces", pass.statistics.pieces},
           {"nodes", pass.statistics.nodes.size()},
           {"node_ids", pass.statistics.nodes},
@@ -93,7 +109,9 @@ Json describe_sources(const JobRequest& request) {
 
 Json describe_receipt(const JobReport& report, Epoch snapshot) {
   Json passes = Json::array();
+  Costs costs = report.sampled_costs;
   for (const PassReceipt& pass : report.outcome.passes) {
+    costs.add(pass.statistics.costs);
     passes.push_back(describe_pass(pass));
   }
   Json collections = Json::array();
@@ -109,6 +127,7 @@ Json describe_receipt(const JobReport& report, Epoch snapshot) {
             {"plan", report.plan_seconds},
             {"compile", report.compile_seconds},
             {"total", report.total_seconds}}},
+          {"costs", describe_costs(costs)},
           {"passes", passes},
           {"collections", collections}};
 }

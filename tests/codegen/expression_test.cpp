@@ -409,6 +409,16 @@ TEST(NativeExpressions, DecimalsAtTheEdgesOfTheirWords) {
   }
 }
 
+TEST(NativeExpressions, WideInts) {
+  check_all({"(i * 0x9E3779B97F4A7C15 & 0xFFFFFFFFFFFFFFFF) >> 63", "i * 6364136223846793005",
+             "(i * 6364136223846793005 + j) % 2**64", "i * 6364136223846793005 % j",
+             "(j - (1 << 70)) // 2**64, (j + 2**64) % -7, 2**64 % (k or 1)",
+             "((i * 2**63 % 2**64 ^ j) * 0xBF58476D1CE4E5B9 & (1 << 64) - 1) >> 31",
+             "(i * -(2**50) | j) << 9", "(i * 2**50 if b else j) + 2**64 > 2**65",
+             "str(i * 2**50), float(i * 2**50), i * 2**50 // 7, (i * 2**50) / 3",
+             "[s, u][(i * 0x9E3779B97F4A7C15 >> 62) & 1]"});
+}
+
 TEST(NativeExpressions, Moments) {
   for (const char* name : {"mean", "variance", "pvariance", "stdev", "pstdev"}) {
     for (const char* items :

@@ -40,6 +40,7 @@ ENDS = [
     "{} >= t.n / 4",
     "not {}",
 ]
+ENDS += [f"{name}(t.a / (t.b or 3)) % 1000 + {{}}" for name in ("int", "round", "math.floor")]
 ENDS += [f"{name}({{}}) % 1000" for name in ("int", "round", "math.floor", "math.ceil")]
 
 
@@ -74,9 +75,15 @@ def write(seed):
     setting = r.choice(
         ["pass"] * 3
         + [f"context.rounding = {r.choice(ROUNDINGS)!r}"] * 2
-        + [f"context.prec = {r.choice([5, 16, 20, 34, 37, 50])}", "context.capitals = 0"]
+        + [f"context.prec = {r.choice([5, 16, 17, 20, 34, 37, 50])}", "context.capitals = 0"]
         + ["context.traps[decimal.Inexact] = context.traps[decimal.FloatOperation] = True"]
     )
+    row = f"rows.append(({random_expression(r)}, {random_expression(r)}))"
+    if "Inexact" in setting or r.random() < 0.3:
+        row = f"""try:
+                    {row}
+                except (ArithmeticError, ValueError):
+                    rows.append(t.id)"""
     return f"""
         import decimal, math
         from decimal import Decimal
@@ -88,10 +95,7 @@ def write(seed):
             way = {r.choice(ROUNDINGS)!r}
             rows = []
             for t in txns:
-                try:
-                    rows.append(({random_expression(r)}, {random_expression(r)}))
-                except (ArithmeticError, ValueError):
-                    rows.append(t.id)
+                {row}
             return repr(rows)
     """
 

@@ -149,6 +149,7 @@ Ref emit_binary(Flow& f, std::string_view name, Ref left, Ref right, bool in_pla
       return emit_binary(f, name, target, right);
     });
   }
+  if (const Ref wide = emit_wide_binary(f, name, left, right)) return wide;
   return split_for_arithmetic(f, left, right, [&](Ref a) {
     return split_for_arithmetic(f, right, a, [&](Ref b) { return narrowed_binary(f, name, a, b); });
   });

@@ -87,7 +87,8 @@ Ref opened(Flow& f, Ref built, BuiltForm form) {
   built = f.boxed(built);
   Refs parts;
   for (int i = 0; i < parts_of(form); ++i) {
-    parts.push_back(f.make({i == kZonePart ? Tag::kBuilt : Tag::kInt}, part_of(f, built, form, i)));
+    parts.push_back(f.make({form == BuiltForm::kZoned && i == kZonePart ? Tag::kBuilt : Tag::kInt},
+                           part_of(f, built, form, i)));
   }
   // A part that could not be had is not an address, which the prologue must not follow.
   if (form == BuiltForm::kZoned && built->root()->invariant) {

@@ -120,6 +120,9 @@ Wire Code::scratch(size_t cells) {
 Wire Code::call(std::string_view name, std::initializer_list<Wire> arguments) {
   const Helper* helper = find_helper(name);
   CW_CHECK(helper != nullptr && helper->signature.size() == 1 + arguments.size());
+  if (line.line != 0 && arguments.size() > 0 && *arguments.begin() == frame() &&
+      helper->effects == Effects::kWrites)
+    store(getInt64(std::bit_cast<uint64_t>(line)), frame(), offsetof(Frame, line));
   llvm::SmallVector<Wire> wires(arguments);
   for (Wire& wire : wires) {
     if (wire->getType()->isPointerTy()) wire = CreatePtrToInt(wire, getInt64Ty());

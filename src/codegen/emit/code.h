@@ -60,6 +60,7 @@ class Code : public llvm::IRBuilder<> {
   // Room for a helper's arguments. Every use shares it.
   Wire scratch(size_t cells);
 
+  SourceLine line;  // What a helper that is given the frame counts its costs against.
   Wire call(std::string_view helper, std::initializer_list<Wire> arguments);
   // Gives up on the record if the helper returns kFailedWord.
   Wire call_checked(std::string_view helper, std::initializer_list<Wire> arguments);

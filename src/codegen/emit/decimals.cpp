@@ -1,5 +1,6 @@
 // The common operations on Decimals that fit a word (base/decimal_word.h). Each has a short way
 // that holds for usual values, and leaves the others to the machine.
+#include <algorithm>
 #include <cmath>
 
 #include "base/decimal_word.h"
@@ -9,6 +10,19 @@
 
 namespace chunkwise::codegen {
 namespace {
+
+// The number of a spread tuple that stands for a quotient, until the call that rounds it.
+constexpr int64_t kQuotient = 2;
+
+const std::map<std::string_view, Rounding> kToInteger = {{"builtins.int", kRoundDown},
+                                                         {"builtins.round", kRoundHalfEven},
+                                                         {"math.trunc", kRoundDown},
+                                                         {"math.floor", kRoundFloor},
+                                                         {"math.ceil", kRoundCeiling}};
+
+bool is_quotient(Ref value) {
+  return value->is_spread(Tag::kTuple) && value->spread->number == kQuotient;
+}
 
 bool is_decimal_pair(Ref left, Ref right) {
   const auto fits = [](Ref value) { return value->is(Tag::kDecimal) || value->is(kIntegers); };
@@ -89,15 +103,17 @@ struct Aligned {
   Wire holds;
 };
 
-Aligned align(Flow& f, Wire a, Wire b) {
-  const Wire lower = f.CreateSelect(f.CreateICmpSLT(exponent(f, a), exponent(f, b)), exponent(f, a),
-                                    exponent(f, b));
-  const auto scaled = [&](Wire word) {
-    const Wire byte = scale_byte_for(f, f.CreateSub(lower, exponent(f, word)));
+// `a` counts as divided by ten to the power of `places`.
+Aligned align(Flow& f, Wire a, Wire b, Wire places = nullptr) {
+  const Wire first = places != nullptr ? f.CreateSub(exponent(f, a), places) : exponent(f, a);
+  const Wire second = exponent(f, b);
+  const Wire lower = f.CreateSelect(f.CreateICmpSLT(first, second), first, second);
+  const auto scaled = [&](Wire word, Wire from) {
+    const Wire byte = scale_byte_for(f, f.CreateSub(lower, from));
     return exact_product(f, coefficient(f, word), divisor_for(f, byte));
   };
-  const ShortResult left = scaled(a);
-  const ShortResult right = scaled(b);
+  const ShortResult left = scaled(a, first);
+  const ShortResult right = scaled(b, second);
   return {left.word, right.word, lower,
           f.both(is_short(f, f.CreateAnd(a, b)), f.both(left.right, right.right))};
 }
@@ -164,12 +180,6 @@ Wire rounded_size(Flow& f, Wire dividend, Wire divisor, Wire negative, Wire roun
   return f.CreateAdd(kept, f.CreateAnd(f.CreateLShr(rounding, which), 1));
 }
 
-// The size of a word's coefficient at the exponent of `unit`, another word.
-ShortResult rescaled_size(Flow& f, Wire word, Wire unit, Wire rounding) {
-  const Aligned both = align(f, word, join(f, f.word(1), scale_byte(f, unit)));
-  return {rounded_size(f, both.left, both.right, f.CreateIsNeg(word), rounding), both.holds};
-}
-
 // The Rounding that a str or None names, or kFailedWord. The name must never change.
 Wire rounding_for(Flow& f, Ref name) {
   return f.hoist([&] {
@@ -178,21 +188,27 @@ Wire rounding_for(Flow& f, Ref name) {
   });
 }
 
-ShortResult quantize(Flow& f, Wire word, Wire unit, Wire rounding) {
-  const ShortResult size = rescaled_size(f, word, unit, rounding);
-  return signed_result(f, size.word, f.CreateIsNeg(word), exponent(f, unit),
-                       f.both(size.right, f.CreateIsNotNeg(rounding)));
-}
+struct Rounded {
+  Wire size;
+  Wire negative;
+  Wire holds;
+};
 
-Ref to_integer(Flow& f, const Instruction& call, Ref number, Rounding rounding) {
-  const Wire word = number->payload;
-  const ShortResult size = rescaled_size(f, word, f.word(decimal_word(1, 0)), f.word(rounding));
-  const auto inline_result = [&] {
-    return f.integer(f.CreateSelect(f.CreateIsNeg(word), f.CreateNeg(size.word), size.word));
-  };
-  return f.choose(
-      size.right, inline_result, [&] { return apply(f, call, {number}, {Tag::kInt}); },
-      Odds::kLikely);
+// A Decimal or a quotient, as a multiple of the power of ten in the word `unit`. Python first
+// rounds a quotient to the context's digits, but 17 of them cannot carry one this short across a
+// half or a whole.
+Rounded round_to(Flow& f, Ref number, Wire unit, Wire rounding) {
+  const bool divides = is_quotient(number);
+  const Wire a = word_of(f, divides ? number->items[0] : number);
+  const Wire b = divides ? word_of(f, number->items[1]) : f.word(decimal_word(1, 0));
+  const Aligned both = align(f, a, b, exponent(f, unit));
+  const Wire negative = f.CreateIsNeg(f.CreateXor(a, b));
+  Wire holds = f.both(f.both(both.holds, is_short(f, unit)), f.CreateIsNotNeg(rounding));
+  if (divides) {
+    holds = f.both(holds, f.both(f.CreateIsNotNull(both.right), has_room(f, f.word(0))));
+    holds = f.both(holds, f.CreateIsNotNeg(rounding_for(f, f.none())));
+  }
+  return {rounded_size(f, both.left, both.right, negative, rounding), negative, holds};
 }
 
 Ref or_machine(Flow& f, ShortResult result, const Instruction& operation, const Refs& arguments) {
@@ -232,20 +248,49 @@ Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right) {
       [&] { return finish(add_unlike(f, a, b, name == "+")); }, Odds::kLikely);
 }
 
-Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments) {
-  static const std::map<std::string_view, Rounding> kToInteger = {
-      {"builtins.int", kRoundDown},
-      {"builtins.round", kRoundHalfEven},
-      {"math.trunc", kRoundDown},
-      {"math.floor", kRoundFloor},
-      {"math.ceil", kRoundCeiling}};
-  if (arguments.empty() || !arguments[0]->is(Tag::kDecimal) || arguments[0]->invariant)
+Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& liveness,
+                     const Refs& arguments) {
+  const Register made = run[0].result;
+  if (run[0].op != Op::kBinary || run[0].name != "/" || made == kNoRegister ||
+      !is_decimal_pair(arguments[0], arguments[1]) || !liveness.is_read_once(made)) {
     return nullptr;
+  }
+  for (const Instruction& next : run.subspan(1)) {
+    const bool reads = std::ranges::count(next.arguments, made) > 0;
+    const bool only_fetches = next.op == Op::kConstant || next.op == Op::kLoad ||
+                              (next.op == Op::kCallLibrary && next.name == "decimal.Decimal");
+    if (only_fetches && !reads && next.result != made) continue;
+    const bool rounds = next.op == Op::kCallMethod
+                            ? next.name == "quantize"
+                            : next.op == Op::kCallLibrary && kToInteger.contains(next.name);
+    // What is fetched meanwhile may raise too, and must not be caught first.
+    if (!rounds || !reads || next.arguments[0] != made || !f.handlers.empty()) return nullptr;
+    return CW_OPTIMISE("rounded_quotients") ? f.aggregate({Tag::kTuple, kQuotient}, arguments)
+                                            : nullptr;
+  }
+  return nullptr;
+}
+
+Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments) {
+  const Ref number = arguments.empty() ? f.none() : arguments[0];
+  if (!is_quotient(number) && (!number->is(Tag::kDecimal) || number->invariant)) return nullptr;
+  const auto by_machine = [&] {
+    Refs all = arguments;
+    if (is_quotient(number)) all[0] = emit_binary(f, "/", number->items[0], number->items[1]);
+    return all;
+  };
   const size_t positional = arguments.size() - call.keywords.size();
   const auto way = kToInteger.find(call.name);
-  if (way != kToInteger.end() && arguments.size() == 1 && positional == 1)
-    return CW_OPTIMISE("inline_rounding") ? to_integer(f, call, arguments[0], way->second)
-                                          : nullptr;
+  if (way != kToInteger.end() && arguments.size() == 1 && positional == 1 &&
+      CW_OPTIMISE("inline_rounding")) {
+    const Rounded whole = round_to(f, number, f.word(decimal_word(1, 0)), f.word(way->second));
+    return f.choose(
+        whole.holds,
+        [&] {
+          return f.integer(f.CreateSelect(whole.negative, f.CreateNeg(whole.size), whole.size));
+        },
+        [&] { return apply(f, call, by_machine(), {Tag::kInt}); }, Odds::kLikely);
+  }
 
   Wire unit = nullptr;
   Ref name = f.none();
@@ -260,9 +305,13 @@ Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& argument
     if (arguments.size() == 3) name = arguments[2];
   }
   if (unit == nullptr || !name->invariant || name->spread || !CW_OPTIMISE("inline_rounding"))
-    return nullptr;
-  return or_machine(f, quantize(f, arguments[0]->payload, unit, rounding_for(f, name)), call,
-                    arguments);
+    return is_quotient(number) ? apply(f, call, by_machine()) : nullptr;
+  const Rounded rounded = round_to(f, number, unit, rounding_for(f, name));
+  const ShortResult result =
+      signed_result(f, rounded.size, rounded.negative, exponent(f, unit), rounded.holds);
+  return f.choose(
+      result.right, [&] { return f.make({Tag::kDecimal}, result.word); },
+      [&] { return apply(f, call, by_machine(), {Tag::kDecimal}); }, Odds::kLikely);
 }
 
 // Rounding a Decimal keeps its order, so only a tie with a float says nothing.

@@ -51,9 +51,15 @@ Ref emit_unary(Flow& f, std::string_view name, Ref value);
 Wire floor_quotient(Flow& f, Wire dividend, Wire divisor);
 Wire floor_remainder(Flow& f, Wire dividend, Wire divisor);
 
+// wide_ints.cpp: null unless it is one that is likely to go beyond 64 bits, and is done inline.
+Ref emit_wide_binary(Flow& f, std::string_view name, Ref left, Ref right);
+
 // decimals.cpp: null if it is not one that is done inline. `otherwise` is for unusual values.
 Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right);
 Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value);
+// If `run` begins by dividing Decimals only to round the result, the pair that stands for it.
+Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& liveness,
+                     const Refs& arguments);
 // A call of quantize, round, int and the like.
 Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments);
 Wire emit_decimal_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref right,

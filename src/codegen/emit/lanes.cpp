@@ -29,6 +29,7 @@ void Lanes::doubt_unless(llvm::Instruction& where, Wire holds) {
 
 Wire Lanes::widen(Wire value) {
   if (const auto known = widened_.find(value); known != widened_.end()) return known->second;
+  if (value->getType()->getScalarSizeInBits() > 64) return nullptr;
   if (value->getType()->isPointerTy() || depth_ >= kMaxDepth) return nullptr;
   auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
   if (instruction == nullptr || !paths_.in_loop(instruction->getParent())) {

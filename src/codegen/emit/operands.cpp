@@ -191,7 +191,7 @@ Ref Operands::boxed(Ref value) {
   const StaticType type = types.boxed(layout_of(value), site);
   const Spread spread = *value->spread;
   const auto allocate_as = [&](StaticType made) {
-    if (spread.tag != Tag::kBuilt) return new_sequence(made, spread.number, value->items);
+    if (!kAtoms.has(spread.tag)) return new_sequence(made, spread.number, value->items);
     const auto part = [&](size_t i) {
       return i < value->items.size() ? value->items[i]->payload : word(0);
     };
@@ -234,7 +234,7 @@ Ref Operands::load_cell(Wire address, const Layout& layout) {
 
   SetInsertPoint(unpack);
   const Wire number = word(layout.spread->number);
-  const bool is_built = layout.spread->tag == Tag::kBuilt;
+  const bool is_built = kAtoms.has(layout.spread->tag);
   if (!is_built) {
     guard(CreateICmpEQ(load_word(whole->payload, offsetof(Object, size)),
                        getInt64(layout.items.size())));

@@ -113,7 +113,7 @@ class FunctionEmitter {
 
   void emit_first(std::span<const Instruction> code) {
     const Instruction& instruction = code[0];
-    if (instruction.line.line != 0) f_.knowledge.line = instruction.line;
+    if (instruction.line.line != 0) f_.line = f_.knowledge.line = instruction.line;
     f_.spend(kWorkPerInstruction * (1 + instruction.arguments.size()));
     Refs arguments;
     for (const Register argument : instruction.arguments)
@@ -125,6 +125,8 @@ class FunctionEmitter {
       write(instruction.result, arguments[0]);
     } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
       write(instruction.result, emit_mapped(f_, arguments[0], arguments[1]));
+    } else if (const Ref quotient = put_off_quotient(f_, code, liveness_, arguments)) {
+      write(instruction.result, quotient);
     } else if (const Ref piece = emit_only_piece(f_, code, liveness_, arguments)) {
       write(instruction.result, piece);
     } else {

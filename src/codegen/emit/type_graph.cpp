@@ -129,7 +129,7 @@ StaticType TypeGraph::tuple(Site site, const std::vector<StaticType>& positions)
 }
 
 StaticType TypeGraph::boxed(const Layout& layout, Site site) {
-  if (!layout.spread || layout.spread->tag == Tag::kBuilt) return layout.type;
+  if (!layout.spread || kAtoms.has(layout.spread->tag)) return layout.type;
   std::vector<StaticType> positions;
   for (size_t i = 0; i < layout.items.size(); ++i) {
     positions.push_back(boxed(layout.items[i], subsite(site, i)));

@@ -1,5 +1,7 @@
 #include "codegen/machine/built.h"
 
+#include <boost/multiprecision/cpp_int.hpp>
+
 #include "codegen/machine/zones.h"
 #include "program/built_times.h"
 
@@ -8,6 +10,16 @@ namespace {
 
 constexpr std::string_view kAddressName = "ipaddress.IPv4Address";
 constexpr std::string_view kNetworkName = "ipaddress.IPv4Network";
+
+using WideInt = boost::multiprecision::int256_t;
+
+int64_t word_of_wide(Cell number, int place) {
+  constexpr size_t kMostDigits = 57;
+  if (number.tag != Tag::kBigInt || atom_of(number).text.size() > kMostDigits) give_up();
+  WideInt wide(std::string(atom_of(number).text));
+  if (wide < 0) wide += WideInt(1) << 192;
+  return static_cast<int64_t>(WideInt((wide >> (64 * place)) & UINT64_MAX).convert_to<uint64_t>());
+}
 
 int64_t offset_at(Machine& machine, const Value& zone, WallTime time) {
   const Reading reading = time.fold ? Reading::kSecondWall : Reading::kWall;
@@ -23,6 +35,7 @@ Value make_zoned(Machine& machine, WallTime time, const Value& zone) {
 }  // namespace
 
 int64_t built_part(Machine& machine, BuiltForm form, Cell built, int part) {
+  if (form == BuiltForm::kWideInt) return word_of_wide(built, part);
   if (built.tag != Tag::kBuilt) give_up();
   const Value& value = *atom_of(built).value;
   if (form == BuiltForm::kIpv4) {
@@ -39,12 +52,27 @@ int64_t built_part(Machine& machine, BuiltForm form, Cell built, int part) {
 }
 
 Cell make_built(Machine& machine, BuiltForm form, int64_t first, int64_t second, int64_t third) {
+  if (form == BuiltForm::kWideInt) {
+    const WideInt base = WideInt(1) << 64;
+    const WideInt wide =
+        (third * base + static_cast<uint64_t>(second)) * base + static_cast<uint64_t>(first);
+    return machine.heap().text(Tag::kBigInt, wide.str());
+  }
   const WallTime time{first, second != 0};
   if (form == BuiltForm::kClock) return machine.to_cell(clock_value(time));
   if (form == BuiltForm::kZoned)
     return machine.to_cell(make_zoned(machine, time, *atom_of({Tag::kBuilt, third}).value));
   return machine.to_cell(
       Value::of_text(Kind::kBuilt, std::string(kAddressName), {Value::integer(first)}));
+}
+
+int64_t wide_remainder(uint64_t low, uint64_t middle, int64_t high, int64_t divisor) {
+  const __int128 size = divisor < 0 ? -__int128{divisor} : divisor;
+  const auto modulus = static_cast<uint64_t>(size);
+  uint64_t rest = high == 0 ? 0 : static_cast<uint64_t>((high % size + size) % size);
+  for (const uint64_t word : {middle, low})
+    rest = static_cast<uint64_t>((static_cast<unsigned __int128>(rest) << 64 | word) % modulus);
+  return static_cast<int64_t>(divisor < 0 && rest != 0 ? rest - modulus : rest);
 }
 
 int64_t ipv4_is_in(int64_t address, Cell network) {

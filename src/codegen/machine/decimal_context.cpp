@@ -7,7 +7,8 @@
 namespace chunkwise::codegen {
 namespace {
 
-constexpr int kShortDigits = 16;
+// One more than a short Decimal has, for the quotients that compiled code rounds at once.
+constexpr int kRoomyDigits = 17;
 constexpr int64_t kAmpleExponent = 999;
 
 }  // namespace
@@ -39,7 +40,7 @@ DecimalContext DecimalContext::read(const Value& context) {
   });
   return {.precision = precision,
           .rounding = rounding.value_or(kRoundDown),
-          .is_roomy = is_ample && precision >= kShortDigits && rounding != kRoundFloor,
+          .is_roomy = is_ample && precision >= kRoomyDigits && rounding != kRoundFloor,
           .is_quiet = is_ample && rounding && !traps};
 }
 

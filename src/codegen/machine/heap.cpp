@@ -77,6 +77,7 @@ void Heap::keep_for_good() {
 }
 
 void Heap::charge(size_t bytes) {
+  meter.note_allocation(bytes);
   allocated_ += bytes;
   if (allocated_ <= allowance_) return;
   alarm_ = 0;

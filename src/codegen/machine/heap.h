@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "codegen/machine/atoms.h"
+#include "codegen/machine/meter.h"
 
 namespace chunkwise::codegen {
 
@@ -28,6 +29,7 @@ class Heap {
   Cell blank_sequence(Tag tag, int64_t size, int64_t number);
   Cell table(Tag tag, int64_t number = 0);
   void charge(size_t bytes);
+  Meter meter;
 
   // Loose strs (see Atom). A blank one's text and size are for the caller to write.
   Cell loose_str(std::string_view text);

@@ -331,6 +331,7 @@ std::vector<Helper> all_helpers() {
       helper("built_part", part_of_built),
       helper("make_built", new_built),
       helper("ipv4_is_in", is_in_network, Effects::kReads),
+      helper("wide_remainder", wide_remainder, Effects::kReads),
       helper("is_zone", test_zone, Effects::kReads),
       helper("zone_tables", tables_of_zone),
       helper("zone_entry", entry_of_zone),

@@ -87,6 +87,7 @@ Machine::Operation Machine::resolve(const Instruction& instruction) {
 
 Cell Machine::ask_library(const Call& call) {
   CW_PROBE("codegen.library_call");
+  heap_.meter.note_python_call();
   int depth = 0;
   std::vector<Value> values;
   for (const Cell argument : call.arguments) {

@@ -42,6 +42,7 @@ Session::Session(const Program& program, const Manifest& manifest, const EngineI
   for (size_t i = 0; i < manifest.memos.size(); ++i)
     memos.emplace_back(frame.memos.at(i), manifest.memos[i].keys.size());
   tallies.emplace(*this);
+  machine.heap().meter.watch(frame.line);
   frame.session = this;
   frame.variables = variables.data();
   frame.constants = constants.data();

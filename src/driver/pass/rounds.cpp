@@ -18,6 +18,7 @@ constexpr uint64_t kMinSummarised = 4096;
 void add_to(RoundStatistics& total, const RoundStatistics& round, bool is_cover) {
   total.pieces += round.pieces;
   total.dropped += round.dropped;
+  total.costs.add(round.costs);
   total.plan_seconds += round.plan_seconds;
   total.compile_seconds += round.compile_seconds;
   if (!round.not_native.empty()) total.not_native = round.not_native;

@@ -10,6 +10,9 @@ namespace {
 constexpr std::string_view kLegend =
     "\n| runs on each chunk, in parallel; the other lines run once, in the driver\n";
 
+// With fewer, the time is that of starting pieces.
+constexpr uint64_t kLeastTimedRecords = 100'000;
+
 std::string summary(const PassReceipt& pass) {
   std::string text = pass.mode == "partly" ? "partly parallel" : pass.mode;
   if (pass.mode != "sequential") text += pass.engine == "native" ? ", native code" : ", in Python";
@@ -78,6 +81,14 @@ std::string Explanation::render(const JobRequest& request, const JobOutcome& out
     std::vector<std::string>& notes = files[pass->filename][pass->line].notes;
     std::erase(notes, summary(*pass));
     notes.insert(notes.begin(), summary(*pass));
+    const Costs& costs = pass->statistics.costs;
+    if (costs.records >= kLeastTimedRecords)
+      notes.insert(notes.begin() + 1,
+                   Costs{costs.records, costs.python_records, costs.nanoseconds}.describe());
+    for (const LineCost& line : costs.lines) {
+      if (std::string text = costs.describe(line); !text.empty())
+        files[line.filename][line.line].note(std::move(text));
+    }
   }
   for (const CollectionNote& note : outcome.collections) {
     files[note.filename][note.line].note(fmt::format("`{}` {}", note.name, note.text));

@@ -215,6 +215,11 @@ bool Addends::total_cells(CallTable& table) {
         continue;
       }
       const Value addend = machine_.to_value(listed_at(i));
+      // After an addend as long as the context allows, such as a quotient, the sum is rounded.
+      if (addend.kind() == Kind::kDecimal &&
+          std::ssize(addend.text()) > machine_.decimal_context().precision) {
+        return false;
+      }
       const std::optional<double> size = magnitude_of(addend);
       if (!size) return false;
       magnitude += *size;

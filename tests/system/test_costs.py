@@ -1,0 +1,58 @@
+"""A receipt says what a record cost, and which lines called CPython or allocated."""
+
+import ipaddress
+
+import chunkwise
+import pytest
+
+RECORDS = 20_000
+
+
+def private_share(records):
+    count = 0
+    for r in records:
+        count += r.id % 2
+        count += ipaddress.ip_address(r.id * 40_503).is_private
+        count += len(list(range(r.id % 50, 100)))
+    return count
+
+
+def never_ends(records):
+    while True:
+        private_share(records)
+
+
+@pytest.fixture
+def ids(table):
+    return table({"id": "int"}, "id", [{"id": i} for i in range(RECORDS)])
+
+
+def line_of(offset):
+    return private_share.__code__.co_firstlineno + offset
+
+
+def test_each_costly_line_is_named(ids):
+    job = ids.submit(private_share)
+    job.result()
+    costs = job.receipt["passes"][0]["costs"]
+    lines = {line["line"]: line for line in costs["lines"]}
+    assert (costs["records"], costs["python_records"]) == (RECORDS, 0)
+    assert costs["nanoseconds"] > 0 and costs == job.receipt["costs"]
+    assert lines[line_of(4)]["python_calls"] == 2 * RECORDS
+    assert lines[line_of(5)]["allocated_bytes"] > 400 * RECORDS
+    assert line_of(3) not in lines
+    assert f"ns a record; line {line_of(4)} calls CPython 2.00 times" in costs["text"]
+
+
+def test_explain_marks_them(ids):
+    lines = ids.explain(private_share).splitlines()
+    below = lines[1 + next(i for i, line in enumerate(lines) if "is_private" in line) :]
+    assert any("^ calls CPython 2.00 times" in line for line in below[:3])
+
+
+def test_a_job_that_timed_out_names_them_too(ids):
+    job = ids.submit(never_ends, timeout=2)
+    cause = f"timeout of 2 s.*ns a record; line {line_of(4)} calls CPython"
+    with pytest.raises(chunkwise.Error, match=cause):
+        job.result()
+    assert job.receipt["costs"]["records"] >= RECORDS
