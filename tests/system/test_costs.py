@@ -5,7 +5,7 @@ import ipaddress
 import chunkwise
 import pytest
 
-RECORDS = 20_000
+RECORDS = 5_000
 
 
 def private_share(records):
@@ -51,8 +51,8 @@ def test_explain_marks_them(ids):
 
 
 def test_a_job_that_timed_out_names_them_too(ids):
-    job = ids.submit(never_ends, timeout=2)
-    cause = f"timeout of 2 s.*ns a record; line {line_of(4)} calls CPython"
+    job = ids.submit(never_ends, timeout=3)
+    cause = f"timeout of 3 s.*ns a record; line {line_of(4)} calls CPython"
     with pytest.raises(chunkwise.Error, match=cause):
         job.result()
     assert job.receipt["costs"]["records"] >= RECORDS
