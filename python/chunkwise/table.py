@@ -179,14 +179,17 @@ class Table(TableParameter):
         params: Mapping[str, Any] | None = None,
         *,
         to: str,
+        mode: str = "create",
         columns: Sequence[str] | None = None,
         key: str | Sequence[str] | None = None,
         snapshot: int | None = None,
         timeout: float = JOB_TIMEOUT,
     ) -> int:
-        """Makes the new table `to` of the dict, list or set that `function` returns, which never
-        leaves the cluster. Returns the number of its records."""
-        save_as = {"table": to, "columns": columns, "key": [key] if isinstance(key, str) else key}
+        """Makes the table `to` of the dict, list or set that `function` returns, which never leaves
+        the cluster. If it exists, `mode` may be "replace" or "append". Returns how many records
+        were saved."""
+        key = [key] if isinstance(key, str) else key
+        save_as = {"table": to, "columns": columns, "key": key, "mode": mode}
         job = Job.prepare(
             self._transport, self._path, function, params or {}, snapshot, timeout, save_as=save_as
         )

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,18 +10,27 @@
 
 namespace chunkwise {
 
-// Makes a job's result a new table, with a record for each entry.
+// What is done if the table exists.
+enum class SaveMode : uint8_t { kRefuse, kReplace, kAppend };
+
+// Makes a job's result a table, with a record for each entry.
 struct SaveAs {
   std::string table;
   std::vector<std::string> columns;  // In place of the usual names, if there are any.
   std::vector<std::string> key;      // Likewise.
+  SaveMode mode = SaveMode::kRefuse;
+  std::optional<Schema> existing;  // The node sets it, if the records go into a table that exists.
 
   // A client that loses its node sends the job again, as a later attempt of the same call.
   uint64_t call = 0;  // 0 if the client does not say.
   uint64_t attempt = 0;
 
-  CW_FIELDS(table, columns, key, call, attempt)
+  CW_FIELDS(table, columns, key, mode, existing, call, attempt)
 };
+
+// The type of every column of a table that an empty result made. The next result replaces such a
+// table, with columns of its own.
+inline constexpr ColumnType kPlaceholderType = ColumnType::kBool;
 
 // A job's value is the bytes of its parts, and then those of its outcome.
 struct ResultPart {

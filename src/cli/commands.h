@@ -120,6 +120,7 @@ struct RunOptions {
   bool explain = false;
   bool detach = false;
   std::string save_as;
+  std::string save_mode = "create";
   std::vector<std::string> columns;  // Of that table,
   std::vector<std::string> key;      // and its key.
 };

@@ -161,6 +161,7 @@ class CommandLine {
         ->delimiter(',')
         ->needs(save_as);
     add_list(run, "--key", run_.key, "And its key")->delimiter(',')->needs(save_as);
+    run.add_option("--mode", run_.save_mode, "replace or append, if it may exist")->needs(save_as);
     add_job_command("explain", "Show how a function would be split, and why", true);
   }
 

@@ -68,12 +68,6 @@ JobRequest with_second_tables(JobRequest request) {
   for (const SecondTable& table : request.tables) {
     std::vector<std::string> names;
     for (const Column& column : table.schema.columns) {
-      if (column.name.starts_with('_')) {
-        throw Error(ErrorCode::kRefused,
-                    "the table {} cannot be a parameter, because the name of its column '{}' "
-                    "starts with an underscore",
-                    table.name, column.name);
-      }
       names.push_back(column.name);
     }
     definitions[table.id] = fmt::format(

@@ -142,9 +142,9 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
 }
 
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
-                             Time deadline) {
+                             Time deadline, bool deletes) {
   co_await parts_->wait_until_joined(deadline);
-  co_await parts_->loader.stage(load, table, page, std::move(records), deadline);
+  co_await parts_->loader.stage(load, table, page, std::move(records), deadline, deletes);
 }
 
 Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline,

@@ -49,7 +49,8 @@ class StoreNode {
   // one epoch. A page is best large (tens of megabytes) and sorted. Of two records with one key,
   // the later page's wins. All three calls may be repeated. A load that stages nothing for the
   // load_timeout setting is abandoned.
-  Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline);
+  // With `deletes`, `records` are keys to delete.
+  Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline, bool deletes = false);
   // With `after`, it is refused if the table has taken another load since then.
   Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline,
                           std::optional<Epoch> after = {});

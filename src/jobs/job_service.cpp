@@ -68,8 +68,9 @@ struct JobService::Parts {
       : context{env, store, executor, settings},
         admission(env, settings.running_jobs, settings.waiting_jobs) {}
 
-  Task<JobOutcome> drive(const ReadPoint& point, std::string user, const JobRequest& request,
+  Task<JobOutcome> drive(JobService& service, const ReadPoint& point, std::string user, JobRequest& request,
                          jobs::Reader& reader, jobs::ResultTaker& result, JobReport& report) {
+    if (request.save_as && !request.explain) co_await result.find_existing(service, *request.save_as);
     result.check();
     jobs::Admission::Entry entry(admission, user, [&reader] { return reader.is_heavy(); });
     co_await wait_for_place(entry, point, report);
@@ -212,7 +213,7 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, user);
   JobReport report;
   auto outcome = co_await attempt(
-      until(point.deadline, parts_->drive(point, user, request, reader, result, report)));
+      until(point.deadline, parts_->drive(*this, point, user, request, reader, result, report)));
   if (outcome.ok() && *outcome) {
     report.outcome = std::move(**outcome);
   } else {

@@ -7,6 +7,7 @@ namespace chunkwise::jobs {
 namespace {
 
 constexpr size_t kPagesInFlight = 4;
+constexpr uint64_t kDeletesInPage = 500'000;
 constexpr Duration kDropTimeout = 1min;
 
 // From the top, a saved table's id has 32 bits of the call, 12 of the attempt, and 20 random ones.
@@ -26,6 +27,12 @@ bool is_of_earlier_attempt(TableId other, TableId own) {
          other.value >> kAttemptShift < own.value >> kAttemptShift;
 }
 
+bool is_placeholder(const TableInfo& table) {
+  return !table.first_write && std::ranges::all_of(table.schema.columns, [](const Column& column) {
+    return column.type == kPlaceholderType && !column.nullable;
+  });
+}
+
 }  // namespace
 
 ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& point,
@@ -40,7 +47,7 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
       is_root_(context.view.layout().users().named(user_) == nullptr) {}
 
 ResultTaker::~ResultTaker() {
-  if (!table_ && save_as_) table_ = leftover();
+  if (!table_ && save_as_) table_ = leftover(/*placeholders=*/false);
   if (!table_) return;
   CW_PROBE("jobs.unfinished_table_dropped");
   janitor_.spawn([&context = context_, table = *table_]() -> Task<> {
@@ -48,12 +55,30 @@ ResultTaker::~ResultTaker() {
   });
 }
 
+Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
+  if (save_as.mode == SaveMode::kRefuse) co_return;
+  co_await context_.store.client().refresh(deadline_);
+  if (context_.view.layout().table_named(save_as.table) == nullptr || leftover()) co_return;
+  ReadPoint point = co_await jobs.open(save_as.table, {.timeout = deadline_ - context_.env.now()});
+  if (!has_right(point.table.id, Right::kWrite)) {
+    throw Error(ErrorCode::kDenied, "{} may not write to table {}", user_, save_as.table);
+  }
+  save_as.existing = point.table.schema;
+  existing_ = std::move(point);
+  jobs_ = &jobs;
+}
+
+bool ResultTaker::has_right(TableId table, Right right) const {
+  const UserInfo* user = context_.view.layout().users().named(user_);
+  return is_root_ || (user != nullptr && user->right_on(table) >= right);
+}
+
 void ResultTaker::check() const {
-  if (!save_as_) return;
+  if (!save_as_ || existing_) return;
   validate_table_name(save_as_->table);
   if (context_.view.layout().table_named(save_as_->table) != nullptr && !leftover()) {
     throw Error(ErrorCode::kInvalidInput,
-                "table {} already exists; drop it, or save the result under another name",
+                "table {} already exists; save the result under another name, or with the mode replace or append",
                 save_as_->table);
   }
 }
@@ -63,14 +88,16 @@ Task<> ResultTaker::take(ResultPart part) {
   if (pass_on_) co_await pass_on_(std::move(part));
 }
 
-std::optional<TableId> ResultTaker::leftover() const {
+std::optional<TableId> ResultTaker::leftover(bool placeholders) const {
   const Layout& layout = context_.view.layout();
   const TableInfo* table = layout.table_named(save_as_->table);
-  if (table == nullptr || !is_of_earlier_attempt(table->id, id_)) return std::nullopt;
   // The client chooses the call's number, so it proves no right.
-  const UserInfo* user = layout.users().named(user_);
-  const bool may_drop = is_root_ || (user != nullptr && user->right_on(table->id) >= Right::kAdmin);
-  return may_drop ? std::optional(table->id) : std::nullopt;
+  if (table == nullptr || !has_right(table->id, Right::kAdmin)) return std::nullopt;
+  const bool may_exist = save_as_->mode != SaveMode::kRefuse;
+  // With such a mode, others may have added to what an earlier attempt committed.
+  const bool is_own = is_of_earlier_attempt(table->id, id_) && !(may_exist && table->first_write);
+  const bool is_empty = placeholders && may_exist && is_placeholder(*table);
+  return is_own || is_empty ? std::optional(table->id) : std::nullopt;
 }
 
 Task<> ResultTaker::create_table(Schema schema) {
@@ -93,16 +120,30 @@ Task<> ResultTaker::create_table(Schema schema) {
 }
 
 Task<> ResultTaker::stage(ResultPart part) {
-  if (part.records.size == 0) co_return;
-  StoreNode& store = context_.store;
-  if (!table_) co_await create_table(std::move(part.schema));
-  if (part.first || !load_) {
-    co_await await_stages(0);
-    if (load_) co_await store.abandon_load(load_, deadline_);
-    load_ = LoadId{context_.env.random().nonzero()};
-    pages_ = 0;
+  if (part.schema.columns.empty()) co_return;
+  if (!table_ && !existing_) co_await create_table(std::move(part.schema));
+  if (part.first || !load_) co_await begin_load();
+  co_await stage_page(std::move(part.records), /*deletes=*/false);
+}
+
+Task<> ResultTaker::begin_load() {
+  co_await await_stages(0);
+  if (load_) co_await context_.store.abandon_load(load_, deadline_);
+  load_ = LoadId{context_.env.random().nonzero()};
+  pages_ = 0;
+  if (!existing_ || save_as_->mode != SaveMode::kReplace) co_return;
+  for (std::optional<Key> next = Key{}; next;) {
+    Page keys = co_await jobs_->read_page(
+        *existing_, {KeySet(KeyInterval{*next}), existing_->table.schema.key, kDeletesInPage});
+    next = std::move(keys.resume);
+    co_await stage_page(std::move(keys.records), /*deletes=*/true);
   }
-  stages_.add(store.stage_load(load_, *table_, pages_++, std::move(part.records), deadline_));
+}
+
+Task<> ResultTaker::stage_page(RecordBatch records, bool deletes) {
+  if (records.size == 0) co_return;
+  const TableId table = existing_ ? existing_->table.id : *table_;
+  stages_.add(context_.store.stage_load(load_, table, pages_++, std::move(records), deadline_, deletes));
   co_await await_stages(kPagesInFlight - 1);
 }
 
@@ -115,7 +156,8 @@ Task<> ResultTaker::await_stages(size_t most_left) {
 Task<> ResultTaker::finish(JobOutcome& outcome) {
   if (outcome.exception || outcome.failure) co_return;
   co_await await_stages(0);
-  if (pages_ > 0) co_await context_.store.commit_load(load_, pages_, deadline_);
+  const auto after = existing_ ? std::optional(existing_->snapshot.stamp.epoch) : std::nullopt;
+  if (pages_ > 0) co_await context_.store.commit_load(load_, pages_, deadline_, after);
   table_.reset();
 }
 

@@ -1,7 +1,10 @@
 // Takes the parts of a job's result on its driver's node. It passes them on to the client, or
-// loads them as a new table, which has all of its records or none. For the node's thread only.
+// loads them into a table, which gets all of them or none. For the node's thread only.
 //
-// The id of that table shows which call and attempt made it. A later attempt drops it and makes its
+// Records are replaced by one load whose first pages delete all that there were. It is refused if
+// another load has come between, which fences off an earlier attempt.
+//
+// The id of a new table shows which call and attempt made it. A later attempt drops it and makes its
 // own, which also fences off a node that was only paused: all that it does is to a dropped id.
 #pragma once
 
@@ -18,6 +21,8 @@ class ResultTaker {
   ResultTaker(const ResultTaker&) = delete;
   ~ResultTaker();
 
+  // Finds out whether the records go into a table that exists, and tells `save_as`. Throws kDenied.
+  Task<> find_existing(JobService& jobs, SaveAs& save_as);
   // Throws kInvalidInput if the result could not be saved, whatever it turns out to be.
   void check() const;
   Task<> take(ResultPart part);
@@ -25,10 +30,13 @@ class ResultTaker {
   Task<> finish(JobOutcome& outcome);
 
  private:
-  // What an earlier attempt has left under the name, if anything.
-  std::optional<TableId> leftover() const;
+  bool has_right(TableId table, Right right) const;
+  // What an earlier attempt or an empty result has left under the name, if anything.
+  std::optional<TableId> leftover(bool placeholders = true) const;
   Task<> create_table(Schema schema);
+  Task<> begin_load();
   Task<> stage(ResultPart part);
+  Task<> stage_page(RecordBatch records, bool deletes);
   Task<> await_stages(size_t most_left);
 
   Context& context_;
@@ -39,7 +47,9 @@ class ResultTaker {
   std::optional<SaveAs> save_as_;
   TableId id_;  // For the table that is saved.
   bool is_root_;
-  std::optional<TableId> table_;
+  std::optional<TableId> table_;  // A new one, until it is complete.
+  JobService* jobs_ = nullptr;
+  std::optional<ReadPoint> existing_;
   LoadId load_;
   uint64_t pages_ = 0;
   Completions<> stages_;

@@ -71,6 +71,13 @@ ResultFormat parse_result_format(const std::string& name) {
               name);
 }
 
+SaveMode parse_save_mode(const std::string& name) {
+  if (name == "create") return SaveMode::kRefuse;
+  if (name == "replace") return SaveMode::kReplace;
+  if (name == "append") return SaveMode::kAppend;
+  throw Error(ErrorCode::kInvalidInput, "'mode' must be create, replace or append, not '{}'", name);
+}
+
 // Names the part that takes the most room.
 Error too_large(std::string_view text) {
   std::optional<JsonMemberSize> largest = largest_json_member(text);
@@ -112,9 +119,9 @@ JobRequest read_job_request(std::string_view text) {
     throw Error(ErrorCode::kInvalidInput, "a function's name has up to {} bytes", kMaxNameBytes);
   }
   if (const Json* json = body.find("save_as", Type::object)) {
-    const JsonObject save_as(*json, {"table", "columns", "key"});
+    const JsonObject save_as(*json, {"table", "columns", "key", "mode"});
     request.save_as = {save_as.text("table"), save_as.texts("columns").value_or(Names()),
-                       save_as.texts("key").value_or(Names())};
+                       save_as.texts("key").value_or(Names()), parse_save_mode(save_as.text("mode", "create"))};
     if (std::max(request.save_as->columns.size(), request.save_as->key.size()) > kMaxColumns) {
       throw Error(ErrorCode::kInvalidInput, "'save_as' has over {} columns", kMaxColumns);
     }

@@ -237,7 +237,6 @@ def test_a_held_result_is_the_same_in_every_format(start_cluster, tmp_path, monk
     "value, why",
     [
         ("3", "only a dict, list or set"),
-        ("{}", "it is empty"),
         ("{1: 2, 2: 'x'}", "both int and str"),
         ("{1: (1, 2), 2: (1,)}", "the same fields"),
         ("{None: 1}", "None"),

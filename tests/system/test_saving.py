@@ -3,6 +3,9 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from zoneinfo import ZoneInfo
 
 import pytest
 from ledgers import probe, transport_to
@@ -67,3 +70,59 @@ def test_only_a_later_attempt_by_one_who_may_drop_it_replaces_the_table(
     with pytest.raises(chunkwise.InvalidInput, match="CALL.NUMBER"):
         save("x", 9)
     assert [record.value for record in db.table(name).scan()] == [2]
+
+
+def returned(records, value):
+    return value
+
+
+def saver(db, numbers):
+    name = f"{numbers.name}_alerts"
+
+    def save(value, **options):
+        assert numbers.save(returned, {"value": value}, to=name, **options) == len(value)
+        return [tuple(record.values()) for record in db.table(name).scan()]
+
+    return name, save
+
+
+def test_replacing_and_appending_take_one_snapshot(db, numbers):
+    name, save = saver(db, numbers)
+    assert save({1: 0.5, 2: 1.5}, mode="replace") == [(1, 0.5), (2, 1.5)]
+    before = db.table(name).submit(lambda records: len(records)).receipt["snapshot"]
+    assert save({2: 7, 3: None}, mode="replace") == [(2, 7.0), (3, None)]
+    after = db.table(name).submit(lambda records: len(records)).receipt["snapshot"]
+    states = {tuple(r.key for r in db.table(name).scan(snapshot=s)) for s in range(before, after + 1)}
+    assert states == {(1, 2), (2, 3)}
+    assert save({3: 1.0, 4: 2.0}, mode="append") == [(2, 7.0), (3, 1.0), (4, 2.0)]
+    assert len(save({}, mode="append")) == 3
+    for value, why in [({5: "x"}, "'value' is str"), ({5: (1, 2)}, "no column 'value1'")]:
+        with pytest.raises(chunkwise.InvalidInput, match=why):
+            save(value, mode="replace")
+    with pytest.raises(chunkwise.InvalidInput, match="already exists"):
+        save({5: 1.0})
+    assert len(list(db.table(name).scan())) == 3 and save({}, mode="replace") == []
+
+
+def test_a_daily_list_that_starts_empty(db, numbers):
+    _, save = saver(db, numbers)
+    assert save([], mode="append", key="id") == []
+    first = [{"id": 1, "day": date(2026, 1, 2), "usd": 0}]
+    first += [{"id": 2, "day": date(2026, 1, 2), "usd": Decimal("1.50")}]
+    midnight = datetime(2026, 1, 2, tzinfo=UTC)
+    saved = [(1, midnight, Decimal(0)), (2, midnight, Decimal("1.50"))]
+    assert repr(save(first, mode="append", key="id")) == repr(saved)
+    at = datetime(2026, 1, 2, 1, tzinfo=ZoneInfo("Europe/Berlin"))
+    assert save([{"usd": 3, "day": at, "id": 0}], mode="append") == [(0, midnight, 3), *saved]
+    with pytest.raises(chunkwise.InvalidInput, match="needs a key"):
+        numbers.save(returned, {"value": [1]}, to="never", mode="append")
+
+
+def test_replacing_needs_the_right_to_write(db, shared_cluster, numbers):
+    user = f"saver_of_{numbers.name}"
+    token = db.users.add(user)
+    db.users.grant(user, "read", numbers.name)
+    with chunkwise.connect(shared_cluster.folder, token=token) as limited:
+        with pytest.raises(chunkwise.Denied, match="may not write"):
+            limited.table(numbers.name).save(returned, {"value": {}}, to=numbers.name, mode="replace")
+    assert len(list(numbers.scan())) == 2

@@ -16,6 +16,16 @@ namespace {
 constexpr size_t kPageBytes = 4 << 20;
 constexpr size_t kPageRecords = 500'000;
 
+constexpr const char* kPosition = "position";
+
+using ColumnNames = std::vector<std::string>;
+
+ColumnNames key_names(const Schema& schema) {
+  ColumnNames names(schema.key.size());
+  std::ranges::transform(schema.key, names.begin(), [&](ColumnIndex column) { return schema.columns[column].name; });
+  return names;
+}
+
 // The parts of a dict's key, of its value, or of an item.
 struct Fields {
   std::vector<py::object> values;
@@ -36,7 +46,7 @@ Fields fields_of(py::handle object) {
   }
   if (PyTuple_CheckExact(raw) || PyList_CheckExact(raw)) return {listed(object)};
   if (PyDict_Check(raw)) return {listed(object.attr("values")()), py::tuple(py::iter(object))};
-  if (std::string_view(Py_TYPE(raw)->tp_name) == "chunkwise.Record") {
+  if (std::string_view(Py_TYPE(raw)->tp_name) == kRecordClassName) {
     return fields_of(object.attr("__reduce__")()[py::int_(2)]);
   }
   if (py::hasattr(object, "_fields")) return {listed(object), object.attr("_fields")};
@@ -63,28 +73,63 @@ std::optional<ColumnType> column_type_of(Kind kind) {
   return std::nullopt;
 }
 
+// Dates and other times are stored as a write from the client stores them.
+Value storable(py::handle field) {
+  Value value = scalar_to_value(field);
+  if (value.bound() && column_type_of(value.kind())) return value;
+  if (value.kind() == Kind::kNone) return value;
+  const py::object datetime = library_object("datetime.datetime");
+  const py::object utc = library_object("datetime.timezone.utc");
+  if (py::type::handle_of(field).is(library_object("datetime.date"))) {
+    return scalar_to_value(
+        datetime.attr("combine")(field, library_object("datetime.time")(), utc));
+  }
+  if (!py::type::handle_of(field).is(datetime)) return value;
+  return scalar_to_value(field.attr("utcoffset")().is_none()
+                             ? field.attr("replace")(py::arg("tzinfo") = utc)
+                             : field.attr("astimezone")(utc));
+}
+
+// A sum that starts from 0 may never have met a float or a Decimal.
+bool fits(ColumnType value, ColumnType column) {
+  return value == column || (value == ColumnType::kInt &&
+                             (column == ColumnType::kFloat || column == ColumnType::kDecimal));
+}
+
 class Saver {
  public:
-  Saver(const ResultEntries& entries, const SaveAs& save_as)
-      : entries_(entries), save_as_(save_as) {}
+  Saver(const ResultEntries& entries, SaveAs save_as)
+      : entries_(entries), save_as_(std::move(save_as)) {
+    if (save_as_.existing && save_as_.key.empty() && key_names(*save_as_.existing) != ColumnNames{kPosition}) {
+      save_as_.key = key_names(*save_as_.existing);
+    }
+  }
 
   void save(const SendPart& send) {
-    if (entries_.size == 0) refuse("it is empty, so its columns are unknown");
+    const bool is_list = !PyDict_Check(entries_.like.ptr()) && !PyAnySet_Check(entries_.like.ptr());
+    if (save_as_.mode == SaveMode::kAppend && is_list && save_as_.key.empty()) {
+      refuse("a list that is appended needs a key, or its positions would replace earlier ones");
+    }
+    if (entries_.size == 0) {
+      return send({.first = true, .schema = save_as_.existing ? *save_as_.existing : placeholder()});
+    }
     for_each_record([&](std::span<const py::object> fields) { learn_types(fields); });
-    const Schema schema = make_schema();
+    const Schema own = make_schema();
+    const Schema& schema = save_as_.existing ? *save_as_.existing : own;
+    const std::vector<ColumnIndex> places = places_in(schema, own);
     ResultPart part{.first = true, .total_entries = entries_.size, .schema = schema};
-    part.records = RecordBatch::with_all_columns(schema);
+    part.records = RecordBatch::with_columns(schema, places);
     for_each_record([&](std::span<const py::object> fields) {
-      for (ColumnData& column : part.records.columns) {
-        append(column, scalar_to_value(fields[column.index]));
+      for (size_t i = 0; i < places.size(); ++i) {
+        append(part.records.columns[i], storable(fields[i]));
       }
       ++part.records.size;
       if (++part.entries == entries_.size || part.records.size == kPageRecords ||
           part.records.byte_size() >= kPageBytes) {
-        if (keys_may_repeat(schema)) check_keys(part);
+        if (keys_may_repeat(own)) check_keys(part);
         send(part);
         part.first = false;
-        part.records = RecordBatch::with_all_columns(schema);
+        part.records = RecordBatch::with_columns(schema, places);
       }
     });
   }
@@ -114,7 +159,7 @@ class Saver {
         if (is_dict || is_set) {
           add(record, 0, "key", fields_of(item));
         } else if (save_as_.key.empty()) {
-          add(record, 0, "position", {{py::int_(position++)}});
+          add(record, 0, kPosition, {{py::int_(position++)}});
         }
         key_columns_ = record.size();
         if (!is_set) add(record, 1, "value", fields_of(is_dict ? py::object(some[item]) : item));
@@ -145,7 +190,7 @@ class Saver {
   void learn_types(std::span<const py::object> fields) {
     for (size_t i = 0; i < fields.size(); ++i) {
       Seen& column = columns_[i];
-      const Kind kind = scalar_to_value(fields[i]).kind();
+      const Kind kind = storable(fields[i]).kind();
       column.nullable = column.nullable || kind == Kind::kNone;
       if (kind == Kind::kNone) continue;
       const std::optional<ColumnType> type = column_type_of(kind);
@@ -154,12 +199,11 @@ class Saver {
                            text_of(py::repr(fields[i]))));
       }
       const ColumnType known = column.type.value_or(*type);
-      // A sum that starts from 0 may never have met a float.
-      if (known != *type && std::max(known, *type) != ColumnType::kFloat) {
+      if (!fits(known, *type) && !fits(*type, known)) {
         refuse(fmt::format("column '{}' would hold both {} and {}", column.name, name_of(known),
                            name_of(*type)));
       }
-      column.type = std::max(known, *type);
+      column.type = fits(known, *type) ? *type : known;
     }
   }
 
@@ -169,14 +213,49 @@ class Saver {
                          save_as_.columns.size()));
     }
     std::vector<Column> columns;
-    std::vector<std::string> key = save_as_.key;
+    ColumnNames key = save_as_.key;
     for (const Seen& seen : columns_) {
       const size_t i = columns.size();
-      columns.push_back({save_as_.columns.empty() ? seen.name : save_as_.columns[i],
-                         seen.type.value_or(ColumnType::kInt), seen.nullable});
-      if (save_as_.key.empty() && i < key_columns_) key.push_back(columns.back().name);
+      const std::string& name = save_as_.columns.empty() ? seen.name : save_as_.columns[i];
+      if (save_as_.key.empty() && i < key_columns_) key.push_back(name);
+      // A later result may have a None where this one has none.
+      const bool stays_open = save_as_.mode != SaveMode::kRefuse && std::ranges::count(key, name) == 0;
+      columns.push_back({name, seen.type.value_or(ColumnType::kInt), seen.nullable || stays_open});
     }
+    if (save_as_.existing) check_names(columns);
     return Schema::make(std::move(columns), key);
+  }
+
+  Schema placeholder() const {
+    ColumnNames names = !save_as_.columns.empty() ? save_as_.columns : save_as_.key;
+    if (names.empty()) names = {"key"};
+    std::vector<Column> columns(names.size());
+    std::ranges::transform(names, columns.begin(), [](const std::string& name) { return Column{name, kPlaceholderType}; });
+    return Schema::make(std::move(columns), save_as_.key.empty() ? ColumnNames{names.front()} : save_as_.key);
+  }
+
+  void check_names(std::span<const Column> columns) const {
+    for (const Column& column : columns) {
+      if (save_as_.existing->find(column.name)) continue;
+      refuse(fmt::format("the table has no column '{}'; name the result's columns as the table's, add it, or drop the table", column.name));
+    }
+  }
+
+  // Where `schema` has each column of `own`.
+  std::vector<ColumnIndex> places_in(const Schema& schema, const Schema& own) const {
+    if (key_names(schema) != key_names(own)) {
+      refuse(fmt::format("the table's key is ({}), not ({})", fmt::join(key_names(schema), ", "), fmt::join(key_names(own), ", ")));
+    }
+    std::vector<ColumnIndex> places;
+    for (const Seen& seen : columns_) {
+      places.push_back(schema.index_of(own.columns[places.size()].name));
+      const Column& column = schema.columns[places.back()];
+      if ((seen.nullable && !column.nullable) || !fits(seen.type.value_or(column.type), column.type)) {
+        refuse(fmt::format("its column '{}' is {}, and the table's is {}; convert it, or drop the table",
+                           column.name, own.columns[places.size() - 1].type_name(), column.type_name()));
+      }
+    }
+    return places;
   }
 
   // A dict's keys, a set's items and a list's positions are distinct already.
@@ -201,8 +280,11 @@ class Saver {
   }
 
   void append(ColumnData& column, const Value& value) const {
-    if (column.type != ColumnType::kFloat || value.kind() != Kind::kInt) {
+    if (column.type == ColumnType::kInt || value.kind() != Kind::kInt) {
       return column.append(value.as_field());
+    }
+    if (column.type == ColumnType::kDecimal) {
+      return column.append(std::string_view(fmt::to_string(value.number())));
     }
     const auto real = static_cast<double>(value.number());
     if (static_cast<long double>(real) != static_cast<long double>(value.number())) {
@@ -212,7 +294,7 @@ class Saver {
   }
 
   const ResultEntries& entries_;
-  const SaveAs& save_as_;
+  SaveAs save_as_;
   std::array<std::optional<Fields>, 2> first_;
   std::vector<Seen> columns_;
   size_t key_columns_ = 0;
