@@ -39,7 +39,7 @@ def parse_options() -> argparse.Namespace:
     add("--rounds", type=positive, default=3, help="turns that each system takes (3)")
     add("--seconds", type=positive, default=30, help="how long a mix runs in each turn (30)")
     add("--clients", type=positive, default=40, help="jobs in flight (40)")
-    add("--timeout", type=float, default=60, help="seconds after which a job alone fails (60)")
+    add("--timeout", type=float, default=60, help="seconds after which a job fails (60)")
     add("--check", type=int, default=1, metavar="N", help="answers to check for each job (1)")
     add("--answers", type=Path, help="keep CPython's answers here, for later runs with one --seed")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a cluster setting")
@@ -97,7 +97,7 @@ class Comparison:
         shares = catalog.shares((job for job in self.jobs if catalog.job_named(job).sql), name)
         results = defaultdict(list)
         for _ in range(options.rounds):
-            mix = Mix(self.target, self.dataset, shares, options.clients, options.seconds)
+            mix = Mix(self.target, self.dataset, shares, options.clients, options.seconds, timeout=options.timeout)
             runs, start = mix.run()
             self.runs += runs
             results[US].append(MixResult.of(runs, start, options.seconds))

@@ -74,11 +74,13 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Timing each way in and out](interfaces.md)
 - [Trained models as plain Python](trained-models.md)
 - [A second table in a job](second-tables.md)
+- [Replacing a saved table](saving-again.md)
 - [Fuzzing the decoders](fuzzing.md)
 
 ## Checking and measuring
 
 - [The baseline](baseline.md)
+- [A yardstick that nobody has tuned to](wide-set.md)
 - [Processor time for each job](cpu-per-job.md)
 - [Looking for wrong answers that the generator cannot make](exactness-review.md)
 - [Identity across copies](identity.md)

@@ -93,6 +93,7 @@ class Mix:
     seconds: float
     # Jobs a second, arriving at random. With none, each client submits as soon as it has an answer.
     arrival_rate: float | None = None
+    timeout: float = JOB_TIMEOUT
 
     def run(self) -> tuple[list[Run], float]:
         """Every job that was submitted in time, and when the clients began."""
@@ -126,4 +127,4 @@ class Mix:
             job = draw_job(self.shares, rng)
             params = draw_params(job, rng, self.dataset)
             time.sleep(max(0.0, due - time.monotonic()))
-            runs.append(run_job(table, job, params, due))
+            runs.append(run_job(table, job, params, due, self.timeout))
