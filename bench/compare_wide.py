@@ -97,7 +97,14 @@ class Comparison:
         shares = catalog.shares((job for job in self.jobs if catalog.job_named(job).sql), name)
         results = defaultdict(list)
         for _ in range(options.rounds):
-            mix = Mix(self.target, self.dataset, shares, options.clients, options.seconds, timeout=options.timeout)
+            mix = Mix(
+                self.target,
+                self.dataset,
+                shares,
+                options.clients,
+                options.seconds,
+                timeout=options.timeout,
+            )
             runs, start = mix.run()
             self.runs += runs
             results[US].append(MixResult.of(runs, start, options.seconds))

@@ -35,7 +35,10 @@ Json make_request(const RunOptions& options) {
       {"module", file.stem().string()}, {"filename", file.string()}, {"text", *source}};
   Json save_as;
   if (!options.save_as.empty()) {
-    save_as = {{"table", options.save_as}, {"columns", options.columns}, {"key", options.key}, {"mode", options.save_mode}};
+    save_as = {{"table", options.save_as},
+               {"columns", options.columns},
+               {"key", options.key},
+               {"mode", options.save_mode}};
   }
   return {{"sources", Json::array({unit})},
           {"save_as", save_as},

@@ -22,7 +22,9 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
   const Page sorted = co_await offload_if_large(
       env_, bytes,
       [schema = table.schema, records = std::move(records), deletes]() mutable {
-        return std::make_shared<const WriteBatch>(deletes ? WriteBatch::make_deletes(schema, std::move(records)) : WriteBatch::make(schema, std::move(records)));
+        return std::make_shared<const WriteBatch>(
+            deletes ? WriteBatch::make_deletes(schema, std::move(records))
+                    : WriteBatch::make(schema, std::move(records)));
       },
       Haste::kJob);
   while (true) {

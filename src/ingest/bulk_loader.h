@@ -21,7 +21,8 @@ class BulkLoader {
         health_(health),
         settings_(settings) {}
 
-  Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline, bool deletes);
+  Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
+               bool deletes);
   Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, std::optional<Epoch> after);
 
  private:

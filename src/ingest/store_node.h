@@ -50,7 +50,8 @@ class StoreNode {
   // the later page's wins. All three calls may be repeated. A load that stages nothing for the
   // load_timeout setting is abandoned.
   // With `deletes`, `records` are keys to delete.
-  Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline, bool deletes = false);
+  Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
+                    bool deletes = false);
   // With `after`, it is refused if the table has taken another load since then.
   Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline,
                           std::optional<Epoch> after = {});

@@ -68,9 +68,11 @@ struct JobService::Parts {
       : context{env, store, executor, settings},
         admission(env, settings.running_jobs, settings.waiting_jobs) {}
 
-  Task<JobOutcome> drive(JobService& service, const ReadPoint& point, std::string user, JobRequest& request,
-                         jobs::Reader& reader, jobs::ResultTaker& result, JobReport& report) {
-    if (request.save_as && !request.explain) co_await result.find_existing(service, *request.save_as);
+  Task<JobOutcome> drive(JobService& service, const ReadPoint& point, std::string user,
+                         JobRequest& request, jobs::Reader& reader, jobs::ResultTaker& result,
+                         JobReport& report) {
+    if (request.save_as && !request.explain)
+      co_await result.find_existing(service, *request.save_as);
     result.check();
     jobs::Admission::Entry entry(admission, user, [&reader] { return reader.is_heavy(); });
     co_await wait_for_place(entry, point, report);

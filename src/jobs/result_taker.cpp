@@ -78,7 +78,8 @@ void ResultTaker::check() const {
   validate_table_name(save_as_->table);
   if (context_.view.layout().table_named(save_as_->table) != nullptr && !leftover()) {
     throw Error(ErrorCode::kInvalidInput,
-                "table {} already exists; save the result under another name, or with the mode replace or append",
+                "table {} already exists; save the result under another name, or with the mode "
+                "replace or append",
                 save_as_->table);
   }
 }
@@ -143,7 +144,8 @@ Task<> ResultTaker::begin_load() {
 Task<> ResultTaker::stage_page(RecordBatch records, bool deletes) {
   if (records.size == 0) co_return;
   const TableId table = existing_ ? existing_->table.id : *table_;
-  stages_.add(context_.store.stage_load(load_, table, pages_++, std::move(records), deadline_, deletes));
+  stages_.add(
+      context_.store.stage_load(load_, table, pages_++, std::move(records), deadline_, deletes));
   co_await await_stages(kPagesInFlight - 1);
 }
 

@@ -4,8 +4,8 @@
 // Records are replaced by one load whose first pages delete all that there were. It is refused if
 // another load has come between, which fences off an earlier attempt.
 //
-// The id of a new table shows which call and attempt made it. A later attempt drops it and makes its
-// own, which also fences off a node that was only paused: all that it does is to a dropped id.
+// The id of a new table shows which call and attempt made it. A later attempt drops it and makes
+// its own, which also fences off a node that was only paused: all that it does is to a dropped id.
 #pragma once
 
 #include "jobs/context.h"

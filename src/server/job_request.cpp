@@ -121,7 +121,8 @@ JobRequest read_job_request(std::string_view text) {
   if (const Json* json = body.find("save_as", Type::object)) {
     const JsonObject save_as(*json, {"table", "columns", "key", "mode"});
     request.save_as = {save_as.text("table"), save_as.texts("columns").value_or(Names()),
-                       save_as.texts("key").value_or(Names()), parse_save_mode(save_as.text("mode", "create"))};
+                       save_as.texts("key").value_or(Names()),
+                       parse_save_mode(save_as.text("mode", "create"))};
     if (std::max(request.save_as->columns.size(), request.save_as->key.size()) > kMaxColumns) {
       throw Error(ErrorCode::kInvalidInput, "'save_as' has over {} columns", kMaxColumns);
     }

@@ -92,7 +92,9 @@ def test_replacing_and_appending_take_one_snapshot(db, numbers):
     before = db.table(name).submit(lambda records: len(records)).receipt["snapshot"]
     assert save({2: 7, 3: None}, mode="replace") == [(2, 7.0), (3, None)]
     after = db.table(name).submit(lambda records: len(records)).receipt["snapshot"]
-    states = {tuple(r.key for r in db.table(name).scan(snapshot=s)) for s in range(before, after + 1)}
+    states = {
+        tuple(r.key for r in db.table(name).scan(snapshot=s)) for s in range(before, after + 1)
+    }
     assert states == {(1, 2), (2, 3)}
     assert save({3: 1.0, 4: 2.0}, mode="append") == [(2, 7.0), (3, 1.0), (4, 2.0)]
     assert len(save({}, mode="append")) == 3
@@ -124,5 +126,7 @@ def test_replacing_needs_the_right_to_write(db, shared_cluster, numbers):
     db.users.grant(user, "read", numbers.name)
     with chunkwise.connect(shared_cluster.folder, token=token) as limited:
         with pytest.raises(chunkwise.Denied, match="may not write"):
-            limited.table(numbers.name).save(returned, {"value": {}}, to=numbers.name, mode="replace")
+            limited.table(numbers.name).save(
+                returned, {"value": {}}, to=numbers.name, mode="replace"
+            )
     assert len(list(numbers.scan())) == 2

@@ -22,7 +22,8 @@ using ColumnNames = std::vector<std::string>;
 
 ColumnNames key_names(const Schema& schema) {
   ColumnNames names(schema.key.size());
-  std::ranges::transform(schema.key, names.begin(), [&](ColumnIndex column) { return schema.columns[column].name; });
+  std::ranges::transform(schema.key, names.begin(),
+                         [&](ColumnIndex column) { return schema.columns[column].name; });
   return names;
 }
 
@@ -81,8 +82,7 @@ Value storable(py::handle field) {
   const py::object datetime = library_object("datetime.datetime");
   const py::object utc = library_object("datetime.timezone.utc");
   if (py::type::handle_of(field).is(library_object("datetime.date"))) {
-    return scalar_to_value(
-        datetime.attr("combine")(field, library_object("datetime.time")(), utc));
+    return scalar_to_value(datetime.attr("combine")(field, library_object("datetime.time")(), utc));
   }
   if (!py::type::handle_of(field).is(datetime)) return value;
   return scalar_to_value(field.attr("utcoffset")().is_none()
@@ -100,7 +100,8 @@ class Saver {
  public:
   Saver(const ResultEntries& entries, SaveAs save_as)
       : entries_(entries), save_as_(std::move(save_as)) {
-    if (save_as_.existing && save_as_.key.empty() && key_names(*save_as_.existing) != ColumnNames{kPosition}) {
+    if (save_as_.existing && save_as_.key.empty() &&
+        key_names(*save_as_.existing) != ColumnNames{kPosition}) {
       save_as_.key = key_names(*save_as_.existing);
     }
   }
@@ -111,7 +112,8 @@ class Saver {
       refuse("a list that is appended needs a key, or its positions would replace earlier ones");
     }
     if (entries_.size == 0) {
-      return send({.first = true, .schema = save_as_.existing ? *save_as_.existing : placeholder()});
+      return send(
+          {.first = true, .schema = save_as_.existing ? *save_as_.existing : placeholder()});
     }
     for_each_record([&](std::span<const py::object> fields) { learn_types(fields); });
     const Schema own = make_schema();
@@ -219,7 +221,8 @@ class Saver {
       const std::string& name = save_as_.columns.empty() ? seen.name : save_as_.columns[i];
       if (save_as_.key.empty() && i < key_columns_) key.push_back(name);
       // A later result may have a None where this one has none.
-      const bool stays_open = save_as_.mode != SaveMode::kRefuse && std::ranges::count(key, name) == 0;
+      const bool stays_open =
+          save_as_.mode != SaveMode::kRefuse && std::ranges::count(key, name) == 0;
       columns.push_back({name, seen.type.value_or(ColumnType::kInt), seen.nullable || stays_open});
     }
     if (save_as_.existing) check_names(columns);
@@ -230,29 +233,37 @@ class Saver {
     ColumnNames names = !save_as_.columns.empty() ? save_as_.columns : save_as_.key;
     if (names.empty()) names = {"key"};
     std::vector<Column> columns(names.size());
-    std::ranges::transform(names, columns.begin(), [](const std::string& name) { return Column{name, kPlaceholderType}; });
-    return Schema::make(std::move(columns), save_as_.key.empty() ? ColumnNames{names.front()} : save_as_.key);
+    std::ranges::transform(names, columns.begin(),
+                           [](const std::string& name) { return Column{name, kPlaceholderType}; });
+    return Schema::make(std::move(columns),
+                        save_as_.key.empty() ? ColumnNames{names.front()} : save_as_.key);
   }
 
   void check_names(std::span<const Column> columns) const {
     for (const Column& column : columns) {
       if (save_as_.existing->find(column.name)) continue;
-      refuse(fmt::format("the table has no column '{}'; name the result's columns as the table's, add it, or drop the table", column.name));
+      refuse(
+          fmt::format("the table has no column '{}'; name the result's columns as the table's, add "
+                      "it, or drop the table",
+                      column.name));
     }
   }
 
   // Where `schema` has each column of `own`.
   std::vector<ColumnIndex> places_in(const Schema& schema, const Schema& own) const {
     if (key_names(schema) != key_names(own)) {
-      refuse(fmt::format("the table's key is ({}), not ({})", fmt::join(key_names(schema), ", "), fmt::join(key_names(own), ", ")));
+      refuse(fmt::format("the table's key is ({}), not ({})", fmt::join(key_names(schema), ", "),
+                         fmt::join(key_names(own), ", ")));
     }
     std::vector<ColumnIndex> places;
     for (const Seen& seen : columns_) {
       places.push_back(schema.index_of(own.columns[places.size()].name));
       const Column& column = schema.columns[places.back()];
-      if ((seen.nullable && !column.nullable) || !fits(seen.type.value_or(column.type), column.type)) {
-        refuse(fmt::format("its column '{}' is {}, and the table's is {}; convert it, or drop the table",
-                           column.name, own.columns[places.size() - 1].type_name(), column.type_name()));
+      if ((seen.nullable && !column.nullable) ||
+          !fits(seen.type.value_or(column.type), column.type)) {
+        refuse(fmt::format(
+            "its column '{}' is {}, and the table's is {}; convert it, or drop the table",
+            column.name, own.columns[places.size() - 1].type_name(), column.type_name()));
       }
     }
     return places;
