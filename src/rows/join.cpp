@@ -25,6 +25,10 @@ const int64_t* words_of(const ColumnView& column) {
   return static_cast<const int64_t*>(column.values);
 }
 
+std::string_view text_at(const ColumnView& column, size_t row) {
+  return column.entry(static_cast<const uint32_t*>(column.values)[row]);
+}
+
 std::partial_ordering compare_fields(const Column& column, const ColumnView& left, size_t left_row,
                                      const ColumnView& right, size_t right_row) {
   if (is_word(column.type)) return words_of(left)[left_row] <=> words_of(right)[right_row];
@@ -187,7 +191,15 @@ class JoinCursor final : public BatchCursor {
     matches_.clear();
     const Schema& side = join_.side_schema;
     if (side_ == nullptr) return add_stretch(records.size, false);
-    if (side.key.size() > 1 || !is_word(side.columns[side.key[0]].type)) {
+    const ColumnType type = side.columns[side.key[0]].type;
+    if (side.key.size() == 1 && is_text(type) && type != ColumnType::kDecimal) {
+      const ColumnView& side_texts = side_->columns[side.key[0]];
+      const ColumnView& texts = records.columns[join_.schema.key[0]];
+      return match_by(row, records.size, [&](size_t side_row, size_t record) {
+        return text_at(side_texts, side_row) <=> text_at(texts, record);
+      });
+    }
+    if (side.key.size() > 1 || !is_word(type)) {
       return match_by(row, records.size, [&](size_t side_row, size_t record) {
         return compare(side_row, records, record);
       });

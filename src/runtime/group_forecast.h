@@ -23,19 +23,23 @@ class GroupForecast {
     const uint64_t earlier_groups = std::exchange(groups_, groups);
     const uint64_t earlier_records = std::exchange(records_, records);
     if (earlier_groups == 0) return false;
-    // The groups are taken to grow as this power of the records.
-    const double power = std::min(
+    // The groups now grow as this power of the records.
+    double power = std::min(
         1.0, std::log(ratio(groups, earlier_groups)) / std::log(ratio(records, earlier_records)));
-    return power >= kLeastPower && std::pow(ratio(limits.all_records, records), power) >
-                                       kSafety * ratio(limits.most_rows, groups);
+    double doublings = 0;  // That the groups have ahead of them.
+    for (uint64_t later = 2 * records; later <= limits.all_records && power > 0; later *= 2) {
+      doublings += power -= kSlowing;
+    }
+    return std::exp2(doublings) > ratio(limits.most_rows, groups);
   }
 
  private:
   static constexpr uint64_t kLeastGroups = 64;
   static constexpr uint64_t kTrialsInLimit = 32;
-  // Keys that are drawn from under about half the limit repeat too soon to show this much.
-  static constexpr double kLeastPower = 0.92;
-  static constexpr double kSafety = 2;
+  // The power falls by about this as the records double, if keys are as skewed as merchants are.
+  // For keys that are drawn evenly it falls sooner, so half the limit of those may be taken for too
+  // many.
+  static constexpr double kSlowing = 0.1;
 
   uint64_t groups_ = 0;  // When they had last doubled.
   uint64_t records_ = 0;

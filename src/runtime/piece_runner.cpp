@@ -271,8 +271,10 @@ class PieceRunner {
     for (SinkIndex sink = 0; sink < early_limits_.size(); ++sink) {
       SinkOptions& limits = early_limits_[sink];
       const uint64_t calls = engine.least_calls(sink);
-      if (forecasts_[sink].foretells_too_many(limits, calls, progress.records))
+      if (forecasts_[sink].foretells_too_many(limits, calls, progress.records)) {
+        CW_PROBE("a log was foretold to be too large");
         limits.most_rows = 0;
+      }
       is_over = is_over || limits.is_too_many(calls, progress.records);
     }
     if (!is_over) return false;

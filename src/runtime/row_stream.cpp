@@ -43,6 +43,7 @@ bool RowStream::drain(Engine& engine) {
     if (!table) return false;
     calls[output.sink] = std::move(*table);
   }
+  CW_PROBE("rows were made of a portion of calls");
   adapt_portions(calls);
   if (!maker_) maker_.emplace(program_, outputs_);
   engine.skip_to_tick(maker_->add(calls));

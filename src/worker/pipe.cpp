@@ -91,6 +91,11 @@ class Pipe::Frame {
 std::pair<Descriptor, Descriptor> Pipe::connect() {
   std::array<int, 2> ends{};
   check_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "make a socket");
+  // A piece's rows then wake the node a few times, and not for every 200 kB.
+  constexpr int kBufferBytes = 1 << 20;
+  for (const int end : ends) {
+    setsockopt(end, SOL_SOCKET, SO_SNDBUF, &kBufferBytes, sizeof kBufferBytes);
+  }
   return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
 

@@ -11,8 +11,12 @@ import harness
 import tables
 
 PRELUDE = "import heapq\nfrom collections import Counter, defaultdict\n"
+PRELUDE += "from datetime import date, datetime, timedelta\n"
 KEYS = ["t.tag", "t.small", "t.maybe", "(t.tag, t.flag)", "t.note", "t.k", "(t.k, t.small % 2)"]
 KEYS += ["t.price // 20", "t.blob", "t.small / 2"]
+DAY = "date(2026, 1, 9) + timedelta(days=t.small)"
+KEYS += [DAY, f"(t.tag, {DAY})", "timedelta(hours=t.small) if t.flag else None"]
+KEYS += ["datetime(2026, 1, 1, t.seq % 7)", "(t.maybe, (t.blob, t.flag))"]
 
 # Each reads and writes `d` at key `k`, takes in `x`, and leaves a small int in `v`.
 STATES = [
@@ -21,6 +25,12 @@ STATES = [
     ("defaultdict(list)", "{v} = len({d}[{k}]) % 5\n{d}[{k}].append({x})"),
     ("defaultdict(set)", "{v} = int({x} * 8 in {d}[{k}])\n{d}[{k}].add({x} * 8)"),
     ("set()", "{v} = int({k} in {d})\nif {x} > 0: {d}.add({k})"),
+    (
+        "{}",
+        "{v} = 0\nif ({k}) in {d} and {d}[{k}][1] < t.seq - 3: n{d} += {d}[{k}][2] + len(t.tag)\n"
+        "{d}[{k}] = (t.tag, t.seq, {x})",
+    ),
+    ("set()", "{v} = 1\nif ({k}) in {d}: n{d} = n{d} * 3 % 101 + t.seq\n{d}.add({k})"),
     ("Counter()", "{d}[{k}] += {x}\n{v} = {d}[{k}] % 4"),
     ("defaultdict(dict)", "{v} = {d}[{k}].get(t.k, 0)\n{d}[{k}][t.k] = ({v} + {x}) % 5"),
 ]
@@ -44,6 +54,8 @@ FOLDS = [
     ("Counter()", "{s}[{k}] += {v}"),
     ("{}", "{s}[{k}] = ({v}, t.seq)"),
     ("{}", "{s}.setdefault({k}, (t.seq, {v}))"),
+    ("{}", f"{{s}}[{{k}}] = (t.note, ({DAY}, t.maybe), t.price, {{v}} if t.flag else None)"),
+    ("Counter()", "{s}[{k}] += t.price"),
     ("{}", "{s}[{k}] = max({s}.get({k}, 0), {v} if t.flag else float({v}))"),
     ("{}", "{s}[{k}] = {s}[{k}] - {v} if ({k}) in {s} else {v}"),
     ("defaultdict(list)", "{s}[{k}].append({v})"),
@@ -74,6 +86,7 @@ def make_job(r):
     keys = r.sample(KEYS, 2)
     for i in range(r.choice([1, 1, 2])):
         starts[f"d{i}"], code = r.choice(STATES)
+        starts[f"nd{i}"] = "0"
         body.append(code.format(d=f"d{i}", k=r.choice(keys[: i + 1]), x=v, v=f"v{i}"))
         v = f"v{i}"
     for i in range(r.randrange(1, 4)):

@@ -42,6 +42,42 @@ def test_runs_natively_in_the_cluster(title, mode, probe):
     assert count(run, given_up) == count(before, given_up)
 
 
+LARGE_STATE = """
+from collections import Counter
+def last_before(txns):
+    last, found = {}, []
+    for t in txns:
+        if t.merchant in last and last[t.merchant][1] < t.amount_cents - 5000:
+            found.append((t.merchant, t.amount_cents))
+        last[t.merchant] = (t.merchant, t.amount_cents)
+    return found
+def counts(txns):
+    return list(Counter(t.amount_cents % 900 for t in txns).items())
+def distinct_times(txns):
+    return len({t.ts for t in txns})
+"""
+
+
+@pytest.mark.parametrize(
+    "job, threshold, probe",
+    [
+        ("last_before", 40, "optimisation.joined_calls"),
+        ("last_before", 40, "optimisation.fields_once_a_row"),
+        ("last_before", 40, "rows were made of a portion of calls"),
+        ("counts", 800, "groups came again in the next portion"),
+        ("distinct_times", 2000, "a log was foretold to be too large"),
+    ],
+)
+def test_rows_are_few_and_made_early(job, threshold, probe):
+    source, table = LARGE_STATE + f"job = {job}\n", tables.transactions(6000)
+    before = harness.split("def job(txns): pass").probes.get(probe, 0)
+    run = harness.split(source, table, threshold=threshold, piece_records=3000)
+    with harness.job_module() as module:
+        assert harness.answer_of(run) == harness.reference(module, source, table, "job", {})
+    assert run.engines == {"native"}
+    assert run.probes.get(probe, 0) > before
+
+
 def test_random_regroupings_give_cpythons_answer():
     replayed = [random_regroupings.check_seed(seed) for seed in range(60)]
     assert replayed[-1] - replayed[0] >= 200

@@ -1,9 +1,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <random>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "rows/deal.h"
 #include "rows/sort.h"
@@ -15,7 +17,7 @@ namespace {
 struct RandomRows {
   explicit RandomRows(uint64_t seed) : random(seed) {
     for (ColumnIndex i = 0, count = 1 + random() % 3; i < count; ++i) {
-      schema.columns.push_back({"", static_cast<ColumnType>(random() % 7)});
+      schema.columns.push_back({"", static_cast<ColumnType>(random() % 10)});
       schema.key.push_back(i);
       spreads.push_back(uint64_t{1} << random() % 64);
     }
@@ -35,9 +37,19 @@ struct RandomRows {
     const Key key = make_key(schema, fields);
     if (!by_key.emplace(key, rows.size).second) return;
     for (const ColumnIndex i : schema.key) {
-      rows.columns[i].append(fields[i]);
+      append_sharing_entries(rows.columns[i], fields[i]);
     }
     ++rows.size;
+  }
+
+  // Equal texts mostly have one entry, as in a piece's rows.
+  void append_sharing_entries(ColumnData& column, const Field& field) {
+    const auto* const text = std::get_if<std::string_view>(&field);
+    if (text == nullptr) return column.append(field);
+    const auto [known, is_new] =
+        codes.try_emplace({column.index, std::string(*text)}, column.view().dictionary_size);
+    if (is_new || random() % 8 == 0) return column.append(field);
+    column.values.append(reinterpret_cast<const char*>(&known->second), sizeof(uint32_t));
   }
 
   Field field_of(ColumnType type, int64_t number, std::string& text) {
@@ -57,6 +69,7 @@ struct RandomRows {
   std::vector<uint64_t> spreads;
   RecordBatch rows;
   std::map<Key, uint32_t> by_key;
+  std::map<std::pair<ColumnIndex, std::string>, uint32_t> codes;
 };
 
 TEST(Rows, SortAsTheirEncodedKeysDo) {
@@ -67,6 +80,24 @@ TEST(Rows, SortAsTheirEncodedKeysDo) {
       expected.push_back(row);
     }
     ASSERT_EQ(key_order(made.schema, made.rows.view(made.schema)), expected) << seed;
+  }
+}
+
+TEST(Rows, ThatAreNearlyInOrderAreSortedToo) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    RandomRows made(seed);
+    const ColumnBatch all = made.rows.view(made.schema);
+    std::vector<uint32_t> order = key_order(made.schema, all);
+    const Bytes expected = encode(made.rows.select(order));
+    for (size_t moves = seed % 6; moves > 0 && !order.empty(); --moves) {
+      std::array<ptrdiff_t, 3> places{};
+      std::ranges::generate(places, [&] { return made.random() % order.size(); });
+      std::ranges::sort(places);
+      std::rotate(order.begin() + places[0], order.begin() + places[1], order.begin() + places[2]);
+    }
+    std::vector<uint32_t> again = key_order(made.schema, made.rows.select(order).view(made.schema));
+    std::ranges::transform(again, again.begin(), [&](uint32_t row) { return order[row]; });
+    ASSERT_TRUE(encode(made.rows.select(again)) == expected) << seed;
   }
 }
 
@@ -100,6 +131,29 @@ TEST(Rows, AreDealtBetweenTheirCuts) {
       }
     }
     ASSERT_TRUE(made.by_key.empty());
+  }
+}
+
+TEST(Rows, OfAHotTextAreDealtByPosition) {
+  const Schema schema{.columns = {{"", ColumnType::kStr}, {}}, .key = {0, 1}};
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  for (int64_t position = -2000; position < 2000; ++position, ++rows.size) {
+    const std::string text = "merchant " + std::to_string(position % 3 == 0 ? position % 70 : 5);
+    rows.columns[0].append(std::string_view(text));
+    rows.columns[1].append(position);
+  }
+  Sample sample;
+  add_keys(sample, schema, rows, rows.byte_size());
+  const auto cuts = choose_cuts(schema, sample, 30, false);
+  ASSERT_GT(std::ranges::count_if(cuts, [&](const Key& cut) { return may_straddle(schema, cut); }),
+            10);
+  for (ptrdiff_t i = 0; const RecordBatch& hand : deal(schema, {&rows, 1}, cuts)) {
+    Sample dealt;
+    add_keys(dealt, schema, hand, 1);
+    for (const auto& [key, weight] : dealt) {
+      ASSERT_EQ(std::ranges::upper_bound(cuts, key) - cuts.begin(), i);
+    }
+    ++i;
   }
 }
 
