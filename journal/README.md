@@ -53,6 +53,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Finding folds: evaluate the code, do not match it](finding-folds.md)
 - [Regrouping: a log's replay is one more loop](regrouping.md)
 - [What a row of large state costs](cost-per-row.md)
+- [Rows without boxes](typed-rows.md)
 - [Views: not building the adjacency dict](views.md)
 - [Graph work that the driver was still doing](graph-work.md)
 - [Hubs in joins, lengths, and stacks that a pass made](hubs-and-lengths.md)
