@@ -45,6 +45,9 @@ The last two columns also have other changes made meanwhile, mostly to strs in n
   each table's size showed twice the rows that the job has records. That found the joined calls, which gained more than all the work on the nodes. Count the rows first.
 - **Smaller waves and parts**, to fit the second-level cache. On that thread 512 KiB cost the same as 1 MiB (19, 59 and 132 ns), and 256 KiB mostly more (33, 78 and 127).
 
+**A wrong answer on the way.** Keeping a repeated field once was first done for every sink. In `d[x] += x` the total is then read from the key's column. No case had that,
+and one of 1,000 new random jobs did. It is now done only for calls with no fold.
+
 ## Designs that were only reasoned about
 
 | option | why not |

@@ -78,6 +78,20 @@ def test_rows_are_few_and_made_early(job, threshold, probe):
     assert run.probes.get(probe, 0) > before
 
 
+@pytest.mark.parametrize(
+    "update",
+    ["d[t.small] += t.small", "d[t.price] = t.price", "d[t.x, t.small] = (t.small, t.x)"],
+)
+def test_a_folded_call_keeps_a_field_apart_from_its_key(update):
+    source = test_cases.PRELUDE + (
+        f"def job(txns):\n d = Counter()\n for t in txns: {update}\n return repr(list(d.items()))"
+    )
+    table = tables.awkward(120, 2)
+    run = harness.split(source, table, threshold=0, piece_records=40)
+    with harness.job_module() as module:
+        assert harness.answer_of(run) == harness.reference(module, source, table, "job", {})
+
+
 def test_random_regroupings_give_cpythons_answer():
     replayed = [random_regroupings.check_seed(seed) for seed in range(60)]
     assert replayed[-1] - replayed[0] >= 200

@@ -72,7 +72,8 @@ Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
     Call& call = calls_.emplace_back(Call{sink, basis.arguments[sink]});
     const auto sighting = std::ranges::find(seen.sightings, sink, &CallSighting::sink);
     const bool is_seen = sighting != seen.sightings.end();
-    call.origins = origins_of(sink);
+    // A fold may take a row's arguments from different calls, or add them up.
+    if (loop_.program.sinks[sink].fold == Fold::kAll) call.origins = origins_of(sink);
     if (is_seen) call.values = sighting->values;
     for (size_t i = 0; i < call.arguments.size(); ++i) {
       Type& type = call.arguments[i].type;
