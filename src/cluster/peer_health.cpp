@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "io/backoff.h"
 
 namespace chunkwise {
 namespace {
@@ -123,6 +124,7 @@ void PeerHealth::start_pinging(const Address& peer, Duration timeout) {
 Task<> PeerHealth::ping_until_heard(Address address, Duration timeout) {
   Peer& peer = peers_[address];
   if (env_.now() - peer.heard > kShunnedFor) peer.last_ping = {};
+  Backoff backoff(timeout / 8, timeout);
   for (const Time end = env_.now() + kLongestPinging; env_.now() < end;) {
     const Time sent = env_.now();
     if (co_await attempt(env_.rpc().call(address, Ping{}, timeout + 2 * peer.last_ping))) {
@@ -132,7 +134,7 @@ Task<> PeerHealth::ping_until_heard(Address address, Duration timeout) {
     if (peer.heard >= sent) break;
     CW_PROBE("cluster.ping_unanswered");
     peer.silent = true;
-    co_await env_.sleep(timeout / 8);
+    co_await env_.sleep(backoff.next(env_.random()));
   }
   peer.silent = false;
   peer.pinged.reset();

@@ -81,14 +81,15 @@ uint64_t unpacked_size(std::string_view bytes);
 ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>& skipped,
                         const TableKeys& keys);
 
-// Throws kStale if the node has no sound copy.
+// All of a chunk, or a piece of a load's part. Throws kStale if the node has no sound copy.
 struct ReadChunk {
   static constexpr std::string_view kMethod = "ingest.read_chunk";
   using Reply = Bytes;
 
   ChunkId id;
+  uint64_t offset = 0;
 
-  CW_FIELDS(id)
+  CW_FIELDS(id, offset)
 };
 
 // For each chunk, the slices of its batches that are not skipped; none if the node lacks it.

@@ -8,6 +8,7 @@
 namespace chunkwise {
 namespace {
 
+constexpr uint64_t kPieceBytes = 256 << 10;
 constexpr size_t kMostDisownedAtOnce = 4096;
 // During a bulk load every node has one for the leader, who then looks through all live chunks.
 constexpr size_t kQuestionsEachSecond = 32;
@@ -45,7 +46,7 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
     co_await keep(std::move(request));
     co_return Empty{};
   });
-  service_.serve<ReadChunk>([this](ReadChunk request) { return read(request.id); });
+  service_.serve<ReadChunk>([this](ReadChunk request) { return read(request.id, request.offset); });
   service_.serve<ReadSlices>(
       [this](ReadSlices request) { return read_slices(std::move(request)); });
   tasks_.spawn(clean_up_forever());
@@ -111,10 +112,12 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
   }
 }
 
-Task<Bytes> ChunkHolder::read(ChunkId id) {
+Task<Bytes> ChunkHolder::read(ChunkId id, uint64_t offset) {
   if (const SegmentPtr part = load_part(id)) {
-    co_return co_await offload_if_large(env_, part->image()->bytes().size(),
-                                        [part] { return Bytes(part->image()->read(0, SIZE_MAX)); });
+    const Image& image = *part->image();
+    Bytes piece(image.read(std::min<uint64_t>(offset, image.bytes().size()), kPieceBytes));
+    co_await store_.budget().pace_copy(piece.size());
+    co_return piece;
   }
   std::optional<Bytes> bytes = co_await files_.read(id);
   if (!bytes) throw Error(ErrorCode::kStale, "{} has no copy of chunk {}", env_.address(), id);
@@ -199,15 +202,28 @@ Task<> ChunkHolder::obtain(CommittedChunk chunk) {
                   chunk.epoch);
     }
     co_await attempt([&]() -> Task<> {
-      const Duration timeout = 2s + 4 * transfer_allowance(info.bytes);
-      Bytes bytes =
-          co_await env_.rpc().call(view_.address_of(sources.back()), ReadChunk{info.id}, timeout);
-      co_await store(info, std::move(bytes));
+      co_await store(info, co_await copy_from(view_.address_of(sources.back()), info));
       CW_PROBE("ingest.chunk_copied");
     });
     sources.pop_back();
   }
   note_commit(chunk.ref());
+}
+
+Task<Bytes> ChunkHolder::copy_from(Address peer, const ChunkInfo& chunk) {
+  if (chunk.kind != ChunkKind::kLoadPart) {
+    co_return co_await env_.rpc().call(peer, ReadChunk{chunk.id},
+                                       2s + 4 * transfer_allowance(chunk.bytes));
+  }
+  Bytes bytes;
+  bytes.reserve(chunk.bytes);
+  for (uint64_t size = kPieceBytes; size == kPieceBytes;) {
+    const Bytes piece = co_await env_.rpc().call(peer, ReadChunk{chunk.id, bytes.size()}, 2s);
+    size = piece.size();
+    bytes += piece;
+    co_await store_.budget().pace_copy(size);
+  }
+  co_return bytes;
 }
 
 Task<> ChunkHolder::clean_up_forever() {

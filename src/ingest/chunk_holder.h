@@ -45,7 +45,8 @@ class ChunkHolder {
   };
 
   Task<> store(ChunkInfo info, Bytes received);
-  Task<Bytes> read(ChunkId id);
+  Task<Bytes> read(ChunkId id, uint64_t offset);
+  Task<Bytes> copy_from(Address peer, const ChunkInfo& chunk);
   Task<std::optional<ReadSlices::Part>> slice(ReadSlices::Chunk chunk,
                                               std::shared_ptr<const TableKeys> keys, bool whole);
   Task<Cached> find(ChunkId id);

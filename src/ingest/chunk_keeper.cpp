@@ -125,7 +125,7 @@ Task<> ChunkKeeper::send(const NodeInfo& node, Chunks chunks) {
     bytes += chunk.info.bytes;
   }
   co_await env_.rpc().call(node.address, KeepChunks{std::move(chunks)},
-                           5s + transfer_allowance(bytes));
+                           5s + 10 * transfer_allowance(bytes));
 }
 
 const NodeInfo* ChunkKeeper::new_holder(const ChunkInfo& chunk, NodeId old) const {

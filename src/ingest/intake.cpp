@@ -169,7 +169,6 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphor
   auto result = co_await attempt([&]() -> Task<CommandResult> {
     Completions<> credit;
     credit.add(credits_.take(bytes, deadline));
-    co_await env_.yield();  // The call is then under way while the chunk is packed.
     StoreChunk chunk = co_await pack(std::move(batches));
     (co_await credit.next()).result.take();
     turn = {};

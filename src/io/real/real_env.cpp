@@ -62,6 +62,7 @@ RealEnv::RealEnv(Address address, Descriptor socket, const posix::Path& folder,
 
 void RealEnv::run(Task<> main) {
   take_short_turns();
+  take_precedence();
   dispose_aside();
   const Scope scope(*this);
   TaskGroup background;

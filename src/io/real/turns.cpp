@@ -18,6 +18,11 @@ void take_short_turns() {
   syscall(SYS_sched_setattr, 0, &wanted, 0);
 }
 
+void take_precedence() {
+  constexpr int kNiceness = -10;
+  if (getpriority(PRIO_PROCESS, 0) == 0) setpriority(PRIO_PROCESS, 0, kNiceness);
+}
+
 void give_way(int niceness) {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + niceness);
 }

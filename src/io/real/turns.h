@@ -9,6 +9,10 @@ namespace chunkwise {
 // it.
 void take_short_turns();
 
+// For the event loop, on which every request waits, after take_short_turns so that its children do
+// not inherit it. It does nothing without the right to, or if the operator has chosen a niceness.
+void take_precedence();
+
 // Raises the calling thread's niceness by that much, for good.
 void give_way(int niceness);
 
