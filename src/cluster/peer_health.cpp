@@ -124,7 +124,8 @@ void PeerHealth::start_pinging(const Address& peer, Duration timeout) {
 Task<> PeerHealth::ping_until_heard(Address address, Duration timeout) {
   Peer& peer = peers_[address];
   if (env_.now() - peer.heard > kShunnedFor) peer.last_ping = {};
-  Backoff backoff(timeout / 8, timeout);
+  // Those who wait for the peer look every eighth of `timeout`, and must see that it was silent.
+  Backoff backoff(timeout / 4, timeout);
   for (const Time end = env_.now() + kLongestPinging; env_.now() < end;) {
     const Time sent = env_.now();
     if (co_await attempt(env_.rpc().call(address, Ping{}, timeout + 2 * peer.last_ping))) {
