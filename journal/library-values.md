@@ -50,6 +50,10 @@ zone's file with separate code. So CPython is the only source: a worker asks abo
 slots, asked once in a worker's life. This is wrong only if a zone leaves an offset and returns within 38 hours; a test checks every installed zone.
 A slot with a transition has no entry, so under 1% of a year's records call the machine.
 
+None of that was why the two jobs were sequential. `ZoneInfo` keeps a weak reference to each zone that it loads, from C, and the driver
+took that for the job's own use of `weakref`. The tests missed it, as they judge the last of several runs in one process, when the zone is loaded
+already. It showed only on a real cluster.
+
 ## Keys
 
 A zoned datetime as a key made every fold give up, since equality across zones needs the offset and a `Value` had only the zone's name. The

@@ -101,8 +101,9 @@ py::object library_object(const std::string& name) {
 std::optional<std::string> library_name(py::handle object) {
   static const std::map<PyObject*, std::string> kSingletons = [] {
     std::map<PyObject*, std::string> singletons;
-    for (const char* name : {"datetime.timezone.utc", "builtins.Ellipsis",
-                             "builtins.NotImplemented", "types.NoneType"}) {
+    for (const char* name :
+         {"datetime.timezone.utc", "builtins.Ellipsis", "builtins.NotImplemented", "types.NoneType",
+          "builtins.str.maketrans"}) {
       singletons[for_ever(library_object(name)).ptr()] = name;
     }
     return singletons;

@@ -59,11 +59,11 @@ bool has_own_attributes(py::handle object) {
 
 bool is_built_type(std::string_view name) {
   return is_address_type(name) ||
-         among(name,
-               {"uuid.UUID", "builtins.complex", "builtins.range", "builtins.slice",
-                "datetime.datetime", "datetime.time", "datetime.timedelta", "datetime.timezone",
-                "fractions.Fraction", "operator.attrgetter", "operator.itemgetter", "re.Pattern",
-                "statistics.NormalDist", "zoneinfo.ZoneInfo"});
+         among(name, {"uuid.UUID", "struct.Struct", "string.Template", "builtins.complex",
+                      "builtins.range", "builtins.slice", "datetime.datetime", "datetime.time",
+                      "datetime.timedelta", "datetime.timezone", "fractions.Fraction",
+                      "operator.attrgetter", "operator.itemgetter", "re.Pattern",
+                      "statistics.NormalDist", "zoneinfo.ZoneInfo"});
 }
 
 // The classes met so far for which is_built_type() holds. Finding a name takes microseconds.
@@ -191,6 +191,11 @@ class ValueReader {
     if (is_address_type(type)) {
       if (has_own_attributes(object)) refuse(object);
       return built(py::make_tuple(address_recipe(object, type)), type);
+    }
+    if (type == "struct.Struct") return built(py::make_tuple(object.attr("format")), type);
+    if (type == "string.Template") {
+      if (py::len(object.attr("__dict__")) != 1) refuse(object);
+      return built(py::make_tuple(object.attr("template")), type);
     }
     if (type == "uuid.UUID") {
       if (!object.attr("is_safe").attr("value").is_none()) refuse(object);

@@ -101,14 +101,17 @@ constexpr Group kFunctions[] = {
      "standard_b64decode b32encode b32decode b32hexencode b32hexdecode b16encode b16decode "
      "b85encode b85decode a85encode a85decode encodebytes decodebytes"},
     {kScalars, "", "struct.unpack struct.unpack_from email.utils.parseaddr"},
-    {kBuilt, "uuid.", "UUID uuid3 uuid5"},
+    {kBuilt, "", "uuid.UUID uuid.uuid3 uuid.uuid5 struct.Struct string.Template"},
+    {kBool, "_hashlib.", "compare_digest"},
+    {kScalar, "unicodedata.", "digit decimal numeric"},
 
     {kInt, "unicodedata.", "combining mirrored"},
     {kBool, "", "unicodedata.is_normalized keyword.iskeyword"},
     {kStr, "unicodedata.",
      "normalize category name lookup east_asian_width bidirectional decomposition"},
     {kStr, "",
-     "string.capwords sys.intern html.escape html.unescape shlex.quote xml.sax.saxutils.escape"},
+     "string.capwords sys.intern html.escape html.unescape shlex.quote email.utils.format_datetime "
+     "xml.sax.saxutils.escape"},
     {kStr, "textwrap.", "shorten fill dedent indent"},
     {kStr, "", "shlex.join urllib.parse.urlencode", kOnlyReads},
     {kText, "posixpath.", "basename dirname join normpath"},
@@ -149,7 +152,9 @@ constexpr Group kMethods[] = {
      "ln log10 exp copy_abs copy_negate copy_sign to_integral to_integral_value scaleb "
      "limit_denominator conjugate to_integral_exact compare max min fma remainder_near shift "
      "next_plus next_minus next_toward logb max_mag min_mag compare_total supernet"},
-    {kBytes, "", "encode digest to_bytes"},
+    {kBytes, "", "encode digest to_bytes pack"},
+    {kStr, "", "substitute safe_substitute"},
+    {kScalars, "", "unpack unpack_from"},
     {kStrings, "", "split rsplit splitlines"},
     {kScalars, "", "partition rpartition isocalendar as_integer_ratio groups span subn"},
     {kForeign, "", "as_tuple"},
@@ -170,7 +175,8 @@ constexpr Group kAttributes[] = {
     {kAnyInt, "", "numerator denominator num_addresses"},
     {kBool, "",
      "is_private is_global is_loopback is_multicast is_reserved is_link_local is_unspecified"},
-    {kStr, "", "exploded compressed with_prefixlen reverse_pointer urn"},
+    {kStr, "", "exploded compressed with_prefixlen reverse_pointer urn hex template"},
+    {kWideInt, "", "int"},
     {kBytes, "", "packed"},
     {kBuilt, "", "network_address broadcast_address netmask hostmask network"},
     {kScalar, "",

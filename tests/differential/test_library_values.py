@@ -7,7 +7,7 @@ import tables
 from harness import check
 
 PREAMBLE = """
-import base64, ipaddress, textwrap, uuid
+import base64, ipaddress, string, struct, textwrap, uuid
 from collections import Counter
 from datetime import date, time, timedelta, timezone
 from decimal import Decimal
@@ -15,6 +15,8 @@ from fractions import Fraction
 from urllib.parse import urlencode
 from zoneinfo import ZoneInfo
 NETWORKS = [ipaddress.ip_network(text) for text in ("10.0.0.0/14", "10.2.7.0/24", "::/0")]
+BLOCKED = {ipaddress.ip_address("10.1.4.1"), ipaddress.ip_address("10.0.3.1"), 7}
+LABEL, WORD = string.Template("$tag-$k"), struct.Struct(">h")
 PARIS = ZoneInfo("Europe/Paris")
 def address(t):
     return ipaddress.ip_address(f"10.{t.k}.{t.small + 3}.1")
@@ -30,6 +32,10 @@ KEYS = [
     "t.at.replace(minute=0, second=0, microsecond=0).astimezone(PARIS if t.flag else timezone.utc)",
     "time(t.k, fold=t.seq % 2)",
     "uuid.UUID(int=t.k)",
+    "uuid.uuid5(uuid.NAMESPACE_DNS, t.tag).hex, uuid.UUID(int=t.k << 70).int > 0",
+    "address(t) in BLOCKED",
+    "LABEL.substitute(tag=t.tag, k=t.k), WORD.unpack(WORD.pack(t.small))",
+    "t.tag.translate(str.maketrans('a', 'b', string.digits))",
     "base64.b32encode(t.blob), textwrap.fill(t.tag, 3), urlencode({'k': t.k})",
 ]
 

@@ -8,7 +8,7 @@ from zoneinfo import _zoneinfo
 
 import pytest
 import tables
-from harness import check
+from harness import check, split
 
 UTC = datetime.timezone.utc
 # With a half-hour change, a negative one, a skipped day, and changes at midnight.
@@ -118,6 +118,17 @@ def test_random_state(seed):
 def test_a_zone_made_before_the_loop_is_native(name):
     run = check_loop(name, "out[t.at.astimezone(zone).hour] += 1")
     assert run.engines == {"native"}, run.reasons
+
+
+def test_a_zone_that_the_driver_has_never_loaded_leaves_the_loop_parallel():
+    source = """
+        from zoneinfo import ZoneInfo
+        def job(txns):
+            zone = ZoneInfo("Antarctica/Troll")
+            return sum(t.at.astimezone(zone).hour for t in txns)
+    """
+    run = split(source, near_transitions(ZONES[0]))
+    assert (run.modes, run.engines) == ({"parallel"}, {"native"}), run.reasons
 
 
 def test_no_zone_returns_to_an_offset_within_a_slot():

@@ -36,6 +36,8 @@ uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
   if (key.tag == Tag::kFloat) return hash_float(key.as_float());
   if (key.tag == Tag::kNone) return mix(-1);
   if (key.tag == Tag::kDecimal) return hash_decimal(key);
+  // An address equals only itself, and has one atom.
+  if (key.tag == Tag::kBuilt && atom_of(key).text == "ipaddress.IPv4Address") return mix(key.word);
   if (machine.is_live_function(key)) return mix(object_of(key).number);
   if (depth > kMaxNesting) give_up();
   uint64_t combined = 1;

@@ -248,12 +248,20 @@ void wire_nan_arguments() {
   function->m_ml = &wired;
 }
 
+// zoneinfo's accelerator keeps its zones in a WeakValueDictionary, with no frame of its own on the
+// stack. A job that makes such a dictionary itself has been noticed by then.
+bool caches_zone(PyTypeObject* made, PyObject* arguments) {
+  return std::string_view(made->tp_name) == "KeyedRef" && PyTuple_GET_SIZE(arguments) > 0 &&
+         std::string_view(Py_TYPE(PyTuple_GET_ITEM(arguments, 0))->tp_name) == "zoneinfo.ZoneInfo";
+}
+
 void wire_weak_references() {
   auto* const type = reinterpret_cast<PyTypeObject*>(library_object("_weakref.ref").ptr());
   static const newfunc real = type->tp_new;
   type->tp_new = [](PyTypeObject* made, PyObject* arguments, PyObject* keywords) {
-    return succeeds([] { trip("weakref", Sees::kState); }) ? real(made, arguments, keywords)
-                                                           : nullptr;
+    const bool allowed =
+        caches_zone(made, arguments) || succeeds([] { trip("weakref", Sees::kState); });
+    return allowed ? real(made, arguments, keywords) : nullptr;
   };
   for (const char* module : {"_weakref", "weakref"}) {
     wire_functions(module, {"proxy"}, Sees::kState);
