@@ -152,7 +152,7 @@ constexpr Group kMethods[] = {
      "ln log10 exp copy_abs copy_negate copy_sign to_integral to_integral_value scaleb "
      "limit_denominator conjugate to_integral_exact compare max min fma remainder_near shift "
      "next_plus next_minus next_toward logb max_mag min_mag compare_total supernet"},
-    {kBytes, "", "encode digest to_bytes pack"},
+    {kBytes, "", "encode digest to_bytes"},
     {kStr, "", "substitute safe_substitute"},
     {kScalars, "", "unpack unpack_from"},
     {kStrings, "", "split rsplit splitlines"},

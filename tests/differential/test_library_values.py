@@ -34,7 +34,7 @@ KEYS = [
     "uuid.UUID(int=t.k)",
     "uuid.uuid5(uuid.NAMESPACE_DNS, t.tag).hex, uuid.UUID(int=t.k << 70).int > 0",
     "address(t) in BLOCKED",
-    "LABEL.substitute(tag=t.tag, k=t.k), WORD.unpack(WORD.pack(t.small))",
+    "LABEL.substitute(tag=t.tag, k=t.k), WORD.unpack(struct.pack('>h', t.small))",
     "t.tag.translate(str.maketrans('a', 'b', string.digits))",
     "base64.b32encode(t.blob), textwrap.fill(t.tag, 3), urlencode({'k': t.k})",
 ]
