@@ -32,7 +32,7 @@ KEYS = [
     "t.at.replace(minute=0, second=0, microsecond=0).astimezone(PARIS if t.flag else timezone.utc)",
     "time(t.k, fold=t.seq % 2)",
     "uuid.UUID(int=t.k)",
-    "uuid.uuid5(uuid.NAMESPACE_DNS, t.tag).hex, uuid.UUID(int=t.k << 70).int > 0",
+    "uuid.uuid5(uuid.NAMESPACE_DNS, t.tag).hex, uuid.UUID(int=t.k * 2**70).int > 0",
     "address(t) in BLOCKED",
     "LABEL.substitute(tag=t.tag, k=t.k), WORD.unpack(struct.pack('>h', t.small))",
     "t.tag.translate(str.maketrans('a', 'b', string.digits))",
