@@ -17,7 +17,7 @@ def doubling(n):
 
 
 def backtracking(n):
-    return re.fullmatch("(a+)+b", "a" * min(n, 60)) is None
+    return re.fullmatch("(a+)+[bc]", "a" * min(n, 60)) is None
 
 
 def until_the_fifth(rows, work):

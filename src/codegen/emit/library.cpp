@@ -71,8 +71,12 @@ std::optional<Tags> tags_of_class(Ref type) {
 Ref builtin(Flow& f, const Instruction& call, std::string_view name, const Refs& arguments) {
   const size_t count = arguments.size();
   if (name == "len" && count == 1) return length(f, call, arguments[0]);
-  if (among(name, {"abs", "float"}) && count == 1 && arguments[0]->is(Tag::kDecimal)) {
-    return emit_decimal_unary(f, call, arguments[0]);
+  if (among(name, {"abs", "float"}) && count == 1 && arguments[0]->tags().has(Tag::kDecimal) &&
+      arguments[0]->is(Tag::kDecimal | kNumbers | Tag::kNone)) {
+    return f.split(arguments[0], {Tag::kDecimal}, [&](Ref one) {
+      return one->is(Tag::kDecimal) ? emit_decimal_unary(f, call, one)
+                                    : emit_library_call(f, call, {one});
+    });
   }
   if (name == "bool" && count == 1) return emit_unary(f, "bool", arguments[0]);
   if (name == "range" && count >= 1 && count <= 3) return make_range(f, arguments);

@@ -93,6 +93,21 @@ std::pair<Atom&, bool> AtomSet::intern(Tag tag, std::string_view bytes) {
   return {add(bytes, hash, slot), true};
 }
 
+void AtomSet::prefetch(Tag tag, std::span<const std::string_view> texts) const {
+  const size_t mask = slots_.size() - 1;
+  std::array<const uint64_t*, kMostPrefetched> slots{};
+  for (size_t i = 0; i < texts.size(); ++i) {
+    slots[i] = &slots_[(hash_of(texts[i]) + static_cast<uint64_t>(tag)) & mask];
+    __builtin_prefetch(slots[i]);
+  }
+  for (const uint64_t* slot : std::span(slots).first(texts.size())) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    const auto* atom = reinterpret_cast<const char*>(*slot & kAddressMask);
+    __builtin_prefetch(atom + offsetof(Object, version));
+    __builtin_prefetch(atom + sizeof(Atom) + kStep - 1);
+  }
+}
+
 Atom& AtomSet::add(std::string_view bytes, uint64_t hash, size_t slot) {
   if (bytes.size() > UINT32_MAX) give_up();
   Atom& atom = *live_.emplace_back(new (allocate(bytes.size())) Atom);

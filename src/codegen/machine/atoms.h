@@ -61,12 +61,19 @@ class AtomSet {
   std::pair<Atom&, bool> intern(Tag tag, std::string_view bytes);
   static constexpr size_t kShortBytes = 16;
 
+  // Whether looking an atom up is likely to miss the cache.
+  bool is_large() const { return live_.size() > kCachedAtoms; }
+  // Fetches what interning these will need, all at once. They are as for intern().
+  void prefetch(Tag tag, std::span<const std::string_view> texts) const;
+  static constexpr size_t kMostPrefetched = 64;
+
   // Makes all the atoms so far permanent.
   void keep_for_good();
   // Drops the atoms that are not marked, and returns the size of the others.
   size_t sweep();
 
  private:
+  static constexpr size_t kCachedAtoms = 4096;
   static constexpr size_t kSizeClasses = 16;  // By length, in steps of kShortBytes.
 
   Atom& add(std::string_view bytes, uint64_t hash, size_t slot);

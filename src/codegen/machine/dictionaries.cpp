@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/decimal_word.h"
+#include "base/optimisation.h"
 #include "base/vector_clones.h"
 
 namespace chunkwise::codegen {
@@ -13,6 +14,7 @@ constexpr uint32_t kLargeDictionary = 512;
 // One this small is likely to be that of the next block too.
 constexpr uint32_t kSmallDictionary = 64;
 constexpr size_t kLeastRowsPerEntry = 4;
+constexpr uint64_t kBlocksBetweenTrials = 32;
 
 CW_VECTOR_CLONES bool has_empty_entry(const uint32_t* offsets, size_t entries) {
   uint32_t least = 1;
@@ -72,6 +74,15 @@ std::string_view Dictionaries::entry(ColumnIndex column, uint32_t code) const {
 void Dictionaries::reset(ColumnIndex column, size_t entries) {
   Dictionary& dictionary = dictionaries_[column];
   ++dictionary.changes;
+  // After all have been read at once, nothing shows how many were needed. So now and then they are
+  // left to be read one by one.
+  if (!dictionary.is_mostly_read) {
+    dictionary.is_mostly_read =
+        dictionary.reads > std::max<size_t>(dictionary.words.size() / 3, kSmallDictionary);
+  } else if (dictionary.changes % kBlocksBetweenTrials == 0) {
+    dictionary.is_mostly_read = false;
+  }
+  dictionary.reads = 0;
   dictionary.words.assign(entries, 0);
   dictionary.searches.clear();
   word_arrays_[column] = dictionary.words.data();
@@ -101,6 +112,8 @@ void Dictionaries::begin_batch(const ColumnBatch& batch, size_t begin, size_t en
       // Compiled code reads a None as code 0, which an empty dictionary lacks.
       reset(column, std::max(view.dictionary_size, 1U));
       dictionaries_[column].repeats = has_repeats(view, batch.size);
+      if (dictionaries_[column].is_mostly_read && end - begin >= view.dictionary_size / 2)
+        read_all(column);
     }
     if (tag_of_column(column) == Tag::kDecimal) read_decimals(column, begin, end);
   }
@@ -131,6 +144,7 @@ Cell Dictionaries::read(ColumnIndex column, uint32_t code) {
   const Tag tag = tag_of_column(column);
   int64_t& word = dictionaries_[column].words[code];
   if (word != 0) return {tag, word};
+  ++dictionaries_[column].reads;
   Heap& heap = machine_.heap();
   const std::string_view text = entry(column, code);
   word =
@@ -149,6 +163,24 @@ Cell Dictionaries::view(ColumnIndex column, uint32_t code) {
       tag_of_column(column) != Tag::kStr)
     return read(column, code);
   return machine_.heap().loose_view(padded_entry(column, code));
+}
+
+// One by one, each would wait for the cache twice.
+void Dictionaries::read_all(ColumnIndex column) {
+  Heap& heap = machine_.heap();
+  if (tag_of_column(column) != Tag::kStr || !heap.atoms().is_large() ||
+      !CW_OPTIMISE("intern_ahead"))
+    return;
+  std::array<std::string_view, AtomSet::kMostPrefetched> texts;
+  for (uint32_t first = 0; first + texts.size() <= frame_.columns[column].dictionary_size &&
+                           is_padded(column, first + texts.size() - 1);
+       first += texts.size()) {
+    for (uint32_t i = 0; i < texts.size(); ++i)
+      texts[i] = entry(column, first + i);
+    heap.atoms().prefetch(Tag::kStr, texts);
+    for (uint32_t i = 0; i < texts.size(); ++i)
+      dictionaries_[column].words[first + i] = heap.padded_str(texts[i]).word;
+  }
 }
 
 void Dictionaries::intern_if_few(ColumnIndex column) {

@@ -45,6 +45,8 @@ class Dictionaries {
   struct Dictionary {
     Tag tag = Tag::kUnbound;
     bool repeats = false;  // Each entry is likely to be used by several rows.
+    size_t reads = 0;      // Of entries that had no atom.
+    bool is_mostly_read = false;
     uint64_t id = 0;
     uint64_t changes = 0;
     std::vector<int64_t> words;
@@ -52,6 +54,7 @@ class Dictionaries {
     std::vector<std::pair<Cell, Codes>> searches;
   };
 
+  void read_all(ColumnIndex column);
   void reset(ColumnIndex column, size_t entries);
   void read_decimals(ColumnIndex column, size_t begin, size_t end);
   Tag tag_of_column(ColumnIndex column) const;

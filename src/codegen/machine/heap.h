@@ -23,6 +23,7 @@ class Heap {
   Cell str(std::string_view text) { return this->text(Tag::kStr, text); }
   // Quicker, for text that is padded as an atom's is.
   Cell padded_str(std::string_view text) { return intern(Tag::kStr, text); }
+  const AtomSet& atoms() const { return atoms_; }
   Cell atom(const Value& value);
   Cell sequence(Tag tag, std::span<const Cell> items = {}, int64_t number = 0);
   // Its items must be set before anything reads it.
