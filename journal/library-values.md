@@ -31,6 +31,25 @@ with other work, so they are good to about a factor of 1.5. "Before" is of one r
 | `mean` and `stdev` of the last ten floats | 75,810 | 377 |
 | `(id * 0x9E3779B97F4A7C15 & MASK) >> 63` | 4,001 | 4.8 |
 
+Whole jobs of the wide set, by `bench/compare_wide.py` on 4 million records and 4 cores, in ns of processor time a record. It is one run of two rounds,
+on a machine with twice as many busy processes as cores, and other changes count in it too. All answers were CPython's.
+
+| job | 348de94 | now | DuckDB, same run |
+|---|--:|--:|--:|
+| `subpoena_export` | 842 | 17 | 23 |
+| `blocklisted_networks` | 365 | 12 | 40 |
+| `local_time_heatmap` | 245 | 11 | 10 |
+| `sla_by_week` | 58 | 14 | 10 |
+| `round_amount_share` | 45 | 25 | 9 |
+| `repricing_impact` | 33 | 26 | 18 |
+| `daily_volume` | 26 | 22 | 9 |
+| `peak_throughput` | 97 | 73 | 25 |
+| `benford_test` | 12 | 19 | 9 |
+| `abnormal_decline_hours` | 26 | 46 | 8 |
+
+The last four miss by far, and the last two got worse. The loops of their kinds take under 7 ns alone, but for `str(amount)[0]`. `abnormal_decline_hours` now takes
+four rounds where it took one; why was not found.
+
 ## Library objects in registers
 
 A datetime in a zone needs three words, and a cell has one.
