@@ -141,7 +141,7 @@ class Job {
         parameters[second.parameter.c_str()] = second_tables.open(second, *context);
       }
       check_parameters(function, parameters, source_);
-      outcome_.value = send_value(function(table.object(), **parameters), table);
+      outcome_.value = send_value(function(table.object(), **parameters), table, *records);
     } catch (const py::error_already_set& error) {
       if (job_interrupted()) return;
       if (error.matches(PyExc_MemoryError)) throw out_of_memory(innermost_frame(error));
@@ -152,7 +152,7 @@ class Job {
   }
 
   // Returns the bytes that come after any parts.
-  Bytes send_value(py::object value, const JobTable& table) {
+  Bytes send_value(py::object value, const JobTable& table, const RecordClass& records) {
     const ResultFormat format = request_.result_format;
     std::optional<ResultEntries> entries = ResultEntries::of(value);
     const bool stays_held =
@@ -170,7 +170,7 @@ class Job {
     if (!request_.save_as) {
       sending_ = true;
       return stays_held ? stream_entries(*entries, format, send_)
-                        : send_encoded(value, format, send_);
+                        : send_encoded(value, format, records, send_);
     }
     if (!entries) {
       throw Error(ErrorCode::kInvalidInput,

@@ -47,6 +47,29 @@ def test_held_entries_keep_their_types(item, is_written_directly, shape):
     assert after - before == is_written_directly
 
 
+@pytest.mark.parametrize(
+    "extra, is_written_directly",
+    [
+        ("[shared, shared, (shared,), 10**30, 'é' * 40, b'', None, True, -0.0]", True),
+        ("[row, row, Pair(row, shared), datetime.date.min, datetime.timedelta.min // 100]", True),
+        ("datetime.datetime(2020, 1, 1, fold=1)", False),
+        ("'\\ud800'", False),
+        ("shared.append(shared)", False),
+        ("[row, vars(row)]", False),
+        ("Slim(1)", False),
+        ("Side.LEFT", False),
+    ],
+)
+def test_a_result_in_the_driver_keeps_its_types_and_aliases(extra, is_written_directly):
+    source = PRELUDE + (
+        "def job(txns):\n    shared = [1]\n    row = Row(1, shared)\n"
+        f"    return {{'rows': [(t.at, t.price, t.tag) for t in txns], 'row': row, 0: {extra}}}\n"
+    )
+    table, probe = tables.awkward(), "optimisation.pickled_plainly"
+    before = harness.check(source, table, cuts=[100], thresholds=[20]).probes.get(probe, 0)
+    assert harness.split(source, table).probes.get(probe, 0) - before == is_written_directly
+
+
 @pytest.mark.parametrize("threshold", [20, harness.NEVER_HELD])
 @pytest.mark.parametrize(
     "result",

@@ -207,8 +207,12 @@ class Classifier {
     carried_.merge(others);
     const bool follows_prefix = sources.intersects(prefix_ | serial_);
     // A window or a last value is guessed in one round, where a total would take two.
-    const auto remembers = [](const Sink& sink) {
-      return sink.fold != Fold::kLast && sink.fold != Fold::kAll;
+    const bool has_window = std::ranges::any_of(others, [&](VariableIndex variable) {
+      return loop_.facts[variable].value.kind() == Kind::kDeque;
+    });
+    const auto remembers = [&](const Sink& sink) {
+      const bool keeps_last_few = has_window && sink.later_wins && sink.limit;
+      return sink.fold != Fold::kLast && sink.fold != Fold::kAll && !keeps_last_few;
     };
     if (totals && cells.empty() && !follows_prefix &&
         std::ranges::any_of(totals->program.sinks, remembers)) {

@@ -4,6 +4,7 @@
 
 #include "analysis/prove/folds.h"
 #include "analysis/write/writer.h"
+#include "base/optimisation.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -238,6 +239,14 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
     const Update bounded{
         .limit =
             Limit{.bound = terms.root(facts.best_only->limit), .at_least = 0, .by_equality = true}};
+    handler.limit = write_limit(terms, bounded, draft.out.line);
+  } else if (facts.value.kind() == Kind::kDeque && facts.value.number() >= 0 &&
+             CW_OPTIMISE("last_few")) {
+    // All score alike, so the best are the latest.
+    handler.sink.fold = Fold::kBest;
+    handler.sink.later_wins = true;
+    draft.writer.parameter(terms.integer(0));
+    const Update bounded{.limit = Limit{.bound = terms.integer(facts.value.number())}};
     handler.limit = write_limit(terms, bounded, draft.out.line);
   }
 }

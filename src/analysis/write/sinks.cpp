@@ -22,6 +22,7 @@ std::string merge_of(const Update& update, const Sink& sink) {
     case Fold::kExactSum:
       return update.more_keys.empty() ? "is a sum" : "is an exclusive or";
     case Fold::kBest:
+      if (update.action == Action::kAppend && sink.later_wins) return "keeps the last few";
       return update.action == Action::kGate ? "sees only the records that may set a new " + best
              : sink.limit                   ? fmt::format("keeps the {} few", best)
                                             : "keeps the " + best;

@@ -1,11 +1,13 @@
 #include "driver/pass/replay.h"
 
+#include "cpython/objects.h"
 #include "driver/pass/addends.h"
 
 namespace chunkwise {
 
 void replay(const Program& program, std::span<const CallTable> calls, Interpreter& interpreter,
             Definitions& definitions) {
+  const CollectorPaused paused;
   std::vector<Addends> addends;
   for (size_t sink = 0; sink < calls.size(); ++sink) {
     addends.emplace_back(program.sinks[sink], calls[sink], definitions);

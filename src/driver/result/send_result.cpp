@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "driver/held/held_remote.h"
 #include "driver/result/pickle_opcodes.h"
+#include "driver/result/plain_result.h"
 #include "driver/result/results.h"
 #include "driver/result/value_pickler.h"
 
@@ -11,8 +12,8 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kPartBytes = 1 << 20;
-// Their records' other columns are fetched together.
 constexpr uint64_t kRowsAtOnce = 65'536;
+constexpr size_t kFirstRecords = 8192;
 constexpr size_t kEntriesAtOnce = 512;
 
 // A stream of pickle's opcodes: first the container, then each run of entries as the opcodes that
@@ -119,9 +120,11 @@ std::optional<Bytes> send_rows(const ResultEntries& entries, const SendPart& sen
   PickleStream stream(entries.like);
   ResultPart part{.first = true, .total_entries = entries.size, .bytes = stream.begin()};
   ValuePickler pickler(part.bytes, stream.pickler(), *classes, *rows.held->records);
-  EntryReader reader(rows.held, rows.keys, kRowsAtOnce);
+  EntryReader reader(rows.held, rows.keys, kFirstRecords);
   const size_t width = is_dict ? 2 : 1;
-  const size_t most = width * (holds_records(*rows.held) ? kRowsAtOnce : kEntriesAtOnce);
+  // Each fetch of the records' other columns takes a round, and the client waits for the first.
+  const size_t growth = holds_records(*rows.held) ? 2 : 1;
+  size_t most = width * (growth > 1 ? kFirstRecords : kEntriesAtOnce);
   std::vector<Value> values;
   for (bool more = reader.advance(); more; values.clear()) {
     for (; more && values.size() < most; more = reader.advance()) {
@@ -129,6 +132,7 @@ std::optional<Bytes> send_rows(const ResultEntries& entries, const SendPart& sen
       if (!is_set) values.push_back(reader.value());
     }
     pickler.prepare(values);
+    most = std::min(most * growth, width * kRowsAtOnce);
     for (std::span<const Value> rest = values; !rest.empty();) {
       const size_t count = std::min(rest.size(), width * kEntriesAtOnce);
       part.bytes += pickle::kMark;
@@ -160,8 +164,11 @@ Bytes stream_entries(const ResultEntries& entries, ResultFormat format, const Se
   return send_stream(entries, PickleStream(entries.like), send);
 }
 
-Bytes send_encoded(py::handle value, ResultFormat format, const SendPart& send) {
-  Bytes bytes = encode_result(value, format);
+Bytes send_encoded(py::handle value, ResultFormat format, const RecordClass& records,
+                   const SendPart& send) {
+  std::optional<Bytes> plain;
+  if (format == ResultFormat::kPickle) plain = pickle_plain(value, records);
+  Bytes bytes = plain ? std::move(*plain) : encode_result(value, format);
   if (bytes.size() <= kPartBytes) return bytes;
   const std::optional<ResultEntries> entries = ResultEntries::of(value);
   const uint64_t total = entries ? entries->size : 1;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/job.h"
+#include "cpython/records.h"
 #include "driver/result/result_entries.h"
 
 namespace chunkwise {
@@ -11,7 +12,8 @@ bool can_stream(const ResultEntries& entries, ResultFormat format);
 
 // These two return the bytes that come after the parts. They throw what encode_result does.
 Bytes stream_entries(const ResultEntries& entries, ResultFormat format, const SendPart& send);
-Bytes send_encoded(py::handle value, ResultFormat format, const SendPart& send);
+Bytes send_encoded(py::handle value, ResultFormat format, const RecordClass& records,
+                   const SendPart& send);
 
 // Sends a record for each entry. Throws kInvalidInput for entries that do not make a table.
 void save_entries(const ResultEntries& entries, const SaveAs& save_as, const SendPart& send);

@@ -13,8 +13,6 @@ namespace {
 namespace chrono = std::chrono;
 using namespace pickle;
 
-// The first of a result's short texts are most often those that come again.
-constexpr size_t kLongestSharedText = 32;
 constexpr size_t kMostSharedTexts = 4096;
 
 bool is_named_tuple(py::handle type) {
@@ -22,7 +20,15 @@ bool is_named_tuple(py::handle type) {
                              Py_TPFLAGS_TUPLE_SUBCLASS);
 }
 
-// Whether pickle would rebuild its instances from their fields alone.
+void find_records(const Value& value, std::vector<const Value*>& records) {
+  if (value.kind() == Kind::kRecord) return records.push_back(&value);
+  for (const Value& item : value.items()) {
+    find_records(item, records);
+  }
+}
+
+}  // namespace
+
 bool pickles_plainly(py::handle type) {
   const py::handle object = reinterpret_cast<PyObject*>(&PyBaseObject_Type);
   const bool has_own_way = std::ranges::any_of(
@@ -34,15 +40,6 @@ bool pickles_plainly(py::handle type) {
   return !has_own_way && (is_named_tuple(type) ||
                           !(py::hasattr(type, "__slots__") || py::hasattr(type, "__getnewargs__")));
 }
-
-void find_records(const Value& value, std::vector<const Value*>& records) {
-  if (value.kind() == Kind::kRecord) return records.push_back(&value);
-  for (const Value& item : value.items()) {
-    find_records(item, records);
-  }
-}
-
-}  // namespace
 
 bool ValuePickler::writes(const Type& type, std::span<const py::object> classes) {
   return !has_shape(type, [&](const Shape& shape) {
@@ -102,6 +99,11 @@ void ValuePickler::recall(uint32_t place) {
   place <= UINT8_MAX ? put(kShortGet, static_cast<uint8_t>(place)) : put(kLongGet, place);
 }
 
+uint32_t ValuePickler::remember() {
+  put(kLongPut, next_place_);
+  return next_place_++;
+}
+
 void ValuePickler::write_int(int64_t number) {
   if (std::in_range<int32_t>(number)) return put(kInt32, static_cast<int32_t>(number));
   out_ += kShortLong;
@@ -129,8 +131,7 @@ void ValuePickler::write_str(std::string_view text) {
   }
   write_text(text);
   if (texts_.size() == kMostSharedTexts) return;
-  texts_.emplace(text, next_place_);
-  put(kLongPut, next_place_++);
+  texts_.emplace(text, remember());
 }
 
 void ValuePickler::write_decimal(std::string_view text) {

@@ -12,20 +12,14 @@
 
 namespace chunkwise {
 
+// The first of a result's texts up to this length are written once: they most often come again.
+inline constexpr int kLongestSharedText = 32;
+
+// Whether pickle would rebuild the class's instances from their fields alone.
+bool pickles_plainly(py::handle type);
+
 class ValuePickler {
  public:
-  // Whether it can write every value of `type`, whose objects are of these `classes`.
-  static bool writes(const Type& type, std::span<const py::object> classes);
-
-  // Appends opcodes that leave the stack as it was. `pickler` must write nothing afterwards.
-  ValuePickler(Bytes& out, PartPickler& pickler, std::span<const py::object> classes,
-               const RecordClass& records);
-
-  // Fetches what the records inside these values lack. They are the next to be written, in order.
-  void prepare(std::span<const Value> values);
-  void write(const Value& value);
-
- private:
   // The first places of the memo. The job's classes follow them.
   enum Constant : uint32_t {
     kDecimal,
@@ -40,13 +34,28 @@ class ValuePickler {
     kClasses
   };
 
+  // Whether it can write every value of `type`, whose objects are of these `classes`.
+  static bool writes(const Type& type, std::span<const py::object> classes);
+
+  // Appends opcodes that leave the stack as it was. `pickler` must write nothing afterwards.
+  ValuePickler(Bytes& out, PartPickler& pickler, std::span<const py::object> classes,
+               const RecordClass& records);
+
+  // Fetches what the records inside these values lack. They are the next to be written, in order.
+  void prepare(std::span<const Value> values);
+  void write(const Value& value);
+  void write_str(std::string_view text);
+
+  // Puts what was last written in the memo, and returns its place.
+  uint32_t remember();
+  void recall(uint32_t place);
+
+ private:
   template <class Number>
   void put(char opcode, Number number);
-  void recall(uint32_t place);
   void write_int(int64_t number);
   void write_big_int(const Value& value);
   void write_text(std::string_view text);
-  void write_str(std::string_view text);
   void write_decimal(std::string_view text);
   void write_time(Kind kind, int64_t number);
   void write_items(std::span<const Value> items, char closing);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "cpython/convert.h"
 #include "cpython/nans.h"
@@ -64,6 +65,49 @@ bool is_within(py::handle index, Py_ssize_t size) {
          index.attr("step").is_none();
 }
 
+// Finds a few items by their places, with a pass that counts. Null if all are better built.
+py::object subscript_by_pass(PyObject* self, PyObject* index) {
+  constexpr int kMostWindows = 8;
+  Table& table = NativeType<Table>::of(self);
+  const bool is_slice = PySlice_Check(index);
+  Py_ssize_t start = 0;
+  Py_ssize_t stop = 0;
+  Py_ssize_t step = 1;
+  if (is_slice) {
+    for (const char* part : {"start", "stop", "step"}) {
+      const py::object bound = py::handle(index).attr(part);
+      if (!bound.is_none() && !PyLong_CheckExact(bound.ptr())) return {};
+    }
+    checked(PySlice_Unpack(index, &start, &stop, &step));
+  } else if (PyLong_CheckExact(index)) {
+    start = PyNumber_AsSsize_t(index, nullptr);
+  } else {
+    return {};
+  }
+  const auto size = static_cast<Py_ssize_t>(py::len(self));
+  if (is_slice) {
+    PySlice_AdjustIndices(size, &start, &stop, step);
+  } else {
+    if (start < -size || start >= size) return {};
+    stop = (start += start < 0 ? size : 0) + 1;
+  }
+  const auto longest = static_cast<Py_ssize_t>(JobTable::longest_built_list);
+  if (step != 1 || stop <= start || stop - start > longest || size <= longest) return {};
+  if (!table.window || start < table.window_start ||
+      stop > table.window_start + PyList_GET_SIZE(table.window.ptr())) {
+    if (++table.windows > kMostWindows || !CW_OPTIMISE("indexed_by_pass")) return {};
+    constexpr Py_ssize_t kNeighbours = 16;
+    const Py_ssize_t from = std::max<Py_ssize_t>(start - kNeighbours, 0);
+    table.window =
+        Models::get().helper("gather_between")(py::handle(self), from, stop + kNeighbours);
+    table.window_start = from;
+  }
+  PyObject* const window = table.window.ptr();
+  return checked(
+      is_slice ? PyList_GetSlice(window, start - table.window_start, stop - table.window_start)
+               : PySequence_GetItem(window, start - table.window_start));
+}
+
 PyObject* table_subscript(PyObject* self, PyObject* index) {
   return for_python([&] {
     Table& table = NativeType<Table>::of(self);
@@ -78,6 +122,9 @@ PyObject* table_subscript(PyObject* self, PyObject* index) {
     }
     const bool early =
         table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
+    if (!early && !table.items && draws_on_table(self)) {
+      if (py::object found = subscript_by_pass(self, index)) return found;
+    }
     return checked(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));
   });
 }

@@ -3,9 +3,25 @@
 #include <algorithm>
 
 #include "frontend/source/scopes.h"
+#include "frontend/uses/liveness.h"
 
 namespace chunkwise {
 namespace {
+
+// Whether a loop around it may give it another index in each turn. A held list serves that better.
+bool is_indexed_in_turns(const Node& subscript) {
+  for (const Node* inner = &subscript; inner->parent != nullptr; inner = inner->parent) {
+    const Node& loop = *inner->parent;
+    if (!loop.is_loop() || inner->role == "iter") continue;
+    bool varies = false;
+    walk(subscript.at("slice"), [&](const Node& node) {
+      varies |= node.kind == Syntax::kName && count_bindings(loop, node.word("id")) > 0;
+      return !varies;
+    });
+    if (varies) return true;
+  }
+  return false;
+}
 
 class SequenceUses {
  public:
@@ -22,7 +38,8 @@ class SequenceUses {
       case Syntax::kBoolOp:
         return harmless(user);
       case Syntax::kSubscript:
-        return value.role == "value" && user.word("ctx") == "Load" && !is_iterator_;
+        return value.role == "value" && user.word("ctx") == "Load" && !is_iterator_ &&
+               !is_indexed_in_turns(user);
       case Syntax::kCall:
         return value.role == "args" && harmless_argument(user, value);
       case Syntax::kReturn:
@@ -181,7 +198,7 @@ bool is_started_at_once(const Node& iterator) {
     return user.kind != Syntax::kGeneratorExp || is_started_at_once(user);
   if (iterator.role != "args" || &iterator != user.list("args").front()) return false;
   const std::string_view name = last_name(user.at("func"));
-  if (name == "enumerate") return is_started_at_once(user);
+  if (name == "enumerate" || name == "islice") return is_started_at_once(user);
   return name == "min" || name == "max" ? user.list("args").size() == 1 : consumers.contains(name);
 }
 
