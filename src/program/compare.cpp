@@ -69,10 +69,29 @@ std::optional<long double> as_long_double(const Value& number) {
   return std::nullopt;
 }
 
+// As a decimal word, or zero.
+int64_t word_of(const Value& number) {
+  if (number.kind() == Kind::kDecimal) return parse_plain_decimal(number.text());
+  return is_small_integer(number) ? decimal_word(number.number(), 0) : 0;
+}
+
+std::optional<std::strong_ordering> compare_as_words(const Value& left, const Value& right) {
+  constexpr int kMostPlacesApart = 20;  // A coefficient then fits in 128 bits.
+  const std::array words = {word_of(left), word_of(right)};
+  const int apart = exponent_of(words[0]) - exponent_of(words[1]);
+  if (words[0] == 0 || words[1] == 0 || std::abs(apart) > kMostPlacesApart) return std::nullopt;
+  std::array<__int128, 2> scaled = {coefficient_of(words[0]), coefficient_of(words[1])};
+  for (int place = 0; place < std::abs(apart); ++place) {
+    scaled[apart > 0 ? 0 : 1] *= 10;
+  }
+  return scaled[0] <=> scaled[1];
+}
+
 std::partial_ordering compare_numbers(const Value& left, const Value& right) {
   const auto near_left = as_long_double(left);
   const auto near_right = as_long_double(right);
   if (near_left && near_right) return *near_left <=> *near_right;
+  if (const auto order = compare_as_words(left, right)) return *order;
   const auto exact_left = exact(left);
   const auto exact_right = exact(right);
   if (exact_left && exact_right) return exact_left->compare(*exact_right) <=> 0;

@@ -17,6 +17,15 @@ def test_it_meets_an_earlier_pieces_entry(seed):
     assert run.exception[0].endswith("TypeError")
 
 
+@pytest.mark.parametrize("lead", ["Decimal(t.a)", "Decimal(t.a) if t.id % 3 != 1 else t.a"])
+@pytest.mark.parametrize("seed", range(0, 24, 6))
+def test_keys_with_decimals_meet_too(seed, lead):
+    source = f"from decimal import Decimal\ndef job(txns): return max(({lead}, t.b) for t in txns)"
+    run = check(source, table([(6, None), (6, 2), (7, 3)]), seed=seed, cuts=(1, 2, 3))
+    assert run.exception[0].endswith("TypeError")
+    assert check(source, table([(6, 1), (6, 2), (7, 3)]), seed=seed).modes == {"parallel"}
+
+
 def test_it_meets_the_start_value():
     source = """
         def job(txns):

@@ -8,6 +8,10 @@
 namespace chunkwise {
 namespace {
 
+bool holds_decimal(const Value& key) {
+  return key.kind() == Kind::kDecimal || std::ranges::any_of(key.items(), holds_decimal);
+}
+
 // Looks for a tuple of another shape than the keys' among all that a handler can start from.
 class StrangerSearch {
  public:
@@ -63,9 +67,16 @@ bool displaced_may_matter(const Program& program, const Sink& sink, const CallTa
   const Value model = keys.at(0);
   // Keys without parts either compare or do not, whichever two meet.
   if (model.items().empty()) return false;
+  bool are_alike = true;
+  bool all_hold_decimals = true;
   for (size_t row = 0; row < keys.size(); ++row) {
-    if (!is_plain_like(keys.at(row), model)) return true;
+    const Value key = keys.at(row);
+    are_alike &= is_plain_like(key, model);
+    all_hold_decimals &= holds_decimal(key);
   }
+  // Neither engine drops a displaced key with a Decimal. One that has dropped other keys keeps one
+  // like them once it meets such a key.
+  if (!are_alike) return !all_hold_decimals;
   return StrangerSearch(program, model, variables, definitions).in_function(sink.handler);
 }
 

@@ -1,6 +1,7 @@
 #include "frontend/hooks/table_object.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/error.h"
 #include "base/optimisation.h"
@@ -65,10 +66,23 @@ bool is_within(py::handle index, Py_ssize_t size) {
          index.attr("step").is_none();
 }
 
+// The items around those of a table that were last indexed.
+struct Window {
+  py::object table;  // So that no other gets its address.
+  py::list items;
+  Py_ssize_t start = 0;
+  int passes = 0;
+};
+
+// For one run of a job.
+std::map<PyObject*, Window>& windows() {
+  static auto& by_table = *new std::map<PyObject*, Window>;
+  return by_table;
+}
+
 // Finds a few items by their places, with a pass that counts. Null if all are better built.
 py::object subscript_by_pass(PyObject* self, PyObject* index) {
   constexpr int kMostWindows = 8;
-  Table& table = NativeType<Table>::of(self);
   const bool is_slice = PySlice_Check(index);
   Py_ssize_t start = 0;
   Py_ssize_t stop = 0;
@@ -93,19 +107,19 @@ py::object subscript_by_pass(PyObject* self, PyObject* index) {
   }
   const auto longest = static_cast<Py_ssize_t>(JobTable::longest_built_list);
   if (step != 1 || stop <= start || stop - start > longest || size <= longest) return {};
-  if (!table.window || start < table.window_start ||
-      stop > table.window_start + PyList_GET_SIZE(table.window.ptr())) {
-    if (++table.windows > kMostWindows || !CW_OPTIMISE("indexed_by_pass")) return {};
+  Window& window = windows()[self];
+  if (start < window.start || stop > window.start + std::ssize(window.items)) {
+    if (++window.passes > kMostWindows || !CW_OPTIMISE("indexed_by_pass")) return {};
     constexpr Py_ssize_t kNeighbours = 16;
     const Py_ssize_t from = std::max<Py_ssize_t>(start - kNeighbours, 0);
-    table.window =
+    window.table = py::reinterpret_borrow<py::object>(self);
+    window.items =
         Models::get().helper("gather_between")(py::handle(self), from, stop + kNeighbours);
-    table.window_start = from;
+    window.start = from;
   }
-  PyObject* const window = table.window.ptr();
-  return checked(
-      is_slice ? PyList_GetSlice(window, start - table.window_start, stop - table.window_start)
-               : PySequence_GetItem(window, start - table.window_start));
+  PyObject* const items = window.items.ptr();
+  return checked(is_slice ? PyList_GetSlice(items, start - window.start, stop - window.start)
+                          : PySequence_GetItem(items, start - window.start));
 }
 
 PyObject* table_subscript(PyObject* self, PyObject* index) {
@@ -317,6 +331,7 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
 
 JobTable::~JobTable() {
   on_doubt_about_nan(nullptr);
+  windows().clear();
   // Ending one may free others, which then take themselves off these lists.
   while (!the_run()->streams.empty()) {
     the_run()->streams.extract(the_run()->streams.begin()).value()->reset();

@@ -84,10 +84,7 @@ struct Table {
   std::function<py::object()> iterate;  // Empty for the table itself.
   py::object length;
   py::object items;
-  py::object head;    // The first items, if they are at hand.
-  py::object window;  // Others that were last indexed, from this place on.
-  Py_ssize_t window_start = 0;
-  int windows = 0;
+  py::object head;            // The first items, if they are at hand.
   bool in_key_order = false;  // A deferred list of records, in the table's order.
 };
 
