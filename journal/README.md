@@ -41,6 +41,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Long lists by key](long-lists.md)
 - [Values that were still handled whole](typed-parts.md)
 - [Jobs that return a long list](large-results.md)
+- [What still ran in the driver](drivers-share.md)
+- [A safety net for loops that cannot be split](picking-records.md)
 
 ## The splitter
 

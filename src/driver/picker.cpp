@@ -19,7 +19,26 @@ constexpr const char* kPicks = "<picks>";
 // matter.
 constexpr uint64_t kCostOfRecord = 300;
 
+constexpr uint64_t kTrialsInThreshold = 8;
+
+bool may_end_early(const Nest& nest) {
+  bool may = false;
+  for (const NestedLoop& level : nest) {
+    walk(*level.loop, [&](const Node& node) {
+      may |= node.kind == Syntax::kBreak || node.kind == Syntax::kReturn ||
+             (node.kind == Syntax::kYield && &level == &nest.back());
+      return !may && !node.scope;
+    });
+  }
+  return may;
+}
+
 }  // namespace
+
+uint64_t Picker::take_trial(const Nest& nest) {
+  const bool is_due = !std::exchange(has_had_trial_, true) && may_end_early(nest);
+  return is_due ? Holding::threshold / kTrialsInThreshold : 0;
+}
 
 bool Picker::pays(const StreamContext& context) {
   return context.table.rough_size() > Holding::threshold;

@@ -18,6 +18,9 @@ class Picker {
   // Whether the table is large enough to be worth a program.
   static bool pays(const StreamContext& context);
 
+  // How many records to read in order first, since the loop might need no more. Zero after once.
+  uint64_t take_trial(const Nest& nest);
+
   // None if the loop must see all the records in `keys`.
   std::optional<Picks> pick(const Nest& nest, const KeySet& keys, PassReceipt& receipt);
 
@@ -31,6 +34,7 @@ class Picker {
   std::optional<ChangeWatch> watch_;
   std::set<Place> changing_;  // Guards on these have proved of no use.
   int passes_left_ = 8;
+  bool has_had_trial_ = false;
 };
 
 }  // namespace chunkwise

@@ -23,7 +23,11 @@ class TableStream : public RecordStream {
     if (runner_.take_asker(asker)) change_asker();
     if (state_ == State::kPicked && !picker_.are_current()) {
       leave_picks();
-      read_in_order(asker, why_picked_);
+      read_in_order(asker, why_in_order_);
+    }
+    if (state_ == State::kReading && trial_ > 0 && --trial_ == 0) {
+      close_reader();
+      read_in_order(asker, why_in_order_);
     }
     if (state_ == State::kUndecided) decide(asker);
     if (state_ == State::kReading) return read();
@@ -75,7 +79,9 @@ class TableStream : public RecordStream {
     PassReceipt& receipt = runner_.receipt();
     std::optional<Picks> picks;
     if (Picker::pays(context_)) {
-      picks = picker_.pick(asker.nest(context_.source), keys_, receipt);
+      const Nest nest = asker.nest(context_.source);
+      trial_ = picker_.take_trial(nest);
+      if (trial_ == 0) picks = picker_.pick(nest, keys_, receipt);
     }
     if (picks) {
       stop_ = picks->stop;
@@ -83,10 +89,10 @@ class TableStream : public RecordStream {
       const bool is_first = receipt.mode.empty() || receipt.mode == "parallel";
       receipt.mode = picks->size() == 0 && is_first ? "parallel" : "partly";
       receipt.reason = receipt.mode == "parallel" ? "" : reason;
-      why_picked_ = std::move(reason);
     } else {
       runner_.report_sequential(reason);
     }
+    why_in_order_ = std::move(reason);
     state_ = picks ? State::kPicked : State::kReading;
     reader_ =
         std::make_unique<TableReader>(context_.table, context_.records, keys_, std::move(picks));
@@ -121,7 +127,8 @@ class TableStream : public RecordStream {
   const StreamContext& context_;
   LoopRunner runner_;
   Picker picker_;
-  std::string why_picked_;
+  std::string why_in_order_;
+  uint64_t trial_ = 0;  // The records that are left to read before picking.
   std::optional<Key> stop_;
   State state_ = State::kUndecided;
   KeySet keys_ = KeySet::all();

@@ -61,3 +61,15 @@ def test_writes_are_made_in_order_after_a_parallel_pass(body):
 )
 def test_a_loop_that_could_tell_gets_cpythons_answer(body):
     check(body)
+
+
+@pytest.mark.parametrize("count, mode", [(3, "sequential"), (60, "partly")])
+def test_library_code_that_wants_few_records_does_not_wait_for_a_pass(count, mode):
+    source = (
+        "import csv, io, itertools\ndef job(txns):\n    out = io.StringIO()\n"
+        "    rows = ((t.seq,) for t in txns if t.flag)\n"
+        f"    csv.writer(out).writerows(itertools.islice(rows, {count}))\n"
+        "    return out.getvalue()\n"
+    )
+    harness.check(source, tables.awkward(), thresholds=[200])
+    assert harness.split(source, tables.awkward(), threshold=200).modes == {mode}
