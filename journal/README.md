@@ -66,6 +66,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [What a record costs](cost-per-record.md)
 - [Fewer instructions for each record](vector-scans.md)
 - [Float sums with one scan](kept-addends.md)
+- [Specialising on structure, and which optimisations earn their place](specialising.md)
 
 ## The service
 

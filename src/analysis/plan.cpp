@@ -20,6 +20,7 @@
 #include "analysis/write/assemble.h"
 #include "analysis/write/lengths.h"
 #include "analysis/write/narrow.h"
+#include "analysis/write/zero_addends.h"
 #include "base/optimisation.h"
 
 namespace chunkwise {
@@ -250,6 +251,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
     return needs_filled(loop, whole);
   }
   Classification classes = classify(loop, preferences);
+  separate_zero_addends(classes.split.loop);
   if (loop.group && !((loop.group->state & inference.written) - classes.carried).empty()) {
     return sequential(at(loop.line, "its groups depend on one another"));
   }

@@ -47,7 +47,7 @@ const Grammar kGrammar = {
     {'F',
      {2,
       {"t.x", "0.5", "($F * $F)", "($F - $I % 50)", "min(float(t.price), 99.0)",
-       "($F if $B else $F)"}}},
+       "($F if $B else $F)", "math.sin($F)", "math.log(t.x + 1)", "round(t.x, 1)"}}},
     {'D', {2, {"t.price", "RATE", "($D + $D)", "(t.price * RATE)", "abs($D - $D)", "(-$D)"}}},
     {'B',
      {4,

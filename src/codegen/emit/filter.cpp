@@ -35,7 +35,9 @@ class RowSorter {
     const bool lags_text = std::ranges::any_of(lagged_, [&](const auto& entry) {
       return as_text_read(after(*llvm::cast<llvm::PHINode>(entry.first))).has_value();
     });
-    Lanes lanes(f_, vector_loop, paths_, {.texts = visit || lags_text, .thresholds = true});
+    Lanes lanes(
+        f_, vector_loop, paths_,
+        {.texts = visit || lags_text, .thresholds = true, .calls = static_cast<bool>(visit)});
     for (const auto& [phi, value] : lagged_)
       lanes.assume(phi, value.before);
     const auto is_quiet = [&](BasicBlock* block) { return quiet_.contains(block); };
@@ -202,10 +204,10 @@ class TallyWriter {
     std::vector<Wire> keys;
     for (const Wire word : site.key_words) {
       const std::optional<TextRead> read = as_text_read(word);
-      keys.push_back(read ? lanes.widen_codes(*read) : lanes.widen(word));
+      keys.push_back(read ? lanes.widen_codes(*read) : lanes.widen_at_any_cost(word));
       if (keys.back() == nullptr) return false;
     }
-    if ((site.addend != nullptr && lanes.widen(site.addend) == nullptr) ||
+    if ((site.addend != nullptr && lanes.widen_at_any_cost(site.addend) == nullptr) ||
         arrays_.size() + site.key_words.size() >= kMaxTallyArrays) {
       return false;
     }

@@ -165,7 +165,7 @@ Wire Lanes::widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands) {
     case llvm::Intrinsic::smul_with_overflow:
       return f_.CreateBinaryIntrinsic(id, operands[0], operands[1]);
     default:
-      return nullptr;
+      return call_in_each_lane(call, operands);
   }
 }
 

@@ -28,6 +28,7 @@ class Lanes {
   struct Sources {
     bool texts = false;       // The atoms of text fields.
     bool thresholds = false;  // They may have risen by the time that the body gets to a row.
+    bool calls = false;       // Of pure helpers, where nothing cheaper will do.
   };
 
   Lanes(Flow& f, VectorLoop loop, Paths& paths, Sources sources);
@@ -40,6 +41,8 @@ class Lanes {
 
   // Null if the value depends on the carry or the heap, or is too dear to compute for every row.
   Wire widen(Wire value);
+  // The same, but if the sources allow, nothing is too dear. In lane_calls.cpp.
+  Wire widen_at_any_cost(Wire value);
   // The codes of a text field, whose entries are given atoms unless they are many.
   Wire widen_codes(const TextRead& read);
 
@@ -78,6 +81,7 @@ class Lanes {
   Wire widen_instruction(llvm::Instruction& instruction);
   Wire widen_load(llvm::LoadInst& load);
   Wire widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands);
+  Wire call_in_each_lane(llvm::CallInst& call, llvm::ArrayRef<Wire> operands);
   Wire widen_division(llvm::Instruction& division, Wire dividend, Wire divisor);
   Wire intern_entries(const TextRead& read);
   Wire widen_text_read(llvm::CallInst& placeholder);
@@ -111,6 +115,7 @@ class Lanes {
   std::map<Wire, Bounds> bounded_;
   std::set<Wire> known_finite_;
   int depth_ = 0;
+  bool may_call_ = false;
 };
 
 }  // namespace chunkwise::codegen

@@ -76,7 +76,7 @@ Wire Paths::leave(Lanes& lanes, BasicBlock& block, llvm::function_ref<bool(Basic
     return lanes.none();
   }
   if (llvm::all_of(successors(&block), followed)) {
-    Wire taken = lanes.widen(branch->getCondition());
+    Wire taken = lanes.widen_at_any_cost(branch->getCondition());
     // In a row that never gets here the condition may be poison.
     if (taken != nullptr && !llvm::isa<llvm::Constant>(taken)) taken = f_.CreateFreeze(taken);
     for (const unsigned side : {0, 1}) {

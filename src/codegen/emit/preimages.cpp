@@ -231,7 +231,7 @@ Wire Lanes::surely(Wire condition, bool outcome, int depth) {
       if (const Wire rows = surely_compares(*compare, outcome)) return f_.CreateFreeze(rows);
     }
   }
-  Wire holds = widen(condition);
+  Wire holds = widen_at_any_cost(condition);
   if (holds == nullptr) return none_;
   // In a row that never gets here the condition may be poison.
   if (!llvm::isa<llvm::Constant>(holds)) holds = f_.CreateFreeze(holds);
