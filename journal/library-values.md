@@ -47,8 +47,9 @@ on a machine with twice as many busy processes as cores, and other changes count
 | `benford_test` | 12 | 19 | 9 |
 | `abnormal_decline_hours` | 26 | 46 | 8 |
 
-The last four miss by far, and the last two got worse. The loops of their kinds take under 7 ns alone, but for `str(amount)[0]`. `abnormal_decline_hours` now takes
-four rounds where it took one; why was not found.
+The last four miss by far, and the last two got worse. The loops of their kinds take under 7 ns alone, but for `str(amount)[0]`. `abnormal_decline_hours` took
+four rounds with that run's parameters, and one round at 13 ns for the largest country; why was not found. `peak_throughput`'s dict of minutes is held in the
+cluster, which takes three rounds.
 
 ## Library objects in registers
 
