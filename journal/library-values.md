@@ -27,7 +27,7 @@ with other work, so they are good to about a factor of 1.5. "Before" is of one r
 | `amount % step == 0` | 48 | 6.7 |
 | `amount - fee`, at two scales | 31 | 3.8 |
 | `(amount / rate).quantize(...)` | 2,559 | 10 (273 with the quotient made) |
-| `amount / rate > 500` | 2,363 | 210 |
+| `amount / rate > 500` | 2,363 | 5.6 (210 with the quotient made) |
 | `mean` and `stdev` of the last ten floats | 75,810 | 377 |
 | `(id * 0x9E3779B97F4A7C15 & MASK) >> 63` | 4,001 | 4.8 |
 
@@ -97,7 +97,7 @@ hold 4-byte entry numbers, and a miss reads only those. Keys that share a slot c
 - A way of rounding is a mask of 16 cases, so one piece of code serves all but `ROUND_05UP`, inline and in the machine.
 - The machine had learned the job's context by asking CPython for trial sums. It now reads it, since division needs the precision.
 - A 28-digit quotient is text in an atom, and making and parsing that is most of its cost. Where a quotient is only rounded, the two steps
-  are one integer division: with 17 digits or more the first rounding cannot change the second.
+  are one integer division: with 17 digits or more the first rounding cannot change the second. Where it is only compared, doubles decide all but near ties.
 - Not done: a sum of 28-digit quotients rounds at each step, so the driver still adds them in order. It would need the two rounds of a float sum.
 
 `statistics.mean` and `stdev` work with fractions in CPython. Items that span under 100 bits are summed exactly in 256, and rounded once.

@@ -400,7 +400,8 @@ TEST(NativeExpressions, DecimalsAtTheEdgesOfTheirWords) {
        {"t.a + t.b", "t.a - t.b", "t.a * t.b", "t.a + t.i", "t.i - t.a", "t.a * t.i",
         "t.a * (t.i > 0)", "(t.a < t.b, t.a == t.b, t.a >= t.b)",
         "(t.a < t.i, t.i == t.a, t.a >= 1000)", "(-t.a, abs(t.a), float(t.a), not t.b)",
-        "max(t.a, 0) + 1", "Decimal(str(t.a))", "statistics.median([t.a, t.a + 2, t.a - 1])",
+        "max(t.a, 0) + 1", "t.a / t.b > 1", "t.a / 3 <= t.b", "t.i / t.a < 0.1", "t.a / t.b >= t.i",
+        "Decimal(str(t.a))", "statistics.median([t.a, t.a + 2, t.a - 1])",
         "statistics.median([t.a, t.b])"}) {
     SCOPED_TRACE(expression);
     EnginePair pair({fmt::format(kLoop, "pass", expression), table.schema}, table,
@@ -414,7 +415,7 @@ TEST(NativeExpressions, WideInts) {
              "(i * 6364136223846793005 + j) % 2**64", "i * 6364136223846793005 % j",
              "(j - (1 << 70)) // 2**64, (j + 2**64) % -7, 2**64 % (k or 1)",
              "((i * 2**63 % 2**64 ^ j) * 0xBF58476D1CE4E5B9 & (1 << 64) - 1) >> 31",
-             "(i * -(2**50) | j) << 9", "(i * 2**50 if b else j) + 2**64 > 2**65",
+             "(i * -(2**50) | j) << 9", "i << 64 | j", "(i * 2**50 if b else j) + 2**64 > 2**65",
              "str(i * 2**50), float(i * 2**50), i * 2**50 // 7, (i * 2**50) / 3",
              "[s, u][(i * 0x9E3779B97F4A7C15 >> 62) & 1]"});
 }

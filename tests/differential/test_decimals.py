@@ -40,6 +40,7 @@ ENDS = [
     "{} >= t.n / 4",
     "not {}",
 ]
+ENDS += [f"(t.a / (t.n or 3) {order}, {{}})" for order in ("> t.b", "<= 5", "< 0.25", ">= rate")]
 ENDS += [f"{name}(t.a / (t.b or 3)) % 1000 + {{}}" for name in ("int", "round", "math.floor")]
 ENDS += [f"{name}({{}}) % 1000" for name in ("int", "round", "math.floor", "math.ceil")]
 

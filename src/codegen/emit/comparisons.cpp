@@ -190,6 +190,7 @@ Wire emit_truth(Flow& f, Ref value) {
 }
 
 Ref emit_compare(Flow& f, std::string_view name, Ref left, Ref right) {
+  if (const Ref order = emit_quotient_order(f, name, left, right)) return order;
   if (name == "!=") return emit_unary(f, "not", emit_compare(f, "==", left, right));
   if (name == "is not") return emit_unary(f, "not", identical(f, left, right));
   if (name == "not in") return emit_unary(f, "not", emit_compare(f, "in", left, right));

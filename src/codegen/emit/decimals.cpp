@@ -11,7 +11,7 @@
 namespace chunkwise::codegen {
 namespace {
 
-// The number of a spread tuple that stands for a quotient, until the call that rounds it.
+// The number of a spread tuple that stands for a quotient, until it is rounded or compared.
 constexpr int64_t kQuotient = 2;
 
 const std::map<std::string_view, Rounding> kToInteger = {{"builtins.int", kRoundDown},
@@ -264,7 +264,9 @@ Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& 
                             ? next.name == "quantize"
                             : next.op == Op::kCallLibrary && kToInteger.contains(next.name);
     // What is fetched meanwhile may raise too, and must not be caught first.
-    if (!rounds || !reads || next.arguments[0] != made || !f.handlers.empty()) return nullptr;
+    const bool orders = next.op == Op::kCompare && among(next.name, {"<", "<=", ">", ">="});
+    if (!(rounds || orders) || !reads || next.arguments[0] != made || !f.handlers.empty())
+      return nullptr;
     return CW_OPTIMISE("rounded_quotients") ? f.aggregate({Tag::kTuple, kQuotient}, arguments)
                                             : nullptr;
   }
@@ -312,6 +314,29 @@ Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& argument
   return f.choose(
       result.right, [&] { return f.make({Tag::kDecimal}, result.word); },
       [&] { return apply(f, call, by_machine(), {Tag::kDecimal}); }, Odds::kLikely);
+}
+
+// In doubles the quotient is right to 15 digits, so only a near tie needs the real one.
+Ref emit_quotient_order(Flow& f, std::string_view name, Ref left, Ref right) {
+  if (!is_quotient(left)) return nullptr;
+  const auto exactly = [&] {
+    return emit_compare(f, name, emit_binary(f, "/", left->items[0], left->items[1]), right);
+  };
+  if (!right->is(Tag::kFloat) && !right->is(Tag::kDecimal) && !right->is(kIntegers))
+    return exactly();
+  const auto size = [&](Wire real) { return f.CreateUnaryIntrinsic(llvm::Intrinsic::fabs, real); };
+  const Wire dividend = decimal_as_double(f, left->items[0]);
+  const Wire quotient = f.CreateFDiv(dividend, decimal_as_double(f, left->items[1]));
+  const Wire other = right->is(Tag::kFloat) ? right->payload : decimal_as_double(f, right);
+  // This is false of a NaN, and of the infinity that a divisor of zero gives.
+  const Wire apart = f.CreateFCmpOGT(size(f.CreateFSub(quotient, other)),
+                                     f.CreateFMul(size(quotient), f.number(1e-12)));
+  const Wire is_usual = f.both(has_room(f, f.word(0)), f.CreateIsNotNeg(rounding_for(f, f.none())));
+  const auto by_doubles = [&] {
+    return f.boolean(name[0] == '<' ? f.CreateFCmpOLT(quotient, other)
+                                    : f.CreateFCmpOGT(quotient, other));
+  };
+  return f.choose(f.both(apart, is_usual), by_doubles, exactly, Odds::kLikely);
 }
 
 // Rounding a Decimal keeps its order, so only a tie with a float says nothing.

@@ -57,11 +57,13 @@ Ref emit_wide_binary(Flow& f, std::string_view name, Ref left, Ref right);
 // decimals.cpp: null if it is not one that is done inline. `otherwise` is for unusual values.
 Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right);
 Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value);
-// If `run` begins by dividing Decimals only to round the result, the pair that stands for it.
+// If `run` begins by dividing Decimals only to round or order the result, the pair that stands for
+// it.
 Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& liveness,
                      const Refs& arguments);
 // A call of quantize, round, int and the like.
 Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments);
+Ref emit_quotient_order(Flow& f, std::string_view name, Ref left, Ref right);
 Wire emit_decimal_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref right,
                         Flow::Path otherwise);
 // The double nearest to a Decimal or an int, if no other value of its length shares it; else NaN.

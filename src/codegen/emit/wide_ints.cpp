@@ -75,6 +75,7 @@ bool is_likely_wide(std::string_view name, Ref left, Ref right) {
     return literal && literal->getSignificantBits() > kWideFactorBits;
   };
   if (name == "*") return is_large(left) || is_large(right);
+  if (name == "<<" && literal_int(right) >= 63) return true;
   // Such as 2**32, which then counts as a literal.
   return literal_int(left) && literal_int(right) >= 0 &&
          (name == "<<" || (name == "**" && literal_int(left) == 2));
