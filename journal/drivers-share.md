@@ -42,7 +42,8 @@ and saw before testing it that the two changes together would miss a `TypeError`
 - **The cost of a new source** is 13 ms of the driver, over 52 jobs: 18% planning, 11% compiling the source, 7% rebuilding the job and 7% checking for traces. No part stands out.
 - **Sharing a scan** between aggregates over one list. Six of them take 115 ms, and 34 when fused by hand. Each pass reads only its own columns, so the loss is 2 to 3 ns a record for each.
   Of the wide set only `account_summary` has that shape. It needs later generators lowered before they exist, and was not built.
-- **Saving** still goes through the driver and its node, at about 2.4 µs an entry.
+- **Saving on all nodes.** Flat rows now stay in columns (`saved_by_columns`): 960,000 tuples of 5 took 2.3 and 2.6 s, and take 0.54 to 0.67. They still pass through
+  the driver and its node. Holders of a scratch table would have to stage the load's pages themselves.
 - A dict inside another dict with constant keys, `random.sample` of a held list and `zip` of two deferred lists still bring every entry to the driver.
 
 ## One loop for trying again

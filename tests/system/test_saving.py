@@ -1,5 +1,6 @@
 """A saved result is whole, whatever becomes of the node that drives its job."""
 
+import collections
 import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -130,3 +131,33 @@ def test_replacing_needs_the_right_to_write(db, shared_cluster, numbers):
                 returned, {"value": {}}, to=numbers.name, mode="replace"
             )
     assert len(list(numbers.scan())) == 2
+
+
+Line = collections.namedtuple("Line", "n text")
+
+
+def result_of_shape(rows, shape):
+    if shape == "tuples":
+        return [(r.n, r.text if r.n > 2000 else None, r.n / 2, r.n % 2 == 0, r.n) for r in rows]
+    if shape == "blanks":
+        return [(r.text, None if r.n >= 0 else r.text) for r in rows]
+    if shape == "named":
+        return [Line(r.n, r.text) for r in rows][100:2900]
+    if shape == "dict":
+        return {(r.n % 1000, r.text): Decimal(r.n) / 4 for r in rows}
+    return {r.text for r in rows}
+
+
+def test_a_held_result_is_saved_as_one_in_the_driver_is(start_cluster):
+    saved = []
+    for hold_above in (10, 1 << 20):
+        db = start_cluster(1, hold_above=hold_above).connect()
+        rows = db.create_table("rows", {"n": "int", "text": "str"}, "n")
+        rows.write([{"n": n, "text": f"é{n % 700}"} for n in range(3000)])
+        tables = []
+        for shape in ("tuples", "blanks", "named", "dict", "set"):
+            for mode in ("create", "replace"):
+                rows.save(result_of_shape, {"shape": shape}, to=f"{shape}_{mode}", mode=mode)
+                tables.append(db.table(f"{shape}_{mode}"))
+        saved.append([(table.columns, table.key, list(table.scan())) for table in tables])
+    assert saved[0] == saved[1]

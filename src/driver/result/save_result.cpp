@@ -3,10 +3,12 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/key_hashes.h"
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
+#include "driver/result/flat_result.h"
 #include "driver/result/results.h"
 #include "driver/result/send_result.h"
 
@@ -115,24 +117,34 @@ class Saver {
       return send(
           {.first = true, .schema = save_as_.existing ? *save_as_.existing : placeholder()});
     }
-    for_each_record([&](std::span<const py::object> fields) { learn_types(fields); });
+    const std::optional<FlatResult> flat = FlatResult::of(entries_);
+    if (flat) {
+      learn_types(*flat);
+    } else {
+      for_each_record(entries_.read, [&](auto fields) { learn_types(fields); });
+    }
     const Schema own = make_schema();
     const Schema& schema = save_as_.existing ? *save_as_.existing : own;
     const std::vector<ColumnIndex> places = places_in(schema, own);
     ResultPart part{.first = true, .total_entries = entries_.size, .schema = schema};
     part.records = RecordBatch::with_columns(schema, places);
-    for_each_record([&](std::span<const py::object> fields) {
-      for (size_t i = 0; i < places.size(); ++i) {
-        append(part.records.columns[i], storable(fields[i]));
-      }
-      ++part.records.size;
-      if (++part.entries == entries_.size || part.records.size == kPageRecords ||
+    const auto count_added = [&](size_t rows) {
+      part.records.size += rows;
+      part.entries += rows;
+      if (part.entries == entries_.size || part.records.size >= kPageRecords ||
           part.records.byte_size() >= kPageBytes) {
         if (keys_may_repeat(own)) check_keys(part);
         send(part);
         part.first = false;
         part.records = RecordBatch::with_columns(schema, places);
       }
+    };
+    if (flat && has_types_of(part.records, *flat)) return copy_columns(*flat, part, count_added);
+    for_each_record(entries_.read, [&](std::span<const py::object> fields) {
+      for (size_t i = 0; i < places.size(); ++i) {
+        append(part.records.columns[i], storable(fields[i]));
+      }
+      count_added(1);
     });
   }
 
@@ -149,13 +161,13 @@ class Saver {
   }
 
   // A dict's key or a set's item is the table's key. A list's key is the position.
-  template <class Visit>
-  void for_each_record(Visit visit) {
+  template <class Read, class Visit>
+  void for_each_record(const Read& read, Visit visit) {
     const bool is_dict = PyDict_Check(entries_.like.ptr());
     const bool is_set = PyAnySet_Check(entries_.like.ptr());
     int64_t position = 0;
     std::vector<py::object> record;
-    entries_.read([&](py::handle some) {
+    read([&](py::handle some) {
       for (const py::handle item : some) {
         record.clear();
         if (is_dict || is_set) {
@@ -207,6 +219,53 @@ class Saver {
       }
       column.type = fits(known, *type) ? *type : known;
     }
+  }
+
+  // Its first entry names the columns. Only those that may hold None must be read.
+  void learn_types(const FlatResult& flat) {
+    for_each_record([&](const ResultEntries::Take& take) { take(flat.first_entry()); },
+                    [&](auto fields) { learn_types(fields); });
+    const std::vector<Column> columns = flat.columns();
+    const std::span<Seen> seen = std::span(columns_).last(columns.size());
+    std::vector<size_t> places;
+    for (size_t place = 0; place < columns.size(); ++place) {
+      if (columns[place].nullable) places.push_back(place);
+    }
+    if (places.empty()) return;
+    flat.read(places, [&](std::span<const ColumnView> views, size_t rows) {
+      for (size_t i = 0; i < places.size(); ++i) {
+        const size_t values = std::count(views[i].nulls, views[i].nulls + rows, 0);
+        seen[places[i]].nullable |= values < rows;
+        if (values > 0) seen[places[i]].type = columns[places[i]].type;
+      }
+    });
+  }
+
+  static bool has_types_of(const RecordBatch& records, const FlatResult& flat) {
+    const std::vector<Column> columns = flat.columns();
+    return std::ranges::equal(std::span(records.columns).last(columns.size()), columns, {},
+                              &ColumnData::type, &Column::type);
+  }
+
+  // A list's position comes before its fields.
+  static void copy_columns(const FlatResult& flat, ResultPart& part,
+                           const std::function<void(size_t)>& count_added) {
+    std::vector<size_t> places(flat.columns().size());
+    std::iota(places.begin(), places.end(), 0);
+    flat.read(places, [&](std::span<const ColumnView> views, size_t rows) {
+      std::vector<ColumnData>& columns = part.records.columns;
+      const size_t first = columns.size() - views.size();
+      for (size_t row = 0; first > 0 && row < rows; ++row) {
+        columns[0].append(static_cast<int64_t>(part.entries + row));
+      }
+      const std::vector<uint8_t> no_nulls(rows);
+      for (size_t i = 0; i < views.size(); ++i) {
+        ColumnView view = views[i];
+        if (view.nulls == nullptr) view.nulls = no_nulls.data();
+        columns[first + i].append(view, 0, rows);
+      }
+      count_added(rows);
+    });
   }
 
   Schema make_schema() const {
