@@ -52,8 +52,12 @@ splits. So a tree is *read*: a small interpreter follows every path of the loop 
 | four trees side by side, comparing floats | 26 |
 | eight, comparing ints in the floats' order | 24 |
 
-With four, 200 XGBoost trees of depth 6 cost 2,200 ns a record, and the profile showed the chain of load, load and compare. Evaluating all nodes for 8 rows
+With four, 200 XGBoost trees of depth 6 cost 2,200 ns a record, most likely waiting on the chain of load, load and compare. With eight, a pass over a million records on
+four cores fell from about 1.0 s to 0.45 s, though the machine was less busy by then. Evaluating all nodes for 8 rows
 at a time would be quicker for shallow trees, but it was not built: the walk would have to move out of the body, and `exp` and `log` cost as much.
+
+The front end used to inline the first turn of a recursive function, which left the analysis a root that was no longer fixed. A function that
+returns a call of itself is now called from the start.
 
 A walk is put off until its result is needed, so that a sum can gather it. But a comparison with None raises in CPython even if nobody reads the
 score. So each path keeps a list of trees that are not yet walked, and walks them before it ends.

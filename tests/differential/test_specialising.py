@@ -59,6 +59,21 @@ def test_trees_of_any_number_and_shape_share_one_program():
     assert check(TREES, TABLE, trees=others).programs == run.programs
 
 
+def test_a_recursive_walk_is_a_tree_from_its_root():
+    source = """
+        def decide(node, t):
+            if not isinstance(node, dict):
+                return node
+            is_low = getattr(t, node["column"]) < node["limit"]
+            return decide(node["low" if is_low else "high"], t)
+        def job(txns, policy):
+            return [decide(policy, t) for t in txns]
+    """
+    policy = dict(column="x", limit=20, low=dict(column="k", limit=3, low="a", high="b"), high="c")
+    run = check(source, TABLE, policy=policy)
+    assert run.modes == {"parallel"} and run.engines == {"native"}
+
+
 def test_too_many_rules_are_not_unrolled_and_still_split():
     many = {i: [("x", ">", i), ("small", "==", i % 5)] for i in range(400)}
     assert "for_each" in body_of(check(RULES, TABLE, cuts=(50,), rules=many))

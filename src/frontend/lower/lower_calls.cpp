@@ -27,6 +27,24 @@ bool returns_at_end(const Node& function, Nodes body) {
   return !early;
 }
 
+// Whether it returns what a call of itself returns, as a walk down a tree does.
+bool returns_own_call(const Node& function) {
+  bool found = false;
+  walk(function, [&](const Node& node) {
+    const Node* value = node.kind == Syntax::kReturn ? node.child("value") : nullptr;
+    found = found || (value != nullptr && value->kind == Syntax::kCall &&
+                      value->at("func").is_name(function.word("name")));
+    return !found;
+  });
+  const Signature signature = signature_of(function);
+  return found && signature.rest.empty() && signature.rest_keywords.empty();
+}
+
+bool is_data(const Operand& value) {
+  return value.form == Form::kRegister || value.form == Form::kConstant ||
+         value.form == Form::kRecord;
+}
+
 bool is_bare_super(const Node& node) {
   return node.kind == Syntax::kCall && node.at("func").is_name("super") &&
          node.list("args").empty();
@@ -305,7 +323,11 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
       !Models::get().holds(node) && std::ranges::any_of(inlining_, [&](const Activation* caller) {
         return caller->function == &node && caller->callable.is(function.object);
       });
-  if (recursive && function.form == Form::kLive && !node.scope->generator) {
+  // With its first turn inlined, the analysis could not read it as a tree.
+  const bool descends = !Models::get().holds(node) &&
+                        std::all_of(values.begin(), values.end() - 2, is_data) &&
+                        returns_own_call(node);
+  if ((recursive || descends) && function.form == Form::kLive && !node.scope->generator) {
     values.resize(values.size() - 2);
     return Operand::in(out_->value({.op = Op::kCallFunction,
                                     .arguments = regs(values),
