@@ -13,6 +13,20 @@ namespace {
 
 constexpr size_t kMostBetweenCollections = size_t{512} << 20;
 constexpr size_t kLargestSpareBuffer = 64;
+// A collection costs as much as is live, so a small heap may grow to three times that.
+constexpr size_t kMostExtraAllowance = size_t{16} << 20;
+constexpr size_t kAhead = 8;
+
+void prefetch_object(const Object* object) {
+  constexpr size_t kLineBytes = 64;
+  __builtin_prefetch(object);
+  __builtin_prefetch(reinterpret_cast<const char*>(object) + kLineBytes);
+}
+
+void prefetch_items(Cell compound) {
+  if (is(compound, kSequences)) return __builtin_prefetch(sequence_of(compound).items);
+  __builtin_prefetch(table_of(compound).entries.data());
+}
 
 size_t footprint(const Sequence& sequence) {
   return sizeof sequence + sequence.capacity() * sizeof(Cell);
@@ -41,6 +55,7 @@ Heap::Heap(int64_t& alarm) : alarm_(alarm) {
 template <class T>
 T& Heap::Pool<T>::take() {
   if (used == objects.size()) objects.push_back(std::make_unique<T>());
+  if (used + kAhead < objects.size()) prefetch_object(objects[used + kAhead].get());
   return *objects[used++];
 }
 
@@ -50,6 +65,7 @@ size_t Heap::Pool<T>::sweep(Recycle recycle) {
   size_t kept = permanent;
   size_t live = 0;
   for (size_t i = permanent; i < used; ++i) {
+    if (i + kAhead < used) prefetch_object(objects[i + kAhead].get());
     if (std::exchange(objects[i]->marked, false)) {
       live += footprint(*objects[i]);
       std::swap(objects[kept++], objects[i]);
@@ -217,15 +233,24 @@ void Heap::mark(Tag tag, std::span<const int64_t> words) {
 
 void Heap::mark(std::span<const Cell> roots) {
   root_bytes_ += roots.size_bytes();
-  std::vector<Cell> pending;
+  // Objects wait their turn, so that each and then its items can be fetched ahead.
+  std::deque<Cell>& pending = pending_;
   const auto visit = [&](Cell cell) {
-    if (!is_object(cell) || std::exchange(object_of(cell).marked, true)) return;
-    if (is(cell, kCompounds)) pending.push_back(cell);
+    if (!is_object(cell)) return;
+    if (is(cell, kCompounds)) {
+      pending.push_back(cell);
+    } else {
+      object_of(cell).marked = true;
+    }
   };
   std::ranges::for_each(roots, visit);
-  while (!pending.empty()) {
-    const Cell cell = pending.back();
-    pending.pop_back();
+  for (; !pending.empty(); pending.pop_front()) {
+    if (pending.size() > 2 * kAhead) {
+      prefetch_object(&object_of(pending[2 * kAhead]));
+      prefetch_items(pending[kAhead]);
+    }
+    const Cell cell = pending.front();
+    if (std::exchange(object_of(cell).marked, true)) continue;
     if (is(cell, kSequences)) {
       std::ranges::for_each(sequence_of(cell).cells(), visit);
       continue;
@@ -247,7 +272,7 @@ void Heap::sweep() {
     if (spare->entries.capacity() > kLargestSpareBuffer) spare = std::make_unique<Table>();
   });
   allocated_ = 0;
-  allowance_ = std::max(kLeastAllowance, live);
+  allowance_ = std::max(kLeastAllowance, live + std::min(live, kMostExtraAllowance));
 }
 
 }  // namespace chunkwise::codegen

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <span>
 #include <string>
@@ -120,6 +121,7 @@ class Heap {
   Pool<Sequence> sequences_;
   Pool<Table> tables_;
   AtomSet atoms_;
+  std::deque<Cell> pending_;
   Arena arena_;
   std::array<int64_t, 128> characters_{};
 };
