@@ -61,6 +61,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Hubs in joins, lengths, and stacks that a pass made](hubs-and-lengths.md)
 - [Native code: values, types and memory](native-types.md)
 - [Native code: the filter and the sums](native-filter.md)
+- [Text without interning](loose-text.md)
+- [Patterns in PCRE2](patterns.md)
 - [Times, Decimals and other library values in native code](library-values.md)
 - [A flat interpreter for the Python engine](python-engine.md)
 - [What a record costs](cost-per-record.md)

@@ -81,6 +81,7 @@ bool reads_text(const Instruction& operation, const Refs& arguments) {
   switch (operation.op) {
     case Op::kFormat:
     case Op::kConcatenate:
+    case Op::kUnbox:
       return true;
     case Op::kGetItem:
       return is_text(arguments[0]);

@@ -101,10 +101,10 @@ void AtomSet::prefetch(Tag tag, std::span<const std::string_view> texts) const {
     __builtin_prefetch(slots[i]);
   }
   for (const uint64_t* slot : std::span(slots).first(texts.size())) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    const auto* atom = reinterpret_cast<const char*>(*slot & kAddressMask);
-    __builtin_prefetch(atom + offsetof(Object, version));
-    __builtin_prefetch(atom + sizeof(Atom) + kStep - 1);
+    for (const size_t offset : {offsetof(Object, version), sizeof(Atom) + kStep - 1}) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      __builtin_prefetch(reinterpret_cast<const char*>((*slot & kAddressMask) + offset));
+    }
   }
 }
 

@@ -38,7 +38,7 @@ std::vector<Builtin> text_builtins_for(const Instruction& operation) {
       operation.op == Op::kCallLibrary
           ? among(operation.name, {"builtins.int", "builtins.float", "builtins.len", kIpv4Number})
           : operation.op == Op::kCallMethod && operation.name == "encode";
-  if (only_parses) return builtins_for(operation);
+  if (only_parses || operation.op == Op::kUnbox) return builtins_for(operation);
   return builtins_among(
       {text_builtins, letter_builtins, format_builtins, pattern_builtins, match_builtins},
       operation);

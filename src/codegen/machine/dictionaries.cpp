@@ -14,6 +14,7 @@ constexpr uint32_t kLargeDictionary = 512;
 // One this small is likely to be that of the next block too.
 constexpr uint32_t kSmallDictionary = 64;
 constexpr size_t kLeastRowsPerEntry = 4;
+constexpr size_t kLongBytes = 1024;
 constexpr uint64_t kBlocksBetweenTrials = 32;
 
 CW_VECTOR_CLONES bool has_empty_entry(const uint32_t* offsets, size_t entries) {
@@ -159,10 +160,13 @@ std::string_view Dictionaries::padded_entry(ColumnIndex column, uint32_t code) {
 }
 
 Cell Dictionaries::view(ColumnIndex column, uint32_t code) {
-  if (frame_.columns[column].dictionary_size <= kSmallDictionary ||
-      tag_of_column(column) != Tag::kStr)
-    return read(column, code);
-  return machine_.heap().loose_view(padded_entry(column, code));
+  const Tag tag = tag_of_column(column);
+  // A box that is interned need be opened only once for a run of rows.
+  const bool is_worth_interning = frame_.columns[column].dictionary_size <= kSmallDictionary ||
+                                  (tag == Tag::kBytes && (dictionaries_[column].repeats ||
+                                                          entry(column, code).size() > kLongBytes));
+  if (is_worth_interning) return read(column, code);
+  return machine_.heap().loose_view(tag, padded_entry(column, code));
 }
 
 // One by one, each would wait for the cache twice.

@@ -144,8 +144,9 @@ Cell Heap::loose_str(std::string_view text) {
   return cell;
 }
 
-Cell Heap::loose_view(std::string_view text) {
-  return loose_at(take_loose(sizeof(Atom)), text, count_characters(text));
+Cell Heap::loose_view(Tag tag, std::string_view text) {
+  const int64_t size = tag == Tag::kStr ? count_characters(text) : std::ssize(text);
+  return {tag, loose_at(take_loose(sizeof(Atom)), text, size).word};
 }
 
 Cell Heap::part_of(const Atom& whole, std::string_view part) {
@@ -156,7 +157,7 @@ Cell Heap::part_of(const Atom& whole, std::string_view part) {
 }
 
 Cell Heap::intern_loose(Cell cell) {
-  if (cell.tag == Tag::kStr) return padded_str(text_of(cell));
+  if (cell.tag != Tag::kMatch) return intern(cell.tag, text_of(cell));
   Cell& subject = sequence_of(cell).items[0];
   subject = kept(subject);
   return cell;

@@ -36,7 +36,7 @@ class Heap {
   // Loose strs (see Atom). A blank one's text and size are for the caller to write.
   Cell loose_str(std::string_view text);
   // The text is padded, and lasts as long.
-  Cell loose_view(std::string_view text);
+  Cell loose_view(Tag tag, std::string_view text);
   Cell blank_str(size_t bytes, int64_t size, char*& text) {
     char* const place = take_loose(sizeof(Atom) + bytes);
     text = place + sizeof(Atom);

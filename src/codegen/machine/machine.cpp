@@ -171,7 +171,7 @@ Cell Machine::open(uint32_t index, Cell bytes) {
   const std::string_view text = atom_of(bytes).text;
   const bool is_plain = box.classes.empty() && !box.gives_length;
   const Cell value = is_plain ? from_box(*this, text) : to_cell(box.open(text));
-  if (box.is_only_read) opened_[index] = {bytes, value};
+  if (box.is_only_read && !is_loose(bytes)) opened_[index] = {bytes, value};
   return value;
 }
 

@@ -34,8 +34,8 @@ struct Object {
 inline constexpr size_t kTextPadding = 64;
 
 // An immutable value that is not a number. Atoms are interned, so that equal strs have one address.
-// The exception is a *loose* str, which lasts only until the kernel returns. It is made only for
-// code that will read its text and do nothing else with it.
+// The exception is a *loose* str or bytes, which lasts only until the kernel returns. It is made
+// only for code that will read its text and do nothing else with it.
 struct Atom : Object {
   bool is_loose = false;
   uint32_t length = 0;           // Of bytes().
@@ -129,7 +129,7 @@ inline std::string_view text_of(Cell cell) {
 }
 
 inline bool is_loose(Cell cell) {
-  if (cell.tag == Tag::kStr) return atom_of(cell).is_loose;
+  if (cell.tag == Tag::kStr || cell.tag == Tag::kBytes) return atom_of(cell).is_loose;
   return cell.tag == Tag::kMatch && is_object(cell) && is_loose(sequence_of(cell).items[0]);
 }
 
