@@ -1,0 +1,1 @@
+"""The second batch of jobs, written without sight of the engine."""
