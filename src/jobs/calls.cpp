@@ -12,25 +12,17 @@ Share Share::narrow(std::vector<KeyInterval> part) const {
   return share;
 }
 
-SentOrder SentOrder::of(Order order, Time now) {
-  const Duration left = order.deadline - now;
-  return {std::move(order), left.count()};
-}
-
-Order SentOrder::open(Time now) && {
-  order.deadline = now + Duration(nanoseconds_left);
-  return std::move(order);
-}
-
 void SentOrder::save(Encoder& encoder) const {
   encoder(*order.round, order.round->source.narrow(order.share.runs), order.share, order.layout,
-          order.silent, order.waited_nanoseconds, order.ticket, nanoseconds_left);
+          order.silent, order.waited_nanoseconds, order.ticket, nanoseconds_left, program_name, has_program);
+  if (has_program) encoder(order.round->code.program, order.round->machine_code);
 }
 
 void SentOrder::load(Decoder& decoder) {
   Round round;
   decoder(round, round.source, order.share, order.layout, order.silent, order.waited_nanoseconds,
-          order.ticket, nanoseconds_left);
+          order.ticket, nanoseconds_left, program_name, has_program);
+  if (has_program) decoder(round.code.program, round.machine_code);
   order.round = std::make_shared<const Round>(std::move(round));
 }
 

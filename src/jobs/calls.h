@@ -34,7 +34,8 @@ struct Round {
   uint64_t number = 0;            // Among the job's rounds, from 1.
   exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
 
-  CW_FIELDS(user, table, snapshot, code, annex, machine_code, libraries, bounds, keep_cuts, merge,
+  // The program and its machine code are sent apart too, and only to a node that lacks them.
+  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds, keep_cuts, merge,
             is_paged, relay, page_records, page_bytes, seniority_nanoseconds, job, number)
 };
 
@@ -68,9 +69,8 @@ struct Order {
 struct SentOrder {
   Order order;
   int64_t nanoseconds_left = 0;
-
-  static SentOrder of(Order order, Time now);
-  Order open(Time now) &&;
+  uint64_t program_name = 0;  // The sender's (programs.h); 0 if it has none.
+  bool has_program = true;
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
@@ -91,8 +91,9 @@ struct Answer {
   uint64_t dropped = 0;
   double plan_seconds = 0;
   double backlog_seconds = 0;  // Of predicted work, waiting for a holder's workers.
+  bool lacks_program = false;  // Then it did nothing.
 
-  CW_FIELDS(tiles, refusals, dropped, plan_seconds, backlog_seconds)
+  CW_FIELDS(tiles, refusals, dropped, plan_seconds, backlog_seconds, lacks_program)
 };
 
 struct RunInCell {

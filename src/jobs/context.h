@@ -55,11 +55,28 @@ struct Context {
 
   // Sends an order that lasts until its own deadline.
   template <class Call>
-  Task<Answer> send(NodeId node, Order order) const {
-    const Time now = env.now();
-    const Duration timeout = order.deadline - now + 1s;
-    co_return co_await env.rpc().call(view.address_of(node),
-                                      Call{SentOrder::of(std::move(order), now)}, timeout);
+  Task<Answer> send(NodeId node, Order order) {
+    const auto [name, is_known] = programs.introduce(*order.round, node);
+    for (bool has_program = !is_known; true; has_program = true) {
+      const Duration left = order.deadline - env.now();
+      Answer answer = co_await env.rpc().call(
+          view.address_of(node), Call{{has_program ? std::move(order) : order, left.count(), name, has_program}}, left + 1s);
+      if (!answer.lacks_program) co_return answer;
+    }
+  }
+
+  // The other end of `send`.
+  Task<Answer> receive(SentOrder sent, std::function<Task<Answer>(Order)> run) {
+    Order& order = sent.order;
+    if (sent.has_program) {
+      programs.adopt(*order.round, sent.program_name);
+    } else {
+      order.round = programs.complete(*order.round, sent.program_name);
+      if (!order.round) co_return Answer{.lacks_program = true};
+    }
+    const Duration left(sent.nanoseconds_left);
+    order.deadline = env.now() + left;
+    co_return co_await with_timeout(left, run(std::move(order)));
   }
 };
 

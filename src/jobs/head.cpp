@@ -89,8 +89,7 @@ Assignments assign(const exchange::Placement& table, const std::vector<KeyInterv
 HeadRole::HeadRole(Context& context, HolderRole& holder)
     : context_(context), holder_(holder), service_(context.env.rpc()) {
   service_.serve<RunInCell>([this](RunInCell call) {
-    const Duration left(call.sent.nanoseconds_left);
-    return with_timeout(left, serve(std::move(call.sent).open(context_.env.now())));
+    return context_.receive(std::move(call.sent), std::bind_front(&HeadRole::serve, this));
   });
 }
 

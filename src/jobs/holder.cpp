@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "catalog/intervals.h"
 #include "jobs/merge.h"
@@ -17,14 +18,8 @@ namespace {
 
 // Enough for a head to share one range evenly among its holders.
 constexpr size_t kStepsForHeads = 48;
-constexpr double kMostPieces = 4096;
-// A piece does at least this many times the work that it repeats of its neighbours'.
-constexpr double kWorkPerRepeat = 10;
-// Of that repeated work, one part in this many is the merge.
-constexpr double kRepeatedPerMerged = 3;
-// On an idle node each worker gets a few pieces of this length, so that all finish together.
-constexpr double kEvenPieceSeconds = 3e-3;
-constexpr double kMostEvenWaves = 4;
+// Planning this many parts takes about as long as a trip to another thread.
+constexpr size_t kPlannedInPlace = 16;
 // Pages of a few keys are read on the node's thread, which is quicker than a trip to another.
 constexpr uint64_t kReadInPlaceRecords = 16;
 // Results are merged while pieces still run once they have this size, or this part of a job's
@@ -156,8 +151,7 @@ HolderRole::HolderRole(Context& context)
       kept_(context.settings.reused_result_bytes),
       service_(context.env.rpc()) {
   service_.serve<RunOnHolder>([this](RunOnHolder call) {
-    const Duration left(call.sent.nanoseconds_left);
-    return with_timeout(left, run(std::move(call.sent).open(context_.env.now())));
+    return context_.receive(std::move(call.sent), std::bind_front(&HolderRole::run, this));
   });
   service_.serve<Recall>([this](Recall call) {
     recall(call.ticket);
@@ -298,11 +292,19 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
   const Time planning = context_.env.now();
   work.record_bytes = std::max(context_.programs.bytes_per_record(round),
                                round.source.table ? mean_record_bytes(parts) : 0);
-  work.pieces = plan_pieces(round, order.share, parts, [&](double cost) {
-    return std::max(piece_count(round, cost), least_piece_count(round, cost * work.record_bytes));
-  });
-  join_uncuttable(round, order.share, work.pieces);
-  put_in_turn(work.pieces);
+  const bool is_large = parts.size() > kPlannedInPlace && CW_OPTIMISE("planning_aside");
+  auto plan = [round = order.round, share = order.share, parts = std::move(parts),
+               count = piece_count(work)]() mutable {
+    std::vector<PlannedPiece> pieces = plan_pieces(*round, share, parts, count);
+    join_uncuttable(*round, share, pieces);
+    put_in_turn(pieces);
+    return pieces;
+  };
+  if (is_large) {
+    work.pieces = co_await context_.env.offload(std::move(plan));
+  } else {
+    work.pieces = plan();
+  }
   for (const PlannedPiece& planned : work.pieces) {
     work.unanswered.emplace(planned.piece.interval.begin, planned.piece.interval);
     work.demand.records = work.trace->cost += planned.cost;
@@ -332,8 +334,6 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
   if (!code.object.empty() && round.machine_code.cpu_level != context_.executor.cpu_level()) {
     CW_PROBE("jobs.compiled_for_own_processor");
     code.object = (co_await context_.programs.machine_code(round.code.program)).object;
-  } else {
-    context_.programs.adopt(round);
   }
   if (round.annex) {
     code.annex = co_await context_.depot.open_annex(round.source.inventory, *round.annex);
@@ -342,36 +342,16 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
   co_return std::make_shared<const RoundCode>(std::move(code));
 }
 
-size_t HolderRole::piece_count(const Round& round, double cost) const {
-  const JobSettings& settings = context_.settings;
-  if (round.keep_cuts || !settings.cut_ranges || cost <= 0) return 1;
-  const double seconds = cost * context_.programs.seconds_per_record(round);
-  const auto slots = static_cast<double>(context_.executor.slots());
-  // Fewer would hold up other jobs.
-  const double least = cost * context_.programs.cautious_seconds_per_record(round) /
-                       to_seconds(settings.longest_piece_time);
-  const double most = std::min(kMostPieces, seconds / to_seconds(settings.least_piece_time));
-  const double repeated = std::max(context_.programs.repeated_seconds(round), 1e-9);
-  // While other rounds keep every worker busy, more pieces would only add their fixed costs.
-  if (queue_.waiting_beside(round.user) > 0)
-    return static_cast<size_t>(std::min(most, std::ceil(least)));
-  // Pieces share the work, but what they repeat is merged in one place.
-  const double width = std::min(slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
-  const double wanted = std::max(kEvenPieceSeconds, kWorkPerRepeat * repeated);
-  const double even =
-      width > 1 ? std::min(kMostEvenWaves, std::floor(seconds / width / wanted)) : 1;
-  const double waves = std::max(std::ceil(least / width), even);
-  return static_cast<size_t>(std::min(most, waves * std::ceil(width)));
-}
-
-// A worker holds a piece's result several times over, and all the node's workers may have one.
-size_t HolderRole::least_piece_count(const Round& round, double bytes) const {
-  constexpr double kMemoryPerResultByte = 12;
-  if (round.keep_cuts || !context_.settings.cut_ranges) return 1;
-  const double share = static_cast<double>(context_.settings.job_memory_bytes) /
-                       static_cast<double>(context_.executor.slots());
-  return static_cast<size_t>(
-      std::min(kMostPieces, std::ceil(kMemoryPerResultByte * bytes / share)));
+PieceCount HolderRole::piece_count(const Work& work) const {
+  const Round& round = work.round;
+  return {.may_cut = !round.keep_cuts && context_.settings.cut_ranges,
+          .is_busy = queue_.waiting_beside(round.user) > 0,
+          .slots = static_cast<double>(context_.executor.slots()),
+          .seconds_per_record = context_.programs.seconds_per_record(round),
+          .cautious_seconds_per_record = context_.programs.cautious_seconds_per_record(round),
+          .repeated_seconds = context_.programs.repeated_seconds(round),
+          .bytes_per_record = work.record_bytes,
+          .settings = context_.settings};
 }
 
 // Turns a piece's want of memory into a refusal, so that its keys are planned again.
@@ -414,12 +394,8 @@ void HolderRole::update_claim(Work& work) const {
 void HolderRole::update_demand(Work& work, Duration next_piece) const {
   PieceQueue::Demand& demand = work.demand;
   demand.total = context_.programs.predict(work.round, demand.records);
-  const Duration left = context_.programs.predict(work.round, work.cost_left);
-  // The node forgets light jobs between their rounds, of which they may have any number.
-  const Duration guess = demand.total * std::max<uint64_t>(work.round.number, 1) - left;
-  const Duration had = std::max(work.claim.work(), guess);
-  demand.job_work = had + next_piece;
-  demand.job_size = had + left;
+  demand.job_work = work.claim.work() + next_piece;
+  demand.job_size = work.claim.work() + context_.programs.predict(work.round, work.cost_left);
 }
 
 // Cancels the pieces that are past a stop.

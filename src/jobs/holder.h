@@ -4,6 +4,7 @@
 
 #include "jobs/context.h"
 #include "jobs/kept_results.h"
+#include "jobs/piece_count.h"
 #include "jobs/piece_queue.h"
 #include "jobs/pieces.h"
 
@@ -24,8 +25,7 @@ class HolderRole {
   Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, const bool& recalled,
                     Answer& answer);
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
-  size_t piece_count(const Round& round, double cost) const;
-  size_t least_piece_count(const Round& round, double bytes) const;
+  PieceCount piece_count(const Work& work) const;
   Error cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned, Error error);
   JobMemory memory_of(const Work& work) const;
   void update_claim(Work& work) const;

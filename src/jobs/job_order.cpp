@@ -24,13 +24,15 @@ JobOrder::Claim::Claim(JobOrder& order, Part part, exchange::SpaceId space, cons
       job_(order.jobs_.try_emplace(space, user, began).first->second),
       crowd_count_(order.crowding_.count(user)) {
   job_.claims.push_back(this);
+  if (auto rested = order.resting_.extract(space)) job_.work += rested.mapped().work;
 }
 
 JobOrder::Claim::~Claim() {
   job_.claims.remove(this);
   job_.last_seen = order_.env_.now();
   if (!job_.claims.empty()) return;
-  if (part_ == Part::kDriver || job_.work * kFarHeavier < order_.heavy_work()) {
+  if (part_ == Part::kDriver || !is_heavy()) {
+    if (part_ == Part::kShare) order_.rest(space_, job_.work);
     order_.jobs_.erase(space_);
   } else if (order_.tasks_.empty()) {
     order_.tasks_.spawn(order_.keep_reconsidering());
@@ -64,6 +66,14 @@ Duration JobOrder::Claim::work() const {
 Task<> JobOrder::Claim::wait() {
   CW_PROBE("jobs.held_behind_older");
   co_await job_.released.wait();
+}
+
+void JobOrder::rest(exchange::SpaceId space, Duration work) {
+  const Time now = env_.now();
+  resting_[space] = {work, now};
+  if (now - swept_ < kRememberedTime) return;
+  swept_ = now;
+  std::erase_if(resting_, [&](const auto& entry) { return now - entry.second.since > kRememberedTime; });
 }
 
 void JobOrder::stir() {

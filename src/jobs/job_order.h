@@ -70,7 +70,13 @@ class JobOrder {
     Duration weight() const;
   };
 
+  struct Resting {
+    Duration work;
+    Time since;
+  };
+
   Duration heavy_work() const;
+  void rest(exchange::SpaceId space, Duration work);
   void reconsider();
   Task<> keep_reconsidering();
 
@@ -79,6 +85,8 @@ class JobOrder {
   size_t cores_;
   std::function<bool(const exchange::SpaceId&)> is_exchanging_;
   std::map<exchange::SpaceId, Job> jobs_;
+  std::map<exchange::SpaceId, Resting> resting_;  // Light jobs, between their rounds.
+  Time swept_;
   TaskGroup tasks_;
 };
 

@@ -3,11 +3,14 @@
 #include <cmath>
 
 #include "base/checksum.h"
+#include "base/optimisation.h"
+#include "base/probe.h"
 
 namespace chunkwise::jobs {
 namespace {
 
 constexpr size_t kMostPrograms = 1024;
+constexpr size_t kMostNames = 16 * kMostPrograms;
 constexpr size_t kMostProgramBytes = size_t{64} << 20;
 constexpr size_t kLargestProgram = size_t{8} << 20;
 
@@ -40,24 +43,52 @@ Task<MachineCode> Programs::machine_code(const Bytes& program) {
   co_return co_await code;
 }
 
-void Programs::adopt(const Round& round) {
-  if (round.machine_code.cpu_level != executor_.cpu_level()) return;
-  const auto [entry, added] = compiled_.try_emplace(round.code.program);
+void Programs::adopt(const Round& round, uint64_t name) {
+  if (name == 0) return;
+  const bool suits = round.machine_code.cpu_level == executor_.cpu_level();
+  auto entry = compiled_.find(round.code.program);
+  if (entry == compiled_.end()) {
+    if (!suits) return;
+    entry = compiled_.try_emplace(round.code.program).first;
+    program_bytes_ += round.code.program.size();
+    entry->second.code.set(entry->second.ready.emplace(round.machine_code));
+  }
   entry->second.last_use = ++uses_;
-  if (!added) return;
-  program_bytes_ += round.code.program.size();
-  entry->second.code.set(round.machine_code);
+  if (named_.size() >= kMostNames) named_.clear();
+  named_[name] = entry;
   evict();
+}
+
+Programs::Introduction Programs::introduce(const Round& round, NodeId peer) {
+  const auto entry = compiled_.find(round.code.program);
+  if (entry == compiled_.end()) return {};
+  Compiled& compiled = entry->second;
+  if (compiled.name == 0) compiled.name = env_.random().nonzero();
+  return {compiled.name, !compiled.told.insert(peer).second && CW_OPTIMISE("named_programs")};
+}
+
+RoundPtr Programs::complete(const Round& round, uint64_t name) {
+  const auto named = named_.find(name);
+  if (named == named_.end() || !named->second->second.ready) {
+    CW_PROBE("jobs.program_asked_again");
+    return nullptr;
+  }
+  auto& [program, compiled] = *named->second;
+  compiled.last_use = ++uses_;
+  auto whole = std::make_shared<Round>(round);
+  whole->code.program = program;
+  whole->machine_code = *compiled.ready;
+  return whole;
 }
 
 Task<> Programs::compile(Bytes program) {
   auto code = co_await attempt(
       env_.offload([&executor = executor_, program] { return executor.compile(program); }));
-  Promise<MachineCode>& promise = compiled_.at(program).code;
+  Compiled& compiled = compiled_.at(program);
   if (code.ok()) {
-    promise.set(code.take());
+    compiled.code.set(compiled.ready.emplace(code.take()));
   } else {
-    promise.fail(
+    compiled.code.fail(
         Error(ErrorCode::kInternal, "a loop could not be compiled: {}", code.error().what()));
   }
 }
@@ -69,6 +100,7 @@ void Programs::evict() {
     });
     if (!oldest->second.code.done()) return;
     program_bytes_ -= oldest->first.size();
+    std::erase_if(named_, [&](const auto& entry) { return entry.second == oldest; });
     compiled_.erase(oldest);
   }
 }

@@ -6,6 +6,8 @@
 #include <map>
 
 #include "io/env.h"
+#include <set>
+
 #include "jobs/calls.h"
 
 namespace chunkwise::jobs {
@@ -17,7 +19,17 @@ class Programs {
   // Compiles off the node's thread, once however many ask. Throws kInternal for a bad program.
   Task<MachineCode> machine_code(const Bytes& program);
   // Keeps what another node has compiled, so that a job sent here need not wait for the compiler.
-  void adopt(const Round& round);
+  void adopt(const Round& round, uint64_t name);
+
+  // A program and its machine code are most of an order, so each peer is sent them once, with a
+  // name that stands for them from then on. Names are random, so that no user can choose one.
+  struct Introduction {
+    uint64_t name = 0;
+    bool is_known = false;  // The peer has been sent it, though it may have forgotten.
+  };
+  Introduction introduce(const Round& round, NodeId peer);
+  // The round with the program of that name; null if there is none.
+  RoundPtr complete(const Round& round, uint64_t name);
 
   // The predicted time of one unit of a chunk's cost.
   double seconds_per_record(const Round& round) const;
@@ -45,8 +57,12 @@ class Programs {
  private:
   struct Compiled {
     Promise<MachineCode> code;
+    std::optional<MachineCode> ready;  // The same, once it is there.
     uint64_t last_use = 0;
+    uint64_t name = 0;
+    std::set<NodeId> told;
   };
+  using Entries = std::map<Bytes, Compiled>;
 
   struct Pace {
     double seconds_per_record = 0;
@@ -64,7 +80,8 @@ class Programs {
   Env& env_;
   const Executor& executor_;
   // By the whole program, since another user could choose one with the same hash.
-  std::map<Bytes, Compiled> compiled_;
+  Entries compiled_;
+  std::map<uint64_t, Entries::iterator> named_;  // By other nodes.
   size_t program_bytes_ = 0;
   uint64_t uses_ = 0;
   std::map<uint64_t, Pace> paces_;

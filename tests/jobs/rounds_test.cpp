@@ -206,6 +206,23 @@ TEST(Rounds, AHolderKeepsTheCodeThatAnotherNodeCompiled) {
   EXPECT_EQ(cluster.node(1).executor.compilations, 0);
 }
 
+TEST(Rounds, AProgramIsSentOnceAndAgainToANodeThatHasForgottenIt) {
+  JobCluster cluster({});
+  cluster.set_time_per_record(10us);
+  cluster.scan(0);
+  const ProbeCount named("optimisation.named_programs");
+  const ProbeCount asked_again("jobs.program_asked_again");
+  cluster.scan(0);
+  EXPECT_GT(named(), 0);
+  EXPECT_EQ(asked_again(), 0);
+  cluster.machine(1).kill();
+  cluster.machine(1).start();
+  cluster.simulator.run_for(15s);
+  cluster.scan(0);
+  cluster.scan(0);
+  EXPECT_EQ(asked_again(), 1);
+}
+
 TEST(Scheduling, AShortJobPassesLongOnes) {
   JobCluster cluster({.nodes = 3, .ranges = 100, .accounts = 1000});
   cluster.set_time_per_record(100us);
