@@ -14,7 +14,8 @@ Share Share::narrow(std::vector<KeyInterval> part) const {
 
 void SentOrder::save(Encoder& encoder) const {
   encoder(*order.round, order.round->source.narrow(order.share.runs), order.share, order.layout,
-          order.silent, order.waited_nanoseconds, order.ticket, nanoseconds_left, program_name, has_program);
+          order.silent, order.waited_nanoseconds, order.ticket, nanoseconds_left, program_name,
+          has_program);
   if (has_program) encoder(order.round->code.program, order.round->machine_code);
 }
 

@@ -35,8 +35,9 @@ struct Round {
   exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
 
   // The program and its machine code are sent apart too, and only to a node that lacks them.
-  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds, keep_cuts, merge,
-            is_paged, relay, page_records, page_bytes, seniority_nanoseconds, job, number)
+  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds,
+            keep_cuts, merge, is_paged, relay, page_records, page_bytes, seniority_nanoseconds, job,
+            number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

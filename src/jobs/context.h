@@ -60,7 +60,9 @@ struct Context {
     for (bool has_program = !is_known; true; has_program = true) {
       const Duration left = order.deadline - env.now();
       Answer answer = co_await env.rpc().call(
-          view.address_of(node), Call{{has_program ? std::move(order) : order, left.count(), name, has_program}}, left + 1s);
+          view.address_of(node),
+          Call{{has_program ? std::move(order) : order, left.count(), name, has_program}},
+          left + 1s);
       if (!answer.lacks_program) co_return answer;
     }
   }

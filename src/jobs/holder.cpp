@@ -205,9 +205,18 @@ Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answe
   }
   std::vector<LocalPart> parts;
   bool after_hole = false;
-  for (const Wanted& wanted : cut_by_range(context_.view.layout(), order)) {
-    auto read = co_await attempt(
-        context_.store.read(round.table, wanted.keys, round.snapshot, deadline, purpose_of(round)));
+  const std::vector<Wanted> all = cut_by_range(context_.view.layout(), order);
+  std::vector<Task<Result<LocalRead>>> reads;
+  reads.reserve(all.size());
+  for (const Wanted& wanted : all) {
+    reads.push_back(attempt(
+        context_.store.read(round.table, wanted.keys, round.snapshot, deadline, purpose_of(round))));
+  }
+  // All at once, as each may wait for another thread to encode its newest writes.
+  std::vector<Result<LocalRead>> opened = co_await when_all(std::move(reads));
+  for (size_t i = 0; i < all.size(); ++i) {
+    const Wanted& wanted = all[i];
+    Result<LocalRead>& read = opened[i];
     if (read.ok()) {
       CW_CHECK(read->view.keys == wanted.keys);
       // Sides are numbered on from the columns that the job knows, and the table may have gained

@@ -73,7 +73,8 @@ void JobOrder::rest(exchange::SpaceId space, Duration work) {
   resting_[space] = {work, now};
   if (now - swept_ < kRememberedTime) return;
   swept_ = now;
-  std::erase_if(resting_, [&](const auto& entry) { return now - entry.second.since > kRememberedTime; });
+  std::erase_if(resting_,
+                [&](const auto& entry) { return now - entry.second.since > kRememberedTime; });
 }
 
 void JobOrder::stir() {

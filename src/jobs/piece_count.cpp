@@ -40,7 +40,8 @@ size_t PieceCount::operator()(double cost) const {
   if (!may_cut || cost <= 0) return 1;
   const double memory = static_cast<double>(settings.job_memory_bytes) / slots;
   const double for_memory = std::ceil(kMemoryPerResultByte * cost * bytes_per_record / memory);
-  return static_cast<size_t>(std::min(kMostPieces, std::max(count_for_time(*this, cost), for_memory)));
+  return static_cast<size_t>(
+      std::min(kMostPieces, std::max(count_for_time(*this, cost), for_memory)));
 }
 
 }  // namespace chunkwise::jobs

@@ -4,10 +4,9 @@
 
 #include <list>
 #include <map>
-
-#include "io/env.h"
 #include <set>
 
+#include "io/env.h"
 #include "jobs/calls.h"
 
 namespace chunkwise::jobs {

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 
 namespace chunkwise {
 namespace {
 
+constexpr size_t kManyReplicas = 64;
 constexpr Duration kPauseAfterFailure = 1s;
 
 // The lowest neighbouring layers that are in memory and hold a write at or below `epoch`.
@@ -131,7 +133,7 @@ std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
 Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns) {
   RecentWrites& recent = replica->recent_;
   while (recent.provide(columns, store_.env_.now())) {
-    if (recent.covers(snapshot) || !recent.is_far_behind()) {
+    if (recent.covers(snapshot) || !encodes_aside(*replica)) {
       co_return replica->view(keys, snapshot, columns);
     }
     co_await encode_recent(*replica, snapshot);
@@ -150,17 +152,25 @@ Task<> Upkeep::tidy(ReplicaPtr replica) {
   if (is_active(*replica)) notice_writes(*replica);
 }
 
+// On a large node each job finds a few new records in each of many replicas, and one thread could not
+// keep up with that.
+bool Upkeep::encodes_aside(const Replica& replica) const {
+  return replica.recent_.is_far_behind() ||
+         (store_.replicas_.size() > kManyReplicas && CW_OPTIMISE("encoding_aside"));
+}
+
 Task<> Upkeep::encode_recent(Replica& replica, Epoch through) {
-  if (!replica.recent_.is_far_behind()) co_return;
+  if (!encodes_aside(replica)) co_return;
   const auto turn = co_await replica.encode_turn_.acquire();
-  if (replica.recent_.covers(through) || !replica.recent_.is_far_behind()) co_return;
+  if (replica.recent_.covers(through) || !encodes_aside(replica)) co_return;
   co_await take_step(replica, replica.recent_.plan_encoding());
 }
 
 Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
   const auto shared = std::make_shared<const RecentWrites::Step>(std::move(step));
+  // It ends the way of a write, and must not wait behind a job's sorting.
   Layer layer = co_await store_.env_.offload(
-      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); });
+      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); }, Haste::kWrite);
   replica.recent_.finish(*shared, std::move(layer));
 }
 

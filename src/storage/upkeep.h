@@ -35,6 +35,7 @@ class Upkeep {
   Task<> look_again();
   static std::optional<LayerRange> plan_expiry(Replica& replica);
   Task<> tidy(ReplicaPtr replica);
+  bool encodes_aside(const Replica& replica) const;
   Task<> encode_recent(Replica& replica, Epoch through);
   Task<> take_step(Replica& replica, RecentWrites::Step step);
   // Merges the layers, or with none the recent writes, into a file. Gives the bytes written.
