@@ -8,8 +8,6 @@ namespace {
 
 // Comparing dictionaries is worth it only while it costs little beside a batch.
 constexpr size_t kMaxComparedBytes = 16 << 10;
-// For each record. Wider text would take much memory, and save little of the time to read it.
-constexpr size_t kMostPatchedText = 64;
 
 std::span<const uint32_t> offsets_of(const ColumnView& view) {
   return {view.offsets, view.dictionary_size + 1};
@@ -55,7 +53,7 @@ ColumnView ColumnSplicer::assemble(const BatchPlan& plan) {
   const bool has_codes = is_text(column_.type) && !words;
   const BatchPlan::Part& main = plan.parts[plan.depths.front()];
   ColumnView out;
-  if (plan.depths.size() == 1 && main.moves.size() == 1 && plan.patch == nullptr) {
+  if (plan.depths.size() == 1 && main.moves.size() == 1) {
     ColumnReader& reader = reader_at(plan, plan.depths.front());
     out =
         words ? reader.read_decimal_words(main.begin, main.end) : reader.read(main.begin, main.end);
@@ -98,8 +96,6 @@ ColumnView ColumnSplicer::splice_as(const BatchPlan& plan, bool words) {
   out.nulls = nulls;
   main.values.spread(plan.parts[main_depth].moves, values);
   if (nulls != nullptr) main.nulls.spread(plan.parts[main_depth].moves, nulls);
-  main_entries_ = out.dictionary_size;
-  if (plan.patch != nullptr) apply(plan, out, values, nulls);
   for (const uint32_t depth : std::span(plan.depths).subspan(1)) {
     const Source source = source_at(plan, depth, words);
     const std::span<const SingleMove> moves = plan.parts[depth].rows;
@@ -111,33 +107,6 @@ ColumnView ColumnSplicer::splice_as(const BatchPlan& plan, bool words) {
     }
   }
   return out;
-}
-
-template <class T>
-void ColumnSplicer::apply(const BatchPlan& plan, ColumnView& out, T* values, uint8_t* nulls) {
-  const Patch::Fields fields = plan.patch->fields(form(plan));
-  const std::span<const uint32_t> places = plan.patch->places();
-  for (size_t i = 0; i < places.size(); ++i) {
-    std::memcpy(values + places[i], fields.values + i * sizeof(T), sizeof(T));
-  }
-  for (size_t i = 0; nulls != nullptr && i < places.size(); ++i) {
-    nulls[places[i]] = fields.nulls[i];
-  }
-  for (uint32_t code = 0; code < fields.entries.dictionary_size; ++code) {
-    add_entry(fields.entries.entry(code), out);
-  }
-}
-
-bool ColumnSplicer::add_to(Patch& patch, const BatchPlan& plan, const ColumnView& batch) {
-  if (patch.has(form(plan))) return true;
-  // With a patch, the main block alone says whether decimals are words.
-  const bool words = plan.decimal_words && reader_at(plan, plan.depths.front()).has_decimal_words();
-  const bool is_wide = batch.dictionary_size > main_entries_ &&
-                       text_of(batch).size() - batch.offsets[main_entries_] >
-                           kMostPatchedText * patch.places().size();
-  if (words != batch.decimal_words || is_wide) return false;
-  patch.add(form(plan), batch, words ? sizeof(int64_t) : value_width(column_.type), main_entries_);
-  return true;
 }
 
 // Rewrites the codes that were moved from `source` as codes of `out`, adding entries as needed.

@@ -19,8 +19,7 @@ struct BatchPlan {
   std::vector<Part> parts;       // By depth; there may be more.
   std::vector<uint32_t> depths;  // Of the parts that have moves, the longest first.
   size_t records = 0;
-  const Patch* patch = nullptr;  // If set, it has all but the first part, in every column.
-  bool decimal_words = false;    // Whether they are allowed.
+  bool decimal_words = false;  // Whether they are allowed.
 };
 
 class ColumnSplicer {
@@ -31,13 +30,6 @@ class ColumnSplicer {
 
   // Valid until the next call. Throws kCorrupt.
   ColumnView assemble(const BatchPlan& plan);
-
-  Patch::Form form(const BatchPlan& plan) const {
-    return {index_, plan.decimal_words && column_.type == ColumnType::kDecimal};
-  }
-  // Adds its part of the batch just assembled, which has several parts. False if it is not fit to
-  // keep.
-  bool add_to(Patch& patch, const BatchPlan& plan, const ColumnView& batch);
 
  private:
   // A part's rows of the column.
@@ -53,8 +45,6 @@ class ColumnSplicer {
   Source source_at(const BatchPlan& plan, uint32_t depth, bool words);
   template <class T>
   ColumnView splice_as(const BatchPlan& plan, bool words);
-  template <class T>
-  void apply(const BatchPlan& plan, ColumnView& out, T* values, uint8_t* nulls);
   void recode(const Source& source, std::span<const SingleMove> moves, const ColumnView& main,
               bool is_sorted, ColumnView& out, uint32_t* codes);
   uint32_t add_entry(std::string_view entry, ColumnView& out);
@@ -67,7 +57,6 @@ class ColumnSplicer {
   Scratch nulls_;
 
   // The main block's dictionary and then entries that only other blocks have, when there are any.
-  uint32_t main_entries_ = 0;
   std::vector<uint32_t> offsets_;
   Bytes text_;
   std::vector<uint32_t> new_codes_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/optimisation.h"
-#include "base/probe.h"
 #include "storage/column_splicer.h"
 #include "storage/stripe_walker.h"
 
@@ -13,7 +11,6 @@ namespace {
 
 // Decoding this many unwanted rows costs about as much as starting another batch.
 constexpr uint32_t kMaxGapRows = 256;
-constexpr size_t kBatchesInPatch = 3;
 
 class ViewCursor final : public BatchCursor, BytesAhead {
  public:
@@ -32,17 +29,12 @@ class ViewCursor final : public BatchCursor, BytesAhead {
   }
 
   const ColumnBatch* next() override {
-    while (runs_.empty()) {
-      if (!walker_.next()) return nullptr;
-      plan_.stack = walker_.stack();
-      if (plan_.parts.size() < plan_.stack.size()) plan_.parts.resize(plan_.stack.size());
-      if (plan_from_patch()) return assemble();
-      enter_stripe();
-    }
+    if (runs_.empty() && !enter_stripe()) return nullptr;
     plan_batch();
-    assemble();
-    if (const auto name = std::exchange(name_, std::nullopt); name && runs_.empty())
-      keep_patch(*name);
+    batch_.size = plan_.records;
+    for (ColumnSplicer& splicer : splicers_) {
+      batch_.columns[splicer.index()] = splicer.assemble(plan_);
+    }
     return &batch_;
   }
 
@@ -50,7 +42,6 @@ class ViewCursor final : public BatchCursor, BytesAhead {
 
   Key key_at(size_t row) override {
     CW_CHECK(row < plan_.records);
-    if (plan_.patch != nullptr) return key_in_stripe(row);
     Key key;
     for (const uint32_t depth : plan_.depths) {
       const BatchPlan::Part& part = plan_.parts[depth];
@@ -64,75 +55,19 @@ class ViewCursor final : public BatchCursor, BytesAhead {
   }
 
  private:
-  const ColumnBatch* assemble() {
-    batch_.size = plan_.records;
-    for (ColumnSplicer& splicer : splicers_) {
-      batch_.columns[splicer.index()] = splicer.assemble(plan_);
-    }
-    return &batch_;
-  }
-
-  const BlockIndex& bottom() const { return *plan_.stack.front().index; }
-
-  // Makes the whole stripe one batch, if it has a patch with all of the columns.
-  bool plan_from_patch() {
-    plan_.patch = nullptr;
-    name_ = walker_.name_records();
-    if (name_ && !CW_OPTIMISE("patches")) name_.reset();
-    if (!name_) return false;
-    auto& patches = bottom().segment().splices().patches;
-    patches.prefetch_after(bottom().number());
-    patch_ = patches.find(bottom().number(), *name_);
-    const auto has = [&](const ColumnSplicer& each) { return patch_->has(each.form(plan_)); };
-    if (!patch_ || !std::ranges::all_of(splicers_, has)) return false;
-    clear_plan();
-    plan_.patch = patch_.get();
-    plan_.records = patch_->records();
-    plan_.depths.push_back(0);
-    BatchPlan::Part& part = plan_.parts.front();
-    part.moves.assign(patch_->moves().begin(), patch_->moves().end());
-    part.begin = patch_->begin();
-    part.end = part.begin + part.moves.back().from + part.moves.back().count;
-    return true;
-  }
-
-  // Of the batch just assembled, which is its whole stripe.
-  void keep_patch(uint64_t name) {
-    if (plan_.depths.size() < 2 || plan_.depths.front() != 0) return;
-    const BatchPlan::Part& part = plan_.parts.front();
-    auto patch = patch_ ? std::make_shared<Patch>(*patch_)
-                        : std::make_shared<Patch>(part.begin, part.moves, plan_.records);
-    for (ColumnSplicer& splicer : splicers_) {
-      if (!splicer.add_to(*patch, plan_, batch_.columns[splicer.index()])) return;
-    }
-    CW_PROBE("storage.patch_made");
-    bottom().segment().splices().patches.keep(bottom().number(), name, 0, std::move(patch));
-  }
-
-  Key key_in_stripe(size_t row) {
-    Key key;
-    for (const Run& run : walker_.select_runs()) {
-      if (row < run.size()) {
-        plan_.stack[run.depth].index->read_key(run.begin + row, key.bytes);
-        break;
-      }
-      row -= run.size();
-    }
-    return key;
-  }
-
-  void enter_stripe() {
-    runs_ = walker_.select_runs();
-    if (runs_.empty()) return;
+  bool enter_stripe() {
+    if (!walker_.next()) return false;
+    plan_.stack = walker_.stack();
+    runs_ = walker_.runs();
     row_ = runs_.front().begin;
     size_t records = 0;
     for (const Run& run : runs_) {
       records += run.size();
     }
-    // Equal batches, rather than full ones and a sliver. A patch is of a whole stripe.
-    const size_t most = name_ ? kBatchesInPatch * batch_records_ : batch_records_;
-    const size_t batches = (records + most - 1) / most;
+    // Equal batches, rather than full ones and a sliver.
+    const size_t batches = (records + batch_records_ - 1) / batch_records_;
     stripe_batch_records_ = (records + batches - 1) / batches;
+    return true;
   }
 
   // The same share of the next block as the batch has of this one.
@@ -148,16 +83,13 @@ class ViewCursor final : public BatchCursor, BytesAhead {
     return ahead_;
   }
 
-  void clear_plan() {
+  void plan_batch() {
     for (const uint32_t depth : plan_.depths) {
       plan_.parts[depth].moves.clear();
     }
     plan_.depths.clear();
     plan_.records = 0;
-  }
-
-  void plan_batch() {
-    clear_plan();
+    if (plan_.parts.size() < plan_.stack.size()) plan_.parts.resize(plan_.stack.size());
     while (!runs_.empty() && plan_.records < stripe_batch_records_ && take_run()) {
     }
     const auto length = [&](uint32_t depth) {
@@ -216,9 +148,6 @@ class ViewCursor final : public BatchCursor, BytesAhead {
   std::span<const Run> runs_;
   uint32_t row_ = 0;
   size_t stripe_batch_records_ = 0;
-
-  std::optional<uint64_t> name_;        // Of the stripe's records, until its first batch is made.
-  std::shared_ptr<const Patch> patch_;  // Of that name, though it may lack columns.
 
   Scratch rows_;
   BatchPlan plan_;

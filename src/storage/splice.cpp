@@ -12,6 +12,7 @@ namespace {
 using Bound = std::optional<std::string_view>;
 
 constexpr uint32_t kFewRecords = 64;
+constexpr size_t kMostPrefetched = 1024;
 
 void append_run(std::vector<Run>& runs, Run run) {
   if (run.size() == 0) return;
@@ -113,7 +114,7 @@ Splice splice(BlockStack stack) {
     return block.index->block().first_key.bytes;
   };
   const BlockIndex& home = *std::ranges::max_element(stack, {}, start_of)->index;
-  auto& cache = home.segment().splices().runs;
+  SpliceCache& cache = home.segment().splices();
   const uint64_t name = name_of(stack);
   if (Splice known = cache.find(home.number(), name)) return known;
 
@@ -124,6 +125,45 @@ Splice splice(BlockStack stack) {
   }
   cache.keep(home.number(), name, stack.size(), made);
   return made;
+}
+
+Splice SpliceCache::find(size_t block, uint64_t name) {
+  const std::scoped_lock lock(mutex_);
+  prefetch_after(block);
+  const auto found = std::ranges::find(blocks_[block], name, &Entry::name);
+  if (found == blocks_[block].end()) return nullptr;
+  found->used = ++clock_;
+  return found->splice;
+}
+
+// A scan has pushed all of this out of the processor's caches since it was last here.
+void SpliceCache::prefetch_after(size_t block) const {
+  const auto prefetch = [](std::span<const std::byte> bytes) {
+    for (size_t offset = 0; offset < std::min(bytes.size(), kMostPrefetched);
+         offset += kLineBytes) {
+      __builtin_prefetch(bytes.data() + offset);
+    }
+  };
+  if (block + 3 < blocks_.size()) __builtin_prefetch(&blocks_[block + 3]);
+  if (block + 2 < blocks_.size()) prefetch(std::as_bytes(std::span(blocks_[block + 2])));
+  if (block + 1 >= blocks_.size() || blocks_[block + 1].empty()) return;
+  const Entry& likely = *std::ranges::max_element(blocks_[block + 1], {}, &Entry::used);
+  __builtin_prefetch(likely.splice.get());
+  prefetch(std::as_bytes(likely.runs));
+}
+
+void SpliceCache::keep(size_t block, uint64_t name, size_t height, Splice splice) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Entry>& entries = blocks_[block];
+  Entry entry{name, static_cast<uint32_t>(height), ++clock_, splice, *splice};
+  if (std::ranges::count(entries, entry.height, &Entry::height) < 2) {
+    entries.push_back(std::move(entry));
+    return;
+  }
+  const auto staleness = [&](const Entry& other) {
+    return other.height == height ? clock_ - other.used : 0;
+  };
+  *std::ranges::max_element(entries, {}, staleness) = std::move(entry);
 }
 
 RunCursor::RunCursor(BlockStack stack, std::span<const Run> runs)

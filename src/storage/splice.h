@@ -5,11 +5,10 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 
-#include "storage/block_cache.h"
 #include "storage/block_index.h"
 #include "storage/expiry.h"
-#include "storage/patch.h"
 
 namespace chunkwise {
 
@@ -39,14 +38,30 @@ using Splice = std::shared_ptr<const std::vector<Run>>;
 // which Segment::find_block returns it. Throws kCorrupt.
 Splice splice(BlockStack stack);
 
-// One segment's. Jobs that run together differ in their top layers, so it keeps two splices for
-// each height of stack. A block may also be cut into stripes, so it keeps more patches.
+// One segment's. Thread-safe.
 class SpliceCache {
  public:
-  explicit SpliceCache(size_t blocks) : runs(blocks, 2), patches(blocks, 3) {}
+  explicit SpliceCache(size_t blocks) : blocks_(blocks) {}
 
-  BlockCache<std::vector<Run>> runs;
-  BlockCache<Patch> patches;
+  // `name` is the digest of a stack. Null if it is not here.
+  Splice find(size_t block, uint64_t name);
+  // Keeps two for each height of stack, since jobs that run together differ in their top layers.
+  void keep(size_t block, uint64_t name, size_t height, Splice splice);
+
+ private:
+  struct Entry {
+    uint64_t name = 0;
+    uint32_t height = 0;
+    uint32_t used = 0;
+    Splice splice;
+    std::span<const Run> runs;  // Its own, where they can be seen without a wait for memory.
+  };
+
+  void prefetch_after(size_t block) const;
+
+  std::mutex mutex_;
+  std::vector<std::vector<Entry>> blocks_;
+  uint32_t clock_ = 0;
 };
 
 // Moves through the records of a splice by key. Not thread-safe.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/probe.h"
 
 namespace chunkwise {
@@ -32,13 +31,14 @@ StripeWalker::StripeWalker(const View& view, KeySet keys, std::span<const Column
 }
 
 bool StripeWalker::next() {
-  if (std::exchange(is_in_stripe_, false)) leave_stripe();
-  for (; !remaining_.empty(); leave_stripe()) {
+  runs_ = {};
+  while (runs_.empty() && !remaining_.empty()) {
     find_stripe();
     stack_blocks();
-    if (std::ranges::any_of(stacked_, &Place::may_match)) return is_in_stripe_ = true;
+    if (std::ranges::find(may_match_, 1) != may_match_.end()) select_runs();
+    leave_stripe();
   }
-  return false;
+  return !runs_.empty();
 }
 
 void StripeWalker::find_stripe() {
@@ -93,7 +93,7 @@ void StripeWalker::open_block(Place& place) {
 
 void StripeWalker::stack_blocks() {
   stack_.clear();
-  stacked_.clear();
+  may_match_.clear();
   blocks_begin_ = {};
   blocks_end_.reset();
   for (Place& place : places_) {
@@ -102,7 +102,7 @@ void StripeWalker::stack_blocks() {
     if (!snapshot) continue;
     stack_.push_back(place.block);
     stack_.back().snapshot = *snapshot;
-    stacked_.push_back(&place);
+    may_match_.push_back(place.may_match ? 1 : 0);
     blocks_begin_ = std::max(blocks_begin_, place.block_begin);
     lower_to(blocks_end_, place.block_end);
   }
@@ -111,30 +111,20 @@ void StripeWalker::stack_blocks() {
 // A snapshot that shows the same of the block's rows in this stripe as the view's does, and that
 // other views are likely to come to as well. None if it is known to show none.
 std::optional<Epoch> StripeWalker::snapshot_in_stripe(Place& place) {
-  const Epoch snapshot = place.block.snapshot;
-  if (is_past_stripe(place)) return std::nullopt;
-  const bool shows_all = snapshot >= place.index.block().newest;
-  if (shows_all && !place.sparse && !stack_.empty()) return snapshot;
-  if (!skip_to_stripe(place)) return std::nullopt;
-  return shows_all ? snapshot : newest_in_stripe(place, snapshot);
-}
-
-bool StripeWalker::is_past_stripe(const Place& place) const {
-  return place.row == place.index.size() || (stripe_end_ && place.row_key >= *stripe_end_);
-}
-
-// False if it has no row there.
-bool StripeWalker::skip_to_stripe(Place& place) {
   BlockIndex& index = place.index;
-  if (place.row < index.size() && place.row_key < stripe_begin_) {
+  const Epoch snapshot = place.block.snapshot;
+  const auto is_past = [&] {
+    return place.row == index.size() || (stripe_end_ && place.row_key >= *stripe_end_);
+  };
+  if (is_past()) return std::nullopt;
+  const bool shows_all = snapshot >= index.block().newest;
+  if (shows_all && !place.sparse && !stack_.empty()) return snapshot;
+  if (place.row_key < stripe_begin_) {
     place.row = index.gallop(place.row + 1, index.size(), stripe_begin_);
     if (place.row < index.size()) index.read_key(place.row, place.row_key);
+    if (is_past()) return std::nullopt;
   }
-  return !is_past_stripe(place);
-}
-
-std::optional<Epoch> StripeWalker::newest_in_stripe(Place& place, Epoch snapshot) {
-  BlockIndex& index = place.index;
+  if (shows_all) return snapshot;
   const uint32_t end =
       stripe_end_ ? index.gallop(place.row, index.size(), *stripe_end_) : index.size();
   std::optional<Epoch> newest;
@@ -145,44 +135,17 @@ std::optional<Epoch> StripeWalker::newest_in_stripe(Place& place, Epoch snapshot
   return newest;
 }
 
-// The records of some keys follow from the newest write to them, and from the expiries. A later
-// epoch than that write's will do too, so only the top layer's rows are looked at.
-std::optional<uint64_t> StripeWalker::name_records() {
-  const bool is_one_interval =
-      remaining_.size() == 1 || (stripe_end_ && remaining_[1].begin.bytes >= *stripe_end_);
-  if (stack_.size() < 2 || !view_.table || !is_one_interval ||
-      !std::ranges::all_of(stacked_, &Place::may_match)) {
-    return std::nullopt;
-  }
-  std::optional<Epoch> newest;
-  for (size_t depth = stack_.size(); depth-- > 0;) {
-    Place& place = *stacked_[depth];
-    std::optional<Epoch> own = place.layer->bulk ? place.layer->through : stack_[depth].snapshot;
-    if (!newest && depth > 0 && !place.layer->bulk) {
-      own = skip_to_stripe(place) ? newest_in_stripe(place, *own) : std::nullopt;
-    }
-    newest = std::max(newest, own);
-  }
-  Bound end = stripe_end_;
-  if (remaining_.front().end) lower_to(end, remaining_.front().end->bytes);
-  const Epoch expiry = view_.expiries.empty() ? Epoch{} : view_.expiries.back().epoch;
-  const std::array<uint64_t, 4> words = {newest.value_or(Epoch{}).value, expiry.value,
-                                         checksum(position_), end ? checksum(*end) : 0};
-  return checksum({reinterpret_cast<const char*>(words.data()), sizeof words});
-}
-
-std::span<const Run> StripeWalker::select_runs() {
-  std::span<const Run> runs;
+void StripeWalker::select_runs() {
   const StackedBlock& bottom = stack_.front();
   if (stack_.size() == 1 && bottom.expiries.empty() && bottom.index->is_plain(bottom.snapshot)) {
     plain_run_ = {0, 0, bottom.index->size()};
-    runs = {&plain_run_, 1};
+    runs_ = {&plain_run_, 1};
   } else {
     splice_ = splice(stack_);
-    runs = *splice_;
+    runs_ = *splice_;
   }
-  const bool all_match = std::ranges::all_of(stacked_, &Place::may_match);
-  RunCursor cursor(stack_, runs);
+  const bool all_match = std::ranges::find(may_match_, 0) == may_match_.end();
+  RunCursor cursor(stack_, runs_);
   own_runs_.clear();
   for (const KeyInterval& interval : remaining_) {
     const auto begin = std::max<std::string_view>(position_, interval.begin.bytes);
@@ -190,16 +153,16 @@ std::span<const Run> StripeWalker::select_runs() {
     Bound end = stripe_end_;
     if (interval.end) lower_to(end, interval.end->bytes);
     // The splice already stops where the blocks do, so a whole stripe reads no key at all.
-    if (begin <= blocks_begin_ && end == blocks_end_ && all_match) return runs;
+    if (begin <= blocks_begin_ && end == blocks_end_ && all_match) return;
     if (begin > blocks_begin_) cursor.advance(begin, nullptr);
     cursor.advance(end == blocks_end_ ? std::nullopt : end, &own_runs_);
   }
   // Versions that these blocks hide are already gone, so none can show through.
   if (!all_match) {
     CW_PROBE("storage.block_skipped_in_stack");
-    std::erase_if(own_runs_, [&](const Run& run) { return !stacked_[run.depth]->may_match; });
+    std::erase_if(own_runs_, [&](const Run& run) { return may_match_[run.depth] == 0; });
   }
-  return own_runs_;
+  runs_ = own_runs_;
 }
 
 void StripeWalker::leave_stripe() {

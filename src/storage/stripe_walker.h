@@ -15,16 +15,12 @@ class StripeWalker {
   // `view` and `bounds` must outlive it.
   StripeWalker(const View& view, KeySet keys, std::span<const ColumnBounds> bounds);
 
-  // Moves to the next stripe that may have records to read; false at the end. Throws kCorrupt.
+  // Moves to the next stripe that has records to read; false at the end. Throws kCorrupt.
   bool next();
 
   BlockStack stack() const { return stack_; }
   // The live records of the wanted keys, in key order, less those of blocks outside the bounds.
-  std::span<const Run> select_runs();
-  // A digest that stands for those records, and for where they lie in the stack's first block. It
-  // stays the same when upper layers are merged, and changes with each write to the stripe. None
-  // if they are of one block, or are picked by bounds or by several intervals.
-  std::optional<uint64_t> name_records();
+  std::span<const Run> runs() const { return runs_; }
 
  private:
   using Bound = std::optional<std::string_view>;
@@ -51,9 +47,7 @@ class StripeWalker {
   void open_block(Place& place);
   void stack_blocks();
   std::optional<Epoch> snapshot_in_stripe(Place& place);
-  std::optional<Epoch> newest_in_stripe(Place& place, Epoch snapshot);
-  bool is_past_stripe(const Place& place) const;
-  bool skip_to_stripe(Place& place);
+  void select_runs();
   void leave_stripe();
 
   const View& view_;
@@ -64,16 +58,16 @@ class StripeWalker {
   std::string_view position_;  // Inside the first remaining interval.
 
   std::vector<Place> places_;
-  bool is_in_stripe_ = false;
   std::string_view stripe_begin_;
   Bound stripe_end_;
   std::vector<StackedBlock> stack_;
-  std::vector<Place*> stacked_;    // By depth.
-  std::string_view blocks_begin_;  // Where the last of the stack's blocks begins.
-  Bound blocks_end_;               // Where the first of them ends.
+  std::vector<uint8_t> may_match_;  // By depth.
+  std::string_view blocks_begin_;   // Where the last of the stack's blocks begins.
+  Bound blocks_end_;                // Where the first of them ends.
   Run plain_run_;
   Splice splice_;
   std::vector<Run> own_runs_;
+  std::span<const Run> runs_;  // In one of those three.
 };
 
 }  // namespace chunkwise

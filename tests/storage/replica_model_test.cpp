@@ -285,9 +285,8 @@ TEST(ReplicaModel, EverySnapshotMatchesThroughChangesAndCrashes) {
     if (!HasFailure()) trial.finish();
     if (HasFailure()) return;
   }
-  for (const char* probe :
-       {"storage.patch_made", "storage.layer_for_one_read", "storage.merge_overtaken",
-        "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
+  for (const char* probe : {"storage.layer_for_one_read", "storage.merge_overtaken",
+                            "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
     EXPECT_GT(probe_counts()[probe], 0) << probe;
   }
 }
