@@ -5,7 +5,6 @@
 
 #include <cmath>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "catalog/intervals.h"
 #include "jobs/merge.h"
@@ -18,8 +17,6 @@ namespace {
 
 // Enough for a head to share one range evenly among its holders.
 constexpr size_t kStepsForHeads = 48;
-// Planning this many parts takes about as long as a trip to another thread.
-constexpr size_t kPlannedInPlace = 16;
 // Pages of a few keys are read on the node's thread, which is quicker than a trip to another.
 constexpr uint64_t kReadInPlaceRecords = 16;
 // Results are merged while pieces still run once they have this size, or this part of a job's
@@ -301,19 +298,9 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
   const Time planning = context_.env.now();
   work.record_bytes = std::max(context_.programs.bytes_per_record(round),
                                round.source.table ? mean_record_bytes(parts) : 0);
-  const bool is_large = parts.size() > kPlannedInPlace && CW_OPTIMISE("planning_aside");
-  auto plan = [round = order.round, share = order.share, parts = std::move(parts),
-               count = piece_count(work)]() mutable {
-    std::vector<PlannedPiece> pieces = plan_pieces(*round, share, parts, count);
-    join_uncuttable(*round, share, pieces);
-    put_in_turn(pieces);
-    return pieces;
-  };
-  if (is_large) {
-    work.pieces = co_await context_.env.offload(std::move(plan));
-  } else {
-    work.pieces = plan();
-  }
+  work.pieces = plan_pieces(round, order.share, parts, piece_count(work));
+  join_uncuttable(round, order.share, work.pieces);
+  put_in_turn(work.pieces);
   for (const PlannedPiece& planned : work.pieces) {
     work.unanswered.emplace(planned.piece.interval.begin, planned.piece.interval);
     work.demand.records = work.trace->cost += planned.cost;
