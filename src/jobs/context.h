@@ -57,14 +57,16 @@ struct Context {
   template <class Call>
   Task<Answer> send(NodeId node, Order order) {
     const auto [name, is_known] = programs.introduce(*order.round, node);
-    for (bool has_program = !is_known; true; has_program = true) {
-      const Duration left = order.deadline - env.now();
-      Answer answer = co_await env.rpc().call(
-          view.address_of(node),
-          Call{{has_program ? std::move(order) : order, left.count(), name, has_program}},
-          left + 1s);
+    const auto call = [&](Order sent, bool has_program) {
+      const Duration left = sent.deadline - env.now();
+      return env.rpc().call(view.address_of(node),
+                            Call{{std::move(sent), left.count(), name, has_program}}, left + 1s);
+    };
+    if (is_known) {
+      Answer answer = co_await call(order, false);
       if (!answer.lacks_program) co_return answer;
     }
+    co_return co_await call(std::move(order), true);
   }
 
   // The other end of `send`.
