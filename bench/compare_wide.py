@@ -24,6 +24,8 @@ from run import positive
 from wide import catalog
 from wide.job import MIXES
 
+PARTS = ["alone", *MIXES, "small_state"]
+
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser("./dev compare wide", description=__doc__)
@@ -34,7 +36,7 @@ def parse_options() -> argparse.Namespace:
     add("--batch", nargs="+", choices=catalog.BATCHES, default=catalog.BATCHES, help="(all)")
     add("--jobs", nargs="+", default=[], metavar="JOB", help="only these")
     add("--state", choices=["small", "large"], help="only jobs with such state")
-    add("--parts", nargs="+", choices=["alone", *MIXES], default=["alone", *MIXES], help="(all)")
+    add("--parts", nargs="+", choices=PARTS, default=PARTS, help="(all)")
     add("--no-peer", action="store_true", help="leave DuckDB out")
     add("--rounds", type=positive, default=3, help="turns that each system takes (3)")
     add("--seconds", type=positive, default=30, help="how long a mix runs in each turn (30)")
@@ -93,8 +95,12 @@ class Comparison:
         return timing
 
     def time_mix(self, name: str) -> None:
+        """`small_state` is the everyday mix without its jobs that have large state."""
         options = self.options
-        shares = catalog.shares((job for job in self.jobs if catalog.job_named(job).sql), name)
+        jobs = [job for job in self.jobs if catalog.job_named(job).sql]
+        if name == "small_state":
+            jobs = [job for job in jobs if not catalog.job_named(job).large_state]
+        shares = catalog.shares(jobs, "everyday" if name == "small_state" else name)
         results = defaultdict(list)
         for _ in range(options.rounds):
             mix = Mix(
@@ -142,7 +148,7 @@ def main() -> int:
         comparison = Comparison(options, dataset, db, duck)
         if "alone" in options.parts:
             comparison.time_alone()
-        for mix in MIXES:
+        for mix in PARTS[1:]:
             if mix in options.parts:
                 comparison.time_mix(mix)
     return 0 if comparison.check() else 1
