@@ -28,7 +28,7 @@ Making the same namespaces from columns that were *already Python lists* took 17
 the stream stayed a pickle, which any client of the HTTP interface can still read. Pausing the client's collector changed nothing.
 
 **The target of 0.3 s for 50,000 records is missed**, at 0.7 on that machine. The pass is 50 ms. The rest is flat: the client's objects, the fetch that decodes every block of the other columns,
-and copies between three processes.
+and copies between three processes. Naming every column in the job, so that nothing is fetched, was no quicker.
 
 ## Top-k with Decimals
 

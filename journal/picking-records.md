@@ -41,6 +41,7 @@ A row with anything but scalars starts the job again, since an object's `__str__
 ## What is left
 
 - A loop that draws a random number for every record has no guard, and takes 130 ns a record.
-- A guard on a large set or list costs 4 ns a member for every pick, and picking is given up where that passes 300 ns a record. Such a container
-  could often be proved private from its reference count and its uses.
+- Watching a set or list costs about 4 ns a member for every pick, and picking is given up where that passes 300 ns a record. That ruled out blocklists, so one that a single
+  variable holds and only searches is not looked into (`sealed.h`). With 10,000 members, a job fell from 581-666 ms to 103-134.
+  One that is a global or an attribute, or is passed to a helper, still is.
 - A loop with effects of its own still makes eight passes that stop before it is picked. That is most of what `labelling_sample` costs in the workers.

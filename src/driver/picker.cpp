@@ -65,7 +65,7 @@ std::optional<Picks> Picker::pick(const Nest& nest, const KeySet& keys, PassRece
                                            loop->definitions, std::move(variables), receipt);
   receipt.seconds += std::chrono::duration<double>(Clock::now() - start).count();
   if (!picks) return std::nullopt;
-  watch_.emplace(*loop, picking->read);
+  watch_.emplace(*loop, picking->read, find_sealed(nest, *loop, picking->read, context_.arguments));
   const uint64_t spared = std::max(picks->read, context_.table.rough_size());
   if (picks->size() * watch_->cost() > spared * kCostOfRecord) {
     CW_PROBE("driver.picks_too_dear_to_watch");

@@ -9,6 +9,7 @@
 #include "driver/result/explain.h"
 #include "driver/table_reader.h"
 #include "frontend/hooks/hooks.h"
+#include "frontend/lower/sealed.h"
 
 namespace chunkwise {
 
@@ -27,7 +28,8 @@ struct StreamContext {
   Setbacks& setbacks;
   std::vector<PassReceipt>& receipts;
   Explanation* explanation = nullptr;
-  const StreamContext* home = nullptr;      // For a second table, that of the job's own.
+  const StreamContext* home = nullptr;  // For a second table, that of the job's own.
+  SoleArguments arguments;
   mutable std::map<Bytes, Misfit> lessons;  // For Holding, as is this:
   mutable Sieves sieves;
 };

@@ -50,6 +50,8 @@ GUARDS = {
     "t.small > rule.level": ["Rule.level = 5", "rule.level = 0"],
     "t.tag in rule.tags": ["rule.tags[0] = 'c'"],
     "decimal.Decimal(t.seq) / 7 * 7 != t.seq": ["decimal.getcontext().prec = 2"],
+    "t.small in own": ["own.add(t.seq % 8)", "own |= {5}", "[own][0].clear()"],
+    "t.small in given": ["given.append(4)", "given = [6]", "(lambda: given.pop())()"],
     "t.maybe > 2": [],
     "t.wild != t.wild": [],
     "(last := t.small) > 4": [],
@@ -79,10 +81,11 @@ def set_limit(limit):
 def replace_test():
     global is_small
     is_small = is_odd
-def job(txns):
+def job(txns, given):
     out, rng, kept, records = io.StringIO(), random.Random(7), [], iter(txns)
     writer = csv.writer({file})
     floor, last, test, rule = 1, 0, is_small, Rule()
+    own = {{0, 3}}
     alias = chosen = {{1, 2}}
     weights, nested = {{'a': 1, 'c': 2}}, {{'in': [[1], [2]]}}
     order, recent = collections.OrderedDict.fromkeys([1, 2, 3]), collections.deque([1], 2)
@@ -115,8 +118,8 @@ def write(seed):
 
 def check(source, seed):
     table = tables.awkward(150, seed // 1000 % 50)
-    harness.check(source, table, seed=seed, cuts=[9], thresholds=[0, 20, 100])
-    run = harness.split(source, table, threshold=100)
+    harness.check(source, table, seed=seed, cuts=[9], thresholds=[0, 20, 100], given=[1, 2, 5])
+    run = harness.split(source, table, parameters={"given": [1, 2, 5]}, threshold=100)
     return "picked" if "partly" in run.modes else "read"
 
 

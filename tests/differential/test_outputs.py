@@ -73,3 +73,25 @@ def test_library_code_that_wants_few_records_does_not_wait_for_a_pass(count, mod
     )
     harness.check(source, tables.awkward(), thresholds=[200])
     assert harness.split(source, tables.awkward(), threshold=200).modes == {mode}
+
+
+@pytest.mark.parametrize(
+    "setup, mode",
+    [
+        ("pass", "partly"),
+        ("wanted = set(wanted)", "partly"),
+        ("alias = wanted", "sequential"),
+        ("alias = wanted = set(wanted)", "sequential"),
+    ],
+)
+def test_a_long_list_that_is_only_searched_costs_nothing_to_watch(setup, mode):
+    source = (
+        f"import random\ndef job(txns, wanted):\n    {setup}\n"
+        "    rng, drawn = random.Random(1), []\n    for t in txns:\n"
+        "        if t.seq in wanted: drawn.append(rng.random())\n    return drawn\n"
+    )
+    parameters = {"wanted": list(range(0, 6000, 2))}
+    harness.check(source, tables.awkward(), parameters=parameters, cuts=[50], thresholds=[100])
+    run = harness.split(source, tables.awkward(), parameters=parameters, threshold=100)
+    assert run.modes == {mode}
+    assert mode == "sequential" or run.passes[0]["rounds"] == 1

@@ -15,7 +15,11 @@ void cut(Block& block, const Inference& inference, const IndexSet& changing) {
   for (auto step = block.begin(); step != block.end(); ++step) {
     const Behaviour& behaviour = inference.of(*step);
     if (!behaviour.reached || !behaviour.unsafe.empty() || !behaviour.stores.empty() ||
-        behaviour.loads.intersects(changing)) {
+        behaviour.loads.intersects(changing) || (step->op == Op::kStop && !step->name.empty())) {
+      // What only leads up to it often reads the very list that the driver's code will change.
+      while (step != block.begin() && exits_of(step[-1]).empty()) {
+        --step;
+      }
       *step = {.op = Op::kStop, .name = "it is picked", .line = step->line};
       block.erase(step + 1, block.end());
       return;

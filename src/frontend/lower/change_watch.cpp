@@ -58,12 +58,13 @@ bool ChangeWatch::Contents::is_unchanged() const {
   return for_each_part(object, is_next) && next == parts.size();
 }
 
-ChangeWatch::ChangeWatch(const LiveLoop& loop, const analysis::IndexSet& variables)
+ChangeWatch::ChangeWatch(const LiveLoop& loop, const analysis::IndexSet& variables,
+                         const analysis::IndexSet& sealed)
     : decimal_context_(current_decimal_context()) {
   for (const VariableIndex index : variables) {
     const Place& place = loop.places[index];
     Root& root = roots_.emplace_back(place, place.get(), true);
-    add_data(root.value, root);
+    if (!sealed.contains(index)) add_data(root.value, root);
   }
   for (const Place& place : loop.settled) {
     Root& root = roots_.emplace_back(place, place.get());

@@ -11,8 +11,10 @@ namespace chunkwise {
 
 class ChangeWatch {
  public:
-  // Watches the loop's code, the Decimal context, and these variables with all that they hold.
-  ChangeWatch(const LiveLoop& loop, const analysis::IndexSet& variables);
+  // Watches the loop's code, the Decimal context, and these variables with all that they hold,
+  // unless they are `sealed`.
+  ChangeWatch(const LiveLoop& loop, const analysis::IndexSet& variables,
+              const analysis::IndexSet& sealed);
 
   struct Change {
     std::optional<Place> variable;  // None if it is to the code or the context.
