@@ -188,6 +188,14 @@ bool same_code(const Block& left, const Block& right) {
   });
 }
 
+Block shifted(Block block, Register offset) {
+  for_each_instruction(block, [&](Instruction& instruction) {
+    std::ranges::for_each(instruction.arguments, [&](Register& source) { source += offset; });
+    if (instruction.result != kNoRegister) instruction.result += offset;
+  });
+  return block;
+}
+
 void renumber(Function& function, std::span<const Register> parameters) {
   std::vector<Register> numbers(function.registers, kNoRegister);
   function.registers = 0;

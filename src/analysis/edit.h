@@ -90,6 +90,9 @@ std::vector<const Instruction*> sole_definitions(const Function& function);
 bool same_operation(const Instruction& left, const Instruction& right);
 bool same_code(const Block& left, const Block& right);
 
+// The same code, on registers that are `offset` higher.
+Block shifted(Block block, Register offset);
+
 // Numbers the registers densely, with `parameters` first.
 void renumber(Function& function, std::span<const Register> parameters);
 

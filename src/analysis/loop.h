@@ -52,6 +52,13 @@ struct OpenGroup {
   bool is_one_key = false;             // or is that key.
 };
 
+// Code that is to run for each entry of the first of the `dicts`, in the stage that completes them.
+struct EntryReading {
+  Function code;
+  std::vector<VariableIndex> dicts;
+  VariableIndex key = 0;  // The entry's.
+};
+
 struct Loop {
   explicit Loop(const LoweredLoop& lowered);
 
@@ -76,6 +83,8 @@ struct Loop {
   std::vector<std::pair<Cell, VariableIndex>> plain_cells;
   IndexSet cell_sinks;
   std::optional<OpenGroup> group;
+  std::optional<EntryReading> reader;
+  IndexSet counted;  // As in a Plan.
   std::vector<SideUse> sides;
   std::vector<bool> logs_loose_sets;  // By sink, once it is settled.
   std::vector<Remark> remarks;

@@ -8,6 +8,8 @@
 #include "analysis/classify/classify.h"
 #include "analysis/classify/resets.h"
 #include "analysis/groups/closing.h"
+#include "analysis/groups/entries.h"
+#include "analysis/groups/members.h"
 #include "analysis/groups/streaming.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/settled.h"
@@ -227,18 +229,50 @@ Plan plan_checked(Loop loop, const LoweredLoop& lowered) {
   return plan;
 }
 
+Plan plan_closed(Loop loop, const LoweredLoop& lowered, std::string remark) {
+  loop.remarks.push_back({loop.line, std::move(remark)});
+  simplify(loop);
+  return add_closing(loop) ? plan_checked(std::move(loop), lowered) : Plan();
+}
+
 Plan plan_groups(Loop loop, const LoweredLoop& lowered) {
-  const auto plan_closed = [&](Loop closed, std::string remark) {
-    closed.remarks.push_back({closed.line, std::move(remark)});
-    simplify(closed);
-    return add_closing(closed) ? plan_checked(std::move(closed), lowered) : Plan();
-  };
   normalize(loop);
   if (Loop streamed = loop; stream_groups(streamed) && CW_OPTIMISE("streamed_groups")) {
-    Plan plan = plan_closed(std::move(streamed), "each group's items are used as they come");
+    Plan plan = plan_closed(std::move(streamed), lowered, "each group's items are used as they come");
     if (plan.mode == Mode::kParallel) return plan;
   }
-  return plan_closed(std::move(loop), "each group's items are gathered in a list");
+  return plan_closed(std::move(loop), lowered, "each group's items are gathered in a list");
+}
+
+Plan plan_fused(Loop loop, const LoweredLoop& lowered) {
+  const Fusion& fusion = *lowered.fusion;
+  std::string remark = fmt::format("each entry of `{}` is taken as the loop that builds it completes it",
+                                   loop.name_of(fusion.dicts[0]));
+  normalize(loop);
+  if (fusion.at_leading_key) {
+    if (!read_entries_at_keys(loop, fusion)) return {};
+    return plan_closed(std::move(loop), lowered, std::move(remark));
+  }
+  if (!set_reader_aside(loop, fusion)) return {};
+  loop.remarks.push_back({loop.line, std::move(remark)});
+  Plan plan = plan_checked(std::move(loop), lowered);
+  const bool reads = std::ranges::any_of(plan.logs, [&](const Log& log) {
+    return log.must_stay && std::ranges::count(log.variables, fusion.dicts[0]) != 0;
+  });
+  return reads ? plan : Plan();
+}
+
+Plan plan_without_groups(Loop loop, const LoweredLoop& lowered) {
+  if (std::ranges::any_of(loop.facts, &VariableFacts::values_measured)) {
+    normalize(loop);
+    if (Loop counting = loop; count_members(counting)) {
+      std::string remark = fmt::format("{} needs only the number of members in each set",
+                                       counting.names_of(counting.counted));
+      Plan plan = plan_closed(std::move(counting), lowered, std::move(remark));
+      if (plan.mode == Mode::kParallel) return plan;
+    }
+  }
+  return plan_checked(std::move(loop), lowered);
 }
 
 }  // namespace
@@ -264,7 +298,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
       .arguments = plan_pieces(classes, plan), .state = classes.state, .changed = classes.changed};
   const IndexSet stranded = add_logs(classes.split, std::move(basis), plan);
   if (const IndexSet held = held_among(loop, stranded); !held.empty()) {
-    const bool may_prefetch = preferences.may_prefetch && loop.depth == 0 && !loop.group;
+    const bool may_prefetch = preferences.may_prefetch && loop.depth == 0 && !loop.group && !loop.reader;
     return may_prefetch ? plan_with_prefetch(loop, held) : needs_filled(loop, held);
   }
   if (!classes.split.logged.empty() || !classes.serial.empty()) {
@@ -276,7 +310,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   if (!logs_stop) return plan;
   // The driver cannot replay an exit. It can run the loop on picked records, which is quicker than
   // one piece that takes them all.
-  const bool needs_cluster = loop.group || loop.depth > 0 ||
+  const bool needs_cluster = loop.group || loop.reader || loop.depth > 0 ||
                              !held_among(loop, inference.written).empty() ||
                              loop.program.job_schema.has_value() || !plan.copies.empty();
   const bool is_of_use = stranded.empty() && (needs_cluster || plan.mode == Mode::kParallel);
@@ -295,8 +329,9 @@ Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
   for (const auto find : {find_aliasing, find_stateful_factory}) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
+  if (lowered.fusion) return plan_fused(std::move(loop), lowered);
   return loop.group ? plan_groups(std::move(loop), lowered)
-                    : plan_checked(std::move(loop), lowered);
+                    : plan_without_groups(std::move(loop), lowered);
 }
 
 }  // namespace

@@ -70,6 +70,9 @@ struct VariableFacts {
   // For a list that the loop only appends to.
   std::optional<BestOnly> best_only;
   bool exact_sum_only = false;  // Only math.fsum reads it.
+  // Later code only takes the lengths of this dict's values, so ranges may stand for them. Set only
+  // if the pass may be given up where it stops.
+  bool values_measured = false;
   Leaders leaders;  // For an empty dict of which later code sees only the greatest values.
 
   // It is held in the cluster. Its `value` is then unbound, and it is not `opaque`.
@@ -96,6 +99,17 @@ struct Grouper {
   bool operator==(const Grouper&) const = default;
 };
 
+// Of two loops that were made one (groups/fusion.h). The body begins with a branch on `mark`, which
+// goes through the entries of the first of the `dicts`. It stands for code that runs after the loop.
+struct Fusion {
+  VariableIndex mark = 0;
+  std::vector<VariableIndex> dicts;
+  bool at_leading_key = false;
+  bool has_tuple_keys = false;
+
+  bool operator==(const Fusion&) const = default;
+};
+
 // The analyst's loop, meaning exactly what its source means. It has no sinks, and every role is
 // kDriver.
 struct LoweredLoop {
@@ -114,6 +128,7 @@ struct LoweredLoop {
   // If set, the facts hold only for a pass that runs to the end and closes every group, the last
   // one too. So a plan without a Program::closing is of no use.
   std::optional<Grouper> grouper;
+  std::optional<Fusion> fusion;  // Likewise, a pass that stops is of no use.
 };
 
 enum class Mode : uint8_t { kParallel, kPartly, kSequential };
@@ -141,6 +156,7 @@ struct Log {
   bool must_stay = false;  // The driver cannot replay it.
   // Its one sink has no handler: each call is the last state of an entry of its one variable.
   bool has_entries = false;
+  bool has_lengths = false;  // Those entries have the lengths of their values.
   bool may_hold = false;  // Its first variable.
   bool is_large = false;  // Likewise.
   // These two only help to foresee its size. Its calls grow in step with the rows that are read;
@@ -205,6 +221,9 @@ struct Plan {
   std::shared_ptr<const Plan> with_uploads;
   std::vector<Prefetch> prefetches;
   std::vector<SideUse> sides;
+  std::vector<VariableIndex> counted;  // Dicts that get the lengths of their values in their place.
+  // What a fused loop's reader changes, if it runs in this stage.
+  std::vector<VariableIndex> results;
   std::map<VariableIndex, HeldCopy> copies;  // Their `values` are unbound.
   std::vector<Log> logs;                     // Those that may stay in the cluster.
   // Not zero if the source is out of the loop's order. Each call with a handler then has one more

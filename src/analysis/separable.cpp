@@ -3,27 +3,12 @@
 #include <algorithm>
 
 #include "analysis/classify/keyed.h"
+#include "analysis/classify/sharing.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/safety.h"
 
 namespace chunkwise {
-namespace {
-
 using namespace analysis;  // NOLINT(google-build-using-namespace)
-
-// An object that another variable reaches too would be made once for each.
-bool keeps_to_itself(const Inference& inference, VariableIndex variable) {
-  IndexSet own;
-  for (const uint32_t id : inference.reach[variable]) {
-    if (inference.heap[id].is_mutable) own.insert(id);
-  }
-  for (VariableIndex other = 0; other < inference.reach.size(); ++other) {
-    if (other != variable && inference.reach[other].intersects(own)) return false;
-  }
-  return true;
-}
-
-}  // namespace
 
 std::vector<VariableIndex> find_separable(const LoweredLoop& lowered) {
   Loop loop(lowered);

@@ -149,6 +149,9 @@ class Job {
       if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
       outcome_.exception = describe_exception(error, request_, table_.schema());
     }
+    if (const auto& skipped = current_run().put_off_loops; !skipped.empty()) {
+      give_up_model(*skipped.begin());
+    }
     outcome_.collections = std::move(current_run().notes);
   }
 

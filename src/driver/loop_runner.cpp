@@ -10,6 +10,7 @@
 #include "driver/held/solo.h"
 #include "driver/picker.h"
 #include "driver/plan_cache.h"
+#include "driver/put_off_dicts.h"
 #include "driver/view.h"
 #include "frontend/hooks/deferred.h"
 #include "frontend/hooks/table_object.h"
@@ -123,6 +124,9 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
       result = attempt(nest, keys, strategy);
     } catch (const PassFailed& failure) {
       strategy.learn(failure);
+      const bool is_hopeless = strategy.is_sequential() || !strategy.closes_groups ||
+                               !strategy.regroups || strategy.traces;
+      if (put_off_ != nullptr && is_hopeless) put_off_->give_up();
       lasting = strategy.lasting;
       closes_groups_ = strategy.closes_groups;
       if (failure.spoiled) throw StartOver{};
@@ -132,16 +136,25 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
   return *result;
 }
 
+std::variant<LiveLoop, NotLowered> LoopRunner::lower(const Nest& nest, const Strategy& strategy) {
+  if (put_off_ == nullptr) {
+    return lower_nest(nest, context_.source, context_.records,
+                      source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt,
+                      strategy.closes_groups ? LastGroup::kClosed : LastGroup::kLeftOpen);
+  }
+  auto lowered = lower_nest(nest, context_.source, context_.records, put_off_->for_lowering());
+  if (std::holds_alternative<NotLowered>(lowered)) put_off_->give_up();
+  put_off_->fuse_into(std::get<LiveLoop>(lowered));
+  return lowered;
+}
+
 std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const KeySet& keys,
                                                       const Strategy& strategy) {
   if (strategy.is_sequential()) return unlowered(nest, strategy.lasting.reason);
   if (source_ != nullptr && StandIn::of(source_->owner) == nullptr) {
     return unlowered(nest, "it uses all of what it loops over");
   }
-  auto lowered =
-      lower_nest(nest, context_.source, context_.records,
-                 source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt,
-                 strategy.closes_groups ? LastGroup::kClosed : LastGroup::kLeftOpen);
+  auto lowered = lower(nest, strategy);
   if (const auto* failure = std::get_if<NotLowered>(&lowered)) {
     return unlowered(nest, failure->reason);
   }
@@ -151,6 +164,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   loop.lowered.most_sent = Holding::threshold;
   const auto planned = plan_for(loop, held.obstacle());
   const Plan& plan = *planned;
+  if (put_off_ != nullptr && plan.mode != Mode::kParallel) put_off_->give_up();
   if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
     throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
   }
@@ -169,19 +183,22 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   if (review_nest(nest, &loop, &plan)) return std::nullopt;
   if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
   if (plan.mode == Mode::kSequential) return plan.reason;
-  if (source_ == nullptr && loop.stand_ins.empty() && only_stops(plan) && Picker::pays(context_)) {
-    return why_it_stops(plan.program);
-  }
-  if (source_ == nullptr && loop.stand_ins.empty() &&
-      make_views(context_, nest, loop, plan, keys, *receipt_)) {
-    return PassOutcome();
-  }
+  const bool is_plain = source_ == nullptr && put_off_ == nullptr && loop.stand_ins.empty();
+  if (is_plain && only_stops(plan) && Picker::pays(context_)) return why_it_stops(plan.program);
+  if (is_plain && make_views(context_, nest, loop, plan, keys, *receipt_)) return PassOutcome();
+  const std::optional<BuiltDicts> built =
+      is_plain && plan.mode == Mode::kParallel ? find_dicts_to_put_off(nest, loop) : std::nullopt;
+  const auto skip = [&] { return put_off(context_, loop, *built, keys, *receipt_), PassOutcome(); };
+  if (built && built->at_leading_key) return skip();
   if (std::string reason = why_it_stops(plan.program); !reason.empty()) {
     too_many_stops_ = std::move(reason);
   }
   try {
-    return run_plan(plan, strategy, keys, loop, held);
+    Holding holding = held.holding();
+    if (built) holding.better_put_off = built->variables;
+    return run_plan(plan, strategy, keys, loop, std::move(holding), held);
   } catch (const PassFailed& failure) {
+    if (failure.remedy == PassFailed::Remedy::kPutOff) return skip();
     const bool has_filled = held.fill(failure.fill, "a pass (" + failure.reason + ")");
     if (failure.remedy != PassFailed::Remedy::kFill || has_filled) throw;
     throw PassFailed{.reason = failure.reason};
@@ -203,14 +220,13 @@ bool LoopRunner::runs_alone(const Nest& nest, const Plan& plan) {
 }
 
 PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, const KeySet& keys,
-                                 LiveLoop& loop, HeldLoop& held) {
+                                 LiveLoop& loop, Holding holding, HeldLoop& held) {
   std::vector<py::object> variables;
   for (const Place& place : loop.places) {
     variables.push_back(place.get());
   }
   PassReceipt updated = receipt();
   const MemoryUse use(what_it_keeps(plan.program, updated.line));
-  Holding holding = held.holding();
   const Scoped threshold(Holding::threshold, current_run().holds_any_size ? 0 : Holding::threshold);
   PassOutcome outcome = run_pass(plan, strategy, keys,
                                  source_ != nullptr ? *source_->rows.held->table : context_.table,

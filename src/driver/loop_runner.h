@@ -13,12 +13,13 @@ namespace chunkwise {
 
 struct HeldSource;
 class HeldLoop;
+class PutOffSource;
 
 class LoopRunner {
  public:
-  // Without a `source`, the iterator is over the job's table. Both must outlive this.
-  explicit LoopRunner(const StreamContext& context, HeldSource* source = nullptr)
-      : context_(context), source_(source) {}
+  // The iterator is over a `source`, a dict that was `put_off`, or else the job's table. All must outlive this.
+  explicit LoopRunner(const StreamContext& context, HeldSource* source = nullptr, PutOffSource* put_off = nullptr)
+      : context_(context), source_(source), put_off_(put_off) {}
 
   // To be told who is asking for each item. True if it is not the loop that asked last.
   bool take_asker(const Asker& asker);
@@ -45,12 +46,14 @@ class LoopRunner {
   std::string unlowered(const Nest& nest, const std::string& reason);
   // None if the nest must be lowered again. Throws PassFailed.
   std::optional<Result> attempt(const Nest& nest, const KeySet& keys, const Strategy& strategy);
+  std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const Strategy& strategy);
   bool runs_alone(const Nest& nest, const Plan& plan);
   PassOutcome run_plan(const Plan& plan, const Strategy& strategy, const KeySet& keys,
-                       LiveLoop& loop, HeldLoop& held);
+                       LiveLoop& loop, Holding holding, HeldLoop& held);
 
   const StreamContext& context_;
   HeldSource* source_;
+  PutOffSource* put_off_;
   uint64_t asker_ = 0;
   std::string out_of_step_;  // A model that may have read ahead, so that no other loop can follow.
   std::optional<size_t> receipt_;

@@ -107,6 +107,17 @@ class Placements {
 
 }  // namespace
 
+bool keeps_to_itself(const Inference& inference, VariableIndex variable) {
+  IndexSet own;
+  for (const uint32_t id : inference.reach[variable]) {
+    if (inference.heap[id].is_mutable) own.insert(id);
+  }
+  for (VariableIndex other = 0; other < inference.reach.size(); ++other) {
+    if (other != variable && inference.reach[other].intersects(own)) return false;
+  }
+  return true;
+}
+
 Sharing::Sharing(const Loop& loop, const Inference& inference)
     : body_(loop.body()),
       inference_(inference),

@@ -23,4 +23,7 @@ class Sharing {
   IndexSet placed_twice_;  // Objects that may be put in one container more than once.
 };
 
+// Whether no other variable reaches a mutable object that this one does.
+bool keeps_to_itself(const Inference& inference, VariableIndex variable);
+
 }  // namespace chunkwise::analysis

@@ -81,6 +81,24 @@ std::optional<bool> holds_leading_key(const Loop& loop, bool in_tuple) {
   return holds;
 }
 
+// The last place that every way to the `users` passes, outside any inner loop or try statement.
+std::pair<Block*, size_t> place_before(Block& block, std::span<const Instruction* const> users) {
+  const auto count_in = [&](std::span<const Instruction> statements) {
+    size_t count = 0;
+    for_each_instruction(statements,
+                         [&](const Instruction& step) { count += std::ranges::count(users, &step); });
+    return count;
+  };
+  const auto first = std::ranges::find_if(
+      block, [&](const Instruction& statement) { return count_in({&statement, 1}) > 0; });
+  for (Block& inner : first->blocks) {
+    if ((first->op == Op::kIf || first->op == Op::kBlock) && count_in(inner) == users.size()) {
+      return place_before(inner, users);
+    }
+  }
+  return {&block, first - block.begin()};
+}
+
 }  // namespace
 
 void add_group(Loop& loop) {
@@ -147,13 +165,39 @@ bool gather_groups(Loop& loop, const Grouper& grouper) {
   return true;
 }
 
+bool group_by_leading_key(Loop& loop, std::span<const Instruction* const> users,
+                          const GroupAction& close, const GroupAction& open) {
+  if (users.empty() || leading_key_registers(loop).empty()) return false;
+  const auto [block, index] = place_before(loop.body().body, users);
+  Block code;
+  Builder out(loop.body(), code, (*block)[index].line);
+  write_item(
+      loop, out, out.value({.op = Op::kField, .index = loop.program.schema.key[0]}),
+      [&] { close(out); }, [&] { open(out); });
+  block->insert(block->begin() + static_cast<ptrdiff_t>(index),
+                std::make_move_iterator(code.begin()), std::make_move_iterator(code.end()));
+  return true;
+}
+
+void after_opening(Loop& loop, const std::function<void(Builder&, Register label)>& action) {
+  rewrite(loop.body(), loop.body().body, [&](const Instruction& store, Builder& out) {
+    if (!accesses(store, Op::kStore, loop.group->label) || store.arguments.empty()) return false;
+    out.keep(store);
+    action(out, store.arguments[0]);
+    return true;
+  });
+}
+
 const Instruction* find_marked(const Loop& loop) {
-  if (!loop.group) return nullptr;
+  return loop.group ? find_branch_on(loop, loop.group->mark) : nullptr;
+}
+
+const Instruction* find_branch_on(const Loop& loop, VariableIndex mark) {
   const auto definitions = sole_definitions(loop.body());
   std::vector<const Instruction*> found;
   for_each_instruction(loop.body().body, [&](const Instruction& step) {
     const Instruction* const test = step.op == Op::kIf ? definitions[step.arguments[0]] : nullptr;
-    if (test != nullptr && accesses(*test, Op::kLoad, loop.group->mark)) found.push_back(&step);
+    if (test != nullptr && accesses(*test, Op::kLoad, mark)) found.push_back(&step);
   });
   return found.size() == 1 ? found[0] : nullptr;
 }

@@ -22,7 +22,18 @@ void write_item(const Loop& loop, Builder& out, Register label, const Builder::F
 // all there, or is there twice.
 bool gather_groups(Loop& loop, const Grouper& grouper);
 
-// The branch with the closing code. Null unless there is exactly one.
+// Makes each leading key a group, which opens as late as it can before any of the `users` runs.
+// False if the record's field does not tell its keys apart.
+using GroupAction = std::function<void(Builder&)>;
+bool group_by_leading_key(Loop& loop, std::span<const Instruction* const> users,
+                          const GroupAction& close, const GroupAction& open);
+
+// Adds code to where a group opens.
+void after_opening(Loop& loop, const std::function<void(Builder&, Register label)>& action);
+
+// Null unless there is exactly one.
+const Instruction* find_branch_on(const Loop& loop, VariableIndex mark);
+// That with the closing code.
 const Instruction* find_marked(const Loop& loop);
 
 // Moves the mark to a copy of that code at the top of the body, where the analysis plans it with

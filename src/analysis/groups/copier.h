@@ -35,6 +35,7 @@ class Copier {
       : repeatable_(repeatable), out_(out), special_(std::move(special)) {}
 
   Builder& out() { return out_; }
+  const Repeatable& repeatable() const { return repeatable_; }
 
   // From now on these registers of the original live in these variables.
   void keep_in(const std::map<Register, VariableIndex>& variables) { kept_ = variables; }

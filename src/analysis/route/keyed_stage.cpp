@@ -7,11 +7,14 @@
 
 #include "analysis/classify/carry.h"
 #include "analysis/classify/cell_writer.h"
+#include "analysis/groups/closing.h"
+#include "analysis/groups/entries.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
 #include "analysis/route/stages.h"
 #include "analysis/route/unordered_folds.h"
 #include "analysis/write/assemble.h"
+#include "base/optimisation.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -34,8 +37,9 @@ size_t count_emits(const Block& block, SinkIndex first, bool in_loop = false) {
   return count;
 }
 
-// Gives the calls of the sinks from `first` on their positions, and returns the stride.
-int64_t add_positions(Loop& loop, SinkIndex first, ColumnIndex column) {
+// Gives the calls of the sinks from `first` on their positions, and returns the stride. `own`
+// reads the position of the row, or of the entry that makes them.
+int64_t add_positions(Loop& loop, SinkIndex first, const Instruction& own) {
   Function& body = loop.body();
   const int64_t most = loop.depth > 1 ? kMaxCallsPerLaterRow : kMaxCallsPerRow;
   const auto stride =
@@ -43,7 +47,7 @@ int64_t add_positions(Loop& loop, SinkIndex first, ColumnIndex column) {
   const Register made = body.new_register();
   rewrite(body, body.body, [&](Instruction& emit, Builder& out) {
     if (emit.op != Op::kEmit || emit.index < first) return false;
-    Register position = out.value({.op = Op::kField, .index = column});
+    Register position = out.value(own);
     if (stride > 1) {
       const Register width = out.constant(Value::integer(stride));
       if (stride == most) out.branch(out.compare(made, ">=", width), [&] { out.stop(); });
@@ -53,8 +57,12 @@ int64_t add_positions(Loop& loop, SinkIndex first, ColumnIndex column) {
     emit.arguments.push_back(position);
     return false;
   });
-  body.body.insert(body.body.begin(),
-                   {.op = Op::kConstant, .result = made, .constant = Value::integer(0)});
+  const Instruction reset{.op = Op::kConstant, .result = made, .constant = Value::integer(0)};
+  const Instruction* const closing = find_marked(loop);
+  for (Instruction& statement : body.body) {
+    if (&statement == closing) statement.blocks[0].insert(statement.blocks[0].begin(), reset);
+  }
+  body.body.insert(body.body.begin(), reset);
   for (Sink& sink : std::span(loop.program.sinks).subspan(first)) {
     ++sink.operands;
   }
@@ -70,9 +78,14 @@ class KeyedStage {
     std::ranges::for_each(route_.cells, [&](VariableIndex variable) { empty(variable); });
     simplify(loop_);
     join_sides();
+    if (loop_.reader) add_reader();
     if (const IndexSet refused = make_cells(); !refused.empty()) return {.refused = refused};
     if (route_.way == LogRoute::Way::kByKey && entries_.empty() && loop_.sides.empty()) return {};
     promote_key();
+    if (loop_.group) {
+      simplify(loop_);
+      if (!add_closing(loop_)) return {};
+    }
 
     const Inference before(loop_);
     const IndexSet state = before.written - own_;
@@ -94,6 +107,7 @@ class KeyedStage {
     std::optional<VariableIndex> position;
     std::optional<VariableIndex> key;
     SinkIndex sink = 0;
+    bool gives_length = false;
   };
 
   Staged plan(const Inference& inference, IndexSet state, Split split) const {
@@ -104,13 +118,15 @@ class KeyedStage {
       return !is_bounded_cell(loop_, inference, entry.cell.value);
     });
     const SinkIndex first = loop_.program.sinks.size();
-    plan.stride = add_positions(split.loop, first, route_.format.position);
+    plan.stride = add_positions(split.loop, first, position_);
+    if (loop_.group) plan.results.assign(state.begin(), state.end());
     plan.limited = reorder(split.loop, first);
     const Program& program = split.loop.program;
     for (const SinkIndex sink : plan.limited) {
       state = state - variables_in(program.functions[program.sinks[sink].handler]);
     }
-    Basis basis{.arguments = settle(split.loop, own_, own_),
+    split.loop.reader.reset();
+    Basis basis{.arguments = settle(split.loop, own_, loop_.group ? IndexSet{} : own_),
                 .state = state,
                 .changed = changed_variables(inference),
                 .in_order = false,
@@ -119,7 +135,18 @@ class KeyedStage {
     if (!add_logs(split, std::move(basis), plan).empty()) return {};
     if (!split.logged.empty()) plan.mode = Mode::kPartly;
     assemble(std::move(split.loop), {}, plan);
-    return {std::move(plan)};
+    return plan.mode == Mode::kSequential ? Staged() : Staged{std::move(plan)};
+  }
+
+  // Each key is a group, which the reader's code closes.
+  void add_reader() {
+    add_group(loop_);
+    Block rest = std::exchange(loop_.body().body, {});
+    Builder out(loop_.body(), loop_.body().body, loop_.line);
+    write_item(
+        loop_, out, out.value({.op = Op::kField, .index = 0}),
+        [&] { reader_keys_ = write_reader(*loop_.reader, loop_.body(), out); }, [] {});
+    out.keep(std::move(rest));
   }
 
   // What it held comes first among the rows.
@@ -132,7 +159,7 @@ class KeyedStage {
   }
 
   IndexSet key_registers() const {
-    IndexSet keys;
+    IndexSet keys = reader_keys_;
     for (const Instruction* definition : sole_definitions(loop_.body())) {
       if (definition != nullptr && definition->op == Op::kLoad && definition->index == key_) {
         keys.insert(definition->result);
@@ -173,6 +200,11 @@ class KeyedStage {
         continue;
       }
       entries_[i].cell = *cell;
+      const Abstract values = inference.heap.item(inference.variables[container], nullptr);
+      entries_[i].gives_length =
+          entries_[i].facts.values_measured && values.kinds == 0 &&
+          (inference.heap.object_kinds(values.objects) & ~(kSets | kDicts | kSequences)) == 0 &&
+          CW_OPTIMISE("lengths_for_values");
       const auto found = uses_of(loop_, inference, container);
       for (const Use& use : *found) {
         uses.push_back(use);
@@ -189,13 +221,18 @@ class KeyedStage {
     for (Entry& entry : entries_) {
       writers.emplace_back(loop_, entry.cell);
       own_.merge({entry.cell.value, entry.cell.deleted.value_or(entry.cell.value)});
-      if (entry.facts.used_after) add_sink(entry);
+      if (loop_.reader) {
+        read_in_place(entry);
+      } else if (entry.facts.used_after) {
+        add_sink(entry);
+      }
       remark(entry.cell.container, "kept for");
     }
     replace_uses(loop_, uses, [&](const Use& use, Builder& out) {
       const size_t owner = owners.at(use.instruction);
       const Register was_there = out.is_bound(entries_[owner].cell.value);
       writers[owner].replace(use, out);
+      if (reader_keys_.contains(use.key())) return;
       out.branch(was_there, {}, [&] { note_creation(entries_[owner], use.key(), out); });
     });
     const auto leave = [&](Builder& out, Register group) {
@@ -208,8 +245,22 @@ class KeyedStage {
         if (entries_[i].key) out.unbind(*entries_[i].key);
       }
     };
-    follow_leading_key(loop_, leave, enter);
-    own_.insert(*loop_.program.current_key);
+    if (!loop_.group) {
+      follow_leading_key(loop_, leave, enter);
+      own_.insert(*loop_.program.current_key);
+      return;
+    }
+    after_opening(loop_, enter);
+    own_ = loop_.group->state = own_ | loop_.group->state;
+  }
+
+  void read_in_place(Entry& entry) {
+    entry.facts.used_after = false;
+    if (entry.cell.container != loop_.reader->dicts[0]) return;
+    entry.position = loop_.add_variable("the position in " + loop_.name_of(entry.cell.container), {});
+    entry.key = loop_.reader->key;
+    own_.merge({*entry.position, *entry.key});
+    position_ = {.op = Op::kLoad, .index = *entry.position};
   }
 
   // Its arguments are as Layouts::as_entries says. Its handler gives the driver's container.
@@ -236,6 +287,7 @@ class KeyedStage {
                      .is_folded = true,
                      .must_stay = true,
                      .has_entries = true,
+                     .has_lengths = entry.gives_length || loop_.counted.contains(container),
                      .may_hold = entry.facts.may_hold || entry.facts.held,
                      .is_large = entry.facts.is_large});
   }
@@ -256,7 +308,8 @@ class KeyedStage {
       std::vector<Register> arguments = {group, part(*entry.position)};
       if (entry.key) arguments.push_back(part(*entry.key));
       if (!is_set(loop_.facts[entry.cell.container].value)) {
-        arguments.push_back(part(entry.cell.value));
+        const Register value = part(entry.cell.value);
+        arguments.push_back(present && entry.gives_length ? out.call("builtins.len", {value}) : value);
       }
       if (entry.cell.deletes) arguments.push_back(out.constant(Value::integer(present ? 1 : 0)));
       out.emit(entry.sink, std::move(arguments));
@@ -299,6 +352,8 @@ class KeyedStage {
   std::vector<Entry> entries_;
   std::vector<Log> logs_;
   IndexSet own_;  // The variables that pieces keep for the current key.
+  IndexSet reader_keys_;
+  Instruction position_{.op = Op::kField, .index = route_.format.position};
 };
 
 }  // namespace

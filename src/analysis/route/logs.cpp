@@ -7,8 +7,6 @@
 namespace chunkwise::analysis {
 namespace {
 
-Type type_from(const Heap& heap, const Abstract& value, int depth = 0);
-
 Shape shape_from(const Heap& heap, const Object& object, int depth) {
   Shape shape{.kind = object.kind == kRange ? Kind::kBuilt : object.kind};
   const auto add = [&](const Abstract& part) {
@@ -35,24 +33,6 @@ Shape shape_from(const Heap& heap, const Object& object, int depth) {
     shape.names.push_back(object.name);
   }
   return shape;
-}
-
-// It only steers plans and guesses, so it may leave out what lies very deep.
-Type type_from(const Heap& heap, const Abstract& value, int depth) {
-  constexpr int kMaxDepth = 5;
-  Type type;
-  for (int bit = 1; bit <= static_cast<int>(Kind::kBuilt); ++bit) {
-    const auto kind = static_cast<Kind>(bit);
-    if ((value.kinds & kinds_of(kind)) == 0) continue;
-    Shape shape{.kind = kind};
-    if (kind == Kind::kBuilt) shape.names.emplace_back();
-    widen(type, Type{{std::move(shape)}});
-  }
-  for (const uint32_t id : value.objects) {
-    if (depth == kMaxDepth || heap[id].kind == kIterator) continue;
-    widen(type, Type{{shape_from(heap, heap[id], depth)}});
-  }
-  return type;
 }
 
 // Follows copies back to where a register's value comes from.
@@ -84,6 +64,23 @@ class Origins {
 };
 
 }  // namespace
+
+Type type_from(const Heap& heap, const Abstract& value, int depth) {
+  constexpr int kMaxDepth = 5;
+  Type type;
+  for (int bit = 1; bit <= static_cast<int>(Kind::kBuilt); ++bit) {
+    const auto kind = static_cast<Kind>(bit);
+    if ((value.kinds & kinds_of(kind)) == 0) continue;
+    Shape shape{.kind = kind};
+    if (kind == Kind::kBuilt) shape.names.emplace_back();
+    widen(type, Type{{std::move(shape)}});
+  }
+  for (const uint32_t id : value.objects) {
+    if (depth == kMaxDepth || heap[id].kind == kIterator) continue;
+    widen(type, Type{{shape_from(heap, heap[id], depth)}});
+  }
+  return type;
+}
 
 IndexSet hidden_state(const Loop& loop, const IndexSet& state) {
   IndexSet hidden;

@@ -30,6 +30,9 @@ struct Basis {
   std::optional<Loop> split;
 };
 
+// It only steers plans and guesses, so it may leave out what lies very deep.
+Type type_from(const Heap& heap, const Abstract& value, int depth = 0);
+
 Arguments describe_arguments(const Loop& loop, const Inference& inference);
 
 IndexSet changed_variables(const Inference& inference);

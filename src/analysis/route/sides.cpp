@@ -159,6 +159,7 @@ Register read_packed(Loop& loop, const Packing& packing, const Box& model, Build
       items.push_back(read_packed(loop, item, model, out));
     }
     const Whole& whole = packing.whole;
+    if (whole == Whole::range()) return out.call("builtins.range", std::move(items));
     Instruction make{.op = Op::kMakeTuple, .arguments = std::move(items), .keywords = whole.names};
     if (whole.kind == Kind::kObject) {
       make.op = Op::kMakeObject;

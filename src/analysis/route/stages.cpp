@@ -104,11 +104,7 @@ class ReplayWriter {
     for (uint32_t i = 0; i < handler.parameters; ++i) {
       if (output.arguments[i]) out_.move(first + i, read(output, i, i == key));
     }
-    for_each_instruction(handler.body, [&](Instruction& instruction) {
-      std::ranges::for_each(instruction.arguments, [&](Register& source) { source += first; });
-      if (instruction.result != kNoRegister) instruction.result += first;
-    });
-    out_.keep(std::move(handler.body));
+    out_.keep(shifted(std::move(handler.body), first));
   }
 
   void write_base(const LogRoute::Base& base) {
@@ -139,6 +135,14 @@ Staged try_stage(const Basis& basis, const Log& log, const LogRoute& route, Purp
   if (!holds_only_data(loop, basis.split->program.boxes.size())) return {};
   for (const VariableIndex variable : log.variables) {
     loop.facts[variable].used_after |= purpose == Purpose::kKeepingAll;
+    loop.facts[variable].values_measured &= purpose != Purpose::kKeepingAll;
+  }
+  if (const IndexSet variables(log.variables);
+      !loop.reader || !variables.intersects(IndexSet(loop.reader->dicts))) {
+    loop.reader.reset();
+  } else if (route.way != LogRoute::Way::kByKey || route.groups || route.cells != variables ||
+             !(IndexSet(loop.reader->dicts) - variables).empty() || purpose == Purpose::kKeepingAll) {
+    return {};
   }
   if (route.way == LogRoute::Way::kByKey || route.way == LogRoute::Way::kThrough) {
     return plan_by_key(std::move(loop), route, writer.key(), purpose != Purpose::kTrial);

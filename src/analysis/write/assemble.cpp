@@ -193,6 +193,7 @@ void assemble(Loop loop, std::vector<Bound> bounds, Plan& plan) {
   measure_boxes(loop);
   // The totals leave groups open at the cuts, and the pieces start from what they left.
   if (loop.group && !extract_closing(loop, !plan.totals)) plan.mode = Mode::kSequential;
+  if (loop.depth == 0) plan.counted.assign(loop.counted.begin(), loop.counted.end());
   plan.sides = std::move(loop.sides);
   plan.remarks = std::move(loop.remarks);
   plan.program = std::move(loop.program);

@@ -75,6 +75,8 @@ struct Holding {
   // What the job's earlier passes have found too large, by their programs.
   std::map<Bytes, Misfit>* lessons = nullptr;
   Sieves* sieves = nullptr;
+  // Dicts whose loop gains by being put off (put_off_dicts.h) if they must be regrouped.
+  std::vector<VariableIndex> better_put_off;
   bool reads_again = false;  // The job seems to make more passes over its table.
 };
 

@@ -112,6 +112,11 @@ void Outlets::find_route(Outlet& outlet) {
   outlet.leaders = {};
   outlet.is_limited = outlet.route && !outlet.is_forced;
   context_.has_regrouped |= outlet.route.has_value();
+  if (outlet.route && outlet.is_forced && outlet.route->way == LogRoute::Way::kByKey &&
+      !outlet.route->groups && outlet.route->cells == analysis::IndexSet(outlet.log->variables) &&
+      outlet.log->variables == context_.holding.better_put_off) {
+    throw PassFailed{PassFailed::Remedy::kPutOff};
+  }
   if (!outlet.route && outlet.log->must_stay) {
     throw CannotRegroup{"its state holds values that cannot be regrouped"};
   }

@@ -6,6 +6,14 @@
 namespace chunkwise {
 namespace {
 
+// Gives a dict of counts values of those lengths.
+void make_ranges(py::handle dict) {
+  const py::object range = library_object("builtins.range");
+  for (const auto [key, count] : py::reinterpret_borrow<py::dict>(dict)) {
+    if (PyLong_Check(count.ptr())) dict[key] = range(count);
+  }
+}
+
 class Pass {
  public:
   Pass(const Plan& plan, TableLink& table, std::vector<py::object>& variables, PassContext& context)
@@ -26,6 +34,9 @@ class Pass {
     spoiled_ = true;
     stage.commit();
     variables_ = stage.variables();
+    for (const VariableIndex variable : plan_.counted) {
+      make_ranges(variables_[variable]);
+    }
     return outcome;
   }
 
@@ -76,14 +87,14 @@ class Pass {
 };
 
 // Call it while an exception from a pass is being handled. It passes on those that end the job.
-PassFailed current_failure(const Plan& plan) {
+PassFailed current_failure() {
   using enum PassFailed::Remedy;
   try {
     throw;
   } catch (const PassFailed& failed) {
     return failed;
   } catch (const NeedsTrace&) {
-    return {.remedy = plan.program.closing ? kLeaveGroupsOpen : kTrace};
+    return {.remedy = kTrace};
   } catch (const StopAt& at) {
     return {.remedy = kStopAt, .stop = at.key};
   } catch (const CannotRegroup& why) {
@@ -133,7 +144,7 @@ PassOutcome run_pass(const Plan& plan, const Strategy& strategy, const KeySet& k
   try {
     outcome = pass.run(strategy, keys);
   } catch (...) {
-    failure = current_failure(best);
+    failure = current_failure();
     failure->spoiled = pass.spoiled();
   }
   if (context.has_regrouped) scratch->drop_runs();

@@ -88,6 +88,7 @@ void PassStage::prepare(const KeySet& keys) {
                              ? py::object()
                              : to_python(plan_.values.at(i), context_.definitions));
   }
+  if (plan_.traced && plan_.program.closing) throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
   refuse_given_nans(plan_);
   std::vector<GatheredLog> logs = run_rounds(keys);
   refuse_logged_copies(plan_, link_);
@@ -279,6 +280,7 @@ void PassStage::hold(const GatheredLog& gathered) {
                      .position_bound = gathered.position_bound,
                      .classes = context_.definitions.classes,
                      .records = context_.definitions.records});
+  if (log.has_lengths) held->format.value = {.items = {*held->format.value}, .whole = Whole::range()};
   if (!is_plain_data(held->format)) throw CannotRegroup{"its state holds a function or a class"};
   if (log.may_hold || gathered.group.bound())
     held->specimen = to_python(gathered.route.empty, context_.definitions);
@@ -335,6 +337,9 @@ void PassStage::hand_over_group(VariableIndex variable, const Value& group, cons
 
 void PassStage::commit_next(Next& next) {
   next.stage->commit();
+  for (const VariableIndex variable : next.stage->plan_.results) {
+    if (variable < variables_.size()) variables_[variable] = next.stage->variables_[variable];
+  }
   for (const VariableIndex variable : next.log->variables) {
     const py::object& value = next.stage->variables_[variable];
     if (next.group.bound()) {

@@ -16,6 +16,7 @@ void Strategy::learn(const PassFailed& failure) {
                  failure.reason};
       break;
     case kFill:
+    case kPutOff:
       *this = afresh;
       break;
     case kNoRegrouping:

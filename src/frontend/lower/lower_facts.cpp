@@ -8,6 +8,7 @@
 #include "frontend/lower/sharing.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/source/scopes.h"
+#include "frontend/uses/entry_uses.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/order_uses.h"
 
@@ -190,6 +191,11 @@ void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
   const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
   const bool rebound = assumptions_.assigned.contains(result_.places[index]);
   const OrderHolder holder = holder_of(flow, index, facts.value, rebound);
+  facts.values_measured = assumptions_.closes_groups && facts.used_after && !rebound &&
+                          facts.value.kind() >= Kind::kDict &&
+                          facts.value.kind() <= Kind::kDefaultDict &&
+                          facts.value.items().size() <= 1 && !Models::get().holds(*frame->loop) &&
+                          values_only_measured(*frame->loop, name, resolve);
   facts.layout_seen = facts.used_after && order_seen_after(*frame->loop, name, holder, resolve);
 }
 

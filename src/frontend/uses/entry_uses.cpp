@@ -1,0 +1,259 @@
+#include "frontend/uses/entry_uses.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "frontend/source/scopes.h"
+#include "frontend/uses/liveness.h"
+
+namespace chunkwise {
+namespace {
+
+// The call, if one of these methods is called on the value.
+const Node* method_call(const Node& value, std::initializer_list<std::string_view> methods) {
+  const Node& attribute = *value.parent;
+  const bool calls = attribute.kind == Syntax::kAttribute && attribute.role == "func" &&
+                     std::ranges::count(methods, attribute.word("attr")) != 0;
+  return calls ? attribute.parent : nullptr;
+}
+
+const std::string& method_of(const Node& call) {
+  return call.at("func").word("attr");
+}
+
+bool is_tested(const Node& value) {
+  return value.role == "test" ||
+         (value.parent->kind == Syntax::kUnaryOp && value.parent->word("op") == "Not");
+}
+
+bool is_searched(const Node& value) {
+  const Node& user = *value.parent;
+  return user.kind == Syntax::kCompare && &value == user.list("comparators").back() &&
+         user.words("ops").back().ends_with("In");
+}
+
+bool is_sliced(const Node& value) {
+  return value.role == "value" && value.parent->kind == Syntax::kSubscript &&
+         value.parent->at("slice").kind == Syntax::kSlice;
+}
+
+// The target of the loop or comprehension that goes through the value. Null if there is none.
+const Node* target_for(const Node& value) {
+  if (value.role != "iter") return nullptr;
+  return (value.parent->scope ? value.parent->at("body") : *value.parent).child("target");
+}
+
+class Measures {
+ public:
+  explicit Measures(const Resolver& resolve) : resolve_(resolve) {}
+
+  bool of_dict(const Node& use) const {
+    const Node& user = *use.parent;
+    if (use.word("ctx") == "Store") return user.kind != Syntax::kAugAssign;
+    if (is_tested(use) || is_searched(use) || use.role == "iter" || method_call(use, {"keys"})) {
+      return true;
+    }
+    if (user.kind == Syntax::kSubscript) {
+      return use.role == "value" && user.word("ctx") == "Load" && of_value(user);
+    }
+    if (const Node* call = method_call(use, {"get"})) return of_value(*call);
+    if (const Node* call = method_call(use, {"values"})) return of_values(*call);
+    if (const Node* call = method_call(use, {"items"})) return of_items(*call, true);
+    return among(function_given(use), {"builtins.len", "builtins.sorted", "builtins.list"});
+  }
+
+ private:
+  // The library's name for the function of which the value is the last argument.
+  std::string function_given(const Node& value) const {
+    const Node& call = *value.parent;
+    return call.kind == Syntax::kCall && value.role == "args" && call.list("args").back() == &value
+               ? resolve_(call.at("func"))
+               : "";
+  }
+
+  bool of_value(const Node& value) const {
+    return is_tested(value) || function_given(value) == "builtins.len";
+  }
+
+  template <class Test>
+  static bool all_uses(const std::string& name, const Node& scope, const Test& test) {
+    bool all = owner_of(name, scope) == &scope && !scope.scope->introspects;
+    walk(scope, [&](const Node& node) {
+      if (node.is_name(name) && owner_of(name, node.enclosing_scope()) == &scope) {
+        all = all && (node.word("ctx") == "Store" ? node.parent->kind != Syntax::kAugAssign
+                                                  : test(node));
+      }
+      return all;
+    });
+    return all;
+  }
+
+  bool of_target(const Node* target) const {
+    return target != nullptr && target->kind == Syntax::kName &&
+           target->enclosing_scope().kind != Syntax::kModule &&
+           all_uses(target->word("id"), target->enclosing_scope(),
+                    [&](const Node& use) { return of_value(use); });
+  }
+
+  bool of_values(const Node& values) const {
+    const Nodes arguments = values.parent->list("args");
+    return of_target(target_for(values)) ||
+           (function_given(values) == "builtins.map" && arguments.size() == 2 &&
+            resolve_(*arguments[0]) == "builtins.len");
+  }
+
+  bool of_sort_key(const Node& function) const {
+    if (function.kind != Syntax::kLambda) return false;
+    const Signature signature = signature_of(function);
+    return signature.names.size() == 1 &&
+           all_uses(signature.names[0], function, [&](const Node& item) {
+             const Node* const index = item.role == "value" ? item.parent->child("slice") : nullptr;
+             return index != nullptr && index->kind == Syntax::kConstant &&
+                    (index->constant.equal(py::int_(0)) || of_value(*item.parent));
+           });
+  }
+
+  // Keys differ, so sorting the items never compares their values.
+  bool of_items(const Node& items, bool are_views) const {
+    if (const Node* target = target_for(items)) {
+      return target->list("elts").size() == 2 && target->list("elts")[0]->kind != Syntax::kStarred &&
+             of_target(target->list("elts")[1]);
+    }
+    if (!are_views && is_sliced(items)) return of_items(*items.parent, false);
+    const auto only_measures = [&](const Node* keyword) {
+      return keyword->word("arg") == "reverse" ||
+             (keyword->word("arg") == "key" && of_sort_key(keyword->at("value")));
+    };
+    return among(function_given(items), {"builtins.sorted", "heapq.nlargest", "heapq.nsmallest"}) &&
+           std::ranges::all_of(items.parent->list("keywords"), only_measures) &&
+           of_items(*items.parent, false);
+  }
+
+  const Resolver& resolve_;
+};
+
+class LoopFinder {
+ public:
+  LoopFinder(const Node& function, uint32_t line, const Names& dicts)
+      : function_(function), line_(line), dicts_(dicts) {}
+
+  bool note(const Node& use) {
+    if (use.parent->kind == Syntax::kReturn) return found.returns = dicts_.size() == 1;
+    if (use.parent->kind == Syntax::kSubscript || is_searched(use) || method_call(use, {"get"})) {
+      return note_lookup(use);
+    }
+    ++found.count;
+    const Node* const view = method_call(use, {"keys", "values", "items"});
+    return !is_repeated(use) && is_gone_through(view != nullptr ? *view : use, view != nullptr);
+  }
+
+  EntryLoops found;
+
+ private:
+  bool is_gone_through(const Node& value, bool is_view) {
+    static const Names takers = {"len",      "sum",       "min",  "max",   "map",    "filter",
+                                 "nlargest", "nsmallest", "mean", "fmean", "median", "sorted",
+                                 "fsum",     "quantiles", "list", "stdev", "pstdev"};
+    if (value.role == "iter" || is_tested(value)) return true;
+    if (value.role != "args") return false;
+    const Node& call = *value.parent;
+    const std::string_view name = last_name(call.at("func"));
+    found.sorts |= name == "sorted" && !is_sliced(call);
+    return takers.contains(name) || (is_view && among(name, {"Counter", "set"}));
+  }
+
+  // The name of the dict that the loop or comprehension goes through, if it is one of them.
+  const Node* dict_of(const Node& loop) const {
+    const Node* source = loop.child("iter");
+    if (source != nullptr && source->kind == Syntax::kCall &&
+        source->at("func").kind == Syntax::kAttribute && method_of(*source) != "values") {
+      source = source->at("func").child("value");
+    }
+    const bool is_ours =
+        source != nullptr && source->kind == Syntax::kName && dicts_.contains(source->word("id"));
+    return is_ours ? source : nullptr;
+  }
+
+  // It must be at the key of a turn of a loop over one of them.
+  bool note_lookup(const Node& use) {
+    const Node& user = *use.parent;
+    const Node* const key = user.kind == Syntax::kSubscript ? user.child("slice")
+                            : user.kind == Syntax::kCompare ? user.child("left")
+                                                            : user.parent->child("args");
+    if (key == nullptr || key->kind != Syntax::kName || user.word("ctx") == "Store" ||
+        user.word("ctx") == "Del") {
+      return false;
+    }
+    for (const Node* outer = &user; outer != &function_; outer = outer->parent) {
+      const Node* const dict = dict_of(*outer);
+      if (dict == nullptr) continue;
+      const Node* target = target_for(outer->at("iter"));
+      if (!target->list("elts").empty()) target = target->list("elts")[0];
+      return target->is_name(key->word("id"));
+    }
+    return false;
+  }
+
+  bool is_repeated(const Node& use) const {
+    for (const Node* inner = &use; inner->parent != &function_; inner = inner->parent) {
+      const Node& outer = *inner->parent;
+      if ((outer.is_loop() || outer.scope) && inner->role != "iter" && outer.line > line_) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  const Node& function_;
+  const uint32_t line_;
+  const Names& dicts_;
+};
+
+}  // namespace
+
+bool values_only_measured(const Node& loop, std::string_view name, const Resolver& resolve) {
+  const Measures measures(resolve);
+  bool only = true;
+  for (const Node* statement : loop.enclosing_scope().list("body")) {
+    for_each_use_after(*statement, loop, name,
+                       [&](const Node& use) { only = only && measures.of_dict(use); });
+  }
+  return only;
+}
+
+std::optional<EntryLoops> find_entry_loops(const Node& function, uint32_t line,
+                                           const Names& dicts) {
+  LoopFinder finder(function, line, dicts);
+  bool only = true;
+  walk(function, [&](const Node& node) {
+    if (node.kind == Syntax::kName && node.line > line && node.word("ctx") != "Store" &&
+        dicts.contains(node.word("id")) &&
+        owner_of(node.word("id"), node.enclosing_scope()) == &function) {
+      only = only && finder.note(node);
+    }
+    return only;
+  });
+  const bool is_read = finder.found.returns != (finder.found.count > 0);
+  return only && is_read ? std::optional(finder.found) : std::nullopt;
+}
+
+std::optional<EntryLoops> find_entry_loops_of_result(const Node& function, uint32_t line) {
+  std::optional<EntryLoops> found;
+  walk(function, [&](const Node& node) {
+    if (line < node.line || (line > node.end_line && node.end_line != 0)) return false;
+    if (node.kind != Syntax::kCall && !node.is_comprehension()) return true;
+    const Node& user = *node.parent;
+    if (user.kind == Syntax::kAssign && user.list("targets").size() == 1 &&
+        user.at("targets").kind == Syntax::kName) {
+      found = find_entry_loops(function, user.end_line, {user.at("targets").word("id")});
+    } else if (user.kind == Syntax::kReturn || method_call(node, {"keys", "values", "items"})) {
+      const Names none = {""};
+      LoopFinder finder(function, line, none);
+      if (finder.note(node)) found = finder.found;
+    }
+    return true;
+  });
+  return found;
+}
+
+}  // namespace chunkwise
