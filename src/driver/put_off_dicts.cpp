@@ -166,10 +166,10 @@ class FusedStream : public RecordStream, PutOffSource {
     }
     spends_ = !fuse(reader.lowered, builder_->lowered, built, seam) || reader.sets_entries;
     reader.entry_value = kNoRegister;
-    for (size_t index = reader.places.size(); index < reader.lowered.facts.size(); ++index) {
-      const VariableFacts& facts = reader.lowered.facts[index];
-      reader.places.push_back(Place::fixed(to_python(facts.value, reader.definitions)));
+    for (const VariableFacts& facts : builder_->lowered.facts) {
+      reader.places.push_back(Place::fixed(to_python(facts.value, builder_->definitions)));
     }
+    reader.places.push_back(Place::fixed(Py_False));
   }
 
   const std::shared_ptr<SkippedLoop> builder_;

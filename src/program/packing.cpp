@@ -59,6 +59,9 @@ Whole Whole::named_tuple(const Program& program, int64_t number) {
 
 Value Whole::make(std::vector<Value> items) const {
   if (kind == Kind::kTuple) return Value::tuple(std::move(items));
+  if (*this == range()) {
+    return Value::of_text(kind, "builtins.range", {Value::integer(0), items.at(0), Value::integer(1)});
+  }
   const bool is_record = kind == Kind::kRecord;
   std::vector<Value> parts(is_record ? number : 2 * items.size());
   for (size_t i = 0; i < items.size(); ++i) {
@@ -137,6 +140,7 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
 
 Type type_of(const Packing& packing, const Schema& schema) {
   if (packing.boxed) return *packing.boxed;
+  if (packing.whole == Whole::range()) return type_of(packing.whole.make({Value::integer(0)}));
   if (packing.whole.kind == Kind::kRecord) return {{Shape{.kind = Kind::kRecord}}};
   if (!packing.column) {
     const Whole& whole = packing.whole;

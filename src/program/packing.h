@@ -16,6 +16,8 @@ namespace chunkwise {
 struct Whole {
   static Whole record_of(const Program& program);
   static Whole named_tuple(const Program& program, int64_t number);
+  // range(n), of the one item n. It is only ever unpacked.
+  static Whole range() { return {.kind = Kind::kBuilt}; }
 
   Value make(std::vector<Value> items) const;
   // Null unless `value` is such a one, of `count` items.
