@@ -71,8 +71,8 @@ READERS = [
     "out.append({k: NUMBER for k, v in sorted(d.items(), key=lambda kv: str(kv[0]))})",
     "best = [(NUMBER, str(k)) for k, v in d.items() if NUMBER > 1]\nout.append(sorted(best)[:5])",
     "out.append(len(d))",
-    "out.append(list(d))",
-    "if len(rates) > 5:\n    out.append(list(d))",
+    "out.append([k for k in d])",
+    "if len(rates) > 5:\n    out.append([k for k in d])",
 ]
 BETWEEN = ["rates['c'] = 2", "few.add(5)", "print('built')", "out.append(len(few))"]
 

@@ -153,12 +153,16 @@ class LoopFinder {
   bool is_gone_through(const Node& value, bool is_view) {
     static const Names takers = {"len",      "sum",       "min",  "max",   "map",    "filter",
                                  "nlargest", "nsmallest", "mean", "fmean", "median", "sorted",
-                                 "fsum",     "quantiles", "list", "stdev", "pstdev"};
+                                 "fsum",     "quantiles", "stdev", "pstdev"};
     if (value.role == "iter" || is_tested(value)) return true;
     if (value.role != "args") return false;
     const Node& call = *value.parent;
     const std::string_view name = last_name(call.at("func"));
-    found.sorts |= name == "sorted" && !is_sliced(call);
+    // What takes every entry whole gains nothing.
+    if (name == "sorted" && !is_sliced(call)) {
+      found.sorts = true;
+      return is_view && method_of(value) == "values";
+    }
     return takers.contains(name) || (is_view && among(name, {"Counter", "set"}));
   }
 

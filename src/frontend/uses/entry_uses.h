@@ -13,7 +13,7 @@ bool values_only_measured(const Node& loop, std::string_view name, const Resolve
 // A guess at how the dicts are read. A wrong one makes the job start again.
 struct EntryLoops {
   int count = 0;          // Of loops over one of them, and of lengths taken.
-  bool sorts = false;     // One of those is a sort of all its entries.
+  bool sorts = false;     // One of those is a sort of all its values.
   bool returns = false;   // The function does nothing with its one dict but return it.
 };
 

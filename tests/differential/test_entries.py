@@ -1,0 +1,69 @@
+"""Loops over a dict that are fused with the loop that builds it, and sets that are only counted."""
+
+import harness
+import pytest
+import random_entries
+import tables
+from seeds import outcomes_of
+
+JOB = """
+from collections import Counter, defaultdict
+
+def job(txns):
+    d, out = defaultdict(%s), []
+    for t in txns:
+        %s
+    %s
+    return out
+"""
+
+
+def run_of(factory, update, later):
+    """Checks the answer, and returns a run in which the dict counts as large."""
+    source = JOB % (factory, update, later)
+    harness.check(source, tables.awkward(), cuts=[3, 40])
+    return harness.split(source, tables.awkward(), threshold=8)
+
+
+def is_fused(run):
+    return any("never built" in str(note) for note in run.collections)
+
+
+@pytest.mark.parametrize("key", ["t.k", "t.k, t.tag", "t.seq % 50", "t.tag, t.small"])
+def test_a_dict_of_lists_that_is_only_gone_through_is_never_built(key):
+    run = run_of("list", f"d[{key}].append(t.x)", "out = [(k, max(v)) for k, v in d.items()]")
+    assert is_fused(run) and run.modes == {"parallel"} and run.engines == {"native"}
+    assert not any("unbox" in program for program in run.programs)
+
+
+def test_the_skipped_loop_raises_even_if_its_dict_is_never_read():
+    run = run_of("int", "d[t.k] += 1 // (t.seq - 200)", "if out: out = [k for k in d]")
+    assert run.exception[0].endswith("ZeroDivisionError")
+
+
+def test_the_skipped_loop_keeps_the_values_that_it_started_with():
+    later = "out.append(3)\n    out = [(k, v) for k, v in d.items()]"
+    assert is_fused(run_of("int", "d[t.k] += t.small + len(out)", later))
+
+
+def test_a_second_reader_sees_what_the_first_has_changed():
+    later = "out = [v.pop() for v in d.values()] + [len(v) for v in d.values()]"
+    assert not is_fused(run_of("list", "d[t.k].append(t.seq)", later))
+
+
+@pytest.mark.parametrize("member, counts", [("t.k", True), ("t.small", False)])
+def test_sets_that_are_only_measured_never_leave_the_pieces(member, counts):
+    later = "out = [(k, len(v)) for k, v in sorted(d.items())], len(d[3]), len(d[-1])"
+    run = run_of("set", f"d[t.seq % 50].add({member})", later)
+    assert ("the keys in d" in run.programs[0]) == counts
+    assert not any("unbox" in program for program in run.programs)
+
+
+def test_a_loop_that_is_left_early_has_real_sets():
+    update = "d[t.tag].add(t.k)\n        if t.seq == 150:\n            break"
+    run_of("set", update, "out = [len(v) for v in d.values()]")
+
+
+def test_random_jobs_give_cpythons_answer():
+    outcomes = outcomes_of(random_entries, 80)
+    assert outcomes.count("fused") >= 25 and outcomes.count("counted") >= 2
