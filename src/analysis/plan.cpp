@@ -238,7 +238,8 @@ Plan plan_closed(Loop loop, const LoweredLoop& lowered, std::string remark) {
 Plan plan_groups(Loop loop, const LoweredLoop& lowered) {
   normalize(loop);
   if (Loop streamed = loop; stream_groups(streamed) && CW_OPTIMISE("streamed_groups")) {
-    Plan plan = plan_closed(std::move(streamed), lowered, "each group's items are used as they come");
+    Plan plan =
+        plan_closed(std::move(streamed), lowered, "each group's items are used as they come");
     if (plan.mode == Mode::kParallel) return plan;
   }
   return plan_closed(std::move(loop), lowered, "each group's items are gathered in a list");
@@ -246,8 +247,9 @@ Plan plan_groups(Loop loop, const LoweredLoop& lowered) {
 
 Plan plan_fused(Loop loop, const LoweredLoop& lowered) {
   const Fusion& fusion = *lowered.fusion;
-  std::string remark = fmt::format("each entry of `{}` is taken as the loop that builds it completes it",
-                                   loop.name_of(fusion.dicts[0]));
+  std::string remark =
+      fmt::format("each entry of `{}` is taken as the loop that builds it completes it",
+                  loop.name_of(fusion.dicts[0]));
   normalize(loop);
   if (fusion.at_leading_key) {
     if (!read_entries_at_keys(loop, fusion)) return {};
@@ -298,7 +300,8 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
       .arguments = plan_pieces(classes, plan), .state = classes.state, .changed = classes.changed};
   const IndexSet stranded = add_logs(classes.split, std::move(basis), plan);
   if (const IndexSet held = held_among(loop, stranded); !held.empty()) {
-    const bool may_prefetch = preferences.may_prefetch && loop.depth == 0 && !loop.group && !loop.reader;
+    const bool may_prefetch =
+        preferences.may_prefetch && loop.depth == 0 && !loop.group && !loop.reader;
     return may_prefetch ? plan_with_prefetch(loop, held) : needs_filled(loop, held);
   }
   if (!classes.split.logged.empty() || !classes.serial.empty()) {

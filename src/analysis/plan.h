@@ -100,7 +100,8 @@ struct Grouper {
 };
 
 // Of two loops that were made one (groups/fusion.h). The body begins with a branch on `mark`, which
-// goes through the entries of the first of the `dicts`. It stands for code that runs after the loop.
+// goes through the entries of the first of the `dicts`. It stands for code that runs after the
+// loop.
 struct Fusion {
   VariableIndex mark = 0;
   std::vector<VariableIndex> dicts;
@@ -157,8 +158,8 @@ struct Log {
   // Its one sink has no handler: each call is the last state of an entry of its one variable.
   bool has_entries = false;
   bool has_lengths = false;  // Those entries have the lengths of their values.
-  bool may_hold = false;  // Its first variable.
-  bool is_large = false;  // Likewise.
+  bool may_hold = false;     // Its first variable.
+  bool is_large = false;     // Likewise.
   // These two only help to foresee its size. Its calls grow in step with the rows that are read;
   bool grows_steadily = false;
   bool has_call_per_row = false;  // it keeps at least one for each.

@@ -17,8 +17,10 @@ class PutOffSource;
 
 class LoopRunner {
  public:
-  // The iterator is over a `source`, a dict that was `put_off`, or else the job's table. All must outlive this.
-  explicit LoopRunner(const StreamContext& context, HeldSource* source = nullptr, PutOffSource* put_off = nullptr)
+  // The iterator is over a `source`, a dict that was `put_off`, or else the job's table. All must
+  // outlive this.
+  explicit LoopRunner(const StreamContext& context, HeldSource* source = nullptr,
+                      PutOffSource* put_off = nullptr)
       : context_(context), source_(source), put_off_(put_off) {}
 
   // To be told who is asking for each item. True if it is not the loop that asked last.

@@ -132,8 +132,8 @@ class FusedStream : public RecordStream, PutOffSource {
   std::vector<uint32_t> classes_in(Definitions& definitions) const {
     std::vector<uint32_t> classes;
     for (const py::object& type : builder_->definitions.classes) {
-      const auto known = std::ranges::find_if(definitions.classes,
-                                              [&](const py::object& each) { return each.is(type); });
+      const auto known = std::ranges::find_if(
+          definitions.classes, [&](const py::object& each) { return each.is(type); });
       classes.push_back(known != definitions.classes.end() ? known - definitions.classes.begin()
                                                            : definitions.add_class(type));
     }

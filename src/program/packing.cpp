@@ -60,7 +60,8 @@ Whole Whole::named_tuple(const Program& program, int64_t number) {
 Value Whole::make(std::vector<Value> items) const {
   if (kind == Kind::kTuple) return Value::tuple(std::move(items));
   if (*this == range()) {
-    return Value::of_text(kind, "builtins.range", {Value::integer(0), items.at(0), Value::integer(1)});
+    return Value::of_text(kind, "builtins.range",
+                          {Value::integer(0), items.at(0), Value::integer(1)});
   }
   const bool is_record = kind == Kind::kRecord;
   std::vector<Value> parts(is_record ? number : 2 * items.size());

@@ -87,7 +87,9 @@ def write(seed):
     turn = f"key = {r.choice(KEYS)}\n{update}"
     if r.random() < 0.5:
         test = r.choice(FILTERS)
-        turn = r.choice([f"if {test}:\n{indented(turn)}", f"if not ({test}):\n    continue\n{turn}"])
+        turn = r.choice(
+            [f"if {test}:\n{indented(turn)}", f"if not ({test}):\n    continue\n{turn}"]
+        )
     if r.random() < 0.05:
         turn += "\nif t.seq == 200:\n    break"
     building = f"d, other, previous = {empty}, Counter(), 0\nfor t in txns:\n{indented(turn)}"

@@ -64,6 +64,18 @@ def test_a_loop_that_is_left_early_has_real_sets():
     run_of("set", update, "out = [len(v) for v in d.values()]")
 
 
+def test_a_loop_that_runs_again_has_real_sets():
+    job = """
+        def job(txns):
+            d = {}
+            for shift in range(2):
+                for t in txns:
+                    d.setdefault(t.seq % 50, set()).add(t.k if shift else t.small)
+            return [len(v) for v in d.values()]
+    """
+    harness.check(job, tables.awkward())
+
+
 def test_random_jobs_give_cpythons_answer():
     outcomes = outcomes_of(random_entries, 80)
     assert outcomes.count("fused") >= 25 and outcomes.count("counted") >= 2

@@ -85,8 +85,8 @@ std::optional<bool> holds_leading_key(const Loop& loop, bool in_tuple) {
 std::pair<Block*, size_t> place_before(Block& block, std::span<const Instruction* const> users) {
   const auto count_in = [&](std::span<const Instruction> statements) {
     size_t count = 0;
-    for_each_instruction(statements,
-                         [&](const Instruction& step) { count += std::ranges::count(users, &step); });
+    for_each_instruction(
+        statements, [&](const Instruction& step) { count += std::ranges::count(users, &step); });
     return count;
   };
   const auto first = std::ranges::find_if(

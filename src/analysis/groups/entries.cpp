@@ -90,7 +90,8 @@ bool takes_items_apart(const Loop& loop, const Instruction& entries) {
       entries.op == Op::kForEach ? definitions[entries.arguments[0]] : nullptr;
   bool takes = view != nullptr && view->op == Op::kCallMethod && view->name == "items";
   for_each_within(entries, [&](const Instruction& step) {
-    const bool has_constant_index = step.op == Op::kGetItem && definitions[step.arguments[1]] != nullptr &&
+    const bool has_constant_index = step.op == Op::kGetItem &&
+                                    definitions[step.arguments[1]] != nullptr &&
                                     definitions[step.arguments[1]]->op == Op::kConstant;
     takes &= has_constant_index || std::ranges::count(step.arguments, entries.result) == 0;
     takes &= (step.op != Op::kLeave && step.op != Op::kContinue) || step.index != entries.index;

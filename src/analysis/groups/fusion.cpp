@@ -80,13 +80,12 @@ void write_entry_loop(Block turn, VariableIndex dict, const Renumbering& numbers
     }
     return step.op == Op::kReturn || step.op == Op::kField;
   });
-  out.nest({.op = Op::kForEach,
-            .result = entry,
-            .arguments = {out.call_method("items", {out.load(dict)})},
-            .index = numbers.spare_label(1)},
-           {[&] {
-             out.nest({.op = Op::kBlock, .index = next}, {[&] { out.keep(std::move(turn)); }});
-           }});
+  out.nest(
+      {.op = Op::kForEach,
+       .result = entry,
+       .arguments = {out.call_method("items", {out.load(dict)})},
+       .index = numbers.spare_label(1)},
+      {[&] { out.nest({.op = Op::kBlock, .index = next}, {[&] { out.keep(std::move(turn)); }}); }});
 }
 
 bool only_reads(const LoweredLoop& fused) {
@@ -145,7 +144,8 @@ bool fuse(LoweredLoop& reader, const LoweredLoop& builder, const BuiltDicts& bui
   Program& program = reader.program;
   for (Function& function : program.functions) {
     for_each_instruction(function.body, [&](Instruction& step) {
-      const auto shared = std::ranges::find(seam.shared, step.index, [](auto& s) { return s.first; });
+      const auto shared =
+          std::ranges::find(seam.shared, step.index, [](auto& s) { return s.first; });
       if (traits_of(step.op).index == IndexUse::kVariable && shared != seam.shared.end()) {
         step.index = shared->second + numbers.variables;
       }

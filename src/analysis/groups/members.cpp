@@ -62,12 +62,11 @@ std::vector<Addition> additions_to(const Loop& loop, const Inference& inference,
   std::vector<Addition> additions;
   for (const Use& use : *uses) {
     const Instruction& lookup = *use.instruction;
-    const bool gives_set =
-        use.is(Op::kGetItem)
-            ? makes_sets
-            : use.calls("setdefault") && lookup.arguments.size() == 3 &&
-                  makes_empty_set(definitions[lookup.arguments[2]]) &&
-                  reads[lookup.arguments[2]] == 1;
+    const bool gives_set = use.is(Op::kGetItem)
+                               ? makes_sets
+                               : use.calls("setdefault") && lookup.arguments.size() == 3 &&
+                                     makes_empty_set(definitions[lookup.arguments[2]]) &&
+                                     reads[lookup.arguments[2]] == 1;
     const Instruction* const add = add_after(loop.body().body, lookup, leading_key_registers(loop));
     if (catches || !gives_set || add == nullptr || reads[lookup.result] != 1) return {};
     additions.push_back({dict, &lookup, add});

@@ -257,7 +257,8 @@ class KeyedStage {
   void read_in_place(Entry& entry) {
     entry.facts.used_after = false;
     if (entry.cell.container != loop_.reader->dicts[0]) return;
-    entry.position = loop_.add_variable("the position in " + loop_.name_of(entry.cell.container), {});
+    entry.position =
+        loop_.add_variable("the position in " + loop_.name_of(entry.cell.container), {});
     entry.key = loop_.reader->key;
     own_.merge({*entry.position, *entry.key});
     position_ = {.op = Op::kLoad, .index = *entry.position};
@@ -309,7 +310,8 @@ class KeyedStage {
       if (entry.key) arguments.push_back(part(*entry.key));
       if (!is_set(loop_.facts[entry.cell.container].value)) {
         const Register value = part(entry.cell.value);
-        arguments.push_back(present && entry.gives_length ? out.call("builtins.len", {value}) : value);
+        arguments.push_back(present && entry.gives_length ? out.call("builtins.len", {value})
+                                                          : value);
       }
       if (entry.cell.deletes) arguments.push_back(out.constant(Value::integer(present ? 1 : 0)));
       out.emit(entry.sink, std::move(arguments));

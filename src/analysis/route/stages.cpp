@@ -141,7 +141,8 @@ Staged try_stage(const Basis& basis, const Log& log, const LogRoute& route, Purp
       !loop.reader || !variables.intersects(IndexSet(loop.reader->dicts))) {
     loop.reader.reset();
   } else if (route.way != LogRoute::Way::kByKey || route.groups || route.cells != variables ||
-             !(IndexSet(loop.reader->dicts) - variables).empty() || purpose == Purpose::kKeepingAll) {
+             !(IndexSet(loop.reader->dicts) - variables).empty() ||
+             purpose == Purpose::kKeepingAll) {
     return {};
   }
   if (route.way == LogRoute::Way::kByKey || route.way == LogRoute::Way::kThrough) {

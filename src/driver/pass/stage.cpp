@@ -280,7 +280,8 @@ void PassStage::hold(const GatheredLog& gathered) {
                      .position_bound = gathered.position_bound,
                      .classes = context_.definitions.classes,
                      .records = context_.definitions.records});
-  if (log.has_lengths) held->format.value = {.items = {*held->format.value}, .whole = Whole::range()};
+  if (log.has_lengths)
+    held->format.value = {.items = {*held->format.value}, .whole = Whole::range()};
   if (!is_plain_data(held->format)) throw CannotRegroup{"its state holds a function or a class"};
   if (log.may_hold || gathered.group.bound())
     held->specimen = to_python(gathered.route.empty, context_.definitions);

@@ -52,7 +52,8 @@ struct TableRun {
   std::shared_ptr<Spreader> spreader;
   std::unordered_set<const Node*> unspread;    // The loops that it could not split.
   std::unordered_set<const Node*> never_solo;  // Those that it could not run natively either.
-  // The bans of the loops that were put off, and might yet prove to raise. None may be left at the end.
+  // The bans of the loops that were put off, and might yet prove to raise. None may be left at the
+  // end.
   std::multiset<std::string> put_off_loops;
   WalkCount walk;
   HoldingCall holding;

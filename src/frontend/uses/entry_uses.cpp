@@ -80,8 +80,8 @@ class Measures {
     bool all = owner_of(name, scope) == &scope && !scope.scope->introspects;
     walk(scope, [&](const Node& node) {
       if (node.is_name(name) && owner_of(name, node.enclosing_scope()) == &scope) {
-        all = all && (node.word("ctx") == "Store" ? node.parent->kind != Syntax::kAugAssign
-                                                  : test(node));
+        all = all &&
+              (node.word("ctx") == "Store" ? node.parent->kind != Syntax::kAugAssign : test(node));
       }
       return all;
     });
@@ -116,7 +116,8 @@ class Measures {
   // Keys differ, so sorting the items never compares their values.
   bool of_items(const Node& items, bool are_views) const {
     if (const Node* target = target_for(items)) {
-      return target->list("elts").size() == 2 && target->list("elts")[0]->kind != Syntax::kStarred &&
+      return target->list("elts").size() == 2 &&
+             target->list("elts")[0]->kind != Syntax::kStarred &&
              of_target(target->list("elts")[1]);
     }
     if (!are_views && is_sliced(items)) return of_items(*items.parent, false);
@@ -151,8 +152,8 @@ class LoopFinder {
 
  private:
   bool is_gone_through(const Node& value, bool is_view) {
-    static const Names takers = {"len",      "sum",       "min",  "max",   "map",    "filter",
-                                 "nlargest", "nsmallest", "mean", "fmean", "median", "sorted",
+    static const Names takers = {"len",      "sum",       "min",   "max",   "map",    "filter",
+                                 "nlargest", "nsmallest", "mean",  "fmean", "median", "sorted",
                                  "fsum",     "quantiles", "stdev", "pstdev"};
     if (value.role == "iter" || is_tested(value)) return true;
     if (value.role != "args") return false;
@@ -218,6 +219,10 @@ class LoopFinder {
 bool values_only_measured(const Node& loop, std::string_view name, const Resolver& resolve) {
   const Measures measures(resolve);
   bool only = true;
+  // The loop itself may run again.
+  for (const Node* outer = loop.parent; outer != &loop.enclosing_scope(); outer = outer->parent) {
+    only = only && !outer->is_loop();
+  }
   for (const Node* statement : loop.enclosing_scope().list("body")) {
     for_each_use_after(*statement, loop, name,
                        [&](const Node& use) { only = only && measures.of_dict(use); });
