@@ -53,7 +53,7 @@ def test_a_second_reader_sees_what_the_first_has_changed():
 
 @pytest.mark.parametrize("member, counts", [("t.k", True), ("t.small", False)])
 def test_sets_that_are_only_measured_never_leave_the_pieces(member, counts):
-    later = "out = [(k, len(v)) for k, v in sorted(d.items())], len(d[3]), len(d[-1])"
+    later = "out = [(k, len(v)) for k, v in d.items()], len(d[3]), len(d[-1])"
     run = run_of("set", f"d[t.seq % 50].add({member})", later)
     assert ("the keys in d" in run.programs[0]) == counts
     assert not any("unbox" in program for program in run.programs)
