@@ -45,7 +45,7 @@ struct Cell {
 // The group of records that the body has open: see groups/closing.h.
 struct OpenGroup {
   VariableIndex label = 0;
-  VariableIndex mark = 0;  // A constant. A branch on it has the code that closes the group.
+  VariableIndex mark = 0;  // Always true. A branch on it has the code that closes the group.
   IndexSet state;          // Unbound while none is open; the label among them.
   std::optional<VariableIndex> items;  // Of the state: the list of groupby's items.
   bool ends_with_key = false;          // The label holds the leading key,

@@ -80,6 +80,9 @@ LIST_USES = [
     "v = sum(t.seq == rows[-1].seq for t in rows)",
     "v = sum(b.x - a.x for a, b in zip(rows, rows[1:]))",
     "v = sum(t.small for t in rows[1:])",
+    "counts.update(combinations(sorted({t.small for t in rows}), 2))",
+    "for a, b in combinations(rows, 2):\n    v += 1\n    if a.small + b.small > 11:\n        break",
+    "for a, b in zip(rows, rows[1:]):\n    v += a.seq\n    if b.flag:\n        rows.pop()",
     "v = rows[len(rows) // 2].seq",
     "v = sorted(rows, key=lambda t: t.x)[0].seq",
     "v = 1 if rows else 2",
@@ -140,7 +143,7 @@ def write(seed):
     return f"""
 from collections import Counter, deque
 from heapq import heappop, heappush
-from itertools import chain, groupby, pairwise
+from itertools import chain, combinations, groupby, pairwise
 from operator import attrgetter
 from statistics import median
 

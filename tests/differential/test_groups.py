@@ -52,6 +52,18 @@ def test_a_second_sweep_that_needs_the_first_gets_a_list():
     assert " close, " in run.programs[0] and "carried the group:" in run.programs[0]
 
 
+def test_the_best_few_groups_are_chosen_in_the_pieces():
+    job = """
+        from itertools import groupby
+        def job(txns):
+            best = []
+            for label, group in groupby(txns, key=lambda t: t.k):
+                best.append((label, sum(t.small for t in group)))
+            return sorted(best, key=lambda pair: (-pair[1], pair[0]))[:3]
+    """
+    assert "sink s0 best: best" in check(job, tables.awkward()).programs[0]
+
+
 def test_the_source_and_the_groups_may_read_one_dict():
     source = "(t for t in txns if t.small in rates)"
     run = run_of(["out.append(sum(rates[t.small] for t in group))"], source)

@@ -4,6 +4,7 @@
 
 #include "analysis/classify/keyed.h"
 #include "analysis/groups/copier.h"
+#include "analysis/liveness.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -81,6 +82,20 @@ std::optional<bool> holds_leading_key(const Loop& loop, bool in_tuple) {
   return holds;
 }
 
+IndexSet assigned_outside(const Loop& loop, const Instruction& statement) {
+  std::vector<int> counts(loop.body().registers);
+  const auto add = [&](const Instruction& step, int amount) {
+    if (step.result != kNoRegister) counts[step.result] += amount;
+  };
+  for_each_instruction(loop.body().body, [&](const Instruction& step) { add(step, 1); });
+  for_each_within(statement, [&](const Instruction& step) { add(step, -1); });
+  IndexSet registers;
+  for (Register each = 0; each < counts.size(); ++each) {
+    if (counts[each] > 0) registers.insert(each);
+  }
+  return registers;
+}
+
 // The last place that every way to the `users` passes, outside any inner loop or try statement.
 std::pair<Block*, size_t> place_before(Block& block, std::span<const Instruction* const> users) {
   const auto count_in = [&](std::span<const Instruction> statements) {
@@ -103,7 +118,7 @@ std::pair<Block*, size_t> place_before(Block& block, std::span<const Instruction
 
 void add_group(Loop& loop) {
   const VariableIndex label = loop.add_variable("the group's label", {});
-  const VariableIndex mark = loop.add_variable("the end of a group", Value::boolean(false));
+  const VariableIndex mark = loop.add_variable("the end of a group", Value::boolean(true));
   loop.group = {.label = label, .mark = mark, .state = {label}};
 }
 
@@ -205,61 +220,45 @@ const Instruction* find_branch_on(const Loop& loop, VariableIndex mark) {
 bool add_closing(Loop& loop) {
   OpenGroup& group = *loop.group;
   const Instruction* const marked = find_marked(loop);
-  if (marked == nullptr || !marked->blocks[1].empty()) return false;
+  if (marked == nullptr) return false;
   group.ends_with_key = holds_leading_key(loop, true).value_or(false);
   group.is_one_key = holds_leading_key(loop, false).value_or(false);
-  const Inference inference(loop);
-  const Repeatable repeatable(loop, inference, *marked, group.label);
-  if (!repeatable.is_complete()) return false;
-
-  const auto forget = [&](Builder& out) {
+  for_each_instruction(loop.body().body, [&](Instruction& step) {
+    if (&step != marked) return;
+    Builder out(loop.body(), step.blocks[0], step.line);
     std::ranges::for_each(group.state, [&](VariableIndex variable) { out.unbind(variable); });
-  };
-  Block top;
-  Builder out(loop.body(), top, loop.line);
-  out.branch(out.load(group.mark), [&] {
-    out.branch(out.is_bound(group.label), [&] {
-      Copier(repeatable, out).copy(marked->blocks[0]);
-      forget(out);
-    });
-    out.effect({.op = Op::kReturn});
   });
-  bool is_unmarked = false;
-  rewrite(loop.body(), loop.body().body, [&](Instruction& step, Builder& inner) {
-    if (&step != marked || std::exchange(is_unmarked, true)) return false;
-    inner.keep(std::move(step.blocks[0]));
-    forget(inner);
-    return true;
-  });
-  out.keep(std::move(loop.body().body));
-  loop.body().body = std::move(top);
   return true;
 }
 
 bool extract_closing(Loop& loop, bool at_keys) {
   const OpenGroup& group = *loop.group;
-  Block& body = loop.body().body;
-  const Instruction* const marked = find_marked(loop);
-  const auto place = std::ranges::find(body, marked, [](const Instruction& each) { return &each; });
-  if (place == body.end() || loop.program.variables[group.label].role != Role::kCarried ||
-      !marked->blocks[1].empty())
+  const Instruction* marked = find_marked(loop);
+  if (marked == nullptr || loop.program.variables[group.label].role != Role::kCarried ||
+      !marked->blocks[1].empty() || !exits_of(*marked).empty()) {
     return false;
-  Function close{.name = "close"};
-  bool gathers = false;
-  {
-    const Inference inference(loop);
-    const Repeatable repeatable(loop, inference, *marked, group.label);
-    if (!repeatable.is_complete()) return false;
-    Builder out(close, close.body, loop.line);
-    Copier(repeatable, out).copy(marked->blocks[0]);
-    gathers = std::ranges::any_of(group.state, [&](VariableIndex variable) {
-      return std::ranges::any_of(inference.reach[variable], [&](uint32_t id) {
-        const Object& object = inference.heap[id];
-        return object.kind == Kind::kList && object.shifts && !object.loses_items;
-      });
-    });
   }
-  body.erase(place);
+  const Inference inference(loop);
+  const Repeatable repeatable(loop, inference, *marked, group.label);
+  const IndexSet from_before =
+      Liveness(marked->blocks[0], {}).at_start().registers & assigned_outside(loop, *marked);
+  if (std::ranges::any_of(from_before, [&](Register r) { return !repeatable.maker_of(r); })) {
+    return false;
+  }
+  Function close{.name = "close"};
+  Builder out(close, close.body, loop.line);
+  out.branch(out.is_bound(group.label), [&] { Copier(repeatable, out).copy(marked->blocks[0]); });
+  const bool gathers = std::ranges::any_of(group.state, [&](VariableIndex variable) {
+    return std::ranges::any_of(inference.reach[variable], [&](uint32_t id) {
+      const Object& object = inference.heap[id];
+      return object.kind == Kind::kList && object.shifts && !object.loses_items;
+    });
+  });
+  rewrite(loop.body(), loop.body().body, [&](Instruction& step, Builder& inner) {
+    if (&step != marked) return false;
+    marked = nullptr;
+    return inner.keep(std::move(step.blocks[0])), true;
+  });
   Program& program = loop.program;
   program.closing = {loop.add_function(std::move(close)), group.label,
                      at_keys && group.ends_with_key, gathers};

@@ -36,11 +36,11 @@ const Instruction* find_branch_on(const Loop& loop, VariableIndex mark);
 // That with the closing code.
 const Instruction* find_marked(const Loop& loop);
 
-// Moves the mark to a copy of that code at the top of the body, where the analysis plans it with
-// the rest. The loop is simplified. False if the code cannot be copied.
+// Ends that code by forgetting the group, once it is complete and simplified. False if it is lost.
 bool add_closing(Loop& loop);
 
-// Takes that copy out of a finished piece program, as Program::closing. False if it cannot.
+// Copies it out of a finished piece program, as Program::closing, and drops the mark. False if the
+// code has come to depend on the record.
 bool extract_closing(Loop& loop, bool at_keys);
 
 }  // namespace chunkwise::analysis

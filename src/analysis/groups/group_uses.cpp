@@ -24,7 +24,7 @@ GroupUses::GroupUses(const Loop& loop, const Inference& inference, const Block& 
     plumbing.insert(&load);
     are_known_ = are_known_ && follow(load.result);
   });
-  std::ranges::sort(walks, {}, [&](const Walk& walk) { return rank_of(*walk.loop); });
+  std::ranges::sort(walks, {}, [&](const Instruction* walk) { return rank_of(*walk); });
 }
 
 void GroupUses::index(const Block& block, Steps& steps) {
@@ -45,11 +45,6 @@ const std::vector<const Instruction*>& GroupUses::readers_of(Register source) co
   static const std::vector<const Instruction*> none;
   const auto found = readers_.find(source);
   return found == readers_.end() ? none : found->second;
-}
-
-const Instruction* GroupUses::sole_reader(const Instruction& maker) const {
-  const auto& readers = readers_of(maker.result);
-  return readers.size() == 1 && definitions_[maker.result] == &maker ? readers[0] : nullptr;
 }
 
 const Value* GroupUses::constant_in(Register source) const {
@@ -77,9 +72,8 @@ bool GroupUses::follow_use(const Instruction& use, Register list) {
     plumbing.insert(&use);
     return follow(use.result);
   }
-  if (use.op == Op::kForEach) return follow_copy(use) || add_walk(&use, Feed::kItems);
-  if (use.op == Op::kGetItem && constant_in(use.arguments[1]) != nullptr) return follow_item(use);
-  return follow_iterator(use, list);
+  if (use.op == Op::kForEach) return follow_copy(use) || add_walk(use);
+  return use.op == Op::kGetItem && constant_in(use.arguments[1]) != nullptr && follow_item(use);
 }
 
 // The loop in the model of list().
@@ -126,44 +120,10 @@ bool GroupUses::follow_item(const Instruction& use) {
   return true;
 }
 
-bool GroupUses::is_rest_of(Register slice, Register list) const {
-  const Instruction* const maker = definitions_[slice];
-  if (maker == nullptr || maker->op != Op::kGetItem || maker->arguments[0] != list) return false;
-  const Instruction* const bounds = definitions_[maker->arguments[1]];
-  const auto is = [&](size_t part, const Value& value) {
-    const Value* const given = constant_in(bounds->arguments[part]);
-    return given != nullptr && *given == value;
-  };
-  return bounds != nullptr && bounds->op == Op::kMakeSlice && is(0, Value::integer(1)) &&
-         is(1, Value::none()) && is(2, Value::none());
-}
-
-bool GroupUses::follow_iterator(const Instruction& use, Register list) {
-  const Instruction* const reader = use.result == kNoRegister ? nullptr : sole_reader(use);
-  if (reader == nullptr) return false;
-  plumbing.insert(&use);
-  if (is_rest_of(use.result, list)) {
-    if (!calls(*reader, "builtins.zip", 2)) return add_walk(reader, Feed::kRest);
-    plumbing.insert(reader);
-    return reader->arguments[0] == list && reader->result != kNoRegister &&
-           add_walk(sole_reader(*reader), Feed::kPairs);
-  }
-  if (calls(use, "itertools.pairwise", 1)) return add_walk(reader, Feed::kPairs);
-  if (calls(use, "builtins.enumerate", 1)) return add_walk(reader, Feed::kNumbered);
-  const Value* const start =
-      use.op == Op::kCallLibrary && use.name == "builtins.enumerate" && use.arguments.size() == 2 &&
-              (use.keywords.empty() || use.keywords == std::vector<std::string>{"start"})
-          ? constant_in(use.arguments[1])
-          : nullptr;
-  return start != nullptr && start->kind() == Kind::kInt &&
-         add_walk(reader, Feed::kNumbered, start->number());
-}
-
 // A loop that may run twice would need the items again.
-bool GroupUses::add_walk(const Instruction* loop, Feed feed, int64_t start) {
-  if (loop == nullptr || loop->op != Op::kForEach) return false;
-  const Steps& steps = steps_to(*loop);
-  walks.push_back({loop, feed, start});
+bool GroupUses::add_walk(const Instruction& loop) {
+  const Steps& steps = steps_to(loop);
+  walks.push_back(&loop);
   return std::ranges::all_of(std::span(steps).first(steps.size() - 1), [](const Step& step) {
     return step.statement().op == Op::kIf || step.statement().op == Op::kBlock;
   });

@@ -22,14 +22,6 @@ class GroupUses {
  public:
   using Steps = std::vector<Step>;  // From the closing code's own block inwards.
 
-  // What a loop takes: the items, all but the first, each with the one before, or with its number.
-  enum class Feed : uint8_t { kItems, kRest, kPairs, kNumbered };
-  struct Walk {
-    const Instruction* loop = nullptr;
-    Feed feed = Feed::kItems;
-    int64_t start = 0;  // kNumbered.
-  };
-
   // What an instruction finds out about the group.
   enum class Fact : uint8_t { kLength, kFirst, kLast, kTruth };
   struct Query {
@@ -49,7 +41,7 @@ class GroupUses {
   size_t rank_of(const Instruction& statement) const { return places_.at(&statement).rank; }
   const std::vector<const Instruction*>& readers_of(Register source) const;
 
-  std::vector<Walk> walks;
+  std::vector<const Instruction*> walks;  // The loops over it.
   std::map<const Instruction*, Query> queries;
   std::set<const Instruction*> plumbing;  // They only make what those take.
 
@@ -60,15 +52,12 @@ class GroupUses {
   };
 
   void index(const Block& block, Steps& steps);
-  const Instruction* sole_reader(const Instruction& maker) const;
   const Value* constant_in(Register source) const;
   bool follow(Register list);
   bool follow_use(const Instruction& use, Register list);
   bool follow_copy(const Instruction& use);
   bool follow_item(const Instruction& use);
-  bool follow_iterator(const Instruction& use, Register list);
-  bool add_walk(const Instruction* loop, Feed feed, int64_t start = 0);
-  bool is_rest_of(Register slice, Register list) const;
+  bool add_walk(const Instruction& loop);
 
   const Inference& inference_;
   const std::vector<const Instruction*> definitions_;

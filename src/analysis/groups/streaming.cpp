@@ -13,7 +13,6 @@ namespace chunkwise::analysis {
 namespace {
 
 using Fact = GroupUses::Fact;
-using Feed = GroupUses::Feed;
 using Query = GroupUses::Query;
 
 // Where gather_groups() has put the list to use, besides the closing code.
@@ -65,8 +64,8 @@ class Streamer {
         !inference_.is_frozen(inference_.registers[sites_.label])) {
       return false;
     }
-    for (const GroupUses::Walk& walk : uses_.walks) {
-      if (!needs_no_more_items(walk.loop->blocks[0])) return false;
+    for (const Instruction* walk : uses_.walks) {
+      if (!needs_no_more_items(walk->blocks[0])) return false;
       Stream& stream = streams_.emplace_back(Stream{walk});
       if (plan_hoisting(stream)) continue;
       if (suspended_) return false;
@@ -97,9 +96,9 @@ class Streamer {
 
  private:
   struct Stream {
-    const Instruction& loop() const { return *walk.loop; }
+    const Instruction& loop() const { return *walk; }
 
-    GroupUses::Walk walk;
+    const Instruction* walk = nullptr;
     std::map<Register, VariableIndex> kept;
     // The instruction that gives each of a hoisted loop's inputs its first value.
     std::map<Register, const Instruction*> starts;
@@ -118,7 +117,7 @@ class Streamer {
       const auto query = uses_.queries.find(&step);
       needs_more |= query != uses_.queries.end() &&
                     (query->second.fact == Fact::kLength || query->second.fact == Fact::kLast);
-      needs_more |= std::ranges::count(uses_.walks, &step, &GroupUses::Walk::loop) != 0;
+      needs_more |= std::ranges::count(uses_.walks, &step) != 0;
     });
     return !needs_more;
   }
@@ -273,13 +272,8 @@ class Streamer {
   }
 
   void add_answers() {
-    const auto add = [&](const Query& query) {
+    for (const Query& query : std::views::values(uses_.queries)) {
       if (query.fact != Fact::kTruth && !answers_.contains(query)) answers_[query] = add_state();
-    };
-    std::ranges::for_each(std::views::values(uses_.queries), add);
-    for (const Stream& stream : streams_) {
-      if (stream.walk.feed != Feed::kItems) add({Fact::kLength});
-      if (stream.walk.feed == Feed::kPairs) add({Fact::kLast});
     }
   }
 
@@ -379,15 +373,6 @@ class Streamer {
     }
   }
 
-  Register write_fed_item(const GroupUses::Walk& walk, Builder& out) const {
-    if (walk.feed == Feed::kItems || walk.feed == Feed::kRest) return sites_.item();
-    const Register first = walk.feed == Feed::kPairs
-                               ? out.load(answers_.at({Fact::kLast}))
-                               : out.binary(out.load(answers_.at({Fact::kLength})), "+",
-                                            out.constant(Value::integer(walk.start)));
-    return out.value({.op = Op::kMakeTuple, .arguments = {first, sites_.item()}});
-  }
-
   void write_turn(const Stream& stream, Builder& out) const {
     const Instruction& loop = stream.loop();
     const auto leave = [&] { out.effect({.op = Op::kLeave, .index = loop.index}); };
@@ -410,17 +395,14 @@ class Streamer {
                for (const VariableIndex end : ends) {
                  out.branch(out.is_bound(end), leave);
                }
-               if (stream.walk.feed == Feed::kRest || stream.walk.feed == Feed::kPairs) {
-                 out.branch(out.load(answers_.at({Fact::kLength})), {}, leave);
-               }
-               copier.assign(loop.result, write_fed_item(stream.walk, out));
+               copier.assign(loop.result, sites_.item());
                copier.copy(loop.blocks[0]);
              }});
   }
 
   void write_closing(Builder& out) {
     Copier copier(repeatable_, out, [&](const Instruction& step, Copier& own) {
-      const auto stream = std::ranges::find(streams_, &step, [](auto& s) { return s.walk.loop; });
+      const auto stream = std::ranges::find(streams_, &step, &Stream::walk);
       return stream == streams_.end() ? write_query(step, own) : (write_end(*stream, own), true);
     });
     if (suspended_) copier.keep_in(streams_[*suspended_].kept);

@@ -58,11 +58,13 @@ int64_t add_positions(Loop& loop, SinkIndex first, const Instruction& own) {
     return false;
   });
   const Instruction reset{.op = Op::kConstant, .result = made, .constant = Value::integer(0)};
+  // A reader's code makes all the calls.
   const Instruction* const closing = find_marked(loop);
-  for (Instruction& statement : body.body) {
-    if (&statement == closing) statement.blocks[0].insert(statement.blocks[0].begin(), reset);
-  }
-  body.body.insert(body.body.begin(), reset);
+  Block* calling = &body.body;
+  for_each_instruction(body.body, [&](Instruction& statement) {
+    if (&statement == closing) calling = statement.blocks.data();
+  });
+  calling->insert(calling->begin(), reset);
   for (Sink& sink : std::span(loop.program.sinks).subspan(first)) {
     ++sink.operands;
   }
@@ -309,9 +311,11 @@ class KeyedStage {
       std::vector<Register> arguments = {group, part(*entry.position)};
       if (entry.key) arguments.push_back(part(*entry.key));
       if (!is_set(loop_.facts[entry.cell.container].value)) {
-        const Register value = part(entry.cell.value);
-        arguments.push_back(present && entry.gives_length ? out.call("builtins.len", {value})
-                                                          : value);
+        Register value = part(entry.cell.value);
+        if (present && entry.gives_length) value = out.call("builtins.len", {value});
+        // By its type a count might be one of the factory's sets.
+        if (loop_.counted.contains(entry.cell.container)) value = out.call("builtins.int", {value});
+        arguments.push_back(value);
       }
       if (entry.cell.deletes) arguments.push_back(out.constant(Value::integer(present ? 1 : 0)));
       out.emit(entry.sink, std::move(arguments));

@@ -6,6 +6,7 @@
 
 #include "analysis/edit.h"
 #include "analysis/route/logs.h"
+#include "program/sort_key.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -22,7 +23,8 @@ bool is_order_free(const Loop& loop, const Sink& sink, const std::vector<Argumen
       return !needs_each_addend(sink, loop.program.functions[sink.handler]);
     case Fold::kBest:
       return !sink.keep_displaced &&
-             std::ranges::all_of(arguments[sink.keys].type.shapes, is_number);
+             (std::ranges::all_of(arguments[sink.keys].type.shapes, is_number) ||
+              is_totally_ordered(arguments[sink.keys].type));
     default:
       return false;
   }

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "analysis/edit.h"
-#include "analysis/groups/closing.h"
 #include "analysis/prove/evaluator.h"
 #include "analysis/write/writer.h"
 
@@ -29,8 +28,7 @@ class BoundFinder {
   BoundFinder(const Loop& loop, const Inference& inference)
       : inference_(inference),
         terms_(loop, inference),
-        definitions_(sole_definitions(loop.body())),
-        closing_(find_marked(loop)) {
+        definitions_(sole_definitions(loop.body())) {
     visit(loop.body().body, {});
   }
 
@@ -59,7 +57,6 @@ class BoundFinder {
   // Returns the tests that a record has passed if it gets to the block's end.
   std::vector<Test> visit(const Block& block, std::vector<Test> passed) {
     for (const Instruction& instruction : block) {
-      if (&instruction == closing_) continue;
       note(instruction, passed);
       const std::vector<Test> before = passed;
       const bool is_branch = instruction.op == Op::kIf;
@@ -126,7 +123,6 @@ class BoundFinder {
   const Inference& inference_;
   Terms terms_;
   std::vector<const Instruction*> definitions_;
-  const Instruction* closing_;               // No record runs it.
   std::optional<std::vector<Test>> needed_;  // By every effect so far.
   TermList risky_;                           // Invariants that every record evaluates.
 };
