@@ -102,6 +102,8 @@ bool count_members(Loop& loop) {
   for (const Addition& addition : additions) {
     if (loop.counted.insert(addition.dict)) {
       joined[addition.dict] = add_group_state(loop, "the keys in " + loop.name_of(addition.dict));
+      // Its factory is no longer called.
+      loop.facts[addition.dict].value = Value::of_items(Kind::kDict, {});
     }
     Builder out(loop.body(), replacements[addition.lookup], addition.add->line);
     write_count(addition, joined[addition.dict], out);

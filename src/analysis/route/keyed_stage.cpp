@@ -313,8 +313,6 @@ class KeyedStage {
       if (!is_set(loop_.facts[entry.cell.container].value)) {
         Register value = part(entry.cell.value);
         if (present && entry.gives_length) value = out.call("builtins.len", {value});
-        // By its type a count might be one of the factory's sets.
-        if (loop_.counted.contains(entry.cell.container)) value = out.call("builtins.int", {value});
         arguments.push_back(value);
       }
       if (entry.cell.deletes) arguments.push_back(out.constant(Value::integer(present ? 1 : 0)));

@@ -285,6 +285,8 @@ void PassStage::hold(const GatheredLog& gathered) {
   if (!is_plain_data(held->format)) throw CannotRegroup{"its state holds a function or a class"};
   if (log.may_hold || gathered.group.bound())
     held->specimen = to_python(gathered.route.empty, context_.definitions);
+  // The plan may have taken it for a plain dict. It is still empty.
+  if (log.has_lengths) held->specimen = variables_[log.variables[0]].attr("copy")();
   made_.push_back({&log, std::move(held), gathered.group});
 }
 
