@@ -76,6 +76,20 @@ def test_a_loop_that_runs_again_has_real_sets():
     harness.check(job, tables.awkward())
 
 
+@pytest.mark.parametrize("score", ["t.x - last.get(t.seq % 50, 0)", "(t.seq % 50 in last, -t.seq)"])
+def test_the_first_of_the_best_few_comes_once_after_a_regrouping(score):
+    job = f"""
+        def job(txns):
+            last, found = {{}}, []
+            for t in txns:
+                if t.seq > 290 or t.seq % 50 not in last and t.seq < 1:
+                    found.append({score})
+                last[t.seq % 50] = t.x
+            return sorted(found)[:20]
+    """
+    harness.check(job, tables.awkward(), thresholds=(8,))
+
+
 def test_random_jobs_give_cpythons_answer():
     outcomes = outcomes_of(random_entries, 80)
     assert outcomes.count("fused") >= 25 and outcomes.count("counted") >= 2

@@ -11,6 +11,14 @@
 namespace chunkwise::analysis {
 namespace {
 
+// It appends to a list, so no call has to make an entry. Where one does, it may be replayed twice,
+// which only the single best can bear.
+bool is_shortlist(const Loop& loop, const Sink& sink) {
+  return std::ranges::any_of(
+      variables_in(loop.program.functions[sink.handler]),
+      [&](VariableIndex variable) { return loop.facts[variable].best_only.has_value(); });
+}
+
 bool is_order_free(const Loop& loop, const Sink& sink, const std::vector<Argument>& arguments) {
   const auto is_number = [](const Shape& shape) {
     return shape.kind >= Kind::kBool && shape.kind <= Kind::kFloat;
@@ -22,7 +30,7 @@ bool is_order_free(const Loop& loop, const Sink& sink, const std::vector<Argumen
     case Fold::kSum:
       return !needs_each_addend(sink, loop.program.functions[sink.handler]);
     case Fold::kBest:
-      return !sink.keep_displaced &&
+      return !sink.keep_displaced && (!sink.limit || is_shortlist(loop, sink)) &&
              (std::ranges::all_of(arguments[sink.keys].type.shapes, is_number) ||
               is_totally_ordered(arguments[sink.keys].type));
     default:
@@ -119,8 +127,12 @@ std::vector<SinkIndex> reorder(Loop& loop, SinkIndex first) {
   std::map<SinkIndex, SinkIndex> outcomes;
   for (SinkIndex index = first; index < old.size(); ++index) {
     if (old[index].fold == Fold::kAll) continue;
-    sinks[index] = earliest(loop, old[index]);
     made.push_back(index);
+    if (old[index].fold == Fold::kBest && is_shortlist(loop, old[index])) {
+      sinks[outcomes[index] = index] = outcome(loop, old[index]);
+      continue;
+    }
+    sinks[index] = earliest(loop, old[index]);
     if (old[index].fold == Fold::kFirst) continue;
     made.push_back(outcomes[index] = sinks.size());
     sinks.push_back(outcome(loop, old[index]));
@@ -129,7 +141,9 @@ std::vector<SinkIndex> reorder(Loop& loop, SinkIndex first) {
     if (emit.op != Op::kEmit || std::ranges::count(made, emit.index) == 0) return false;
     const Sink& sink = old[emit.index];
     std::vector<Register> arguments = emit.arguments;
-    emit_ranked(emit.index, sink, arguments.back(), arguments, out);
+    if (!outcomes.contains(emit.index) || outcomes[emit.index] != emit.index) {
+      emit_ranked(emit.index, sink, arguments.back(), arguments, out);
+    }
     if (sink.fold == Fold::kSum) {
       arguments.back() = out.constant(Value::integer(INT64_MAX));
       out.emit(outcomes[emit.index], std::move(arguments));

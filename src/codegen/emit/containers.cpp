@@ -292,6 +292,12 @@ Ref emit_container_method(Flow& f, const Instruction& call, const Refs& argument
     if (name == "pop" && count == 1) return pop(f, self, false);
     if (name == "popleft" && count == 1 && self->is(Tag::kDeque)) return pop(f, self, true);
   }
+  if (self->is(Tag::kSet) && name == "add" && count == 2 &&
+      arguments[1]->is(kExactWords | Tag::kNone)) {
+    return f.choose(
+        f.CreateIsNotNull(emit_lookup(f, self, arguments[1])), [&] { return f.none(); },
+        [&] { return apply(f, call, arguments); });
+  }
   if (self->is(kDicts) && (count == 2 || count == 3) &&
       !std::ranges::all_of(arguments, &Operand::invariant)) {
     const Ref key = arguments[1];

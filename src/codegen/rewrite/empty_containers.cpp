@@ -8,11 +8,18 @@
 namespace chunkwise::codegen {
 namespace {
 
-bool makes_empty_container(const Instruction& instruction) {
+// Or a list or dict of constants.
+bool makes_empty_container(const Instruction& instruction, const RegisterUses& uses) {
   static const std::set<std::string_view> kMakers = {
       "builtins.list", "builtins.set", "builtins.dict", "collections.deque", "collections.Counter"};
   const Op op = instruction.op;
-  return instruction.arguments.empty() && instruction.result != kNoRegister &&
+  const auto is_constant = [&](Register item) {
+    const Instruction* const writer = uses.writer(item);
+    return (op == Op::kMakeList || op == Op::kMakeDict) && writer != nullptr &&
+           writer->op == Op::kConstant && writer->constant.kind() < Kind::kTuple;
+  };
+  return std::ranges::all_of(instruction.arguments, is_constant) &&
+         instruction.result != kNoRegister &&
          (op == Op::kMakeList || op == Op::kMakeSet || op == Op::kMakeDict ||
           (op == Op::kCallLibrary && kMakers.contains(instruction.name)));
 }
@@ -53,7 +60,7 @@ void delay_empty_containers(Function& function) {
   std::set<Register> movable;
   for (Register r = 0; r < function.registers; ++r) {
     const Instruction* writer = uses.writer(r);
-    if (writer != nullptr && makes_empty_container(*writer) && uses.readers(r).size() == 1) {
+    if (writer != nullptr && makes_empty_container(*writer, uses) && uses.readers(r).size() == 1) {
       movable.insert(r);
     }
   }
