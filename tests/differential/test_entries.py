@@ -1,5 +1,7 @@
 """Loops over a dict that are fused with the loop that builds it, and sets that are only counted."""
 
+import pickle
+
 import harness
 import pytest
 import random_entries
@@ -76,18 +78,11 @@ def test_a_loop_that_runs_again_has_real_sets():
     harness.check(job, tables.awkward())
 
 
-@pytest.mark.parametrize("score", ["t.x - last.get(t.seq % 50, 0)", "(t.seq % 50 in last, -t.seq)"])
-def test_the_first_of_the_best_few_comes_once_after_a_regrouping(score):
-    job = f"""
-        def job(txns):
-            last, found = {{}}, []
-            for t in txns:
-                if t.seq > 290 or t.seq % 50 not in last and t.seq < 1:
-                    found.append({score})
-                last[t.seq % 50] = t.x
-            return sorted(found)[:20]
-    """
-    harness.check(job, tables.awkward(), thresholds=(8,))
+@pytest.mark.parametrize("score", ["v", "(v, k)"])
+def test_the_first_entry_is_among_the_best_few_only_once(score):
+    later = f"out = sorted({score} for k, v in d.items())[:4]"
+    run = run_of("int", "d[t.seq % 50] += t.seq", later)
+    assert is_fused(run) and len(set(pickle.loads(run.value))) == 4
 
 
 def test_random_jobs_give_cpythons_answer():
