@@ -54,6 +54,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Standing in for a collection that is not in the driver](held-collections.md)
 - [Finding folds: evaluate the code, do not match it](finding-folds.md)
 - [Regrouping: a log's replay is one more loop](regrouping.md)
+- [Groups that open and close, in place of lists and boxes](closing-groups.md)
 - [What a row of large state costs](cost-per-row.md)
 - [Rows without boxes](typed-rows.md)
 - [Views: not building the adjacency dict](views.md)

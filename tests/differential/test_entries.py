@@ -85,6 +85,30 @@ def test_the_first_entry_is_among_the_best_few_only_once(score):
     assert is_fused(run) and len(set(pickle.loads(run.value))) == 4
 
 
+@pytest.mark.parametrize(
+    "update, is_folded",
+    [
+        ("s |= {t.tag, str(t.small)}", True),
+        ("s.update({t.tag, 'z'})", True),
+        ("c.update({t.tag: t.small})", True),
+        ("c.update({'n': 1, 'sum': t.small})", True),
+        ("c.update({t.tag: 1, 'a': 5})", False),
+        ("c.update({t.tag: t.flag})", False),
+    ],
+)
+def test_an_update_with_a_small_container_is_folded(update, is_folded):
+    job = f"""
+        from collections import Counter
+        def job(txns):
+            s, c = set(), Counter()
+            for t in txns:
+                {update}
+            return sorted(s), c
+    """
+    run = harness.check(job, tables.awkward())
+    assert not is_folded or (run.modes == {"parallel"} and ": all," not in run.programs[0])
+
+
 def test_random_jobs_give_cpythons_answer():
     outcomes = outcomes_of(random_entries, 80)
     assert outcomes.count("fused") >= 25 and outcomes.count("counted") >= 2

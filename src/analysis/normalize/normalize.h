@@ -46,6 +46,10 @@ bool skip_key_views(Loop& loop, const Inference& inference);
 // `update` becomes the changes that it makes one by one.
 bool spell_out_updates(Loop& loop, const Inference& inference);
 
+// Likewise `update` and `|=` with a set that is written out, if no order can show, and a Counter's
+// `update` with such a dict of ints.
+bool spell_out_literals(Loop& loop, const Inference& inference);
+
 // A loop over `enumerate`, `pairwise` or `combinations` of a list, or over the list without its
 // first item or zipped with that, goes over the list itself.
 bool spell_out_walks(Loop& loop, const Inference& inference);
