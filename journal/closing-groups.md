@@ -82,3 +82,4 @@ its first call twice, once to make an entry that a list does not have.
 
 - `churn_by_country` (57, 36 rounds) and `latency_percentiles` (24) still take a stage or a sort for each of their few groups.
 - A best segment over the whole table is `partly` parallel (21), since no forecast rule adds and floors at once. A floored balance that reaches its floor takes two rounds (13).
+- `|=` on a set variable is only `partly` parallel, because it binds the variable again. A set that takes `update` and is then given to `sorted` is not folded, nor is `Counter.update` with a mix of keys that are not constants.

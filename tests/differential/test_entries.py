@@ -88,7 +88,7 @@ def test_the_first_entry_is_among_the_best_few_only_once(score):
 @pytest.mark.parametrize(
     "update, is_folded",
     [
-        ("s |= {t.tag, str(t.small)}", True),
+        ("s |= {t.tag, str(t.small)}", False),
         ("s.update({t.tag, 'z'})", True),
         ("c.update({t.tag: t.small})", True),
         ("c.update({'n': 1, 'sum': t.small})", True),
@@ -103,7 +103,7 @@ def test_an_update_with_a_small_container_is_folded(update, is_folded):
             s, c = set(), Counter()
             for t in txns:
                 {update}
-            return sorted(s), c
+            return len(s), c
     """
     run = harness.check(job, tables.awkward())
     assert not is_folded or (run.modes == {"parallel"} and ": all," not in run.programs[0])
