@@ -271,6 +271,43 @@ TEST(NativeText, Patterns) {
   });
 }
 
+// Native code may give these up, but must not take a match for the tuple that it is held as.
+TEST(NativeText, AMatchIsNoOtherKindOfValue) {
+  TextTable table;
+  for (const std::string_view text : {"ab", "b", "", "xaé", "ab"})
+    table.add({text, text, int64_t{0}, 0.0});
+  table.merge_repeated_texts();
+  for (const char* use : {"m.lastgroup",
+                          "m.string",
+                          "m.lastindex",
+                          "m.expand(r'<\\1>')",
+                          "m.re.pattern",
+                          "len(m)",
+                          "list(m)",
+                          "s in m",
+                          "m == re.search(u, s)",
+                          "m is re.search('(?P<n>a)(b)?', s)",
+                          "str(m)",
+                          "f'{m}'",
+                          "isinstance(m, tuple)",
+                          "isinstance(m, re.Match)",
+                          "m[3]",
+                          "m['n']",
+                          "m[0:1]",
+                          "m.group(1, 'n', 2)",
+                          "m.groups('-')",
+                          "m.start(2), m.span('n')",
+                          "m.lower()",
+                          "m + 'a'",
+                          "[m, 1][k][0]",
+                          "len({m, m})",
+                          "[bool(each) for each in (m, 0)]",
+                          "m < m",
+                          "int(m)"}) {
+    table.declined(fmt::format("({}) if (m := re.search('(?P<n>a)(b)?', s)) else 0", use));
+  }
+}
+
 TEST(NativeText, PatternsAgreeOnEachCharacter) {
   TextTable table;
   const char32_t step = std::getenv("CHUNKWISE_TEXT_ROUNDS") != nullptr ? 1 : 97;  // NOLINT

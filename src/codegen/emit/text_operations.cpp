@@ -18,7 +18,9 @@ std::vector<uint32_t> memo_keys(Flow& f, const Refs& arguments, StaticType resul
   std::vector<uint32_t> keys;
   for (uint32_t i = 0; i < arguments.size(); ++i) {
     if (arguments[i]->invariant) continue;
-    if (arguments[i]->tags().has(kCompounds)) return {};
+    // An entry run is already done only once for each text of its field.
+    const bool is_of_run = f.entry_run && as_text_read(arguments[i]->payload);
+    if (is_of_run || arguments[i]->tags().has(kCompounds)) return {};
     keys.push_back(i);
   }
   const bool fits = keys.size() <= kMaxMemoKeys && f.manifest.memos.size() < kMaxMemos &&
