@@ -260,8 +260,10 @@ Task<> ReplicaStore::sync() {
     for (const ReplicaPtr& replica : current) {
       if (replica->flushed() < replica->complete_) flushes.push_back(upkeep_->flush(replica));
     }
-    co_await when_all(std::move(flushes));
+    Result<> flushed = co_await attempt(when_all(std::move(flushes)));
+    // On a full disk, it is this that frees the files of dropped replicas.
     co_await save();
+    flushed.take();
     overtaken = std::ranges::any_of(current, [](const ReplicaPtr& replica) {
       return replica->retired() && replica->synced_ < replica->complete_;
     });

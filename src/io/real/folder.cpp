@@ -1,5 +1,6 @@
 #include "io/real/folder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
@@ -19,6 +20,17 @@ namespace {
 
 bool is_scratch(const std::string& name) {
   return fs::path(name).parent_path() == kScratchFolder;
+}
+
+bool is_data(const std::string& name) {
+  return name.find('/') != std::string::npos;
+}
+
+// The caller's next attempt then finds room.
+auto release_on_failure(const std::string& name, Reserve& reserve) {
+  return absl::Cleanup([&reserve, may = !is_data(name), before = std::uncaught_exceptions()] {
+    if (may && std::uncaught_exceptions() > before) reserve.release();
+  });
 }
 
 bool is_at(const Descriptor& file, const fs::path& path) {
@@ -80,10 +92,13 @@ Folder::Folder(const fs::path& root) : root_(fs::absolute(root)) {
 }
 
 void Folder::write(const std::string& name, uint64_t offset, std::string_view bytes) {
+  if (is_data(name)) reserve_.admit(root_ / name, bytes.size(), Reserve::Data::kNew, space());
+  const auto on_failure = release_on_failure(name, reserve_);
   const fs::path path = prepare(name);
   const OpenFile file = open_to_write(name);
-  posix::write_at(*file, offset == Disk::kToEnd ? posix::size_of(*file, path) : offset, bytes,
-                  path);
+  if (offset == Disk::kToEnd) offset = posix::size_of(*file, path);
+  if (!is_data(name)) reserve_.cover(offset + bytes.size());
+  posix::write_at(*file, offset, bytes, path);
 }
 
 void Folder::truncate(const std::string& name, uint64_t size) {
@@ -93,6 +108,7 @@ void Folder::truncate(const std::string& name, uint64_t size) {
 }
 
 void Folder::sync(const std::string& name) {
+  const auto on_failure = release_on_failure(name, reserve_);
   const fs::path path = prepare(name);
   const OpenFile written = take_unsynced(name);
   const OpenFile file =
@@ -110,6 +126,12 @@ void Folder::sync(const std::string& name) {
 }
 
 void Folder::replace(const std::string& name, std::string_view contents) {
+  if (is_data(name)) {
+    reserve_.admit(root_ / name, contents.size(), Reserve::Data::kRewritten, space());
+  } else {
+    reserve_.cover(contents.size());
+  }
+  const auto on_failure = release_on_failure(name, reserve_);
   detach(name);
   posix::replace_file(prepare(name), contents);
 }
@@ -154,6 +176,7 @@ std::vector<FileInfo> Folder::list(const std::string& folder) const {
     std::error_code not_a_file;
     const uint64_t size = entry->file_size(not_a_file);
     if (not_a_file || entry->path().native().ends_with(posix::kPartialSuffix)) continue;
+    if (entry->path() == root_ / Reserve::kFile) continue;
     files.push_back({entry->path().lexically_relative(root_), size});
   }
   errno = failure.value();

@@ -8,6 +8,7 @@
 
 #include "io/disk.h"
 #include "io/posix.h"
+#include "io/real/reserve.h"
 
 namespace chunkwise {
 
@@ -47,6 +48,7 @@ class Folder {
 
   posix::Path root_;
   Descriptor lock_;
+  Reserve reserve_{root_};
   std::mutex mutex_;
   std::map<std::string, OpenFile> unsynced_;
   std::set<std::string> durable_names_;

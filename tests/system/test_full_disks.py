@@ -1,0 +1,59 @@
+"""A cluster whose disks are all full can still drop a table, and then goes on."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import chunkwise
+import pytest
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
+    """Each node's folder is a file system of 24 MiB."""
+    cluster = start_cluster(3, flush_interval="2s", snapshot_retention="1s")
+    cluster.command("down")
+    with contextlib.ExitStack() as mounts:
+        for number, node in enumerate(cluster.nodes):
+            copy = shutil.copytree(node["dir"], tmp_path / str(number))
+            if subprocess.run(
+                ["mount", "-t", "tmpfs", "-o", "size=24m", "tmpfs", node["dir"]]
+            ).returncode:
+                pytest.skip("this user cannot mount a small file system")
+            mounts.callback(subprocess.run, ["umount", "--lazy", node["dir"]], check=True)
+            shutil.copytree(copy, node["dir"], dirs_exist_ok=True)
+        cluster.up()
+        yield cluster
+        cluster.command("down")
+
+
+def write_megabytes(table, count, timeout):
+    for batch in range(2 * count):
+        rows = [{"id": batch * 100 + i, "s": os.urandom(5000)} for i in range(100)]
+        table.write(rows, timeout=timeout)
+
+
+@pytest.mark.parametrize("filled_by", ["writes", "another program"])
+def test_drop_frees_space(cluster, filled_by):
+    db = cluster.connect()
+    large = db.create_table("large", {"id": "int", "s": "bytes"}, "id")
+    kept = db.create_table("kept", {"id": "int"}, "id")
+    kept.write([{"id": 1}])
+    if filled_by == "writes":
+        with pytest.raises((chunkwise.Unavailable, chunkwise.OutcomeUnknown)):
+            write_megabytes(large, 30, timeout=3)
+    else:
+        write_megabytes(large, 6, timeout=60)
+        kept.write([{"id": 1}])
+        for node in cluster.nodes:
+            with pytest.raises(OSError, match="No space"):
+                Path(node["dir"], "foreign").write_bytes(bytes(24 << 20))
+        # More than the end of the log's last page can hold.
+        for number in range(40):
+            db.create_table(f"empty_{number}", {"id": "int"}, "id")
+
+    db.drop_table("large")
+    kept.write([{"id": 2}], timeout=60)
+    assert [kept.get(key) is not None for key in (1, 2, 3)] == [True, True, False]
