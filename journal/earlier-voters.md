@@ -33,6 +33,11 @@ A founder whose only seed is itself has the same disk, arguments and silence as 
 can tell them apart, so that case is only contained: it listens for a second before it elects itself, nobody joins it,
 and the first node to meet it stops it. It does not step back by itself, which would drop what it had acknowledged in silence.
 
+An empty seed counts as a witness, though an empty member never counts as a voter. Seed 1207 of the log's random test showed the
+price: two disks emptied and the third rolled back to the founding, all at once, and the log starts again at epoch 3. Every byte is then
+that of a new cluster whose founder was rebooted before the others first ran, which must not need `trust-disks`. So the guarantees name
+that limit, and the runs that damage any number of disks do not also use founding disks.
+
 ## What Spin found
 
 `voters.pml` refuted the chosen rule as first written, in 117,000 states. A leads {A, C} and sends the entry that adds B

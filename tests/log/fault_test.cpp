@@ -60,7 +60,8 @@ class Nemesis {
         voters_(voters),
         reckless_(reckless),
         nodes_(log.addresses.size()) {
-    for (size_t i = 0; i < nodes_.size(); ++i) {
+    // A reckless run may empty all other disks, and the founding disk is then a new cluster's.
+    for (size_t i = 0; i < nodes_.size() && !reckless; ++i) {
       nodes_[i].copies = log.past[i];
     }
   }
