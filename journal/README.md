@@ -8,6 +8,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [One port, one connection, three lanes](transport.md)
 - [Recovering the commit log from disks that go back](commit-log-recovery.md)
 - [Fast failover without false elections](commit-log-timing.md)
+- [Two relays a cell, and credit in place of a throttle](two-relays-and-credit.md)
+- [Room to drop a table on a full disk](disk-reserve.md)
 - [Writes that could not be delivered](undeliverable-writes.md)
 - [Stalls of the event loop, and slow clients](stalls-and-slow-clients.md)
 - [A disk from when the log had other voters](earlier-voters.md)
