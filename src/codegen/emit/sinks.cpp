@@ -71,6 +71,17 @@ const std::vector<Form>& forms_for(Flow& f, SinkIndex index, const Refs& argumen
   return forms;
 }
 
+// The state of a leading key is logged when that key has passed, or the stretch ends. Looking for
+// its group, and copying it to keep it there, would be wasted.
+bool has_each_key_once(const Program& program, SinkIndex sink) {
+  if (!program.finish || program.sinks[sink].keys != 1) return false;
+  bool is_logged_at_end = false;
+  for_each_instruction(program.functions[*program.finish].body, [&](const Instruction& step) {
+    is_logged_at_end |= step.op == Op::kEmit && step.index == sink;
+  });
+  return is_logged_at_end;
+}
+
 // What goes into each cell.
 Refs parts_of(std::span<const Ref> values, std::span<const Form> forms, Refs parts = {}) {
   for (size_t i = 0; i < values.size(); ++i) {
@@ -107,6 +118,9 @@ class SinkEmitter {
             keys_, nullptr, [&](Wire group) { keep_first_few(group); },
             CW_OPTIMISE("screened_calls"));
       case Strategy::kLast:
+        if (has_each_key_once(f_.program, index_) && CW_OPTIMISE("listed_entries")) {
+          return keep_or_stage();
+        }
         return tally(
             keys_, nullptr, [&](Wire group) { keep_last(group); }, CW_OPTIMISE("screened_calls"));
       case Strategy::kBestFew:

@@ -17,6 +17,13 @@ bool has_distinct_words(const Manifest& manifest, SinkIndex sink) {
   return std::ranges::count(manifest.indexes, sink, &KeyIndexPlan::sink) == 1 && first->exact;
 }
 
+// Compiled code does not look for groups that it knows to be new.
+Strategy strategy_in(const Manifest& manifest, const Sink& sink, SinkIndex index) {
+  const bool lists = sink.fold == Fold::kLast && sink.keys > 0 &&
+                     std::ranges::count(manifest.indexes, index, &KeyIndexPlan::sink) == 0;
+  return lists ? Strategy::kList : strategy_of(sink);
+}
+
 }  // namespace
 
 NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const Manifest& manifest,
@@ -29,10 +36,10 @@ NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const
       state_(frame.sinks[index]),
       clock_(frame.clock),
       options_(options),
-      strategy_(strategy_of(sink_)),
+      strategy_(strategy_in(manifest, sink_, index)),
       forms_(manifest.forms[index]),
       key_cells_(count_cells(forms_.first(sink_.keys))),
-      width_(state_width(sink_, forms_)),
+      width_(strategy_ == Strategy::kList ? 0 : state_width(sink_, forms_)),
       columns_(count_cells(forms_)),
       addends_(machine, state_, Tags::of_bits(manifest.addend_tags[index]), options.ordered),
       contenders_(machine, sink_, options.limit) {
