@@ -35,6 +35,45 @@ The last two columns also have other changes made meanwhile, mostly to strs in n
   at random from a middling number would hardly be combined, so a sample of each portion's groups is looked for in the next, and portions grow if they are found.
 - **The forecast** compares the records that each doubling of a sink's groups takes.
 
+## What each gains by itself
+
+On the last build, with one switched off by `CHUNKWISE_WITHOUT`; the best and the worst of three runs. "Daily cash" sums floats by account and date.
+
+| without | `card_testing` | `cards_left_declined` | daily cash |
+|---|--:|--:|--:|
+| nothing, run first and last | 190 to 243 | 86 to 136 | 30 to 37 |
+| `joined_calls` | 452 to 481 | 94 to 148 | 31 to 36 |
+| `fields_once_a_row` | 247 to 337 | 85 to 94 | 32 to 64 |
+| `spread_calls` | 272 to 282 | 146 to 161 | 36 to 46 |
+| `staged_calls` | 266 to 347 | 95 to 102 | 38 to 76 |
+| `forecast_groups` | 204 to 229 | 103 to 139 | 39 to 43 |
+| `rows_in_portions` | 187 to 230 | 90 to 97 | 31 to 33 |
+
+**Portions gain no time** once tuples are not made, here or on 20 million records. They stay because a piece then holds its rows only in their packed form; that has not been measured.
+
+`listed_entries` keeps no table for the state of a leading key, which is logged once. That spares a deep copy of each entry that is an object or a dict. In two alternating
+pairs it took `pass_through_accounts` from 175 and 172 to 128 and 127, and `rfm_segments` from 221 and 233 to 135 and 135. Entries of scalars gain nothing that shows.
+
+## Ten times the records
+
+One node on 4 cores with `job_memory_bytes` at 400 MiB, so that it keeps 100 MiB of rows in memory; the best of two runs.
+
+| job | 2 million | 20 million | processor time grows by |
+|---|--:|--:|--:|
+| `card_testing` | 164 | 272 | 16.6 |
+| `cards_left_declined` | 79 | 78 | 9.8 |
+| `reciprocal_pairs` | 135 | 143 | 10.6 |
+| `duplicate_transaction_ids` | 20 | 15 | 7.4 |
+| `peak_throughput` | 49 | 26 | 5.2 |
+| `top_merchants` | 36 | 70 | 19 |
+| `merchant_settlement` | 37 | 176 | 48 |
+
+With 8 GiB `card_testing` took 209 to 274, so spilling is not most of its growth. Cutting its 600 MB into 128 parts and not 512 changed nothing (200 and 206 against 209).
+
+The last two cross `hold_above`, with 50,000 merchants, and then each addend is a row. `merchant_settlement` also ranks its entries by a Decimal, which was compared as a
+fraction; comparing words took it from 171 to 121 and 137. With `hold_above` at 128,000 it stays in the driver and takes 38, while `top_merchants` takes 80. So the limit is probably too low for
+sums of Decimals, and about right for floats.
+
 ## Wrong guesses
 
 - **That the nodes were bound by memory.** A copy costs 0.02 ns a byte in the cache and 0.12 outside it, and a row made about 15. Packing should take a row of two ints from 16 bytes to 7, yet it
@@ -63,7 +102,8 @@ and one of 1,000 new random jobs did. It is now done only for calls with no fold
 A table had another node for each 256 KiB. It now has one for each 2 MiB times the workers, so a table of some megabytes takes no sample and is dealt once.
 
 A job waited 1.2 s for a node that was down before it started again, even if it had run for 50 ms. It now waits no longer than it has run, which is at most twice the
-cost of the better choice. It still starts again from the top. Recomputing one node's share needs the same positions a second time, and those depend on where pieces and
+cost of the better choice. On three nodes, with a regrouping job of 0.1 s running again and again, the worst wait was 0.32 and 0.34 s when a node was killed, and 0.98 and 1.00 s when
+one was paused, where a plain scan waited 0.9 s. It still starts again from the top. Recomputing one node's share needs the same positions a second time, and those depend on where pieces and
 portions were cut. It also needs every sender to keep its runs after dealing them.
 
 ## Still open
