@@ -33,7 +33,8 @@ The last two columns also have other changes made meanwhile, mostly to strs in n
 - **Staged calls.** Compiled code writes a call's cells to a buffer of 16 KiB, and the sink takes it a column at a time. A text field goes as its code.
 - **Portions.** The sinks are emptied into rows every 8,000 calls. That suits keys that follow the leading key, such as cards, and keys that never repeat. Keys drawn
   at random from a middling number would hardly be combined, so a sample of each portion's groups is looked for in the next, and portions grow if they are found.
-- **The forecast** compares the records that each doubling of a sink's groups takes.
+- **The forecast** compares the records that each doubling of a sink's groups takes. Judging at 2,000 groups took `abnormal_decline_hours`, which has at
+  most 4,416, for large: four rounds and 44 ns. At 4,000, and with a margin of 1.5, it takes one round and 17 ns. The tables here are from before that change.
 
 ## What each gains by itself
 

@@ -30,12 +30,13 @@ class GroupForecast {
     for (uint64_t later = 2 * records; later <= limits.all_records && power > 0; later *= 2) {
       doublings += power -= kSlowing;
     }
-    return std::exp2(doublings) > ratio(limits.most_rows, groups);
+    return std::exp2(doublings) > kSafety * ratio(limits.most_rows, groups);
   }
 
  private:
   static constexpr uint64_t kLeastGroups = 64;
-  static constexpr uint64_t kTrialsInLimit = 32;
+  static constexpr uint64_t kTrialsInLimit = 16;
+  static constexpr double kSafety = 1.5;
   // The power falls by about this as the records double, if keys are as skewed as merchants are.
   // For keys that are drawn evenly it falls sooner, so half the limit of those may be taken for too
   // many.

@@ -65,7 +65,7 @@ def distinct_times(txns):
         ("last_before", 40, "optimisation.fields_once_a_row"),
         ("last_before", 40, "rows were made of a portion of calls"),
         ("counts", 800, "groups came again in the next portion"),
-        ("distinct_times", 2000, "a log was foretold to be too large"),
+        ("distinct_times", 1200, "a log was foretold to be too large"),
     ],
 )
 def test_rows_are_few_and_made_early(job, threshold, probe):
