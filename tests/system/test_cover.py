@@ -85,15 +85,18 @@ def test_jobs_and_writes_go_on_when_a_relay_has_stopped(start_cluster):
     cluster = start_cluster(5, direct_nodes=0, **FIXED_RANGES)
     ledger = Ledger(cluster.connect(), accounts=1_000, ranges=10)
     ledger.fill(range(1_000), 5)
-    newest = max(cluster.status()["nodes"], key=lambda node: node["id"])["address"]
-    relay = [node["address"] for node in cluster.nodes].index(newest)
-    others = [node for node in range(5) if node != relay]
+    addresses = [node["address"] for node in cluster.nodes]
+    by_age = sorted(cluster.status()["nodes"], key=lambda node: node["id"])
+    *others, older, newest = (addresses.index(node["address"]) for node in by_age)
     ledger.run()
 
+    # Whichever relay a node is pulling from, one of these turns stops it.
     before = probe(cluster, "ingest.second_relay_pulled", others)
-    cluster.pause(relay)
-    for node in others:
-        ledger.table = connect_through(cluster, node).table("ledger")
-        ledger.fill(range(0, 1_000, 50), 6)
-        ledger.run()
+    for relay in (newest, older):
+        cluster.pause(relay)
+        for node in others:
+            ledger.table = connect_through(cluster, node).table("ledger")
+            ledger.fill(range(0, 1_000, 50), 6)
+            ledger.run()
+        cluster.resume(relay)
     assert probe(cluster, "ingest.second_relay_pulled", others) > before
