@@ -44,4 +44,5 @@ A row with anything but scalars starts the job again, since an object's `__str__
 - Watching a set or list costs about 4 ns a member for every pick, and picking is given up where that passes 300 ns a record. That ruled out blocklists, so one that a single
   variable holds and only searches is not looked into (`sealed.h`). With 10,000 members, a job fell from 581-666 ms to 103-134.
   One that is a global or an attribute, or is passed to a helper, still is.
-- A loop with effects of its own still makes eight passes that stop before it is picked. That is most of what `labelling_sample` costs in the workers.
+- A loop with effects of its own still makes eight passes that stop before it is picked. I tried giving up after three stops in the first
+  thousandth of the table. It never applied to `labelling_sample`, whose first stop comes only once its reservoir is full, and I took it out.
