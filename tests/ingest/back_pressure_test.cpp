@@ -48,6 +48,7 @@ class BackPressure : public TestCluster {
   Task<> read_newest(size_t index, KeyInterval keys) {
     Env& env = machine(index).env();
     const Time asked = env.now();
+    ++reads;
     co_await node(index).read(table, std::move(keys), newest, asked + 5min);
     read_waits.push_back(env.now() - asked);
   }
@@ -60,6 +61,7 @@ class BackPressure : public TestCluster {
 
   int64_t keys_written = 500;
   Epoch newest;
+  size_t reads = 0;
   std::vector<Duration> read_waits;
   Duration slowest_write{};
   std::vector<Error> refusals;
@@ -137,6 +139,7 @@ TEST_F(BackPressure, ASlowRelayCostsAReaderLittleAndSlowsNoWrite) {
     simulator.run_for(10us);
   }
   expect_writes_unhindered();
+  ASSERT_EQ(read_waits.size(), reads);
   EXPECT_LT(std::ranges::max(read_waits) / 1ms, 300);
   for (size_t index = 0; index < 9; ++index) {
     EXPECT_GE(node(index).view().epoch(), newest);
@@ -163,6 +166,7 @@ TEST_F(BackPressure, EitherRelayMayStopAtTheCostOfAFewTicks) {
   }
   EXPECT_EQ(refusals.size(), 0);
   EXPECT_LT(slowest_write / 1ms, 200);
+  ASSERT_EQ(read_waits.size(), reads);
   EXPECT_LT(std::ranges::max(read_waits) / 1ms, 200);
 }
 
