@@ -18,8 +18,9 @@ EXACT, AMBIGUOUS, UNDECIDED, WRONG = "exact", "ambiguous", "undecided", "wrong"
 
 
 def reference_answer(name, parameters, rows):
+    second = jobs.second_table(name, rows)
     try:
-        return abridged(repr(getattr(jobs, name)(rows, **parameters)))
+        return abridged(repr(getattr(jobs, name)(rows, **parameters, **second)))
     except ValueError as error:
         return f"raises ValueError: {error}"
 
@@ -111,7 +112,7 @@ def judge(model, ops, processes):
     """Returns (id, verdict, why) for each read that was answered."""
     global _inherited
     reads = [op for op in ops if op["kind"] in READ_KINDS and "snapshot" in op]
-    reads = sorted((op for op in reads if op.get("job") != jobs.MUST_BE_REFUSED), key=_window)
+    reads = sorted((op for op in reads if op.get("job") not in jobs.UNANSWERABLE), key=_window)
     _inherited = model, reads
     size = len(reads) // (2 * processes) + 1
     slices = [(first, first + size) for first in range(0, len(reads), size)]

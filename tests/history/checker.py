@@ -3,7 +3,7 @@
 import re
 from collections import Counter, defaultdict, namedtuple
 
-from . import answers, rules
+from . import answers, jobs, rules
 from .model import NEVER, Model, is_unknown
 from .record import BATCH_KINDS, READ_KINDS
 
@@ -69,7 +69,8 @@ def _count_read(figures, op, verdict):
         ways = sorted({f"{one['mode']} {one['engine']}" for one in op["passes"]})
         figures["jobs"][f"{op['job']} ({', '.join(ways)})"] += 1
         figures["reads"]["jobs picked up after detaching"] += bool(op.get("collector"))
-        figures["reads"]["jobs read back from a saved table"] += bool(op.get("save"))
+        if save := op.get("save"):
+            figures["reads"][f"jobs read back from a saved table: {save['mode']}"] += 1
         for note in {re.sub(r"\d[\d,]*", "N", note) for note in op.get("collections", ())}:
             figures["large collections"][f"{op['job']}: {note}"] += 1
         figures["passes"]["pieces"] += sum(one["pieces"] or 0 for one in op["passes"])
@@ -84,6 +85,7 @@ def _count_setting(figures, ops):
             figures["columns"]["added"] += 1
         elif "error" in op:
             kind = "read" if op["kind"] in READ_KINDS else "batch"
+            kind = "hoarding job" if op.get("job") == jobs.MUST_BE_STOPPED else kind
             figures["errors"][f"{op['via']} {kind}: {op['error']}"] += 1
     layouts = [op for op in ops if op["kind"] == "layout"]
     for before, after in zip(layouts, layouts[1:]):

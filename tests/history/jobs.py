@@ -148,6 +148,19 @@ def above_own_batch(txns, share):
     return above, batches
 
 
+def against_second_table(txns, second, share):
+    """`second` is the same table. At any other snapshot, a lookup fails or a batch differs."""
+    by_id = {(s.account, s.id): (s.batch, s.amount) for s in second}
+    changed = 0
+    batches = 0
+    for t in txns:
+        batch, amount = by_id.get((t.account, t.id), (-1, 0.0))
+        changed += batch != t.batch
+        if amount > share * 1e6:
+            batches += batch
+    return changed, batches, len(by_id), len(second)
+
+
 def sums_by_status(txns, least):
     paid = 0.0
     squares = 1e9
@@ -328,6 +341,12 @@ def raise_at_first(txns, least):
     return seen
 
 
+def hoards(txns):
+    kept = []
+    while True:
+        kept.append(b"x" * (2**20 + len(kept)))
+
+
 def reads_clock(txns):
     return time.time() + len(txns)
 
@@ -348,6 +367,7 @@ PARAMETERS = {
     "walk": lambda rng, account: {"account": account, "steps": rng.randrange(1, 6)},
     "rises_by_slot": lambda rng, account: {"slots": rng.randrange(500, 5000)},
     "above_own_batch": lambda rng, account: {"share": rng.uniform(0, 0.5)},
+    "against_second_table": lambda rng, account: {"share": rng.uniform(0, 0.5)},
     "sums_by_status": lambda rng, account: {"least": rng.uniform(-1000, 1000)},
     "instalments": lambda rng, account: {"parts": rng.randrange(40, 80)},
     "commonest": lambda rng, account: {"k": rng.randrange(1, 9)},
@@ -372,3 +392,10 @@ PARAMETERS = {
 }
 SAVED = "hash_by_account"  # Its dict is in the order of its keys, as a table is.
 MUST_BE_REFUSED = "reads_clock"
+MUST_BE_STOPPED = "hoards"
+UNANSWERABLE = (MUST_BE_REFUSED, MUST_BE_STOPPED)
+
+
+def second_table(name, table):
+    """The further parameter that gives `table` to the job, if it takes one."""
+    return {"second": table} if name == "against_second_table" else {}

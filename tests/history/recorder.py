@@ -22,6 +22,7 @@ class Options:
     tide_seconds: float = 60.0
     pause: float = 0.05  # A reader's mean pause. Writers take twice that, and analysts 4 times.
     save_share: float = 0.0  # Of jobs, whose result is saved as a table and read from there.
+    hoard_share: float = 0.0  # Of jobs, which take all the memory that a node lets them.
     timeout: float = 9.0
     recovery_seconds: float = 90.0
     # The cluster's snapshot_retention, or 0 if clocks jump, which may expire snapshots early.

@@ -56,7 +56,7 @@ def applied_once(ops, options):
 
 def refusals(ops, options):
     for op in ops:
-        if "snapshot" in op and (op.get("invalid") or op.get("job") == jobs.MUST_BE_REFUSED):
+        if "snapshot" in op and (op.get("invalid") or op.get("job") in jobs.UNANSWERABLE):
             yield op, "should have been refused"
 
 

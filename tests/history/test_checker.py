@@ -127,6 +127,7 @@ DOCTORED = {
     "another snapshot is read": ("sum", change(snapshot=11), "asked_snapshot"),
     "a retry is applied again": ("resend", change(snapshot=41), "applied_once"),
     "an unsafe job runs": ("clock", succeed(snapshot=50, answer="1.5"), "refusals"),
+    "a hoarder is answered": ("sum", change(job="hoards"), "refusals"),
     "a bad batch is taken": ("overwrite", change(invalid=True), "refusals"),
     "an error is internal": ("refused", change(error="Internal"), "error_kinds"),
     "a job is not found": ("clock", change(error="InvalidInput", collector="n"), "error_kinds"),

@@ -19,6 +19,7 @@ import chunkwise
 
 from . import jobs
 from .record import COLUMNS, NO_REPLY, TABLE, UNKNOWN_OUTCOMES, UNREACHABLE, Failure, abridged
+from .saving import SavedTable
 
 GRACE_SECONDS = 1
 IMPORTS = "import collections, hashlib, time\n"
@@ -98,7 +99,7 @@ class Library:
     def job(self, request):
         job = self._table.submit(
             getattr(jobs, request["job"]),
-            request["parameters"],
+            request["parameters"] | jobs.second_table(request["job"], self._table),
             snapshot=request["at"],
             timeout=request["timeout"],
         )
@@ -177,8 +178,12 @@ class Http:
             "parameters": request["parameters"],
             "result_format": "repr",
         }
+        if second := jobs.second_table(request["job"], {"name": TABLE}):
+            body["tables"] = second
         if save := request.get("save"):
-            body["save_as"] = {"table": save["table"]}
+            body["save_as"] = {"table": save["table"], "mode": save["mode"]}
+            saved = SavedTable(self.fetch, deadline=time.monotonic() + request["timeout"], **save)
+            saved.prepare()
         collector = request.get("collector")
         reply = self._read(request["node"], "jobs", body, request, request["at"])
         if collector:
@@ -186,15 +191,8 @@ class Http:
         if raised := reply.get("exception"):
             answer = f"raises {raised['type'].removeprefix('builtins.')}: {raised['message']}"
         else:
-            answer = self._take_saved(**save) if save else abridged(reply["value"])
+            answer = saved.take() if save else abridged(reply["value"])
         return {"answer": answer, **_from_receipt(reply["receipt"])}
-
-    def _take_saved(self, table, reader):
-        """Reads the table through another node than the job's, and drops it."""
-        rows = self.fetch(reader, f"/v1/tables/{table}/scan?timeout=2", {"limit": 5000}, 3)["rows"]
-        with contextlib.suppress(Failure):
-            self.fetch(reader, f"/v1/tables/{table}?timeout=1", method="DELETE")
-        return repr({row["key"]: row["value"] for row in rows})
 
     def fetch(self, node, path, body=None, patience=2, hang_up_after=None, method=None):
         """One request on a connection of its own; `patience` limits each silence."""

@@ -269,7 +269,11 @@ class Analyst:
         rng, client = self._rng, self._client
         if client.options.save_share and rng.random() < client.options.save_share:
             return self._save()
-        name = rng.choice(list(jobs.PARAMETERS))
+        if client.options.hoard_share and rng.random() < client.options.hoard_share:
+            name, parameters = jobs.MUST_BE_STOPPED, {}
+        else:
+            name = rng.choice(list(jobs.PARAMETERS))
+            parameters = jobs.PARAMETERS[name](rng, client.account(rng))
         transport = rng.choice([client.library, client.http])
         detached = transport is client.http and rng.random() < 0.1
         client.read(
@@ -278,7 +282,7 @@ class Analyst:
             kind="job",
             job=name,
             collector=client.node(rng) if detached else None,
-            parameters=jobs.PARAMETERS[name](rng, client.account(rng)),
+            parameters=parameters,
             at=client.some_snapshot(rng),
             timeout=client.options.timeout,
         )
@@ -294,5 +298,9 @@ class Analyst:
                 parameters=jobs.PARAMETERS[jobs.SAVED](rng, None),
                 at=None,
                 timeout=client.options.timeout,
-                save={"table": f"saved{client.log.new_id()}", "reader": client.node(rng)},
+                save={
+                    "table": f"saved{client.log.new_id()}",
+                    "mode": rng.choice(["create", "replace", "append"]),
+                    "reader": client.node(rng),
+                },
             )
