@@ -135,7 +135,9 @@ class Tender:
         counters = self._counters()
         if counters is None or role not in roles_of(counters):
             return False
-        return role == "leader" or bool(counters["cell"] == 1 and counters["relays"][0] == counters["id"])
+        return role == "leader" or bool(
+            counters["cell"] == 1 and counters["relays"][0] == counters["id"]
+        )
 
     def _roles(self) -> set[str]:
         counters = self._counters()
