@@ -12,11 +12,6 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kManyReplicas = 64;
-// A newer record costs a scan about as much as rewriting 15 bytes. On average half of them were
-// there, and scans should have paid for one and a half rewrites.
-constexpr double kBytesPerPaidScan = 5;
-constexpr uint64_t kFixedRecordBytes = 100;  // Merging even the narrowest costs as much.
-constexpr uint32_t kMostEagerness = 6;       // It bounds the wear on the disk.
 constexpr Duration kPauseAfterFailure = 1s;
 
 // The lowest neighbouring layers that are in memory and hold a write at or below `epoch`.
@@ -74,7 +69,6 @@ Task<> Upkeep::tend_memory() {
 }
 
 Task<> Upkeep::tend_files() {
-  std::erase_if(scans_, [](const auto& entry) { return entry.first.expired(); });
   std::vector<ReplicaPtr> replicas = store_.replicas_;
   store_.env_.random().shuffle(replicas);  // The budget may not reach them all.
   for (const ReplicaPtr& replica : replicas) {
@@ -99,9 +93,10 @@ Task<> Upkeep::tend_files() {
 
 // Fewer layers make faster scans, but under heavy writes they would cost more than all else.
 std::optional<LayerRange> Upkeep::plan(Replica& replica) {
+  const StorageSettings& settings = store_.settings_;
   const Time now = store_.env_.now();
   const Epoch horizon = std::min(store_.retention_, replica.complete_);
-  auto range = plan_compaction(replica.layers_, rewriting_percent(replica), horizon);
+  auto range = plan_compaction(replica.layers_, settings.compaction_percent, horizon);
   if (range && now < store_.budget().paid_at()) {
     CW_PROBE("storage.compaction_deferred");
     range = plan_least_compaction(replica.layers_, horizon);
@@ -109,24 +104,10 @@ std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   }
   if (!range) range = plan_expiry(replica);
   if (!range) return std::nullopt;
-  if (range->begin == 0) scans_.erase(replica.weak_from_this());
   for (size_t index = range->begin; index < range->end; ++index) {
     store_.budget().charge(replica.layers_[index].extent.bytes);
   }
   return range;
-}
-
-// Each scan pays for each record above the bottom. A replica is rewritten once its scans have paid
-// more for them than a rewrite costs.
-uint32_t Upkeep::rewriting_percent(Replica& replica) const {
-  const uint32_t most = store_.settings_.compaction_percent;
-  const auto scans = scans_.find(replica.weak_from_this());
-  if (scans == scans_.end() || replica.records() == 0) return most;
-  const uint64_t record_bytes = kFixedRecordBytes + replica.bytes() / replica.records();
-  const double percent =
-      100 * static_cast<double>(record_bytes) / (kBytesPerPaidScan * scans->second);
-  if (percent >= most || !CW_OPTIMISE("rewriting_for_scans")) return most;
-  return std::max({static_cast<uint32_t>(percent), most / kMostEagerness, 1U});
 }
 
 Task<> Upkeep::look_again() {
@@ -150,9 +131,6 @@ std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
 }
 
 Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns) {
-  // A share of a scan reaches one end of a range or both, and a lookup seldom does.
-  const int ends = int{keys.begin == replica->keys().begin} + int{keys.end == replica->keys().end};
-  if (columns.recurring && ends > 0) scans_[replica] += ends / 2.0;
   RecentWrites& recent = replica->recent_;
   while (recent.provide(columns, store_.env_.now())) {
     if (recent.covers(snapshot) || !encodes_aside(*replica)) {
@@ -174,8 +152,8 @@ Task<> Upkeep::tidy(ReplicaPtr replica) {
   if (is_active(*replica)) notice_writes(*replica);
 }
 
-// On a large node each job finds a few new records in each of many replicas, and one thread could
-// not keep up with that.
+// On a large node each job finds a few new records in each of many replicas, and one thread could not
+// keep up with that.
 bool Upkeep::encodes_aside(const Replica& replica) const {
   return replica.recent_.is_far_behind() ||
          (store_.replicas_.size() > kManyReplicas && CW_OPTIMISE("encoding_aside"));
@@ -192,8 +170,7 @@ Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
   const auto shared = std::make_shared<const RecentWrites::Step>(std::move(step));
   // It ends the way of a write, and must not wait behind a job's sorting.
   Layer layer = co_await store_.env_.offload(
-      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); },
-      Haste::kWrite);
+      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); }, Haste::kWrite);
   replica.recent_.finish(*shared, std::move(layer));
 }
 

@@ -32,7 +32,6 @@ class Upkeep {
   Task<> tend_memory();
   Task<> tend_files();
   std::optional<LayerRange> plan(Replica& replica);
-  uint32_t rewriting_percent(Replica& replica) const;
   Task<> look_again();
   static std::optional<LayerRange> plan_expiry(Replica& replica);
   Task<> tidy(ReplicaPtr replica);
@@ -50,8 +49,6 @@ class Upkeep {
   uint64_t compacted_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;
 
-  // Since each was last rewritten.
-  std::map<std::weak_ptr<Replica>, double, std::owner_less<>> scans_;
   bool deferred_ = false;
   TaskGroup tasks_;
 };

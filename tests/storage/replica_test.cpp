@@ -68,22 +68,6 @@ class ReplicaTest : public testing::Test {
   ReplicaPtr replica_;
 };
 
-TEST_F(ReplicaTest, ManyScansButNotLookupsHaveAReplicaRewrittenSooner) {
-  const auto layers_after_reading = [&](const KeyInterval& keys, int64_t first_written) {
-    for (int i = 0; i < 1000; ++i) {
-      run([&] { return store().read(replica_, keys, replica_->complete(), {.recurring = true}); });
-    }
-    write(first_written, first_written + 200, [](int64_t n) { return n % 100; });
-    settle();
-    return replica_->view({}, replica_->complete()).layers.size();
-  };
-  write(0, 10'000);
-  settle();
-  EXPECT_EQ(layers_after_reading(KeyInterval::with_prefix(key({5L})), 10'000), 2);
-  EXPECT_EQ(layers_after_reading({}, 10'200), 1);
-  EXPECT_EQ(scan_records(replica_->view({}, replica_->complete())).size(), 10'400);
-}
-
 TEST_F(ReplicaTest, ServesAllOfTheKeysAtTheSnapshotOrRefuses) {
   write(0, 1000);
   const ReplicaPtr left = store().split(replica_, key({5L}), RangeId{2}, RangeId{3}).first;
