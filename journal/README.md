@@ -20,6 +20,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [What a segment holds, and how](segment-format.md)
 - [Reading only what a cold scan needs](cold-reads.md)
 - [Scanning while writes stream in](scanning-under-ingest.md)
+- [What fresh writes cost a scan](cost-of-fresh-writes.md)
 - [Retention without writing deletes](retention.md)
 - [Entries that a build cannot read](mixed-builds.md)
 - [What a written record costs](ingest-cost.md)

@@ -67,3 +67,22 @@ A result says whether it ends in a stop that owes nothing to a guess. Holders an
 those keys with links that say "unread". Empty results would have been simpler, but a retried piece with other cuts need not stop at the same
 record, and the keys would then have been lost without a sign. A stop under a guess cancels nothing: if the guess were wrong, the unread
 pieces would be repaired one after another.
+
+## By the job's age
+
+Beside 40 month-end jobs of the wide set, a simple scan of 12 ms waited up to 5 s. Waits of probes in ms, as median / worst. 4 million records, 3 nodes on 4 cores of a busy
+machine, one run of 20 s for each row:
+
+| | one account | two simple scans | the mix's jobs a second |
+|---|--:|--:|--:|
+| before | 150 / 1,493 | 945 / 4,429; 1,081 / 5,022 | 10.9 |
+| due by the job's age and work; a slot for lookups; long from 100 ms a worker | 33 / 228 | 3,517 / 7,007; 1,189 / 3,018 | 9.1 |
+| long from 25 ms | 35 / 201 | 480 / 7,137; 641 / 1,743 | 9.3 |
+| **and sizes and paces taken from a program's first piece** | 28 / 172 | 446 / 1,262; 573 / 1,385 | 8.9 |
+
+The 7 s was not in this queue. I suspected the threads that merge and sort, and was wrong: the job was [held as a heavy one](memory-budget.md). A program's result was guessed at
+48 bytes a record, and its first piece only halved the guess. Held, it ran no more pieces to learn from.
+
+Long jobs pay: the mix's p99, which is one or two sequential jobs, went from 11.6 s to 17.4, and fewer jobs ended within the 20 s. The probes also ran two to three times as
+often. Older long jobs therefore pass a short one for its first 0.3 s. Strict shares for each class of size were only reasoned about: with a fixed number of clients, they all
+end up waiting in the one class that wants more than its share.
