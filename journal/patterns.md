@@ -22,7 +22,7 @@ are asked about it, and text with a character that they differ on goes to CPytho
 ## Evidence
 
 `tests/codegen/text_test.cpp` draws patterns from a grammar, with flags, and compares every function's result with CPython's, groups and spans included.
-75 further seeds, which is 30,000 patterns on 12 texts each, found no difference.
+87 further seeds, which is about 35,000 patterns on 12 texts each, found no difference. Nor did ten classes on every code point, plain, with `IGNORECASE` and with `ASCII`.
 
 One longer run never ended, and its memory grew past 6 GB. The profile was all inside CPython 3.11's own matcher, and it did not recur once the grammar had no possessive counts
 on groups. The translator had always refused those.

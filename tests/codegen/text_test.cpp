@@ -309,16 +309,18 @@ TEST(NativeText, AMatchIsNoOtherKindOfValue) {
 }
 
 TEST(NativeText, PatternsAgreeOnEachCharacter) {
-  TextTable table;
+  const char* const expression =
+      R"([bool(re.match(p, s, f)) for f in (0, 2, 256) for p in (r'\w', r'\d', r'\s', r'[\S]',)"
+      R"( r'\b', '[a-z]', '[^à-ÿ]', '[Α-Ρ]', '.', r'[^\W\d]')])";
   const char32_t step = std::getenv("CHUNKWISE_TEXT_ROUNDS") != nullptr ? 1 : 97;  // NOLINT
-  for (char32_t code = 0; code < 0x110000; code += code < 0x600 ? 1 : step) {
-    if (code < 0xd800 || code >= 0xe000)
-      table.add({codegen::character_of(code), std::string_view(), int64_t{0}, 0.0});
+  for (char32_t code = 0; code < 0x110000;) {
+    TextTable table;
+    for (; code < 0x110000 && table.records.size < 4096; code += code < 0x600 ? 1 : step) {
+      if (code < 0xd800 || code >= 0xe000)
+        table.add({codegen::character_of(code), std::string_view(), int64_t{0}, 0.0});
+    }
+    ASSERT_EQ(table.declined(expression), 0);
   }
-  EXPECT_EQ(
-      table.declined(R"([bool(re.match(p, s, f)) for f in (0, 2, 256) for p in (r'\w', r'\d',)"
-                     R"( r'\s', r'[\S]', r'\b', '[a-z]', '[^à-ÿ]', '[Α-Ρ]', '.', r'[^\W\d]')])"),
-      0);
 }
 
 TEST(NativeText, Formats) {
