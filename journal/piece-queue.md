@@ -86,3 +86,5 @@ The 7 s was not in this queue. I suspected the threads that merge and sort, and 
 Long jobs pay: the mix's p99, which is one or two sequential jobs, went from 11.6 s to 17.4, and fewer jobs ended within the 20 s. The probes also ran two to three times as
 often. Older long jobs therefore pass a short one for its first 0.3 s. Strict shares for each class of size were only reasoned about: with a fixed number of clients, they all
 end up waiting in the one class that wants more than its share.
+
+Once the mix's slowest jobs had been made quick, the same run gave 38 jobs a second with a p99 of 2.1 s. The one-account job's worst wait in 93 runs was 194 ms, and the scans' 1.4 s.
