@@ -75,6 +75,14 @@ def test_the_groups_may_change_a_dict_that_the_source_reads():
     run_of(["rates[label] = 1", "out.append(sum(1 for _ in group))"], source)
 
 
+@pytest.mark.parametrize(
+    "key, change",
+    [("[t.k]", "label.append(0)"), ("(t.k, {})", "label[1][0] = 1"), ("{t.k}", "label.clear()")],
+)
+def test_a_label_that_is_changed_ends_its_group(key, change):
+    run_of([change, "out.append(len(list(group)))"], key=key)
+
+
 def test_a_loop_that_the_job_skips_may_raise():
     run_of(
         [

@@ -69,6 +69,15 @@ bool gathers_mutables(const Nest& nest, const LiveLoop& loop, const std::string&
   return !inference.heap.mutable_reach(inference.heap.iterated(list)).empty();
 }
 
+// groupby compares items with the very label that it gave out, after the job has had it. Its model
+// has read the whole group by then.
+bool changes_group_label(const LiveLoop& loop) {
+  if (!loop.lowered.grouper) return false;
+  const analysis::Loop lowered(loop.lowered);
+  const analysis::Inference inference(lowered);
+  return inference.reach[loop.lowered.grouper->label].intersects(inference.mutated);
+}
+
 // Whether the nest changes nothing but what its last loop gathers.
 bool only_gathers(const Nest& nest, const LiveLoop& loop, const Plan& plan) {
   if (plan.mode != Mode::kParallel || loop.writes.log || !loop.stand_ins.empty()) return false;
@@ -223,7 +232,7 @@ bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
     Stage* stage = nest[level].out_of_step;
     if (stage == nullptr) continue;
     stage->approved = loop != nullptr && loop->must_keep_step != level &&
-                      (!stage->is_current || stage->is_current());
+                      !changes_group_label(*loop) && (!stage->is_current || stage->is_current());
     if (!stage->approved) give_up_model(stage->model);
   }
   if (nest.empty() || !Models::get().holds(*nest.back().loop) ||
