@@ -83,3 +83,11 @@ its first call twice, once to make an entry that a list does not have.
 - `churn_by_country` (57, 36 rounds) and `latency_percentiles` (24) still take a stage or a sort for each of their few groups.
 - A best segment over the whole table is `partly` parallel (21), since no forecast rule adds and floors at once. A floored balance that reaches its floor takes two rounds (13).
 - `|=` on a set variable is only `partly` parallel, because it binds the variable again. A set that takes `update` and is then given to `sorted` is not folded, nor is `Counter.update` with a mix of keys that are not constants.
+
+## Reading a group ahead
+
+An independent hunt found the model of `groupby` wrong in one kind of job: it reads a whole group before the job sees the first item.
+That shows if a generator yields one object again and again, if the body changes an item or a list that is the label, or if it sets the Decimal context. The check for
+being out of step looked only at variables that both sides name. It now also asks the inference whether an item or a label can reach anything that the loop changes, or
+whether the loop has code that it cannot follow, and then CPython's own `groupby` runs. The first fix covered only labels, and the next 29 variants showed the rest. The eleven
+`groupby` jobs of the wide set stay parallel.

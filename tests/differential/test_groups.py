@@ -1,5 +1,7 @@
 """Loops over the groups of itertools.groupby."""
 
+import decimal
+
 import pytest
 import random_groups
 import tables
@@ -81,6 +83,47 @@ def test_the_groups_may_change_a_dict_that_the_source_reads():
 )
 def test_a_label_that_is_changed_ends_its_group(key, change):
     run_of([change, "out.append(len(list(group)))"], key=key)
+
+
+RUNNING = """
+import decimal
+from itertools import groupby
+
+def running(txns):
+    state = {"n": 0}
+    for t in txns:
+        state["k"] = t.k
+        state["n"] += 1
+        yield state
+
+def job(txns):
+    out, profiles = [], {k: {"seen": 0} for k in {t.k for t in txns}}
+    %s
+        out.append(%s)
+    return out
+"""
+SEVENTHS = "((t.k, decimal.Decimal(t.seq + 1) / 7) for t in txns)"
+
+
+@pytest.mark.parametrize(
+    "head, value",
+    [
+        ("for _, g in groupby(running(txns), lambda s: s['k']):", "sum(s['n'] for s in g)"),
+        (
+            "for full, g in groupby((profiles[t.k] for t in txns), lambda p: p['seen'] > 1):\n"
+            "        for p in g: p['seen'] += 1",
+            "full",
+        ),
+        (
+            f"for _, g in groupby({SEVENTHS}, lambda p: p[0]):\n"
+            "        decimal.getcontext().prec = 4",
+            "[str(v) for _, v in g]",
+        ),
+    ],
+)
+def test_reading_a_group_ahead_never_shows(head, value):
+    with decimal.localcontext():
+        check(RUNNING % (head, value), tables.awkward(), cuts=[3, 40])
 
 
 def test_a_loop_that_the_job_skips_may_raise():

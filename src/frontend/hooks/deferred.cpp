@@ -69,13 +69,27 @@ bool gathers_mutables(const Nest& nest, const LiveLoop& loop, const std::string&
   return !inference.heap.mutable_reach(inference.heap.iterated(list)).empty();
 }
 
-// groupby compares items with the very label that it gave out, after the job has had it. Its model
-// has read the whole group by then.
-bool changes_group_label(const LiveLoop& loop) {
-  if (!loop.lowered.grouper) return false;
+// The model of groupby reads a whole group before the job gets its first item. That shows if an
+// item or a label is changed, by either side, or by code that the analysis cannot follow.
+bool may_see_group_read_ahead(const NestedLoop& level, const LiveLoop& loop) {
+  const auto index_of = [&](const char* name) -> std::optional<size_t> {
+    const std::optional<Place> place = Place::in_frame(level.frame, name);
+    const auto found = place ? std::ranges::find(loop.places, *place) : loop.places.end();
+    return found != loop.places.end() ? std::optional(found - loop.places.begin()) : std::nullopt;
+  };
+  if (!Models::get().holds(*level.loop)) return false;
+  const auto items = index_of("group");
+  const auto label = index_of("current");
+  if (!items || !label) return false;
   const analysis::Loop lowered(loop.lowered);
   const analysis::Inference inference(lowered);
-  return inference.reach[loop.lowered.grouper->label].intersects(inference.mutated);
+  const analysis::Heap& heap = inference.heap;
+  return inference.reach[*label].intersects(inference.mutated) ||
+         heap.mutable_reach(heap.iterated(inference.variables[*items]))
+             .intersects(inference.mutated) ||
+         std::ranges::any_of(inference.behaviours, [](const auto& entry) {
+           return entry.second.reached && !entry.second.unsafe.empty();
+         });
 }
 
 // Whether the nest changes nothing but what its last loop gathers.
@@ -232,7 +246,8 @@ bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
     Stage* stage = nest[level].out_of_step;
     if (stage == nullptr) continue;
     stage->approved = loop != nullptr && loop->must_keep_step != level &&
-                      !changes_group_label(*loop) && (!stage->is_current || stage->is_current());
+                      !may_see_group_read_ahead(nest[level], *loop) &&
+                      (!stage->is_current || stage->is_current());
     if (!stage->approved) give_up_model(stage->model);
   }
   if (nest.empty() || !Models::get().holds(*nest.back().loop) ||
