@@ -206,8 +206,8 @@ Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answe
   std::vector<Task<Result<LocalRead>>> reads;
   reads.reserve(all.size());
   for (const Wanted& wanted : all) {
-    reads.push_back(attempt(
-        context_.store.read(round.table, wanted.keys, round.snapshot, deadline, purpose_of(round))));
+    reads.push_back(attempt(context_.store.read(round.table, wanted.keys, round.snapshot, deadline,
+                                                purpose_of(round))));
   }
   // All at once, as each may wait for another thread to encode its newest writes.
   std::vector<Result<LocalRead>> opened = co_await when_all(std::move(reads));

@@ -152,8 +152,8 @@ Task<> Upkeep::tidy(ReplicaPtr replica) {
   if (is_active(*replica)) notice_writes(*replica);
 }
 
-// On a large node each job finds a few new records in each of many replicas, and one thread could not
-// keep up with that.
+// On a large node each job finds a few new records in each of many replicas, and one thread could
+// not keep up with that.
 bool Upkeep::encodes_aside(const Replica& replica) const {
   return replica.recent_.is_far_behind() ||
          (store_.replicas_.size() > kManyReplicas && CW_OPTIMISE("encoding_aside"));
@@ -170,7 +170,8 @@ Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
   const auto shared = std::make_shared<const RecentWrites::Step>(std::move(step));
   // It ends the way of a write, and must not wait behind a job's sorting.
   Layer layer = co_await store_.env_.offload(
-      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); }, Haste::kWrite);
+      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); },
+      Haste::kWrite);
   replica.recent_.finish(*shared, std::move(layer));
 }
 

@@ -1,6 +1,9 @@
 """Definitions from several cells of a notebook are analysed together, and keep their lines."""
 
 import linecache
+import os
+import subprocess
+import sys
 import traceback
 import types
 
@@ -31,3 +34,25 @@ def test_cells_are_one_module(db):
     with pytest.raises(ZeroDivisionError) as raised:
         table.run(notebook.job, whole=0)
     assert '"<cell 2>", line 2' in "".join(traceback.format_exception(raised.value))
+
+
+TIMED = """
+import sys, chunkwise
+from IPython.core.interactiveshell import InteractiveShell
+
+shell = InteractiveShell.instance()
+for sign in "+-":
+    cell = f"%%time\\ndef job(rows):\\n    return sum(0 {sign} row.n for row in rows)"
+    shell.run_cell(cell, store_history=True)
+    shell.run_cell("jobs = [*globals().get('jobs', ()), job]", store_history=True)
+table = chunkwise.connect(sys.argv[1]).table(sys.argv[2])
+print([table.run(job) for job in shell.user_ns["jobs"]])
+"""
+
+
+def test_functions_from_timed_cells_are_sent_as_they_were_defined(
+    shared_cluster, numbers, tmp_path
+):
+    line = [sys.executable, "-c", TIMED, shared_cluster.folder, numbers.name]
+    environment = {**os.environ, "IPYTHONDIR": str(tmp_path), "PYTHONPATH": ":".join(sys.path)}
+    assert subprocess.check_output(line, env=environment, text=True).splitlines()[-1] == "[3, -3]"

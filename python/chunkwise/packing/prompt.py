@@ -10,6 +10,7 @@ import sys
 from collections.abc import Iterator
 
 PROMPT_FILENAME = "<stdin>"
+TIMED_FILENAME = "<timed exec>"
 MOST_LINES = 5000
 MOST_LINES_OF_A_STATEMENT = 500
 
@@ -28,6 +29,17 @@ def typed_statements() -> Iterator[tuple[int, str]]:
             text = _statement(lines[start : start + MOST_LINES_OF_A_STATEMENT])
             if any(word in text for word in ("def ", "lambda", "class ")):
                 yield first + start, text
+
+
+def timed_cells() -> Iterator[tuple[int, str]]:
+    """The bodies of IPython's %%time cells, whose text only its history keeps; the newest first."""
+    shell = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
+    for number, cell in reversed(
+        list(enumerate(shell.history_manager.input_hist_raw if shell else ()))
+    ):
+        first, _, body = cell.lstrip().partition("\n")
+        if first.startswith("%%time"):
+            yield number, shell.transform_cell(body)
 
 
 def _statement(lines: list[str]) -> str:

@@ -12,7 +12,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from ..errors import InvalidInput
-from .prompt import PROMPT_FILENAME, typed_statements
+from .prompt import PROMPT_FILENAME, TIMED_FILENAME, timed_cells, typed_statements
 
 COMMAND_FILENAME = "<string>"  # Of the program of `python -c`.
 
@@ -96,6 +96,12 @@ def _read(name: str) -> File | None:
     return _parse(name, "".join(linecache.getlines(name)))
 
 
+def _timed_files(filename: str) -> Iterator[File]:
+    for number, text in timed_cells() if filename == TIMED_FILENAME else ():
+        if file := _parse(f"<timed cell {number}>", text):
+            yield file
+
+
 def _typed_files() -> Iterator[File]:
     """Each statement typed at the prompt counts as a file, as it does for its line numbers."""
     for number, text in typed_statements():
@@ -142,7 +148,7 @@ def _node_of(file: File, code: CodeType) -> FunctionNode | None:
 
 @functools.lru_cache(maxsize=4096)
 def _find_code(filename: str, code: CodeType) -> Definition:
-    for typed in _typed_files() if filename == PROMPT_FILENAME else ():
+    for typed in _typed_files() if filename == PROMPT_FILENAME else _timed_files(filename):
         if _is_current(typed, code) and (node := _node_of(typed, code)):
             return Definition(typed, node)
     if sys.version_info >= (3, 13):  # Its prompt keeps the text apart from that of files.
