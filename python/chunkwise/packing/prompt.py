@@ -8,6 +8,7 @@ import ast
 import contextlib
 import sys
 from collections.abc import Iterator
+from typing import Any
 
 PROMPT_FILENAME = "<stdin>"
 TIMED_FILENAME = "<timed exec>"
@@ -33,7 +34,7 @@ def typed_statements() -> Iterator[tuple[int, str]]:
 
 def timed_cells() -> Iterator[tuple[int, str]]:
     """The bodies of IPython's %%time cells, whose text only its history keeps; the newest first."""
-    shell = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
+    shell: Any = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
     for number, cell in reversed(
         list(enumerate(shell.history_manager.input_hist_raw if shell else ()))
     ):
