@@ -69,3 +69,11 @@ All 600 unseen jobs are exact, and each pass has the same mode and engine as bef
 | a set of 143,000 as a parameter | 386, 434 ms (55, 57) | 642, 618 ms (203, 227) |
 
 Two alternating runs on four cores of a busy machine; medians of 200 jobs, or 3 for the large parameters.
+
+## What the hunts found afterwards
+
+Independent hunts with new jobs found two more gaps, both where the design had been cut short for speed.
+
+- A global whose name is put together at run time raised `KeyError`, or gave a default. Every global that is not sent is now marked, and any use of one refuses the job.
+- A warm `lru_cache` on a function that depends on nothing was not sent, on the guess that it could not matter. It can: `1.5` finds what `Decimal("1.50")` left. Only caches
+  whose keys are all text or None are skipped now.

@@ -154,10 +154,13 @@ def _send_registrations(packer: Packer, kind: type) -> None:
 
 def _send_cache(packer: Packer, cached: Any) -> Iterator[Cache]:
     """The cluster makes the same calls, to see that no result is stale."""
-    if cached.cache_info().currsize == 0 or _depends_on_nothing(packer, cached):
+    entries = list(_entries(cached)) if cached.cache_info().currsize > 0 else []
+    # 1.5 finds what Decimal("1.50") has left, but only the same text finds a text's entry.
+    kinds = {type(a) for (given, named), _ in entries for a in (*given, *named.values())}
+    if not entries or (kinds <= {str, bytes, type(None)} and _depends_on_nothing(packer, cached)):
         return
     calls, results = [], []
-    for call, result in _entries(cached):
+    for call, result in entries:
         try:
             with packer.values.tentatively():
                 calls.append(packer.values.write(call, packer.home))
