@@ -14,6 +14,11 @@ find_package(Threads REQUIRED)
 set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The CPython to embed")
 set(Python3_USE_STATIC_LIBS ON)
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter Development.Embed)
+if(NOT Python3_VERSION_MINOR EQUAL 11)
+  message(FATAL_ERROR "Chunkwise embeds CPython 3.11, whose objects and arithmetic it follows exactly, "
+                      "and ${Python3_EXECUTABLE} is ${Python3_VERSION}. Build on Debian 12, or give a 3.11 "
+                      "with a static library as -DPython3_EXECUTABLE=PATH.")
+endif()
 add_library(embedded_python INTERFACE)
 target_link_libraries(embedded_python INTERFACE Python3::Python expat z m)
 # Extension modules of the standard library find the interpreter's symbols in the executable.

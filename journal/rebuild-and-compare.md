@@ -77,3 +77,8 @@ Independent hunts with new jobs found two more gaps, both where the design had b
 - A global whose name is put together at run time raised `KeyError`, or gave a default. Every global that is not sent is now marked, and any use of one refuses the job.
 - A warm `lru_cache` on a function that depends on nothing was not sent, on the guess that it could not matter. It can: `1.5` finds what `Decimal("1.50")` left. Only caches
   whose keys are all text or None are skipped now.
+
+## A cluster on a newer Python
+
+Built once against 3.13 from conda-forge, eight files did not compile: they read the digits of ints, dicts' version tags, dict views and a set's dummy entry. Porting those would
+leave the larger part, since the models and native code follow 3.11's `sum` and `statistics`. So the differential tests never ran there, and the build now refuses other versions.
