@@ -76,8 +76,8 @@ account's pieces, a result that streams, a large argument, a load staged on seve
 Recording a result of up to 8 MB whole would have swamped the record, so a long answer is kept as a digest. A mismatch then does not show
 where the answers differ. Retention rules stayed out: the model would need the time of each expiry.
 
-Commit `3fc8680` then ran once on 32 machines, with gates and a dedicated log, and had no violation
-([the figures](../docs/checking.md#results)). The nodes' counters show at least 26,534 calls passed through gates, 69,875 carries handed
+Commit `3fc8680` then ran once on 32 machines, with gates and a dedicated log, and had no violation in 18½ minutes, with 44,187 acknowledged
+batches and 8,696 jobs. Its 47 faults included wrong clocks and a slow disk. The nodes' counters show at least 26,534 calls passed through gates, 69,875 carries handed
 from holder to holder, and 1,016 fetches of large arguments. What no rule judges:
 
 - The closing scan of 20,306 records in about 500 ranges took 9 s on the healed cluster. The recorder gives a scan 9 s, so it gave up four
@@ -86,6 +86,26 @@ from holder to holder, and 1,016 fetches of large arguments. What no rule judges
 - Two errors name a misleading cause. Eleven batches with a timeout of 10 ms were told that their cell "has more writes than it can take",
   at about 40 batches a second in all. Six gets, each just after all machines had lost power, were told that a holder "does not know the table or its columns".
 - Jobs dropped a duplicate result for 3.1% of their pieces, against 0.04% in the run before. The workload differs too, and I did not find the cause.
+
+## With two relays, a memory budget and saves that replace
+
+Three new promises had no check.
+
+| promise | check | what it leaves out |
+|---|---|---|
+| `save` replaces or appends at one snapshot | the target starts with two records. Bisection between that snapshot and the last must meet only the old or the new contents, and any state between them lies in its way | two saves to one table at once |
+| a second table is read at the job's snapshot | the job joins the changing table with itself | a different table, which would need a second model |
+| no job takes a node down | a job that allocates without end, which must never be answered | floods, and memory taken in pieces |
+
+Commit `cde4c65` ran once on 32 machines for 8 minutes, and had no violation ([the figures](../docs/checking.md#results)). Clocks were left alone,
+so the `retention` rule was on. What no rule judges:
+
+- **An error gives dangerous advice.** During three partitions, 21 errors said that a node "has a log that ends at epoch 11210, and knows that 26638 was
+  committed", and offered `trust-disks --accept-loss`. No disk had lost anything, and each partition healed by itself. The two nodes that said it seem to
+  have been former members of the log. An operator who obeyed could lose writes.
+- The closing scan is still slow: it gave up twice at 9 s, and then took 6.8 s.
+- Nine of the 17 hoarders that ended in `LimitExceeded` reached their timeout of 9 s before their memory limit.
+- Jobs dropped a duplicate result for 1.0% of their pieces, against 3.1% before.
 
 ## Reviewing changed tests
 
@@ -101,6 +121,23 @@ the mean and the longest wait to the old limits. Every lookup must keep to its l
 
 The same commit had given `simulate_scale`'s clients 2 s for a first attempt, where the real client gives 0.6 s. That flattered it: on 300 nodes
 with 1,500 batches a second, the median job around a leader's death waited 310 ms, against 698 ms with 0.6 s. It is 0.6 s again.
+
+### Since 348de94
+
+I read the changes to existing tests up to `cde4c65`, looking for weaker limits, workloads, seeds or assertions.
+
+| test | change | verdict |
+|---|---|---|
+| `test_full_disks.py` | deleted, with the disk reserve and a limit in the guarantees, by a commit about something else (`1b1b002`) | an accident: the commit held a tree from before a rebase. Restored. A search for files that went back to an earlier version found no other such commit |
+| `back_pressure_test.cpp` | two new relay tests took the longest wait of the reads that had ended | a read that hung would pass. They now count the reads |
+| `retries_test.cpp` | the test that a receipt counts `intake` chunks became one of a job's time | **looser**: only `replica_test.cpp` checks that path, and nothing checks the receipt. With two relays I could not make a replica lag for certain, by pausing both or by restarting a holder |
+| `log/fault_test.cpp` | reckless runs do not use founding disks, after seed 1207 failed | those disks are new to the test, so it loses nothing. The failure is real, and the guarantees name it as a limit |
+| `write_test.cpp` | at most 260 epochs a second, from 110 | for over 1,500 batches, from 500, so each epoch must hold more |
+| `test_many_groups.py` | one case no longer expects keys to be forgotten | its entries are now listed without a search for their groups. The answer is still compared |
+| `cases/carried.txt` | one loop is `sequential`, from `partly` | records are now picked only from tables above `hold_above`, which `random_picks.py` tests. No recorded answer changed |
+| `test_large_state.py`, `jobs/regrouping.h` | `{}` may be saved; jobs get less memory | the first is a feature, tested in `test_saving.py`. The second keeps small tables spread over nodes |
+| `vector_loop_test.cpp` | a price is capped at 99 before it is used as a float | one term is narrower, and the grammar has many new ones |
+| `test_cover.py`, `test_sandbox.py`, `test_cli.py`, `test_past_a_break.py`, the simulator's rollbacks | follow the product's changes | as strict or stricter. A raised `stall_limit` was taken back |
 
 ## What it would miss
 
