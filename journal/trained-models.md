@@ -30,3 +30,8 @@ Only the last was built.
 
 An array is not a list: `w * 2`, `w + w` and `w == 3` differ without an error. Sending `tolist()` always would give another answer in silence, and a list
 subclass that refuses operators would keep the loop out of native code. So the function's syntax is checked, and only reading uses are allowed.
+
+## Speed
+
+As first written, 200 trees cost 14,000 ns a record, against XGBoost's 6,000 on the same busy cores. Once [fixed structure was specialised](specialising.md) and caught this
+spelling too, 10 million records took 4.0 s on four cores, and XGBoost's `predict_proba` 11.8. Both found the same 40,745 alerts.

@@ -89,11 +89,13 @@ std::string Raft::doubts() const {
   for (const auto& [witness, testimony] : witnesses_) {
     if (testimony.behind_mark) losers += witness + " has lost entries that it once held. ";
   }
-  return losers + fmt::format(
-                      "{} has a log that ends at epoch {}, and knows that {} was committed. Start "
-                      "a member that has "
-                      "it. If there is none, {}",
-                      self(), log_.last(), known_committed(), kLastResort);
+  const std::string behind = fmt::format(
+      "{} has a log that ends at epoch {}, and knows that {} was committed. Start or reach a "
+      "member that has it",
+      self(), log_.last(), known_committed());
+  // A former member is behind too, and in a mere partition nothing needs to be given up.
+  return losers.empty() ? behind
+                        : fmt::format("{}{}. If there is none, {}", losers, behind, kLastResort);
 }
 
 }  // namespace chunkwise::raft
