@@ -100,5 +100,6 @@ One file for each key decision: the problem, the options and their numbers, what
 - [First scores on unseen jobs](unseen-jobs.md)
 - [The first runs on separate machines](separate-machines.md)
 - [A new user's trial](new-user-trial.md)
+- [An analyst's trial](analysts-trial.md)
 - [Tests that wait for the fault, and CI without idle tails](ci-time-and-races.md)
 - [A review of the design, the defaults and the docs](design-review.md)
