@@ -72,3 +72,10 @@ together. There is now a budget of terms for each attempt.
 State that is read at another key than the leading one is most of what stays partly parallel in the
 random programs. It needs records regrouped by that key, not a cleverer fold. A ratio that is
 recomputed from two sums on every record does have a fold, but no rule yet.
+
+## A flag that was not one
+
+An independent hunt found `n = n and t.merchant` wrong on three records, `a, b, a`, in 348de94's rule and after it. The fold keeps each operand's first call, because "an operand that has been met changes
+nothing". That holds only if every value that can be stored and then replaced is the same one. For `and` those are the true values, so only bools qualify. For `or` they are the false ones: `0` for ints
+and `""` for strs, but not both, which two branches can give. Each site's operand had one type, and nobody had looked at the slot's. The generators had missed it for a million programs.
+Half of the 42 new cases failed before the fix. Such a slot is now updated in one place.

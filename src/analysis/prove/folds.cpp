@@ -221,7 +221,8 @@ bool Recogniser::is_append(Update& update) {
   return true;
 }
 
-// `or`, `and`, `|` and `&` change nothing when they meet an operand again.
+// `or`, `and`, `|` and `&` change nothing when they meet an operand again. For the first two that
+// needs all that can be stored and then replaced to be one value: one false one, or one true one.
 bool Recogniser::is_flag(Update& update) {
   const Term* slot = update.slots[0];
   const Term* value = update.values[0];
@@ -232,7 +233,11 @@ bool Recogniser::is_flag(Update& update) {
   } else if (value->form == Form::kChoice && value->parts[0] == slot &&
              (value->parts[1] == slot || value->parts[2] == slot)) {
     operand = value->parts[value->parts[1] == slot ? 2 : 1];
-    if (!slot->type.only(kScalars)) return false;
+    const Kinds kinds = slot->type.kinds & ~kNone;
+    const bool is_or = value->parts[1] == slot;
+    const bool has_one =
+        kinds == kBool || (is_or && (kinds == kInt || kinds == kStr || kinds == kBytes));
+    if (!slot->type.only(kScalars) || !has_one || !operand->type.only(kinds)) return false;
   }
   if (operand == nullptr || !is_plain(operand) || !is_single_kind(operand)) return false;
   update.action = Action::kSelect;
