@@ -9,6 +9,7 @@ import inspect
 import locale
 import re
 import sys
+import warnings
 from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
@@ -36,6 +37,7 @@ _FOLLOW_LOCALE = {
     locale.LC_MONETARY: {"locale", "currency"},
     locale.LC_COLLATE: {"strxfrm", "strcoll"},
 }
+_FOLLOW_LOG_LEVEL = {"isEnabledFor", "getEffectiveLevel"}
 _FOLLOW_WEEK = {
     "monthcalendar",
     "firstweekday",
@@ -67,6 +69,17 @@ def refuse_other_settings(words: frozenset[str], text: str) -> None:
     if (csv := sys.modules.get("csv")) and is_standard("csv") and "register_dialect" not in words:
         for name in words.intersection(csv.list_dialects()) - {"excel", "unix"}:
             raise Refused(f"the csv dialect {name} cannot be sent; register it in the job")
+    if "warn" in words and "catch_warnings" not in words:
+        if any(action == "error" for action, *_ in warnings.filters):
+            raise Refused(
+                "warnings are errors here, which cannot be sent; use catch_warnings in the job"
+            )
+    logging = sys.modules.get("logging")
+    if logging and is_standard("logging") and words & _FOLLOW_LOG_LEVEL:
+        loggers = [logging.root, *logging.root.manager.loggerDict.values()]
+        levels = {getattr(logger, "level", 0) for logger in loggers}
+        if logging.root.manager.disable or levels - {0} != {logging.WARNING}:
+            raise Refused("the levels of loggers cannot be sent; pass the level as a parameter")
     if not words.isdisjoint(("Context", "DefaultContext")):
         if [getattr(decimal.DefaultContext, name) for name in _CONTEXT] != _DEFAULT_CONTEXT:
             raise Refused("decimal.DefaultContext has been changed, which cannot be sent")
