@@ -38,3 +38,8 @@ The trial changed nothing in the product.
 - **`to_pandas()` is the slow way to a frame.** For 10 million records of four columns it took 3.7 s, and `to_arrow().to_pandas()` 0.9 s.
 - **`explain` names things that the analyst never wrote:** `entries[account]` for `by_id`, and `items`, `total` and `others`. It also lists
   a generated function for each second table, and the source of the model's scoring function.
+
+## Afterwards
+
+The generated code of a second table was a module of its own, and a collection that may cross to another module is brought to the driver. It is now in the job's module, and `explain` leaves it out.
+`to_pandas` spends its time making a str for each field, which pandas then converts again; that and the models' names in `explain` remain.

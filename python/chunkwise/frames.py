@@ -91,9 +91,8 @@ def _series(parts: Sequence[PackedColumn]) -> Any:
 
 
 def pages_to_pandas(pages: Iterable[bytes]) -> Any:
-    return _library("pandas").DataFrame(
-        {parts[0].name: _series(parts) for parts in _by_column(pages)}
-    )
+    columns = {parts[0].name: _series(parts) for parts in _by_column(pages)}
+    return _library("pandas").DataFrame(columns, copy=False)
 
 
 def _names_in(item: Any) -> list[Any] | None:

@@ -96,7 +96,9 @@ class Job:
         request = Request("POST", f"{table_path}/jobs", text)
         if snapshot is not None:
             request.query["snapshot"] = snapshot
-        return cls(transport, request, timeout, packed.definitions | classes)
+        home = packed.members["sources"][-1]["module"]
+        records = {(home, kind.__name__): kind for kind in classes}
+        return cls(transport, request, timeout, packed.definitions | records)
 
     @classmethod
     def pick_up(cls, transport: Transport, job_id: str, function: Function | None) -> "Job":

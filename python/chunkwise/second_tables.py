@@ -5,8 +5,6 @@ from collections import namedtuple
 from collections.abc import Mapping
 from typing import Any
 
-MODULE = "_tables"
-
 
 class TableParameter:
     """What a job's request needs to know of a Table."""
@@ -23,14 +21,14 @@ def _record_class(table_id: str, columns: tuple[str, ...]) -> type:
 
 def split_tables(
     params: Mapping[str, Any],
-) -> tuple[Mapping[str, Any], dict[str, Any], dict[tuple[str, str], type]]:
+) -> tuple[Mapping[str, Any], dict[str, Any], list[type]]:
     """The other parameters, the request's member "tables", and the classes of their records."""
     if not isinstance(params, Mapping):
-        return params, {}, {}
+        return params, {}, []
     tables = {name: value for name, value in params.items() if isinstance(value, TableParameter)}
     classes = [_record_class(table.id, tuple(table.columns)) for table in tables.values()]
     return (
         {name: value for name, value in params.items() if name not in tables},
         {name: {"name": table.name, "id": table.id} for name, table in tables.items()},
-        {(MODULE, kind.__name__): kind for kind in classes},
+        classes,
     )

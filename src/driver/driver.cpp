@@ -139,7 +139,8 @@ class Job {
       context->arguments = SoleArguments::of(function, parameters, source_);
       current_run().spreader = make_spreader(*context);
       for (const SecondTable& second : request_.tables) {
-        parameters[second.parameter.c_str()] = second_tables.open(second, *context);
+        parameters[second.parameter.c_str()] =
+            second_tables.open(second, request_.sources.back().module, *context);
       }
       check_parameters(function, parameters, source_);
       outcome_.value = send_value(function(table.object(), **parameters), table, *records);

@@ -10,13 +10,11 @@
 namespace chunkwise {
 namespace {
 
-// The Python client knows this name too, and those of the classes.
-constexpr const char* kModule = "_tables";
-
 std::string generator_name(const SecondTable& table) {
   return fmt::format("_records_{}", table.id);
 }
 
+// The Python client knows these names too.
 std::string class_name(const SecondTable& table) {
   return fmt::format("Record_{:016x}", table.id);
 }
@@ -71,23 +69,27 @@ JobRequest with_second_tables(JobRequest request) {
       names.push_back(column.name);
     }
     definitions[table.id] = fmt::format(
-        "{0} = namedtuple('{0}', '{1}')\n"
+        "{0} = __import__('collections').namedtuple('{0}', '{1}')\n"
         "def {2}(records):\n"
         "    for record in records:\n"
         "        yield {0}(record.{3})\n",
         class_name(table), fmt::join(names, " "), generator_name(table),
         fmt::join(names, ", record."));
   }
-  const std::string text = fmt::format("from collections import namedtuple\n{}",
-                                       fmt::join(std::views::values(definitions), ""));
-  request.sources.insert(request.sources.begin(), {kModule, kSecondTablesFile, text});
+  if (request.sources.empty()) return request;
+  // In the job's own module, since a collection that crosses to another is brought to the driver.
+  SourceUnit unit{request.sources.back().module, kSecondTablesFile,
+                  fmt::to_string(fmt::join(std::views::values(definitions), ""))};
+  request.sources.insert(request.sources.begin(), std::move(unit));
   return request;
 }
 
-py::object SecondTables::open(const SecondTable& table, const StreamContext& home) {
+py::object SecondTables::open(const SecondTable& table, const std::string& module,
+                              const StreamContext& home) {
   const std::shared_ptr<Opened> opened =
       opened_.emplace_back(std::make_shared<Opened>(table, home));
-  const py::object generator = py::module_::import(kModule).attr(generator_name(table).c_str());
+  const py::object generator =
+      py::module_::import(module.c_str()).attr(generator_name(table).c_str());
   const auto iterate = [generator, opened = std::weak_ptr(opened)] {
     if (opened.expired())
       throw Error(ErrorCode::kRefused, "the table was used after its job ended");

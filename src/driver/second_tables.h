@@ -13,8 +13,8 @@ JobRequest with_second_tables(JobRequest request);
 // For one run of a job, after its sources have run. It must outlive that run's JobTable.
 class SecondTables {
  public:
-  // The object that the job gets for `table`.
-  py::object open(const SecondTable& table, const StreamContext& home);
+  // The object that the job gets for `table`. `module` is that of the job's function.
+  py::object open(const SecondTable& table, const std::string& module, const StreamContext& home);
 
  private:
   struct Opened;

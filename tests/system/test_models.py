@@ -1,6 +1,9 @@
 """Trained models score as their libraries do, in the client and in a job."""
 
 import math
+import os
+import sys
+from pathlib import Path
 
 import numpy
 import pytest
@@ -128,3 +131,16 @@ def test_a_job_scores_as_cpython_does(table):
     assert [(each["mode"], each["engine"]) for each in job.receipt["passes"]] == [
         ("parallel", "native")
     ]
+
+
+def test_the_example_notebook_runs(monkeypatch, tmp_path):
+    """Its own cells check the alerts against pandas and XGBoost."""
+    nbclient, nbformat = map(pytest.importorskip, ["nbclient", "nbformat"])
+    root = Path(__file__).parents[2]
+    monkeypatch.setenv("PYTHONPATH", str(root / "python"))
+    monkeypatch.setenv("HOME", str(tmp_path))
+    monkeypatch.setenv("PATH", f"{Path(sys.executable).parent}:{os.environ['PATH']}")
+    notebook = nbformat.read(root / "examples" / "fraud_alerts.ipynb", as_version=4)
+    nbclient.NotebookClient(notebook).execute()
+    outputs = [output for cell in notebook.cells for output in cell.get("outputs", ())]
+    assert any("image/png" in output.get("data", ()) for output in outputs)

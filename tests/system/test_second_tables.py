@@ -91,6 +91,22 @@ def test_jobs_get_cpythons_answers_on_lists(tables):
             assert min(each["line"] for each in job.receipt["passes"]) > 15, job.receipt
 
 
+def flagged(txns, accounts, labels):
+    known = {c.id for c in labels}
+    alerts = []
+    for t in txns:
+        alerts.append((t.id, t.id in known))
+    return alerts
+
+
+def test_the_jobs_collections_stay_held_and_explain_shows_its_own_code(tables):
+    txns, others = tables
+    job = txns.submit(flagged, others)
+    assert job.result() == [(i, i % 23 == 0) for i in range(20_000)]
+    assert "another file" not in repr(job.receipt["collections"])
+    assert "<tables>" not in txns.explain(flagged, **others)
+
+
 def test_both_tables_are_at_one_snapshot(table, numbers):
     other = table({"k": "int", "v": "str"}, "k")
     before = other.write({"k": 1, "v": "old"}).snapshot

@@ -93,6 +93,7 @@ std::string Explanation::render(const JobRequest& request, const JobOutcome& out
   for (const CollectionNote& note : outcome.collections) {
     files[note.filename][note.line].note(fmt::format("`{}` {}", note.name, note.text));
   }
+  files.erase(kSecondTablesFile);
   std::string text;
   for (const auto& [filename, marks] : files) {
     const std::string body = render_file(lines_of(request, filename), marks, request.function);
