@@ -220,3 +220,17 @@ Each fault has a case in `rebuilt_classes.txt`. The 520 jobs of batches 1 to 13 
 - **About two thirds of the jobs run sequentially.** They still test the refusals, and the models, which run either way.
 - **Keys with their own `__hash__`** were first refused only if the loop changed them, then also if they were older than the loop. An
   `__eq__` that is not symmetric got past both. Such keys were never merged in parallel, so the blunt rule costs little.
+
+## Hunts with unusual jobs, after the second round's changes
+
+Each was model-written from the user docs alone, with new jobs, and ran on a real cluster with default and small `hold_above`.
+
+| hunt | jobs | wrong kinds found, all fixed since |
+|---|--:|---|
+| 1 | 677 | a closure's shared cell; exceptions, views and ISO dates in results; csv dialects; computed global names; `is` on a field across passes |
+| 2 | 809 | `groupby` reading ahead ([groups](closing-groups.md#reading-a-group-ahead)) |
+| 3 | 330 | a warm cache with equal keys |
+| 4 | 301 | `n = n and x` ([folds](finding-folds.md#a-flag-that-was-not-one)); warning filters and log levels |
+| 5 | 360, from templates for one accumulator | none |
+
+Four hunts in a row each found a kind that a million generated programs had not. A clean hunt is weak evidence.
