@@ -86,3 +86,53 @@ version of every record marked by the snapshots that hold it. All checked jobs s
 
 A start of 33 machines was refused. Starting three and adding the rest worked, though a tenth to a fifth of each
 addition failed to start, as did most replacements. That is why the sizes run from 30 to 107, and why the run of 1,000 came [later](thousand-machines.md).
+
+## The wide set on 128 machines
+
+The first run of the wide set on separate machines, with the build of `17a289e`: 128 one-core nodes, default settings, 160 million payments, 32,000 records
+written a second, and the `tuning` batch only. [Scale](../docs/scale.md#the-wide-set-on-128-machines) has the table. The everyday mix did 5.3 jobs a second against a target of 50.
+
+The order was: six jobs for checking, each job alone (200 s), 40 s of 10 arrivals a second, five idle minutes, then 30 s of the everyday mix and straight on 30 s of
+month-end, both with 40 in flight. Writes grew the table by about 6%. Thirty seconds is short for jobs this slow, and month-end began with everyday jobs still running, so both rates are rough.
+Writes stopped when a plan ended, so the last jobs finished without them.
+
+**Alone,** 71 of 81 small-state jobs and 19 of 45 large-state ones took under a second.
+
+| jobs | seconds |
+|---|--:|
+| `refunds_without_purchase` and `spend_jump_against_own_median`, both labelled small state | over 10 |
+| `common_point_of_purchase`, `three_party_cycles`, `cards_exposed_in_breach`, `merchant_target_encoding`, `likely_subscriptions` | over 10 |
+| `account_pagerank`, `new_device_big_transfer`, `rolling_limit_impact`, `labelling_sample` | 9.7, 9.2, 7.5, 6.7 |
+| `churn_by_country`, `card_testing`, `merchant_settlement`, `invoices_paid_by_several`, `devices_tainted_by_fraud` | 4.2 to 4.8 |
+
+These 16 took 126 of the 200 s. Six of the seven that timed out reported 38 to 107 ns a record. That is at most 0.14 s of each core for a pass, so their time is
+presumably in exchanges, repeated rounds or the driver. I did not profile them.
+
+**In the mixes,** small-state jobs spent no time queued or compiling. Their passes were slow: 4 s on average with 40 in flight, against 0.6 alone.
+
+| a data node, mean | CPU | in job code | in the node | sent, MB/s |
+|---|--:|--:|--:|--:|
+| everyday, 10 arrivals a second | 85% | 32 | 19 | 4.4 |
+| everyday, 40 in flight | 79% | 26 | 19 | 6.0 |
+
+So job code gets under a third of each core, and about as much goes to tunnels and the kernel. A real network would give some of that back, but not a factor of ten.
+The first thing to find is which jobs send those bytes. No node's own memory was above 450 MB at the ends of those phases.
+
+**Failures.** All 53 came at the job's timeout. `new_device_big_transfer` (10) and `rolling_limit_impact` (5) led at 10 arrivals a second. Two messages mislead, and are not mended:
+
+- In 15 of them the message names a shorter timeout than the job was given, such as "its timeout of 3.84 s" after 10 s, or 1.99 s after 60. Twelve were in runs with no fault.
+  It looks like the time that was left for a second attempt; I did not find why those jobs began again.
+- `cards_exposed_in_breach`, alone, ended as `Unavailable` ("range 694 … could not be read before the timeout"), although every node was up.
+
+**Checking.** CPython took 2.5 minutes on six cores for `headline_kpis`, `decline_reasons`, `ticket_size_histogram`, `fee_revenue`, `fraud_bps_by_category` and `velocity_breaches`. All six were exact.
+
+**The fixed mix,** on a fresh cluster on the same machines, after 15 s of warming up, in jobs a second with 40 in flight:
+
+| | before a program went to each peer only once | this build |
+|---|--:|--:|
+| no writes | 63 | 84 |
+| full writes | 39 to 55 | 66 |
+| full writes, all 11 jobs | 37 | 34 |
+
+That does not isolate the change. The earlier run was on other machines, with a table a fifth larger and minutes of writes behind it, and this one did not last until ranges were rewritten.
+With all 11 jobs it is worse: the interactive p99 went from 2.2 s to 2.8, and the writes' from 138 ms to 440.
