@@ -232,5 +232,6 @@ Each was model-written from the user docs alone, with new jobs, and ran on a rea
 | 3 | 330 | a warm cache with equal keys |
 | 4 | 301 | `n = n and x` ([folds](finding-folds.md#a-flag-that-was-not-one)); warning filters and log levels |
 | 5 | 360, from templates for one accumulator | none |
+| 6 | 300 | none; two were refused by name |
 
 Four hunts in a row each found a kind that a million generated programs had not. A clean hunt is weak evidence.

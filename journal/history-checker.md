@@ -144,3 +144,8 @@ I read the changes to existing tests up to `cde4c65`, looking for weaker limits,
 The local faults come one at a time, and none of them cuts the network or loses unsynced data. An
 acknowledgement sent before the sync would pass every local run. Its checks were shown to fail on
 doctored records and on the real bugs above, not on planted bugs.
+
+## After the last fixes
+
+At `583a23b`, five local nodes for 3 minutes with 32 faults of 16 kinds: 6,873 acknowledged batches, 73 of unknown outcome, and 8,528 exact reads, with no violation. The simulator passed
+3,600 new seeds, and three program generators 12,000.
